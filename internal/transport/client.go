@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	dialTimeout = time.Second
+	// redialDelay is how long requests to an address fail at once after a failed dial.
+	redialDelay = 50 * time.Millisecond
+)
+
+var errClientClosed = errors.New("transport client is closed")
+
+type connectionKey struct {
+	address string
+	class   Class
+}
+
+// Client holds a node's outgoing connections, which it opens on first use. It is safe for concurrent use.
+type Client struct {
+	network    Network
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+
+	mutex       sync.RWMutex
+	connections map[connectionKey]*clientConnection
+}
+
+// NewClient returns a client that dials through network.
+func NewClient(network Network) *Client {
+	client := &Client{network: network, connections: map[connectionKey]*clientConnection{}}
+	client.ctx, client.cancel = context.WithCancelCause(context.Background())
+	return client
+}
+
+// Close fails the calls in flight and closes all connections.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.cancel(errClientClosed)
+	c.mutex.Unlock()
+	c.goroutines.Wait()
+}
+
+func (c *Client) call(ctx context.Context, address string, target endpoint, request message) ([]byte, error) {
+	connection, err := c.getConnection(connectionKey{address: address, class: target.class})
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	}
+	return connection.call(ctx, target.id, request)
+}
+
+func (c *Client) send(address string, target endpoint, value message) bool {
+	connection, err := c.getConnection(connectionKey{address: address, class: target.class})
+	if err == nil {
+		_, err = connection.queue.tryPush(frameHeader{kind: frameStream, method: target.id}, value)
+	}
+	return err == nil
+}
+
+// getConnection returns a connection that is open or being dialed.
+func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
+	c.mutex.RLock()
+	connection := c.connections[key]
+	c.mutex.RUnlock()
+	if connection == nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if c.ctx.Err() != nil {
+			return nil, errClientClosed
+		}
+		if connection = c.connections[key]; connection == nil {
+			connection = newClientConnection(c.ctx)
+			c.connections[key] = connection
+			c.goroutines.Go(func() { c.runConnection(key, connection) })
+		}
+	}
+	if connection.ctx.Err() != nil {
+		return nil, context.Cause(connection.ctx)
+	}
+	return connection, nil
+}
+
+func (c *Client) runConnection(key connectionKey, connection *clientConnection) {
+	defer func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		delete(c.connections, key)
+	}()
+	conn, err := c.dial(key.address)
+	if err == nil {
+		connection.run(conn)
+		return
+	}
+	// Callers must not mistake the dial's timeout for their own context's.
+	connection.fail(errors.New(err.Error()))
+	select {
+	case <-time.After(redialDelay):
+	case <-c.ctx.Done():
+	}
+}
+
+func (c *Client) dial(address string) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
+	defer cancel()
+	conn, err := c.network.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := conn.Write([]byte(handshake)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}

@@ -1,0 +1,17 @@
+// Package transport carries protobuf messages between nodes as length-prefixed frames over TCP.
+//
+// A Method is a unary call, and a Stream is a one-way, ordered, lossy flow of messages:
+//
+//	var Get = transport.NewMethod[GetRequest, GetResponse]("store.Get", transport.ClassDefault)
+//
+//	Get.Handle(server, func(ctx context.Context, request *GetRequest) (*GetResponse, error) { ... })
+//	response, err := Get.Call(ctx, client, address, request)
+//
+// A client keeps one connection per address and Class, so that large transfers do not delay Raft
+// or liveness messages. Frames that are queued while a write is in progress share the next write.
+// When the caller's context ends, so does the handler's. Large results are paged with repeated
+// calls, which gives backpressure without flow control in this layer.
+//
+// A failed call may or may not have run, unless the error wraps ErrNotSent. Errors that callers
+// act on belong in the response message: a handler's error crosses the network as text.
+package transport

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+)
+
+// maxCallCount is the largest number of concurrent calls on one connection. Further calls fail.
+const maxCallCount = 1 << 16
+
+// serverConnection serves the calls and streams of one accepted connection.
+type serverConnection struct {
+	server *Server
+	// ctx ends, with the cause, when the connection fails.
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	queue *sendQueue
+
+	mutex sync.Mutex
+	calls map[uint64]context.CancelFunc
+}
+
+func newServerConnection(server *Server) *serverConnection {
+	connection := &serverConnection{server: server, queue: newSendQueue(), calls: map[uint64]context.CancelFunc{}}
+	connection.ctx, connection.fail = context.WithCancelCause(server.ctx)
+	return connection
+}
+
+func (c *serverConnection) run(conn net.Conn) {
+	var goroutines sync.WaitGroup
+	goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
+	goroutines.Go(func() { c.fail(c.readRequests(conn)) })
+	<-c.ctx.Done()
+	_ = conn.Close() // The connection has failed already.
+	goroutines.Wait()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cancel := range c.calls {
+		cancel()
+	}
+	c.server.logger.Debug("connection closed", "peer", conn.RemoteAddr(), "cause", context.Cause(c.ctx))
+}
+
+func (c *serverConnection) readRequests(conn net.Conn) error {
+	reader := newFrameReader(conn)
+	if err := reader.readHandshake(conn); err != nil {
+		return err
+	}
+	for {
+		header, payload, err := reader.readFrame()
+		if err != nil {
+			return err
+		}
+		switch header.kind {
+		case frameRequest:
+			c.startCall(header, payload)
+		case frameCancel:
+			c.endCall(header.callID)
+		case framePing:
+			c.queue.pushEmpty(framePong, 0)
+		case frameStream:
+			if handle := c.server.findHandler(header.method); handle != nil {
+				if _, err := handle(c.ctx, payload); err != nil {
+					return err
+				}
+			}
+		default:
+			return fmt.Errorf("unexpected frame kind %d", header.kind)
+		}
+	}
+}
+
+func (c *serverConnection) startCall(header frameHeader, payload []byte) {
+	handle := c.server.findHandler(header.method)
+	c.mutex.Lock()
+	if handle == nil || len(c.calls) >= maxCallCount {
+		c.mutex.Unlock()
+		c.queue.pushEmpty(frameUnhandled, header.callID)
+		return
+	}
+	// The context has no parent, because run cancels c.calls itself, which is cheaper.
+	ctx, cancel := context.WithCancel(context.Background())
+	c.calls[header.callID] = cancel
+	c.mutex.Unlock()
+
+	c.server.runCall(func() {
+		defer c.endCall(header.callID)
+		response, err := handle(ctx, payload)
+		if err == nil {
+			err = c.queue.push(ctx, c.ctx, frameHeader{kind: frameResponse, callID: header.callID}, response)
+		}
+		if err != nil && ctx.Err() == nil {
+			// If this fails too, the caller or the connection is gone.
+			_ = c.queue.push(ctx, c.ctx, frameHeader{kind: frameError, callID: header.callID}, textPayload(err.Error()))
+		}
+	})
+}
+
+func (c *serverConnection) endCall(callID uint64) {
+	c.mutex.Lock()
+	cancel := c.calls[callID]
+	delete(c.calls, callID)
+	c.mutex.Unlock()
+	if cancel != nil {
+		cancel()
+	}
+}
