@@ -1,0 +1,152 @@
+// Package schema describes tables. A Table is plain data: the catalog stores
+// it, plans carry it to the stores, and rowcodec derives the row format from it.
+//
+// A column has two numbers. Its ordinal is its index in Table.Columns; plans
+// use ordinals, which change when an earlier column is dropped. Its ColumnID
+// never changes and is never reused; stored rows use IDs, so adding or dropping
+// a column rewrites no row.
+//
+// A Table is immutable once shared. To alter one, Clone it and increase Version.
+package schema
+
+import (
+	"fmt"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/types"
+)
+
+// ColumnID identifies a column within its table. IDs start at 1.
+type ColumnID uint16
+
+// Version distinguishes the successive definitions of one table. Two tables with
+// equal ID and Version are equal, so the pair is a valid cache key.
+type Version uint32
+
+// Column is one column of a table.
+type Column struct {
+	ID      ColumnID
+	Name    string
+	Type    types.Type
+	NotNull bool
+	// IsHidden excludes the column from SELECT * and from INSERT without a column
+	// list, as for the generated key of a table declared without a primary key.
+	IsHidden bool
+	// Default is the SQL text of the default expression, or empty for NULL.
+	Default string
+	// MissingValue is the value of the column in rows written before the column
+	// was added. It is constant for the lifetime of ID.
+	MissingValue types.Datum
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	Name string
+	// Expression is SQL text over the table's column names.
+	Expression string
+}
+
+// Index is a secondary index, stored under its own key prefix.
+type Index struct {
+	ID       keys.TableID
+	Name     string
+	IsUnique bool
+	// Columns holds the ordinals of the indexed columns, in key order.
+	Columns []int
+}
+
+// Table is one version of a table's definition.
+type Table struct {
+	ID      keys.TableID
+	Name    string
+	Version Version
+	// Columns is sorted by ID and excludes dropped columns.
+	Columns []Column
+	// PrimaryKey holds the ordinals of the key columns, in key order. It is not
+	// empty, and each of its columns is NotNull.
+	PrimaryKey []int
+	// PrimaryKeyName is the constraint name in unique violation errors.
+	PrimaryKeyName string
+	Checks         []Check
+	Indexes        []Index
+	// LastColumnID is the highest ID ever assigned, dropped columns included.
+	LastColumnID ColumnID
+}
+
+// MaxColumnID limits the columns of a table, dropped ones included, as in PostgreSQL.
+const MaxColumnID ColumnID = 1600
+
+// AddColumn appends column under a new ID and returns its ordinal.
+func (t *Table) AddColumn(column Column) int {
+	t.LastColumnID++
+	column.ID = t.LastColumnID
+	t.Columns = append(t.Columns, column)
+	return len(t.Columns) - 1
+}
+
+// FindColumn returns the ordinal of the column called name.
+func (t *Table) FindColumn(name string) (ordinal int, found bool) {
+	ordinal = slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
+	return ordinal, ordinal >= 0
+}
+
+// IsKeyColumn reports whether the column at ordinal is part of the primary key.
+func (t *Table) IsKeyColumn(ordinal int) bool {
+	return slices.Contains(t.PrimaryKey, ordinal)
+}
+
+// ListOrdinals returns the ordinal of every column, in order.
+func (t *Table) ListOrdinals() []int {
+	ordinals := make([]int, len(t.Columns))
+	for ordinal := range ordinals {
+		ordinals[ordinal] = ordinal
+	}
+	return ordinals
+}
+
+// ListTypes returns the types of the columns at ordinals.
+func (t *Table) ListTypes(ordinals []int) []types.Type {
+	columnTypes := make([]types.Type, len(ordinals))
+	for i, ordinal := range ordinals {
+		columnTypes[i] = t.Columns[ordinal].Type
+	}
+	return columnTypes
+}
+
+// Clone returns a copy that shares no mutable memory with t.
+func (t *Table) Clone() *Table {
+	clone := *t
+	clone.Columns = slices.Clone(t.Columns)
+	clone.PrimaryKey = slices.Clone(t.PrimaryKey)
+	clone.Checks = slices.Clone(t.Checks)
+	clone.Indexes = slices.Clone(t.Indexes)
+	for i := range clone.Indexes {
+		clone.Indexes[i].Columns = slices.Clone(clone.Indexes[i].Columns)
+	}
+	return &clone
+}
+
+// Validate checks the invariants that the row format depends on.
+func (t *Table) Validate() error {
+	if t.LastColumnID > MaxColumnID {
+		return fmt.Errorf("table %q has used %d column IDs, the maximum is %d", t.Name, t.LastColumnID, MaxColumnID)
+	}
+	var previousID ColumnID
+	for _, column := range t.Columns {
+		if column.ID <= previousID || column.ID > t.LastColumnID {
+			return fmt.Errorf("column %q of table %q has ID %d, expected %d to %d",
+				column.Name, t.Name, column.ID, previousID+1, t.LastColumnID)
+		}
+		previousID = column.ID
+	}
+	if len(t.PrimaryKey) == 0 {
+		return fmt.Errorf("table %q has no primary key", t.Name)
+	}
+	for i, ordinal := range t.PrimaryKey {
+		if ordinal < 0 || ordinal >= len(t.Columns) || slices.Contains(t.PrimaryKey[:i], ordinal) {
+			return fmt.Errorf("primary key of table %q has an out-of-range or repeated ordinal %d", t.Name, ordinal)
+		}
+	}
+	return nil
+}
