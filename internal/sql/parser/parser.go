@@ -1,0 +1,114 @@
+// Package parser turns SQL text into PostgreSQL syntax trees.
+//
+// It wraps libpg_query, PostgreSQL's own grammar. That C code recurses over the
+// tree without checking its stack, so a chain such as 1+1+...+1 can terminate the
+// process. Parse therefore bounds the depth of the tree from the token stream
+// before it parses, and every consumer of a tree may recurse over it freely.
+package parser
+
+import (
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	pgparser "github.com/pganalyze/pg_query_go/v6/parser"
+
+	"tessel/internal/sqlerror"
+)
+
+// Statement is one parsed statement. It is immutable.
+type Statement struct {
+	Node *pg.Node
+	// Text is the statement's own text, without the terminating semicolon.
+	Text string
+	// Source is the whole input of Parse. Locations in Node are byte offsets into it.
+	Source string
+}
+
+// Parse parses a string of semicolon-separated statements. Input with only
+// whitespace and comments has none.
+func Parse(sql string) ([]Statement, error) {
+	if !utf8.ValidString(sql) || strings.IndexByte(sql, 0) >= 0 {
+		return nil, sqlerror.New(sqlerror.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+	}
+	if err := checkDepth(sql); err != nil {
+		return nil, err
+	}
+	tree, err := pg.Parse(sql)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	statements := make([]Statement, len(tree.Stmts))
+	for i, raw := range tree.Stmts {
+		text := sql[raw.StmtLocation:]
+		if raw.StmtLen > 0 {
+			text = text[:raw.StmtLen]
+		}
+		statements[i] = Statement{Node: raw.Stmt, Text: strings.TrimSpace(text), Source: sql}
+	}
+	return statements, nil
+}
+
+// ParseExpression parses one scalar expression, such as a stored DEFAULT or CHECK.
+func ParseExpression(sql string) (*pg.Node, error) {
+	statements, err := Parse("SELECT (" + sql + "\n)")
+	if err != nil {
+		return nil, err
+	}
+	targets := statements[0].Node.GetSelectStmt().GetTargetList()
+	if len(statements) != 1 || len(targets) != 1 {
+		return nil, sqlerror.New(sqlerror.SyntaxError, "expected one expression, got %q", sql)
+	}
+	return targets[0].GetResTarget().GetVal(), nil
+}
+
+// FormatStatement returns SQL text that parses to the statement node.
+func FormatStatement(node *pg.Node) (string, error) {
+	// Deparse requires the tree version of the library, which only Parse reports.
+	tree, err := pg.Parse("")
+	if err != nil {
+		return "", convertError(err)
+	}
+	tree.Stmts = []*pg.RawStmt{{Stmt: node}}
+	text, err := pg.Deparse(tree)
+	if err != nil {
+		return "", convertError(err)
+	}
+	return text, nil
+}
+
+// FormatExpression returns SQL text that ParseExpression parses to node.
+func FormatExpression(node *pg.Node) (string, error) {
+	text, err := FormatStatement(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(node, 0)},
+		Op:         pg.SetOperation_SETOP_NONE,
+	}}})
+	return strings.TrimPrefix(text, "SELECT "), err
+}
+
+// ListNames returns the values of a list of String nodes, such as a qualified name.
+func ListNames(nodes []*pg.Node) []string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = node.GetString_().GetSval()
+	}
+	return names
+}
+
+// ConvertLocation converts a byte offset into source to the 1-based character
+// position that the protocol reports. It returns 0 for an unknown location.
+func ConvertLocation(source string, location int32) int {
+	if location < 0 || int(location) > len(source) {
+		return 0
+	}
+	return utf8.RuneCountInString(source[:location]) + 1
+}
+
+func convertError(err error) error {
+	converted := sqlerror.New(sqlerror.SyntaxError, "%s", err.Error())
+	if parseError, ok := errors.AsType[*pgparser.Error](err); ok {
+		converted.Position = parseError.Cursorpos
+	}
+	return converted
+}
