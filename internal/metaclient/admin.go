@@ -1,0 +1,87 @@
+package metaclient
+
+import (
+	"context"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// ChangeError reports a forced region change that was refused or did not complete.
+type ChangeError struct {
+	Reason string
+}
+
+func (e *ChangeError) Error() string { return e.Reason }
+
+// GetClusterStatus returns the nodes of all roles, sorted by name, and the counts of completed changes.
+func (c *Client) GetClusterStatus(ctx context.Context) (*protocol.GetClusterStatusResponse, error) {
+	return Call(ctx, c, protocol.GetClusterStatus, &protocol.GetClusterStatusRequest{})
+}
+
+// ListRegions returns the regions that overlap spans, in key order. A long list is read in pages,
+// so it may mix descriptors from before and after a concurrent change.
+func (c *Client) ListRegions(ctx context.Context, spans ...keys.Span) ([]*protocol.RegionStatus, error) {
+	var regions []*protocol.RegionStatus
+	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
+		response, err := Call(ctx, c, protocol.ListRegions, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans())})
+		if err != nil {
+			return nil, err
+		}
+		regions = append(regions, response.Regions...)
+		if !response.HasMore {
+			break
+		}
+		listed := keys.Span{Start: keys.Min, End: regions[len(regions)-1].Route.Region.EndKey}
+		remaining = remaining.Subtract(keys.NewSpanSet(listed))
+	}
+	return regions, nil
+}
+
+// DropSpan has the data of span deleted once the GC safe point has passed dropTimestamp. Nothing
+// may write to span again.
+func (c *Client) DropSpan(ctx context.Context, span keys.Span, dropTimestamp protocol.Timestamp) error {
+	_, err := Call(ctx, c, protocol.DropSpan, &protocol.DropSpanRequest{Span: protocol.NewSpan(span), DropTimestamp: uint64(dropTimestamp)})
+	return err
+}
+
+// SplitRegion splits the region at its middle key. Like the other forced changes, it returns when
+// the routing table shows the result, or with a *ChangeError.
+func (c *Client) SplitRegion(ctx context.Context, id protocol.RegionID) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT, RegionId: uint64(id)})
+}
+
+// SplitAt makes each key the start of a region. A key must be a table prefix or a prefix of row keys.
+func (c *Client) SplitAt(ctx context.Context, splitKeys ...keys.Key) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT, SplitKeys: splitKeys})
+}
+
+// MergeRegion merges the region's right neighbor into it.
+func (c *Client) MergeRegion(ctx context.Context, id protocol.RegionID) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE, RegionId: uint64(id)})
+}
+
+// MoveRegion moves one of the region's replicas to a store that has none.
+func (c *Client) MoveRegion(ctx context.Context, id protocol.RegionID) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE, RegionId: uint64(id)})
+}
+
+// TransferLeader makes the region's replica on the named store its leader.
+func (c *Client) TransferLeader(ctx context.Context, id protocol.RegionID, nodeName string) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{
+		Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_TRANSFER_LEADER, RegionId: uint64(id), NodeName: nodeName,
+	})
+}
+
+// Scatter spreads the replicas and leaders of the regions that overlap span evenly over the stores.
+func (c *Client) Scatter(ctx context.Context, span keys.Span) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER, Span: protocol.NewSpan(span)})
+}
+
+func (c *Client) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
+	response, err := Call(ctx, c, protocol.ChangeRegions, request)
+	if err == nil && response.Failure != "" {
+		return &ChangeError{Reason: response.Failure}
+	}
+	return err
+}

@@ -1,0 +1,134 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+	"tessel/internal/transport"
+)
+
+const (
+	// UnavailableTimeout is how long a call is retried while the meta group has no reachable leader.
+	UnavailableTimeout = 15 * time.Second
+	// retryDelay separates the attempts of a call while the known leader stays the same.
+	retryDelay = 100 * time.Millisecond
+)
+
+// ErrUnavailable reports that the meta group has no reachable leader.
+var ErrUnavailable = errors.New("the meta group has no reachable leader")
+
+var errNoLeaderKnown = errors.New("no meta node has announced its leadership")
+
+// leadership is one term of the meta group, as far as the client knows.
+type leadership struct {
+	// address is empty until a leader is known.
+	address string
+	term    uint64
+	// ctx ends when the client learns of a later term, or is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	transport  *transport.Client
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	leader     atomic.Pointer[leadership]
+	timestamps timestampBatcher
+	holds      holdRegistry
+	directory  directory
+}
+
+// New returns a client of the meta nodes at addresses. It does not wait for them.
+func New(transportClient *transport.Client, addresses []string) *Client {
+	client := &Client{transport: transportClient}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.leader.Store(client.newLeadership("", 0))
+	client.timestamps.hasPending = make(chan struct{}, 1)
+	client.holds.counts = map[protocol.Timestamp]int{}
+	client.directory.stores.Store(&map[protocol.NodeID]*protocol.Node{})
+	for _, address := range addresses {
+		client.goroutines.Go(func() { client.watchLeadership(address) })
+	}
+	client.goroutines.Go(client.sendTimestampBatches)
+	client.goroutines.Go(client.watchNodes)
+	return client
+}
+
+// Close fails the calls in flight and stops the client's goroutines.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// LeaderAddress returns the address of the last known meta leader, or "".
+func (c *Client) LeaderAddress() string { return c.leader.Load().address }
+
+func (c *Client) newLeadership(address string, term uint64) *leadership {
+	ctx, cancel := context.WithCancel(c.ctx)
+	return &leadership{address: address, term: term, ctx: ctx, cancel: cancel}
+}
+
+func (c *Client) watchLeadership(address string) {
+	for c.ctx.Err() == nil {
+		request := &protocol.AwaitLeadershipRequest{KnownTerm: c.leader.Load().term}
+		response, err := protocol.AwaitLeadership.Call(c.ctx, c.transport, address, request)
+		if err != nil {
+			timeutil.Sleep(c.ctx, retryDelay)
+			continue
+		}
+		for known := c.leader.Load(); known.term < response.Term; known = c.leader.Load() {
+			if c.leader.CompareAndSwap(known, c.newLeadership(address, response.Term)) {
+				known.cancel()
+			}
+		}
+	}
+}
+
+// Call calls a method of the meta leader, and repeats it across failures and changes of leader.
+func Call[Request, Response any](
+	ctx context.Context, client *Client, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	var firstFailure time.Time
+	for {
+		leader := client.leader.Load()
+		response, err := callLeader(ctx, client, leader, method, request)
+		if err == nil {
+			return response, nil
+		}
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
+		select {
+		case <-time.After(retryDelay):
+		case <-leader.ctx.Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if client.ctx.Err() != nil || time.Since(firstFailure) >= UnavailableTimeout {
+			// The attempt's error may be a cancellation, which callers must not mistake for their own.
+			return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+		}
+	}
+}
+
+func callLeader[Request, Response any](
+	ctx context.Context, client *Client, leader *leadership, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	if leader.address == "" {
+		return nil, errNoLeaderKnown
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leader.ctx, cancel)()
+	return method.Call(ctx, client.transport, leader.address, request)
+}

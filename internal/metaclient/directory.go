@@ -1,0 +1,44 @@
+package metaclient
+
+import (
+	"maps"
+	"sync/atomic"
+
+	"tessel/internal/protocol"
+)
+
+type directory struct {
+	// stores is replaced on each change, so that look-ups take no lock.
+	stores atomic.Pointer[map[protocol.NodeID]*protocol.Node]
+}
+
+// FindStore returns the store's directory entry, or nil if the client has not heard of it.
+// The entry is immutable.
+func (c *Client) FindStore(id protocol.NodeID) *protocol.Node {
+	return (*c.directory.stores.Load())[id]
+}
+
+// ResolveStore returns the store's address. It fails if the store is unknown or has been replaced.
+func (c *Client) ResolveStore(id protocol.NodeID) (address string, ok bool) {
+	store := c.FindStore(id)
+	if store == nil || store.IsReplaced {
+		return "", false
+	}
+	return store.Address, true
+}
+
+func (c *Client) watchNodes() {
+	var version uint64
+	for c.ctx.Err() == nil {
+		response, err := Call(c.ctx, c, protocol.WatchNodes, &protocol.WatchNodesRequest{KnownVersion: version})
+		if err != nil {
+			continue // Call has waited between its attempts.
+		}
+		stores := maps.Clone(*c.directory.stores.Load())
+		for _, node := range response.Nodes {
+			stores[node.ID()] = node
+		}
+		c.directory.stores.Store(&stores)
+		version = response.Version
+	}
+}

@@ -1,0 +1,12 @@
+// Package metaclient is every node's client of the meta group: timestamps, the directory of stores,
+// holds on the GC safe point, and administration.
+//
+// The client keeps one AwaitLeadership call open to each meta node, so it learns of a new leader one
+// message after the election. It then cancels its calls to the former leader, which may be paused
+// or cut off, and sends them again. A call fails with ErrUnavailable if no leader has answered it
+// for UnavailableTimeout.
+//
+// A timestamp from GetTimestamp is greater than every timestamp that any client had received when
+// the call began. Concurrent callers share a request, but only one that has not been sent yet: a
+// request in flight may have been answered before a write that the caller has seen acknowledged.
+package metaclient

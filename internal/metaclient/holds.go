@@ -1,0 +1,92 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+// ErrBelowSafePoint reports a timestamp whose versions may have been garbage collected.
+var ErrBelowSafePoint = errors.New("the timestamp is below the GC safe point")
+
+type holdRegistry struct {
+	mutex sync.Mutex
+	// counts has the number of holds on each timestamp. No value is 0.
+	counts map[protocol.Timestamp]int
+	// safePoint and retention are the values of the last heartbeat response.
+	safePoint protocol.Timestamp
+	retention time.Duration
+}
+
+// Hold keeps the GC safe point at or below a timestamp.
+type Hold struct {
+	registry  *holdRegistry
+	timestamp protocol.Timestamp
+}
+
+// HoldSafePoint keeps the versions visible at timestamp until Release. It sends no message: the
+// node's heartbeats carry its oldest hold. If they stop for long, the hold lapses, and stores
+// refuse the reads below the safe point.
+func (c *Client) HoldSafePoint(timestamp protocol.Timestamp) (Hold, error) {
+	c.holds.mutex.Lock()
+	defer c.holds.mutex.Unlock()
+	if timestamp < c.holds.safePoint {
+		return Hold{}, fmt.Errorf("%w: %d < %d", ErrBelowSafePoint, timestamp, c.holds.safePoint)
+	}
+	c.holds.counts[timestamp]++
+	return Hold{registry: &c.holds, timestamp: timestamp}, nil
+}
+
+// Release ends the hold. It does nothing on a zero or released Hold.
+func (h *Hold) Release() {
+	registry := h.registry
+	if registry == nil {
+		return
+	}
+	h.registry = nil
+	registry.mutex.Lock()
+	defer registry.mutex.Unlock()
+	if count := registry.counts[h.timestamp]; count > 1 {
+		registry.counts[h.timestamp] = count - 1
+	} else {
+		delete(registry.counts, h.timestamp)
+	}
+}
+
+// Retention returns how long the cluster keeps old versions, or 0 before the first heartbeat.
+func (c *Client) Retention() time.Duration {
+	c.holds.mutex.Lock()
+	defer c.holds.mutex.Unlock()
+	return c.holds.retention
+}
+
+// SendHeartbeat adds the client's oldest hold to request, and sends it.
+func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	request.HeldTimestamp = uint64(c.holds.findOldest())
+	response, err := Call(ctx, c, protocol.Heartbeat, request)
+	if err != nil {
+		return nil, err
+	}
+	c.holds.mutex.Lock()
+	defer c.holds.mutex.Unlock()
+	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))
+	c.holds.retention = time.Duration(response.RetentionNanoseconds)
+	return response, nil
+}
+
+// findOldest returns the oldest held timestamp, or 0.
+func (r *holdRegistry) findOldest() protocol.Timestamp {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var oldest protocol.Timestamp
+	for timestamp := range r.counts {
+		if oldest == 0 || timestamp < oldest {
+			oldest = timestamp
+		}
+	}
+	return oldest
+}

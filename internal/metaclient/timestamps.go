@@ -1,0 +1,117 @@
+package metaclient
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+// timestampBatch is one request to the oracle, shared by count callers.
+type timestampBatch struct {
+	count uint32
+	// done is closed once first or err is set.
+	done  chan struct{}
+	first protocol.Timestamp
+	err   error
+}
+
+// recentTimestamp is a timestamp that covers every write acknowledged before requestTime.
+type recentTimestamp struct {
+	timestamp   protocol.Timestamp
+	requestTime time.Time
+}
+
+type timestampBatcher struct {
+	hasPending       chan struct{}
+	catalogWatermark atomic.Uint64
+	// staleRead is the timestamp that stale reads share until it is too old for one of them.
+	staleRead atomic.Pointer[recentTimestamp]
+
+	mutex sync.Mutex
+	// pending is the batch that callers join. It has not been sent. Nil if no caller waits for it.
+	pending *timestampBatch
+}
+
+// GetTimestamp returns a timestamp that is unique in the cluster, and greater than all that were
+// issued before the call.
+func (c *Client) GetTimestamp(ctx context.Context) (protocol.Timestamp, error) {
+	batch, index := c.timestamps.joinPendingBatch()
+	select {
+	case <-batch.done:
+		if batch.err != nil {
+			return 0, batch.err
+		}
+		return batch.first + protocol.Timestamp(index), nil
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-c.ctx.Done():
+		return 0, ErrUnavailable
+	}
+}
+
+// GetStaleTimestamp returns a timestamp that covers every write acknowledged more than maxStaleness
+// ago. Callers share it, so that replicas have mostly passed its read barrier already. Its age is
+// measured on this node's monotonic clock.
+func (c *Client) GetStaleTimestamp(ctx context.Context, maxStaleness time.Duration) (protocol.Timestamp, error) {
+	// Half of the bound is left for the query's way to and from this node.
+	if shared := c.timestamps.staleRead.Load(); shared != nil && time.Since(shared.requestTime) < maxStaleness/2 {
+		return shared.timestamp, nil
+	}
+	requestTime := time.Now()
+	timestamp, err := c.GetTimestamp(ctx)
+	if err == nil {
+		c.timestamps.staleRead.Store(&recentTimestamp{timestamp: timestamp, requestTime: requestTime})
+	}
+	return timestamp, err
+}
+
+// RaiseCatalogWatermark raises the cluster's catalog watermark to at least timestamp.
+func (c *Client) RaiseCatalogWatermark(ctx context.Context, timestamp protocol.Timestamp) error {
+	_, err := Call(ctx, c, protocol.RaiseCatalogWatermark, &protocol.RaiseCatalogWatermarkRequest{Timestamp: uint64(timestamp)})
+	return err
+}
+
+// CatalogWatermark returns a value that is at least every watermark whose raise completed before
+// the oracle allocated any timestamp that this client has returned.
+func (c *Client) CatalogWatermark() protocol.Timestamp {
+	return protocol.Timestamp(c.timestamps.catalogWatermark.Load())
+}
+
+func (b *timestampBatcher) joinPendingBatch() (batch *timestampBatch, index uint32) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending == nil {
+		b.pending = &timestampBatch{done: make(chan struct{})}
+		b.hasPending <- struct{}{} // Never blocks: the sender receives before it takes the batch.
+	}
+	b.pending.count++
+	return b.pending, b.pending.count - 1
+}
+
+func (b *timestampBatcher) takePendingBatch() *timestampBatch {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	batch := b.pending
+	b.pending = nil
+	return batch
+}
+
+func (c *Client) sendTimestampBatches() {
+	for {
+		select {
+		case <-c.timestamps.hasPending:
+		case <-c.ctx.Done():
+			return
+		}
+		batch := c.timestamps.takePendingBatch()
+		response, err := Call(c.ctx, c, protocol.GetTimestamps, &protocol.GetTimestampsRequest{Count: batch.count})
+		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
+		if response.GetCatalogWatermark() > c.timestamps.catalogWatermark.Load() {
+			c.timestamps.catalogWatermark.Store(response.CatalogWatermark)
+		}
+		close(batch.done)
+	}
+}

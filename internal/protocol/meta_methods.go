@@ -1,0 +1,40 @@
+package protocol
+
+import "tessel/internal/transport"
+
+// AwaitLeadership returns once the called meta node leads in a term above the known one.
+var AwaitLeadership = transport.NewMethod[AwaitLeadershipRequest, AwaitLeadershipResponse]("meta.AwaitLeadership", transport.ClassControl)
+
+// The methods of the meta leader. Each tolerates duplicates. A handler's error means that the node
+// cannot serve as the leader now; definitive refusals are fields of the response.
+var (
+	GetTimestamps         = transport.NewMethod[GetTimestampsRequest, GetTimestampsResponse]("meta.GetTimestamps", transport.ClassControl)
+	Heartbeat             = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("meta.Heartbeat", transport.ClassControl)
+	RaiseCatalogWatermark = transport.NewMethod[RaiseCatalogWatermarkRequest, MetaAck]("meta.RaiseCatalogWatermark", transport.ClassDefault)
+	WatchNodes            = transport.NewMethod[WatchNodesRequest, WatchNodesResponse]("meta.WatchNodes", transport.ClassDefault)
+	WatchRoutes           = transport.NewMethod[WatchRoutesRequest, WatchRoutesResponse]("meta.WatchRoutes", transport.ClassDefault)
+	ListRegions           = transport.NewMethod[ListRegionsRequest, ListRegionsResponse]("meta.ListRegions", transport.ClassDefault)
+	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
+	AllocateRegionIDs     = transport.NewMethod[AllocateRegionIDsRequest, AllocateRegionIDsResponse]("meta.AllocateRegionIDs", transport.ClassDefault)
+	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
+	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
+	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
+)
+
+// PingStore tells a caller with slow requests whether the store still responds.
+var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)
+
+// ID returns the node's ID.
+func (x *Node) ID() NodeID { return NodeID(x.GetNodeId()) }
+
+// Label returns the role's name in commands and system tables.
+func (x NodeRole) Label() string {
+	switch x {
+	case NodeRole_NODE_ROLE_META:
+		return "meta"
+	case NodeRole_NODE_ROLE_GATEWAY:
+		return "gateway"
+	default:
+		return "store"
+	}
+}

@@ -1,0 +1,220 @@
+package routing
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// SpanBatch is the part of a set of spans that goes to one store.
+type SpanBatch struct {
+	Store *Store
+	// Spans keeps the order of the input. Pieces that touch are joined.
+	Spans []keys.Span
+	// RegionCount is the number of regions that Spans overlap, if the input is sorted.
+	RegionCount int
+
+	lastRegion *Region
+}
+
+// RegionItems are the items whose keys lie in one region, in their original order.
+type RegionItems[Item any] struct {
+	Region *Region
+	Items  []Item
+}
+
+// KeyBatch is the part of a list of keyed items that goes to one store.
+type KeyBatch[Item any] struct {
+	Store   *Store
+	Regions []RegionItems[Item]
+}
+
+// ListItems returns the items of all regions.
+func (b KeyBatch[Item]) ListItems() []Item {
+	var items []Item
+	for _, region := range b.Regions {
+		items = append(items, region.Items...)
+	}
+	return items
+}
+
+// GroupSpans cuts the disjoint spans at the cached region boundaries and groups the pieces by the
+// store that ChooseStore returns. The batches and the gaps, which have no route, cover spans exactly.
+func (r *Router) GroupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead, attempt int) (batches []SpanBatch, gaps []keys.Span) {
+	table := r.Snapshot()
+	batchIndexes := map[*Store]int{}
+	for _, span := range spans {
+		for piece, region := range table.Cut(span) {
+			if region == nil {
+				gaps = append(gaps, piece)
+				continue
+			}
+			store := r.ChooseStore(region, replicaRead, attempt)
+			index, ok := batchIndexes[store]
+			if !ok {
+				index, batchIndexes[store] = len(batches), len(batches)
+				batches = append(batches, SpanBatch{Store: store})
+			}
+			batches[index].addPiece(piece, region)
+		}
+	}
+	return batches, gaps
+}
+
+func (b *SpanBatch) addPiece(piece keys.Span, region *Region) {
+	if region != b.lastRegion {
+		b.lastRegion = region
+		b.RegionCount++
+	}
+	if last := len(b.Spans) - 1; last >= 0 && bytes.Equal(b.Spans[last].End, piece.Start) {
+		b.Spans[last].End = piece.End
+	} else {
+		b.Spans = append(b.Spans, piece)
+	}
+}
+
+// groupKeys groups items by region and by store, and returns apart those that have no route.
+func groupKeys[Item any](
+	router *Router, items []Item, getKey func(Item) keys.Key, replicaRead protocol.ReplicaRead, attempt int,
+) (batches []KeyBatch[Item], unrouted []Item) {
+	type position struct{ batchIndex, regionIndex int }
+	table := router.Snapshot()
+	positions := map[*Region]position{}
+	batchIndexes := map[*Store]int{}
+	for len(items) > 0 {
+		region := table.Find(getKey(items[0]))
+		if region == nil {
+			unrouted, items = append(unrouted, items[0]), items[1:]
+			continue
+		}
+		runLength := 1
+		for runLength < len(items) && region.Span.ContainsKey(getKey(items[runLength])) {
+			runLength++
+		}
+		run := items[:runLength:runLength] // A sorted input is grouped without a copy.
+		items = items[runLength:]
+		if known, ok := positions[region]; ok {
+			group := &batches[known.batchIndex].Regions[known.regionIndex]
+			group.Items = append(group.Items, run...)
+			continue
+		}
+		store := router.ChooseStore(region, replicaRead, attempt)
+		index, ok := batchIndexes[store]
+		if !ok {
+			index, batchIndexes[store] = len(batches), len(batches)
+			batches = append(batches, KeyBatch[Item]{Store: store})
+		}
+		positions[region] = position{batchIndex: index, regionIndex: len(batches[index].Regions)}
+		batches[index].Regions = append(batches[index].Regions, RegionItems[Item]{Region: region, Items: run})
+	}
+	return batches, unrouted
+}
+
+// DispatchKeys calls send, concurrently, with one batch for each store, until every item has been
+// accepted. send returns the items to send again, after it has passed the routes of their
+// rejections to UpdateRoutes. If it returns a *StoreError and no items, the whole batch is sent
+// again. Any other error cancels the other calls and is returned once they have ended.
+func DispatchKeys[Item any](
+	ctx context.Context, router *Router, replicaRead protocol.ReplicaRead, items []Item, getKey func(Item) keys.Key,
+	send func(context.Context, KeyBatch[Item]) (rejected []Item, err error),
+) error {
+	return dispatcher[Item, KeyBatch[Item]]{
+		router: router,
+		group: func(items []Item, attempt int) ([]KeyBatch[Item], []Item) {
+			return groupKeys(router, items, getKey, replicaRead, attempt)
+		},
+		listWork: KeyBatch[Item].ListItems,
+		getSpan:  func(item Item) keys.Span { return keys.PointSpan(getKey(item)) },
+		send:     send,
+	}.dispatch(ctx, items, Retry{})
+}
+
+// DispatchSpans is DispatchKeys for disjoint spans. send returns the parts of its batch that are not done.
+func (r *Router) DispatchSpans(
+	ctx context.Context, replicaRead protocol.ReplicaRead, spans []keys.Span,
+	send func(context.Context, SpanBatch) (rejected []keys.Span, err error),
+) error {
+	return dispatcher[keys.Span, SpanBatch]{
+		router: r,
+		group: func(spans []keys.Span, attempt int) ([]SpanBatch, []keys.Span) {
+			return r.GroupSpans(spans, replicaRead, attempt)
+		},
+		listWork: func(batch SpanBatch) []keys.Span { return batch.Spans },
+		getSpan:  func(span keys.Span) keys.Span { return span },
+		send:     send,
+	}.dispatch(ctx, spans, Retry{})
+}
+
+// dispatcher retries the rejected part of each batch by itself, so that it waits for no other batch.
+type dispatcher[Work, Batch any] struct {
+	router   *Router
+	group    func(work []Work, attempt int) (batches []Batch, unrouted []Work)
+	listWork func(Batch) []Work
+	getSpan  func(Work) keys.Span
+	send     func(context.Context, Batch) ([]Work, error)
+}
+
+func (d dispatcher[Work, Batch]) dispatch(ctx context.Context, work []Work, retry Retry) error {
+	batches, unrouted := d.group(work, retry.Attempt)
+	if len(batches) == 1 && len(unrouted) == 0 {
+		return d.sendBatch(ctx, batches[0], retry)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, batch := range batches {
+		group.Go(func() error { return d.sendBatch(ctx, batch, retry) })
+	}
+	if len(unrouted) > 0 {
+		group.Go(func() error { return d.redispatch(ctx, unrouted, retry, nil) })
+	}
+	return group.Wait()
+}
+
+func (d dispatcher[Work, Batch]) sendBatch(ctx context.Context, batch Batch, retry Retry) error {
+	rejected, err := d.send(ctx, batch)
+	if err == nil && len(rejected) == 0 {
+		return nil
+	}
+	sent := d.listWork(batch)
+	if _, isStoreError := errors.AsType[*StoreError](err); err != nil && (!isStoreError || isUnavailable(err)) {
+		if retry.Attempt > 1 && errors.Is(err, ctx.Err()) && !isUnavailable(err) {
+			return d.router.newUnavailableError(d.getSpan(sent[0]), err)
+		}
+		return err
+	}
+	if len(rejected) == 0 {
+		rejected = sent
+	} else if !d.collectKeys(rejected).ContainsSet(d.collectKeys(sent)) {
+		retry = Retry{} // The store has accepted a part, so the rest starts afresh.
+	}
+	return d.redispatch(ctx, rejected, retry, err)
+}
+
+// isUnavailable reports whether err ended a dispatch already, such as one nested in a send function.
+func isUnavailable(err error) bool {
+	_, ok := errors.AsType[*UnavailableError](err)
+	return ok
+}
+
+func (d dispatcher[Work, Batch]) redispatch(ctx context.Context, work []Work, retry Retry, cause error) error {
+	pending := d.collectKeys(work)
+	if pending.IsEmpty() {
+		return nil
+	}
+	if err := retry.Wait(ctx, d.router, pending.Spans(), cause); err != nil {
+		return err
+	}
+	return d.dispatch(ctx, work, retry)
+}
+
+func (d dispatcher[Work, Batch]) collectKeys(work []Work) keys.SpanSet {
+	spans := make([]keys.Span, len(work))
+	for i, item := range work {
+		spans[i] = d.getSpan(item)
+	}
+	return keys.NewSpanSet(spans...)
+}

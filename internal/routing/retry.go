@@ -1,0 +1,103 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// UnavailableTimeout is how long work is retried while none of it is accepted.
+	UnavailableTimeout = 15 * time.Second
+
+	minRetryDelay = 500 * time.Microsecond
+	maxRetryDelay = 100 * time.Millisecond
+	// gapRefreshTimeout bounds a look-up of work that has no route at all.
+	gapRefreshTimeout = 2 * time.Second
+)
+
+var (
+	errRejected = errors.New("its replicas have no leader, or are being changed")
+	errNoRoute  = errors.New("no route is known")
+)
+
+// UnavailableError reports a key range that no replica has served in time.
+type UnavailableError struct {
+	Span keys.Span
+	// Cause is the context's error if the caller's context ended during the retries, and otherwise
+	// describes the last failure.
+	Cause error
+}
+
+func (e *UnavailableError) Error() string {
+	return fmt.Sprintf("key range %s is unavailable: %v", e.Span, e.Cause)
+}
+
+func (e *UnavailableError) Unwrap() error { return e.Cause }
+
+// Retry paces the attempts at one piece of work. The zero value precedes the first attempt.
+type Retry struct {
+	// Attempt is the number of consecutive attempts that failed, as ChooseStore takes it.
+	Attempt      int
+	firstFailure time.Time
+}
+
+// Wait prepares the next attempt at pending, which is not empty: it backs off, and looks up the
+// routes that are missing or probably stale. cause is the error of the last attempt, or nil after a
+// rejection. Wait returns an *UnavailableError once ctx has ended or UnavailableTimeout has passed.
+func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, cause error) error {
+	if r.Attempt == 0 {
+		r.firstFailure = time.Now()
+	} else {
+		// The first retry is immediate, because its rejection usually brought the right route.
+		delay := min(minRetryDelay<<min(r.Attempt, 16), maxRetryDelay)
+		timeutil.Sleep(ctx, delay/2+rand.N(delay/2))
+	}
+	r.Attempt++
+
+	var lookupErr error
+	if gaps := router.Snapshot().findGaps(pending); len(gaps) > 0 {
+		cause, lookupErr = errNoRoute, router.refreshRoutes(ctx, gaps, gapRefreshTimeout)
+	} else if !router.isWatching.Load() && r.Attempt%(leaderHintAttemptCount+1) == 0 {
+		lookupErr = router.refreshRoutes(ctx, pending, refreshTimeout)
+	}
+	if ctx.Err() != nil {
+		return router.newUnavailableError(pending[0], ctx.Err())
+	}
+	if time.Since(r.firstFailure) < UnavailableTimeout {
+		return nil
+	}
+	if cause == nil {
+		cause = errRejected
+	}
+	if lookupErr != nil {
+		// The look-up's own timeout must not pass for the caller's.
+		cause = fmt.Errorf("%w (look-up at meta: %s)", cause, lookupErr.Error())
+	}
+	return router.newUnavailableError(pending[0], cause)
+}
+
+// newUnavailableError names the first region of pending, or pending itself if that has no route.
+func (r *Router) newUnavailableError(pending keys.Span, cause error) error {
+	if region := r.Snapshot().Find(pending.Start); region != nil {
+		pending = region.Span
+	}
+	return &UnavailableError{Span: pending, Cause: cause}
+}
+
+func (t *Table) findGaps(spans []keys.Span) []keys.Span {
+	var gaps []keys.Span
+	for _, span := range spans {
+		for piece, region := range t.Cut(span) {
+			if region == nil {
+				gaps = append(gaps, piece)
+			}
+		}
+	}
+	return gaps
+}

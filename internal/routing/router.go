@@ -1,0 +1,98 @@
+package routing
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/transport"
+)
+
+// refreshTimeout bounds a look-up at meta, so that work with usable routes goes on while meta is down.
+const refreshTimeout = 250 * time.Millisecond
+
+// Router is a cache of the routing table, with the health of the stores. It is safe for concurrent use.
+type Router struct {
+	meta       *metaclient.Client
+	transport  *transport.Client
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// snapshot is an immutable clone of table.
+	snapshot atomic.Pointer[Table]
+	// stores maps a protocol.NodeID to its *Store.
+	stores sync.Map
+	// isWatching is set once meta pushes route changes, which makes look-ups of known regions useless.
+	isWatching atomic.Bool
+
+	mutex sync.Mutex
+	table Table
+}
+
+// NewRouter returns a router that looks up routes at meta when it needs them.
+func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Router {
+	router := &Router{meta: meta, transport: transportClient}
+	router.ctx, router.cancel = context.WithCancel(context.Background())
+	router.snapshot.Store(&Table{})
+	router.goroutines.Go(router.monitorStores)
+	return router
+}
+
+// StartWatch makes the router load the whole routing table and follow its changes. Gateways do so;
+// stores, which are many and use few routes, do not.
+func (r *Router) StartWatch() {
+	r.isWatching.Store(true)
+	r.goroutines.Go(func() {
+		var version uint64
+		for r.ctx.Err() == nil {
+			response, err := metaclient.Call(r.ctx, r.meta, protocol.WatchRoutes, &protocol.WatchRoutesRequest{KnownVersion: version})
+			if err == nil {
+				r.UpdateRoutes(response.Routes)
+				version = response.Version
+			}
+		}
+	})
+}
+
+// Close cancels the calls in flight and stops the router's goroutines.
+func (r *Router) Close() {
+	r.cancel()
+	r.goroutines.Wait()
+}
+
+// Snapshot returns the cached routes. The caller must not modify the table, which never changes.
+func (r *Router) Snapshot() *Table { return r.snapshot.Load() }
+
+// UpdateRoutes caches those of routes that are more recent than the cached ones. The caller must
+// not modify them afterwards.
+func (r *Router) UpdateRoutes(routes []*protocol.RegionRoute) {
+	snapshot := r.Snapshot()
+	if !slices.ContainsFunc(routes, func(route *protocol.RegionRoute) bool { return snapshot.combineWithKnown(route) != nil }) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, route := range routes {
+		r.table.Insert(route)
+	}
+	r.snapshot.Store(r.table.Clone())
+}
+
+// refreshRoutes looks up the routes of spans at meta. After a failure the cache stays as it is.
+func (r *Router) refreshRoutes(ctx context.Context, spans []keys.Span, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	regions, err := r.meta.ListRegions(ctx, spans...)
+	routes := make([]*protocol.RegionRoute, len(regions))
+	for i, region := range regions {
+		routes[i] = region.Route
+	}
+	r.UpdateRoutes(routes)
+	return err
+}
