@@ -1,0 +1,39 @@
+package replication
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tessel/internal/protocol"
+	"tessel/internal/transport"
+)
+
+// Config configures Open.
+type Config struct {
+	NodeID protocol.NodeID
+	// Address is where other nodes reach Server.
+	Address      string
+	Engine       *Engine
+	StateMachine StateMachine
+	Server       *transport.Server
+	Client       *transport.Client
+	// ResolveAddress returns the address of a node, and must not block. It is not needed for a node
+	// that has sent this one a heartbeat.
+	ResolveAddress func(protocol.NodeID) (address string, isKnown bool)
+	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
+	// proposal sets NeedsCommitTimestamp.
+	GetTimestamp func(context.Context) (protocol.Timestamp, error)
+	Logger       *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+
+	// WorkerCount is the size of the worker pool. The default is GOMAXPROCS, within [2, 16].
+	WorkerCount int
+	// SnapshotRate limits the snapshots that the node sends, in bytes a second. The default is 64 MiB.
+	SnapshotRate int
+	// MaxLogSize is the size in bytes up to which a region's log is retained for a replica that lags
+	// or is receiving a snapshot. The default is 64 MiB.
+	MaxLogSize int64
+}

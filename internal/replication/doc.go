@@ -1,0 +1,24 @@
+// Package replication runs the Raft groups of one node over one Pebble database.
+//
+// A Host holds at most one Replica of each region, and the key spans of its replicas never overlap.
+// The caller supplies a StateMachine; the host supplies these guarantees:
+//
+//   - A proposal is applied at most once, on every replica in the same order, and only at the epoch
+//     that it names. A *RejectionError means that it was not applied and never will be.
+//   - After a read at T has passed the barrier (Host.PassBarrier), the replica has applied every
+//     command that was acknowledged before T was issued, and each command that it has not applied
+//     carries a Command.MinCommitTimestamp above T, if it carries one.
+//   - Host.Capture observes the engine and the in-memory state of many replicas between two batches.
+//
+// A follower read of a key span is three calls:
+//
+//	reads := replication.NewReads(host.FindReplicas(span))
+//	host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{})
+//	host.Capture(reads, func() { snapshot = engine.NewSnapshot() })
+//
+// Each Read then has either Err, or the Attributes that belong to snapshot.
+//
+// One goroutine, timer or fsync per region does not scale to thousands of regions a node. So a fixed
+// pool of workers steps all groups, one goroutine syncs all logs, messages travel in batches per node
+// pair, and failure detection is per node pair, which lets an idle region stop all activity.
+package replication
