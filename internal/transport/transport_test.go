@@ -56,7 +56,7 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 	var callers sync.WaitGroup
 	for i := range 200 {
 		callers.Go(func() {
-			request := &protocol.Span{Start: []byte{byte(i)}, End: make([]byte, i*10_000)}
+			request := &protocol.Span{Start: []byte{byte(i)}, End: make([]byte, i*i*10)}
 			response, err := echoMethod.Call(t.Context(), client, address, request)
 			if assert.NoError(t, err) {
 				assert.True(t, request.KeySpan().Equal(response.KeySpan()))

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	_ "embed"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/workload/client"
+)
+
+const (
+	// copyRowCount is the number of rows in one COPY statement.
+	copyRowCount = 10_000
+	// minStripeRowCount is the smallest share of a table that gets its own connection.
+	minStripeRowCount   = 5 * copyRowCount
+	maxCopyAttemptCount = 10
+)
+
+//go:embed schema.sql
+var schemaSQL string
+
+// LoadOptions configures Load.
+type LoadOptions struct {
+	URLs            []string
+	Dataset         Dataset
+	ConnectionCount int
+	// DropsExisting replaces the ledger's tables if they exist. Otherwise existing tables are an error.
+	DropsExisting bool
+	// Progress receives a progress bar.
+	Progress io.Writer
+}
+
+type loader struct {
+	pool      *client.Pool
+	generator *generator
+	isTessel  bool
+	progress  *progressbar.ProgressBar
+}
+
+// Load creates the ledger's tables and fills them. It returns the number of rows loaded.
+func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) {
+	dataset := options.Dataset
+	if err := dataset.validate(); err != nil {
+		return 0, err
+	}
+	if options.ConnectionCount < 1 {
+		return 0, fmt.Errorf("the connection count is %d, but must be at least 1", options.ConnectionCount)
+	}
+	pool, err := client.NewPool(options.URLs, options.ConnectionCount)
+	if err != nil {
+		return 0, err
+	}
+	defer pool.Close()
+	l := &loader{pool: pool, generator: newGenerator(dataset)}
+	if l.isTessel, err = pool.IsTessel(ctx); err != nil {
+		return 0, err
+	}
+	if err := l.createTables(ctx, options.DropsExisting); err != nil {
+		return 0, err
+	}
+
+	rowCount = dataset.MerchantCount + dataset.AccountCount + 3*dataset.TransferCount
+	l.progress = progressbar.NewOptions64(rowCount, progressbar.OptionSetWriter(options.Progress),
+		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"),
+		progressbar.OptionSetWidth(20), progressbar.OptionThrottle(time.Second), progressbar.OptionClearOnFinish(),
+		progressbar.OptionSetDescription("generating"), progressbar.OptionSetRenderBlankState(true))
+	for _, source := range buildTableSources(l.generator) {
+		if err := l.loadTable(ctx, source, int64(options.ConnectionCount)); err != nil {
+			return 0, fmt.Errorf("load table %s: %w", source.name, err)
+		}
+	}
+	return rowCount, pool.Exec(ctx, "INSERT INTO ledger_dataset VALUES ($1, $2, $3, $4, $5)",
+		dataset.Seed, dataset.MerchantCount, dataset.AccountCount, dataset.TransferCount, dataset.EndTime)
+}
+
+func (l *loader) createTables(ctx context.Context, dropsExisting bool) error {
+	statements := schemaSQL
+	if dropsExisting {
+		statements = "DROP TABLE IF EXISTS ledger_dataset, merchants, accounts, transfers, entries;" + statements
+	}
+	if err := l.pool.Exec(ctx, statements); err != nil {
+		return fmt.Errorf("create tables: %w", err)
+	}
+	return nil
+}
+
+// loadTable cuts the table into contiguous stripes and loads each over its own connection.
+func (l *loader) loadTable(ctx context.Context, source tableSource, connectionCount int64) error {
+	l.progress.Describe(source.name)
+	stripeCount := min(connectionCount, source.rowCount/minStripeRowCount+1)
+	getStripeStart := func(stripe int64) int64 { return source.rowCount * stripe / stripeCount }
+	if l.isTessel && stripeCount > 1 {
+		for stripe := int64(1); stripe < stripeCount; stripe++ {
+			values := strings.Split(string(source.appendRow(nil, l.generator, getStripeStart(stripe))), "\t")
+			key := strings.Join(values[:source.keyColumnCount], "', '")
+			if err := l.pool.Exec(ctx, fmt.Sprintf("CALL tessel.split_at('%s', '%s')", source.name, key)); err != nil {
+				return err
+			}
+		}
+		if err := l.pool.Exec(ctx, fmt.Sprintf("CALL tessel.scatter('%s')", source.name)); err != nil {
+			return err
+		}
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	for stripe := range stripeCount {
+		group.Go(func() error { return l.loadStripe(groupCtx, source, getStripeStart(stripe), getStripeStart(stripe+1)) })
+	}
+	if err := group.Wait(); err != nil || l.isTessel {
+		return err
+	}
+	return l.pool.Exec(ctx, "VACUUM ANALYZE "+source.name)
+}
+
+func (l *loader) loadStripe(ctx context.Context, source tableSource, startIndex, endIndex int64) error {
+	g := l.generator.fork(0)
+	var rows []byte
+	for ; startIndex < endIndex; startIndex += copyRowCount {
+		rowCount := min(copyRowCount, endIndex-startIndex)
+		rows = rows[:0]
+		for i := range rowCount {
+			rows = source.appendRow(rows, g, startIndex+i)
+		}
+		if err := l.copyRows(ctx, source.name, rows); err != nil {
+			return err
+		}
+		if err := l.progress.Add64(rowCount); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *loader) copyRows(ctx context.Context, tableName string, rows []byte) error {
+	for attempt := 1; ; attempt++ {
+		err := l.pool.WithConnection(ctx, func(conn *pgxpool.Conn) error {
+			_, err := conn.Conn().PgConn().CopyFrom(ctx, bytes.NewReader(rows), "COPY "+tableName+" FROM STDIN")
+			return err
+		})
+		if client.GetSQLState(err) != sqlStateSerializationFailure || attempt == maxCopyAttemptCount {
+			return err
+		}
+	}
+}

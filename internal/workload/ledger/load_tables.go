@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"fmt"
+	"strconv"
+	"time"
+)
+
+// tableSource generates a table's rows in primary-key order, in COPY's text format.
+type tableSource struct {
+	name     string
+	rowCount int64
+	// appendRow appends the row with the index, which starts at 0.
+	appendRow func(buffer []byte, g *generator, index int64) []byte
+	// keyColumnCount is the number of leading columns that the loader splits the table at.
+	keyColumnCount int
+}
+
+// buildTableSources indexes the dataset's transfers by account, which takes 20 bytes per transfer.
+func buildTableSources(g *generator) []tableSource {
+	balanceChanges := make([]int64, g.AccountCount+1)
+	// entryAccounts holds the credited and the debited account of each transfer.
+	entryAccounts := make([]int32, 2*g.TransferCount)
+	entryOffsets := make([]uint32, g.AccountCount+2)
+	for i := range g.TransferCount {
+		t := g.generateLoadedTransfer(i + 1)
+		balanceChanges[t.MerchantID] += t.Amount
+		balanceChanges[t.DebitAccountID] -= t.Amount
+		entryAccounts[2*i], entryAccounts[2*i+1] = int32(t.MerchantID), int32(t.DebitAccountID)
+		entryOffsets[t.MerchantID+1]++
+		entryOffsets[t.DebitAccountID+1]++
+	}
+	for accountID := range g.AccountCount + 1 {
+		entryOffsets[accountID+1] += entryOffsets[accountID]
+	}
+	// Merchants have the lowest account IDs, so the first half of transferIDs holds the credit
+	// entries, in an order that is also the primary-key order of transfers.
+	transferIDs := make([]int32, len(entryAccounts))
+	for i, accountID := range entryAccounts {
+		transferIDs[entryOffsets[accountID]] = int32(i/2 + 1)
+		entryOffsets[accountID]++
+	}
+
+	return []tableSource{
+		{"merchants", g.MerchantCount, appendMerchant, 1},
+		{"accounts", g.AccountCount, func(buffer []byte, g *generator, index int64) []byte {
+			return appendAccount(buffer, g, index+1, balanceChanges[index+1])
+		}, 1},
+		{"transfers", g.TransferCount, func(buffer []byte, g *generator, index int64) []byte {
+			return appendTransfer(buffer, g.generateLoadedTransfer(int64(transferIDs[index])))
+		}, 2},
+		{"entries", 2 * g.TransferCount, func(buffer []byte, g *generator, index int64) []byte {
+			t := g.generateLoadedTransfer(int64(transferIDs[index]))
+			if index < g.TransferCount {
+				return appendEntry(buffer, t, t.MerchantID, t.Amount)
+			}
+			return appendEntry(buffer, t, t.DebitAccountID, -t.Amount)
+		}, 2},
+	}
+}
+
+func appendMerchant(buffer []byte, g *generator, index int64) []byte {
+	id := index + 1
+	return fmt.Appendf(buffer, "%d\tMerchant %d\t%s\t%s\t%d\n", id, id, g.getCategory(id), g.getCountry(id), g.getRiskTier(id))
+}
+
+func appendAccount(buffer []byte, g *generator, id, balanceChange int64) []byte {
+	kind := "customer"
+	if id <= g.MerchantCount {
+		kind = "merchant"
+	}
+	opening := g.getOpeningBalance(id)
+	return fmt.Appendf(buffer, "%d\t%s\t%s\t%s\t%d\t%d\n", id, kind, getCurrency(id), g.getCountry(id), opening, opening+balanceChange)
+}
+
+// appendKey appends the primary-key columns that transfers and entries share.
+func appendKey(buffer []byte, accountID int64, t transfer) []byte {
+	buffer = append(strconv.AppendInt(buffer, accountID, 10), '\t')
+	buffer = append(time.UnixMicro(t.CreatedAt).UTC().AppendFormat(buffer, time.RFC3339Nano), '\t')
+	return strconv.AppendInt(buffer, t.ID, 10)
+}
+
+func appendTransfer(buffer []byte, t transfer) []byte {
+	cardCountry := t.CardCountry
+	if cardCountry == "" {
+		cardCountry = `\N`
+	}
+	return fmt.Appendf(appendKey(buffer, t.MerchantID, t), "\t%d\t%d\t%d\t%d.%04d\t%s\t%s\t%s\t%s\t%d\t%s\n",
+		t.DebitAccountID, t.MerchantID, t.Amount, t.Fee/numericUnit, t.Fee%numericUnit,
+		t.Currency, t.Channel, t.Status, cardCountry, t.RiskScore, t.Reference[:])
+}
+
+func appendEntry(buffer []byte, t transfer, accountID, amount int64) []byte {
+	buffer = strconv.AppendInt(append(appendKey(buffer, accountID, t), '\t'), amount, 10)
+	return append(append(append(buffer, '\t'), t.Currency...), '\n')
+}

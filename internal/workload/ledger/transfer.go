@@ -1,0 +1,67 @@
+package ledger
+
+import (
+	"context"
+	"math/big"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"tessel/internal/workload/client"
+)
+
+const (
+	sqlStateSerializationFailure = "40001"
+	sqlStateOutcomeUnknown       = "40003"
+	maxTransferAttemptCount      = 10
+)
+
+// commitTransfer sends the transaction as one pipeline, and again after each serialization failure.
+func commitTransfer(ctx context.Context, conn *pgx.Conn, t transfer) (retryCount int, err error) {
+	for {
+		err := conn.SendBatch(ctx, buildTransferBatch(t)).Close()
+		if err == nil {
+			return retryCount, nil
+		}
+		if _, rollbackErr := conn.Exec(ctx, "ROLLBACK"); rollbackErr != nil ||
+			client.GetSQLState(err) != sqlStateSerializationFailure || retryCount+1 == maxTransferAttemptCount {
+			return retryCount, err
+		}
+		retryCount++
+	}
+}
+
+func buildTransferBatch(t transfer) *pgx.Batch {
+	createdAt := time.UnixMicro(t.CreatedAt)
+	fee := pgtype.Numeric{Int: big.NewInt(t.Fee), Exp: -numericScale, Valid: true}
+	cardCountry := pgtype.Text{String: t.CardCountry, Valid: t.CardCountry != ""}
+	batch := &pgx.Batch{}
+	batch.Queue("BEGIN")
+	batch.Queue("UPDATE accounts SET balance = balance - $1 WHERE account_id = $2", t.Amount, t.DebitAccountID)
+	batch.Queue("UPDATE accounts SET balance = balance + $1 WHERE account_id = $2", t.Amount, t.MerchantID)
+	batch.Queue("INSERT INTO transfers VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13)",
+		t.MerchantID, createdAt, t.ID, t.DebitAccountID, t.MerchantID, t.Amount, fee,
+		t.Currency, t.Channel, t.Status, cardCountry, t.RiskScore, string(t.Reference[:]))
+	batch.Queue("INSERT INTO entries VALUES ($1, $2, $3, 0 - $4::bigint, $5), ($6, $2, $3, $4, $5)",
+		t.DebitAccountID, createdAt, t.ID, t.Amount, t.Currency, t.MerchantID)
+	batch.Queue("COMMIT")
+	return batch
+}
+
+// classifyOutcome returns what the result of commitTransfer says about the transaction.
+func classifyOutcome(err error) outcome {
+	switch state := client.GetSQLState(err); {
+	case err == nil:
+		return outcomeCommitted
+	case pgconn.SafeToRetry(err):
+		return outcomeFailed
+	// Class 57P reports a server that is shutting down, possibly after the commit.
+	case state == "" || state == sqlStateOutcomeUnknown || strings.HasPrefix(state, "57P"):
+		return outcomeUnknown
+	default:
+		return outcomeFailed
+	}
+}
