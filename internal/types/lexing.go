@@ -50,3 +50,12 @@ func newSyntaxError(t Type, text string) *sqlerror.Error {
 	}
 	return sqlerror.New(code, `invalid input syntax for type %s: "%s"`, t.WithoutModifier(), text)
 }
+
+// cutLetters splits text after its leading ASCII letters.
+func cutLetters(text string) (letters, rest string) {
+	length := 0
+	for length < len(text) && (text[length]|0x20)-'a' <= 'z'-'a' {
+		length++
+	}
+	return text[:length], text[length:]
+}

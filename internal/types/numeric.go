@@ -356,3 +356,19 @@ func (n Numeric) fitPrecision(precision, scale int) (Numeric, error) {
 	return n, sqlerror.New(sqlerror.NumericValueOutOfRange, "numeric field overflow").WithDetail(
 		"A field with precision %d, scale %d must round to an absolute value less than 10^%d.", precision, scale, precision-scale)
 }
+
+// Shift returns n * 10^digits exactly, by moving the decimal point.
+func (n Numeric) Shift(digits int) Numeric {
+	switch scale := n.Scale() - digits; {
+	case n.IsNaN():
+		return n
+	case scale >= 0:
+		n.scale = int32(scale)
+		return n
+	case -scale <= MaxFixedScale:
+		n.scale = 0
+		return n.Multiply(NumericFromInt(powersOfTen[-scale]))
+	default:
+		return NumericFromBig(n.Coefficient(), scale)
+	}
+}

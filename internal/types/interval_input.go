@@ -1,0 +1,159 @@
+package types
+
+import (
+	"math"
+	"strconv"
+	"strings"
+
+	"tessel/internal/sqlerror"
+)
+
+// intervalParser sums the fields of an interval.
+type intervalParser struct {
+	months, days, microseconds int64
+	// seenUnits has one bit per Unit, because a unit may occur only once.
+	seenUnits   uint16
+	hasOverflow bool
+}
+
+// ParseInterval parses PostgreSQL's formats ("1 day 02:03:04", "1-2", "3 hours
+// ago") and ISO 8601 durations with designators ("P1DT2H"). A number without a
+// unit has defaultUnit, which is UnitSecond unless the type names a field.
+func ParseInterval(text string, defaultUnit Unit) (Interval, error) {
+	var parser intervalParser
+	var ok bool
+	if duration, isISO := strings.CutPrefix(trimSpace(text), "P"); isISO {
+		ok = parser.parseISO(duration)
+	} else {
+		ok = parser.parseFields(strings.TrimPrefix(trimSpace(text), "@"), defaultUnit)
+	}
+	if !ok || parser.seenUnits == 0 {
+		return Interval{}, newSyntaxError(IntervalType, text)
+	}
+	interval, err := MakeInterval(parser.months, parser.days, parser.microseconds)
+	if err != nil || parser.hasOverflow {
+		return Interval{}, sqlerror.New(sqlerror.IntervalFieldOverflow, `interval field value out of range: "%s"`, text)
+	}
+	return interval, nil
+}
+
+// quantity is a decimal number. Both parts have the sign of the number.
+type quantity struct {
+	whole    int64
+	fraction float64
+}
+
+func (p *intervalParser) cutQuantity(text string) (value quantity, rest string, ok bool) {
+	unsigned, isNegative := cutSign(text)
+	digits, rest := cutDigits(trimSpace(unsigned))
+	var fractionDigits string
+	if strings.HasPrefix(rest, ".") {
+		fractionDigits, rest = cutDigits(rest[1:])
+		value.fraction, _ = strconv.ParseFloat("0."+fractionDigits, 64)
+	}
+	var err error
+	if value.whole, err = strconv.ParseInt("0"+digits, 10, 64); err != nil {
+		p.hasOverflow = true
+	}
+	if isNegative {
+		value = quantity{-value.whole, -value.fraction}
+	}
+	return value, rest, digits != "" || fractionDigits != ""
+}
+
+func (p *intervalParser) accumulate(total *int64, count, length int64) {
+	product, isProductValid := MultiplyInts(count, length)
+	sum, isSumValid := AddInts(*total, product)
+	*total, p.hasOverflow = sum, p.hasOverflow || !isProductValid || !isSumValid
+}
+
+// add adds value units, and returns false if the unit occurred before.
+func (p *intervalParser) add(value quantity, unit Unit) bool {
+	length := unit.Length()
+	p.accumulate(&p.months, value.whole, int64(length.Months))
+	p.accumulate(&p.days, value.whole, int64(length.Days))
+	p.accumulate(&p.microseconds, value.whole, length.Microseconds)
+	days := value.fraction * float64(length.Days)
+	if unit == UnitMonth {
+		days = value.fraction * DaysPerMonth
+	} else {
+		p.accumulate(&p.months, int64(math.RoundToEven(value.fraction*float64(length.Months))), 1)
+	}
+	wholeDays, dayFraction := math.Modf(days)
+	p.accumulate(&p.days, int64(wholeDays), 1)
+	microseconds := dayFraction*MicrosecondsPerDay + value.fraction*float64(length.Microseconds)
+	// Half a microsecond rounds toward zero.
+	p.accumulate(&p.microseconds, int64(math.Copysign(math.Ceil(math.Abs(microseconds)-0.5), microseconds)), 1)
+	isFirst := p.seenUnits&(1<<unit) == 0
+	p.seenUnits |= 1 << unit
+	return isFirst
+}
+
+func (p *intervalParser) parseFields(text string, defaultUnit Unit) bool {
+	for ok := true; ok; {
+		text = strings.TrimLeft(text, " \t\r\n,")
+		if text == "" {
+			return true
+		}
+		if strings.EqualFold(text, "ago") {
+			p.hasOverflow = p.hasOverflow || p.microseconds == math.MinInt64
+			p.months, p.days, p.microseconds = -p.months, -p.days, -p.microseconds
+			return true
+		}
+		text, ok = p.parseField(text, defaultUnit)
+	}
+	return false
+}
+
+func (p *intervalParser) parseField(text string, defaultUnit Unit) (rest string, ok bool) {
+	unsigned, isNegative := cutSign(text)
+	sign := int64(1)
+	if isNegative {
+		sign = -1
+	}
+	if clock, microseconds, rest, isClock := cutClock(unsigned); isClock {
+		p.hasOverflow = p.hasOverflow || clock[1] > 59 || clock[2] > 60
+		return rest, p.add(quantity{whole: sign * clock[0]}, UnitHour) && p.add(quantity{whole: sign * clock[1]}, UnitMinute) &&
+			p.add(quantity{whole: sign * clock[2]}, UnitSecond) && p.add(quantity{whole: sign * microseconds}, UnitMicrosecond)
+	}
+	value, rest, ok := p.cutQuantity(text)
+	if !ok {
+		return "", false
+	}
+	if strings.HasPrefix(rest, "-") {
+		months, rest, ok := p.cutQuantity(rest[1:])
+		p.hasOverflow = p.hasOverflow || months.whole >= MonthsPerYear
+		return rest, ok && p.add(value, UnitYear) && p.add(quantity{whole: sign * months.whole}, UnitMonth)
+	}
+	name, rest := cutLetters(trimSpace(rest))
+	if name != "" {
+		unit, ok := LookupUnit(name)
+		return rest, ok && unit != UnitQuarter && p.add(value, unit)
+	}
+	if strings.Contains(rest, ":") {
+		defaultUnit = UnitDay
+	}
+	return rest, p.add(value, defaultUnit)
+}
+
+func (p *intervalParser) parseISO(text string) bool {
+	datePart, timePart, _ := strings.Cut(text, "T")
+	return p.parseDesignated(datePart, "YMWD", UnitYear, UnitMonth, UnitWeek, UnitDay) &&
+		p.parseDesignated(timePart, "HMS", UnitHour, UnitMinute, UnitSecond)
+}
+
+// parseDesignated parses numbers that are each followed by one of designators.
+func (p *intervalParser) parseDesignated(text, designators string, units ...Unit) bool {
+	for text != "" {
+		value, rest, ok := p.cutQuantity(text)
+		if !ok || rest == "" {
+			return false
+		}
+		index := strings.IndexByte(designators, rest[0])
+		if index < 0 || !p.add(value, units[index]) {
+			return false
+		}
+		text = rest[1:]
+	}
+	return true
+}
