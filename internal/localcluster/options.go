@@ -1,0 +1,125 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pbnjay/memory"
+
+	"tessel/internal/server"
+)
+
+// portsPerNode is the number of consecutive ports of a node: its service, then HTTP.
+const portsPerNode = 2
+
+// memoryPercentages divides Options.MemoryLimit among the roles.
+var memoryPercentages = map[Role]int64{RoleGateway: 20, RoleMeta: 5, RoleStore: 75}
+
+// Options is the shape of a cluster.
+type Options struct {
+	StoreCount   int           `json:"stores"`
+	GatewayCount int           `json:"gateways"`
+	MetaCount    int           `json:"metas"`
+	BasePort     int           `json:"base_port"`
+	RegionSize   int64         `json:"region_size_bytes"`
+	Retention    time.Duration `json:"retention_nanoseconds"`
+	// MemoryLimit is the memory of all nodes together, in bytes. With 0, it is 70% of the machine's.
+	MemoryLimit int64 `json:"memory_limit_bytes"`
+}
+
+// NewOptions returns the default options.
+func NewOptions() Options {
+	return Options{
+		StoreCount: 3, GatewayCount: 1, MetaCount: 3, BasePort: 7432,
+		RegionSize: server.DefaultRegionSize, Retention: server.DefaultRetention,
+	}
+}
+
+func (o Options) getNodeCounts() map[Role]int {
+	return map[Role]int{RoleGateway: o.GatewayCount, RoleMeta: o.MetaCount, RoleStore: o.StoreCount}
+}
+
+func (o Options) getPortCount() int { return portsPerNode * (o.StoreCount + o.GatewayCount + o.MetaCount) }
+
+func (o Options) validate() error {
+	for role, count := range o.getNodeCounts() {
+		if count < 1 || count > math.MaxUint16 {
+			return fmt.Errorf("the number of %s nodes is %d, but must be from 1 to %d", role, count, math.MaxUint16)
+		}
+	}
+	switch lastPort := o.BasePort + o.getPortCount() - 1; {
+	case o.BasePort < 1 || lastPort > math.MaxUint16:
+		return fmt.Errorf("the cluster needs the ports %d to %d, but valid ports are 1 to %d", o.BasePort, lastPort, math.MaxUint16)
+	case o.RegionSize < server.MinRegionSize:
+		return fmt.Errorf("the region size is %d bytes, but must be at least %d", o.RegionSize, server.MinRegionSize)
+	case o.Retention < server.MinRetention:
+		return fmt.Errorf("the retention is %s, but must be at least %s", o.Retention, server.MinRetention)
+	}
+	return nil
+}
+
+// ChooseFreePorts sets BasePort to the start of a range of ports that are not in use.
+func (o *Options) ChooseFreePorts() error {
+	// The range lies below the ports that Linux and macOS give to outgoing connections.
+	const firstPort, lastPort, attemptCount = 10_000, 20_000, 100
+	var err error
+	for range attemptCount {
+		o.BasePort, err = firstPort+rand.IntN(lastPort-firstPort), nil
+		for _, node := range o.buildNodes("") {
+			err = errors.Join(err, node.checkPorts())
+		}
+		if err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// buildNodes lists the gateways first, so that BasePort is the first gateway's SQL port.
+func (o Options) buildNodes(directory string) (nodes []*Node) {
+	for _, role := range []Role{RoleGateway, RoleMeta, RoleStore} {
+		for index := range o.getNodeCounts()[role] {
+			node := &Node{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role}
+			port := o.BasePort + portsPerNode*len(nodes)
+			node.DataDir = filepath.Join(directory, node.Name)
+			node.Address = fmt.Sprintf("127.0.0.1:%d", port)
+			node.HTTPURL = fmt.Sprintf("%s127.0.0.1:%d", httpScheme, port+1)
+			if role == RoleGateway {
+				node.SQLURL = "postgres://tessel@" + node.Address + "/tessel?sslmode=disable"
+			}
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// getArguments returns the command line of the node's process.
+func (c *Cluster) getArguments(node *Node) []string {
+	var metaAddresses []string
+	for _, other := range c.Nodes {
+		if other.Role == RoleMeta {
+			metaAddresses = append(metaAddresses, other.Address)
+		}
+	}
+	totalMemory := c.Options.MemoryLimit
+	if totalMemory == 0 {
+		totalMemory = int64(memory.TotalMemory()) / 100 * 70
+	}
+	memoryLimit := totalMemory / 100 * memoryPercentages[node.Role] / int64(c.Options.getNodeCounts()[node.Role])
+	arguments := []string{
+		string(node.Role), "--name", node.Name, "--data-dir", node.DataDir, "--listen", node.Address,
+		"--http-listen", node.getHTTPAddress(), "--join", strings.Join(metaAddresses, ","),
+		"--memory-limit", strconv.FormatInt(max(memoryLimit, server.MinMemoryLimit), 10),
+	}
+	if node.Role == RoleMeta {
+		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),
+			"--retention", c.Options.Retention.String(), "--initial-stores", strconv.Itoa(c.Options.StoreCount))
+	}
+	return arguments
+}
