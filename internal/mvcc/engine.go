@@ -1,0 +1,110 @@
+package mvcc
+
+import (
+	"errors"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// Version is one committed state of a row.
+type Version struct {
+	Key       keys.Key
+	Value     []byte
+	CommitTS  protocol.Timestamp
+	IsDeleted bool
+}
+
+// Observer follows the changes of an Engine. Its methods are called concurrently for different
+// regions, delay the apply loop, and must not retain their arguments.
+type Observer interface {
+	// ObserveVersions reports versions of one region after they are in Pebble and before their locks
+	// disappear from new snapshots. The versions of a key may arrive in any order. A version
+	// replaces an earlier one with the same Key and CommitTS. Garbage collection is not reported.
+	ObserveVersions(versions []Version)
+	// InvalidateSpan reports that the versions in span change, or have changed, without being reported.
+	InvalidateSpan(span keys.Span)
+}
+
+type noObserver struct{}
+
+func (noObserver) ObserveVersions([]Version) {}
+func (noObserver) InvalidateSpan(keys.Span)  {}
+
+// Engine holds the data regions of one store, as their replication.StateMachine. It is safe for concurrent use.
+type Engine struct {
+	db       *pebble.DB
+	observer Observer
+	hashSeed maphash.Seed
+
+	mutex   sync.RWMutex
+	regions map[protocol.RegionID]*region
+}
+
+// NewEngine returns an engine without regions. db must have NewComparer's key order. observer may be nil.
+func NewEngine(db *pebble.DB, observer Observer) *Engine {
+	if observer == nil {
+		observer = noObserver{}
+	}
+	return &Engine{db: db, observer: observer, hashSeed: maphash.MakeSeed(), regions: map[protocol.RegionID]*region{}}
+}
+
+func (e *Engine) getRegion(id protocol.RegionID) *region {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.regions[id]
+}
+
+func (e *Engine) listRegions() []*region {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return slices.AppendSeq(make([]*region, 0, len(e.regions)), maps.Values(e.regions))
+}
+
+// ListRegions returns the bounds of the loaded regions in key order.
+func (e *Engine) ListRegions() []RegionSpan {
+	var bounds []RegionSpan
+	for _, loaded := range e.listRegions() {
+		bounds = append(bounds, loaded.RegionSpan)
+	}
+	slices.SortFunc(bounds, func(a, b RegionSpan) int { return keys.CompareStarts(a.Span, b.Span) })
+	return bounds
+}
+
+func (e *Engine) replaceRegions(removed []*region, added ...*region) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, old := range removed {
+		old.retire()
+		if e.regions[old.RegionID] == old {
+			delete(e.regions, old.RegionID)
+		}
+	}
+	for _, created := range added {
+		if old := e.regions[created.RegionID]; old != nil {
+			old.retire()
+		}
+		e.regions[created.RegionID] = created
+	}
+}
+
+// visitRecords calls visit for the records of span in one keyspace, in storage order, until it fails.
+func visitRecords(reader pebble.Reader, space keyspace, span keys.Span, visit func(storageKey, value []byte) error) error {
+	iterator, err := reader.NewIter(space.newIterOptions(span))
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}

@@ -1,0 +1,224 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"sync/atomic"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// maxCollectKeyCount bounds the deletions of one Collect command.
+const maxCollectKeyCount = 2048
+
+// minTimestamp is the lowest timestamp that was reported since the last reset.
+type minTimestamp struct{ value atomic.Uint64 }
+
+func (m *minTimestamp) get() protocol.Timestamp { return protocol.Timestamp(m.value.Load()) }
+
+func (m *minTimestamp) reset() { m.value.Store(uint64(protocol.MaxTimestamp)) }
+
+func (m *minTimestamp) lowerTo(ts protocol.Timestamp) {
+	for current := m.value.Load(); uint64(ts) < current && !m.value.CompareAndSwap(current, uint64(ts)); {
+		current = m.value.Load()
+	}
+}
+
+func (m *minTimestamp) lowerToUnlessZero(ts protocol.Timestamp) {
+	if ts != 0 {
+		m.lowerTo(ts)
+	}
+}
+
+// Collection describes one round of garbage collection.
+type Collection struct {
+	// SafePoint is the lowest timestamp that stays readable. No lock at or below it may be left.
+	SafePoint protocol.Timestamp
+	// OutcomeHorizon is a safe point at or below which the whole cluster has no lock of a committed transaction.
+	OutcomeHorizon protocol.Timestamp
+	DroppedSpans   []keys.Span
+}
+
+// collector turns the garbage of one region into Collect commands.
+type collector struct {
+	Collection
+	engine  *Engine
+	region  *region
+	propose func(*protocol.Collect) error
+	command protocol.Collect
+}
+
+// CollectGarbage finds the garbage of a region and passes it to propose, in commands that must be
+// applied in order. It reads and proposes nothing for a region that has no garbage.
+func (e *Engine) CollectGarbage(id protocol.RegionID, collection Collection, propose func(*protocol.Collect) error) error {
+	c := collector{Collection: collection, engine: e, region: e.getRegion(id), propose: propose}
+	if c.region == nil {
+		return nil
+	}
+	err := c.collectDroppedSpans()
+	if err == nil {
+		err = c.collectIfDue(&c.region.versionGarbageTS, c.SafePoint, c.collectVersions)
+	}
+	if err == nil {
+		err = c.collectIfDue(&c.region.outcomeGarbageTS, c.OutcomeHorizon, c.collectOutcomes)
+	}
+	return err
+}
+
+// collectIfDue runs collect, which returns the lowest timestamp at which a record that it kept
+// becomes garbage, unless garbageTS shows that nothing is garbage at limit.
+func (c *collector) collectIfDue(garbageTS *minTimestamp, limit protocol.Timestamp, collect func() (protocol.Timestamp, error)) error {
+	previous := garbageTS.get()
+	if previous > limit {
+		return nil
+	}
+	garbageTS.reset()
+	next, err := collect()
+	if err == nil {
+		err = c.flush()
+	}
+	if err != nil {
+		next = previous
+	}
+	garbageTS.lowerTo(next)
+	// The regions that a concurrent split or merge created may have inherited the reset value.
+	if c.region.isRetired.Load() {
+		for _, successor := range c.engine.listRegions() {
+			if successor.Span.Overlaps(c.region.Span) {
+				successor.versionGarbageTS.lowerTo(0)
+				successor.outcomeGarbageTS.lowerTo(0)
+			}
+		}
+	}
+	return err
+}
+
+func (c *collector) deleteRecord(storageKey []byte, freedBytes int64) error {
+	c.command.StorageKeys = append(c.command.StorageKeys, bytes.Clone(storageKey))
+	c.command.FreedBytes += freedBytes
+	if len(c.command.StorageKeys) < maxCollectKeyCount {
+		return nil
+	}
+	return c.flush()
+}
+
+func (c *collector) flush() error {
+	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 {
+		return nil
+	}
+	c.command.SafePoint = uint64(c.SafePoint)
+	defer c.command.Reset()
+	return c.propose(&c.command)
+}
+
+func (c *collector) collectDroppedSpans() error {
+	for _, dropped := range c.DroppedSpans {
+		if dropped = dropped.Intersect(c.region.Span); dropped.IsEmpty() {
+			continue
+		}
+		sizeBytes, err := c.engine.MeasureSpan(dropped)
+		if err != nil {
+			return err
+		}
+		if sizeBytes > 0 {
+			c.command.DroppedSpans = append(c.command.DroppedSpans, protocol.NewSpan(dropped))
+			c.command.FreedBytes += sizeBytes
+		}
+	}
+	return c.flush()
+}
+
+// collectVersions deletes, for each key, the versions behind the newest one at or below the safe point.
+// If that one is a deletion, it is deleted last, so that no crash or failure uncovers an older row.
+func (c *collector) collectVersions() (protocol.Timestamp, error) {
+	nextGarbageTS := protocol.MaxTimestamp
+	var currentKey, deletionKey []byte
+	var newerCommitTS protocol.Timestamp // Of the previous version of currentKey, or 0.
+	finishKey := func() error {
+		storageKey := deletionKey
+		if deletionKey = nil; storageKey == nil {
+			return nil
+		}
+		return c.deleteRecord(storageKey, getVersionSize(storageKey, []byte{byte(KindDelete)}))
+	}
+	err := visitRecords(c.engine.db, versionKeyspace, c.region.Span, func(storageKey, stored []byte) (err error) {
+		key, commitTS := decodeStorageKey(storageKey)
+		if !bytes.Equal(key, currentKey) {
+			currentKey, newerCommitTS, err = append(currentKey[:0], key...), 0, finishKey()
+		}
+		// A version is garbage once the next newer one is visible, and a deletion once it is visible itself.
+		garbageTS := newerCommitTS
+		isShadowed := newerCommitTS != 0 && newerCommitTS <= c.SafePoint
+		if newerCommitTS = commitTS; isDeletion(stored) {
+			garbageTS = commitTS
+		}
+		switch {
+		case isShadowed:
+			err = errors.Join(err, c.deleteRecord(storageKey, getVersionSize(storageKey, stored)))
+		case garbageTS > c.SafePoint:
+			nextGarbageTS = min(nextGarbageTS, garbageTS)
+		case garbageTS != 0:
+			deletionKey = bytes.Clone(storageKey)
+		}
+		return err
+	})
+	if err == nil {
+		err = finishKey()
+	}
+	return nextGarbageTS, err
+}
+
+func (c *collector) collectOutcomes() (protocol.Timestamp, error) {
+	nextGarbageTS := protocol.MaxTimestamp
+	err := visitRecords(c.engine.db, outcomeKeyspace, c.region.Span, func(storageKey, value []byte) error {
+		_, startTS := decodeStorageKey(storageKey)
+		garbageTS := max(startTS, decodeTimestamp(value))
+		if garbageTS <= c.OutcomeHorizon {
+			return c.deleteRecord(storageKey, 0)
+		}
+		nextGarbageTS = min(nextGarbageTS, garbageTS)
+		return nil
+	})
+	return nextGarbageTS, err
+}
+
+func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
+	if !m.containsGarbage(collect) {
+		return Result{Status: StatusInvalid}, nil
+	}
+	attributes := &m.batch.Attributes
+	attributes.GCSafePoint = max(attributes.GCSafePoint, protocol.Timestamp(collect.GetSafePoint()))
+	attributes.SizeBytes = max(attributes.SizeBytes-collect.GetFreedBytes(), 0)
+	for _, storageKey := range collect.GetStorageKeys() {
+		if err := m.batch.Delete(storageKey, nil); err != nil {
+			return Result{}, err
+		}
+	}
+	for _, dropped := range protocol.KeySpans(collect.GetDroppedSpans()) {
+		m.clearedSpans = append(m.clearedSpans, dropped)
+		bounds := versionKeyspace.encodeSpan(dropped)
+		if err := m.batch.DeleteRange(bounds.Start, bounds.End, nil); err != nil {
+			return Result{}, err
+		}
+	}
+	return Result{}, nil
+}
+
+// containsGarbage reports whether everything that collect deletes belongs to the region.
+func (m *machine) containsGarbage(collect *protocol.Collect) bool {
+	for _, storageKey := range collect.GetStorageKeys() {
+		if getPrefixLength(storageKey) == len(storageKey) || keyspace(storageKey[0]) == lockKeyspace {
+			return false
+		}
+		if key, _ := decodeStorageKey(storageKey); !m.region.Span.ContainsKey(key) {
+			return false
+		}
+	}
+	for _, dropped := range protocol.KeySpans(collect.GetDroppedSpans()) {
+		if dropped.IsEmpty() || !m.region.Span.Contains(dropped) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,153 @@
+package mvcc
+
+import (
+	"errors"
+	"fmt"
+	"hash/maphash"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+)
+
+// Status is the result of a command or the state of a transaction.
+type Status = protocol.CommandStatus
+
+// The statuses; protocol.CommandStatus describes them.
+const (
+	StatusOK             = protocol.CommandStatus_COMMAND_STATUS_OK
+	StatusPending        = protocol.CommandStatus_COMMAND_STATUS_PENDING
+	StatusCommitted      = protocol.CommandStatus_COMMAND_STATUS_COMMITTED
+	StatusRolledBack     = protocol.CommandStatus_COMMAND_STATUS_ROLLED_BACK
+	StatusBelowSafePoint = protocol.CommandStatus_COMMAND_STATUS_BELOW_SAFE_POINT
+	StatusLocked         = protocol.CommandStatus_COMMAND_STATUS_LOCKED
+	StatusWriteConflict  = protocol.CommandStatus_COMMAND_STATUS_WRITE_CONFLICT
+	StatusDuplicateKey   = protocol.CommandStatus_COMMAND_STATUS_DUPLICATE_KEY
+	StatusOverflow       = protocol.CommandStatus_COMMAND_STATUS_OVERFLOW
+	StatusIncomplete     = protocol.CommandStatus_COMMAND_STATUS_INCOMPLETE
+	StatusInvalid        = protocol.CommandStatus_COMMAND_STATUS_INVALID
+)
+
+// Result is what applying a protocol.Command returns to its proposer.
+type Result struct {
+	Status Status
+	// Key is the key that failed a prewrite.
+	Key keys.Key
+	// CommitTS is set with StatusCommitted.
+	CommitTS protocol.Timestamp
+}
+
+// machine is the replication.RegionMachine of one replica.
+type machine struct {
+	engine *Engine
+	region *region
+
+	// batch and index belong to the command that is being applied.
+	batch *replication.ApplyBatch
+	index uint64
+
+	// The effects of the current batch, for Publish.
+	resolvedGroups   []*lockGroup
+	versions         []Version
+	clearedSpans     []keys.Span
+	versionGarbageTS protocol.Timestamp // 0 if none.
+	outcomeGarbageTS protocol.Timestamp // 0 if none.
+
+	keyBuffer []byte
+}
+
+func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command) (any, error) {
+	m.batch, m.index = batch, entry.Index
+	if m.region.recentWrites.floorIndex == 0 {
+		m.region.recentWrites.floorIndex = max(entry.Index-1, 1)
+	}
+	var command protocol.Command
+	if err := command.UnmarshalVT(entry.Data); err != nil {
+		return nil, fmt.Errorf("decode the command at index %d of region %d: %w", entry.Index, m.region.RegionID, err)
+	}
+	switch operation := command.GetOperation().(type) {
+	case *protocol.Command_Prewrite:
+		return m.applyPrewrite(operation.Prewrite)
+	case *protocol.Command_Commit:
+		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), entry.MinCommitTimestamp)
+		return m.applyCommit(NewTransaction(operation.Commit.GetTransaction()), commitTS)
+	case *protocol.Command_Rollback:
+		return m.applyRollback(operation.Rollback)
+	case *protocol.Command_ExtendLock:
+		return m.applyExtendLock(operation.ExtendLock)
+	case *protocol.Command_Resolve:
+		return m.applyResolve(operation.Resolve.GetResolutions())
+	case *protocol.Command_Collect:
+		return m.applyCollect(operation.Collect)
+	default:
+		return Result{Status: StatusInvalid}, nil
+	}
+}
+
+func (m *machine) Publish() {
+	if len(m.versions) > 0 {
+		m.engine.observer.ObserveVersions(m.versions)
+	}
+	for _, span := range m.clearedSpans {
+		m.engine.observer.InvalidateSpan(span)
+	}
+	published := m.region
+	published.versionGarbageTS.lowerToUnlessZero(m.versionGarbageTS)
+	published.outcomeGarbageTS.lowerToUnlessZero(m.outcomeGarbageTS)
+
+	published.mutex.Lock()
+	for _, group := range m.resolvedGroups {
+		published.locks.remove(group)
+	}
+	if len(m.resolvedGroups) > 0 {
+		published.notifyWaitersLocked()
+	}
+	published.publishedIndex = max(published.publishedIndex, m.index)
+	published.mutex.Unlock()
+
+	// An idle replica keeps no buffers.
+	*m = machine{engine: m.engine, region: m.region}
+}
+
+// recordWrite notes that the current command wrote a version or an outcome for key.
+func (m *machine) recordWrite(key keys.Key) {
+	m.region.recentWrites.add(m.index, m.engine.hashKey(key))
+}
+
+func (e *Engine) hashKey(key keys.Key) uint64 { return maphash.Bytes(e.hashSeed, key) }
+
+// readOutcome returns StatusCommitted, StatusRolledBack or, without a record, StatusPending.
+func readOutcome(reader pebble.Reader, transaction Transaction) (Result, error) {
+	value, closer, err := reader.Get(outcomeKeyspace.appendKey(nil, transaction.PrimaryKey, transaction.StartTS))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return Result{Status: StatusPending}, nil
+	}
+	if err != nil {
+		return Result{}, err
+	}
+	return newOutcome(decodeTimestamp(value)), closer.Close()
+}
+
+// newOutcome returns the outcome of a transaction that committed at commitTS, or rolled back if it is 0.
+func newOutcome(commitTS protocol.Timestamp) Result {
+	if commitTS == 0 {
+		return Result{Status: StatusRolledBack}
+	}
+	return Result{Status: StatusCommitted, CommitTS: commitTS}
+}
+
+// ReadOutcome returns the outcome that this store has recorded for the transaction, whose primary key
+// lies in the region, or StatusPending. A decided outcome is final on any replica at any time.
+func (e *Engine) ReadOutcome(regionID protocol.RegionID, transaction Transaction) (Result, error) {
+	if primary := e.getRegion(regionID); primary != nil {
+		primary.mutex.RLock()
+		isLocked := primary.locks.findPrimaryGroup(transaction) != nil
+		primary.mutex.RUnlock()
+		if isLocked && !primary.isRetired.Load() {
+			return Result{Status: StatusPending}, nil
+		}
+	}
+	return readOutcome(e.db, transaction)
+}

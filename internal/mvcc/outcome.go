@@ -1,0 +1,151 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"tessel/internal/protocol"
+)
+
+// MaxResolveBytes is the size of mutations after which one command resolves no further lock group.
+// It bounds how long a large transaction delays the region's other commands and its read barriers.
+const MaxResolveBytes = 512 << 10
+
+// A transaction's primary lock is present only while it has no outcome record: the record is written
+// together with the lock's resolution, and a prewrite of the primary key is refused after it.
+
+func (m *machine) applyCommit(transaction Transaction, commitTS protocol.Timestamp) (Result, error) {
+	if commitTS <= transaction.StartTS {
+		return Result{Status: StatusInvalid}, nil
+	}
+	return m.decideOutcome(transaction, func(primary *lockGroup) Result {
+		if primary == nil {
+			return newOutcome(0)
+		}
+		return newOutcome(commitTS)
+	})
+}
+
+func (m *machine) applyRollback(rollback *protocol.Rollback) (Result, error) {
+	return m.decideOutcome(NewTransaction(rollback.GetTransaction()), func(primary *lockGroup) Result {
+		if primary != nil && rollback.GetCurrentTs() != 0 && primary.expiryTS.Load() > rollback.GetCurrentTs() {
+			return Result{Status: StatusPending}
+		}
+		return newOutcome(0)
+	})
+}
+
+// decideOutcome returns the transaction's recorded outcome. If there is none, it records the one that
+// decide returns for the primary lock, which may be nil. It then resolves the transaction's locks in
+// the region, up to MaxResolveBytes.
+func (m *machine) decideOutcome(transaction Transaction, decide func(primary *lockGroup) Result) (Result, error) {
+	if !m.region.Span.ContainsKey(transaction.PrimaryKey) {
+		return Result{Status: StatusInvalid}, nil
+	}
+	primary := m.region.locks.findPrimaryGroup(transaction)
+	outcome, err := Result{Status: StatusPending}, error(nil)
+	if primary == nil {
+		if outcome, err = readOutcome(m.batch, transaction); err != nil {
+			return Result{}, err
+		}
+	}
+	if outcome.Status == StatusPending {
+		// The record may have been collected, so none may be written in its stead.
+		if transaction.StartTS <= m.batch.Attributes.GCSafePoint {
+			return Result{Status: StatusBelowSafePoint}, nil
+		}
+		if outcome = decide(primary); outcome.Status == StatusPending {
+			return outcome, nil
+		}
+		if err := m.writeOutcome(transaction, outcome.CommitTS); err != nil {
+			return Result{}, err
+		}
+	}
+	if primary != nil {
+		if err := m.resolveGroup(primary, outcome.CommitTS); err != nil {
+			return Result{}, err
+		}
+	}
+	_, err = m.applyResolve([]*protocol.Resolution{{StartTs: uint64(transaction.StartTS), CommitTs: uint64(outcome.CommitTS)}})
+	return outcome, err
+}
+
+func (m *machine) writeOutcome(transaction Transaction, commitTS protocol.Timestamp) error {
+	m.recordWrite(transaction.PrimaryKey)
+	m.outcomeGarbageTS = getMinUnlessZero(m.outcomeGarbageTS, max(transaction.StartTS, commitTS))
+	m.keyBuffer = outcomeKeyspace.appendKey(m.keyBuffer[:0], transaction.PrimaryKey, transaction.StartTS)
+	return m.batch.Set(m.keyBuffer, encodeTimestamp(commitTS), nil)
+}
+
+func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error) {
+	primary := m.region.locks.findPrimaryGroup(NewTransaction(extension.GetTransaction()))
+	if primary == nil || primary.expiryTS.Load() >= extension.GetExpiryTs() {
+		return Result{}, nil
+	}
+	primary.expiryTS.Store(extension.GetExpiryTs())
+	return Result{}, primary.writeRecord(m.batch.Batch)
+}
+
+func (m *machine) applyResolve(resolutions []*protocol.Resolution) (Result, error) {
+	resolvedBytes := 0
+	for _, resolution := range resolutions {
+		groups := m.region.locks.groups[protocol.Timestamp(resolution.GetStartTs())]
+		if len(groups) > 1 {
+			// Replicas hold the groups in different orders, but must stop at the same one.
+			groups = slices.SortedFunc(slices.Values(groups), func(a, b *lockGroup) int {
+				return bytes.Compare(a.mutations.getKey(0), b.mutations.getKey(0))
+			})
+		}
+		for _, group := range groups {
+			if group.isResolved.Load() {
+				continue
+			}
+			if resolvedBytes >= MaxResolveBytes {
+				return Result{Status: StatusIncomplete}, nil
+			}
+			if err := m.resolveGroup(group, protocol.Timestamp(resolution.GetCommitTs())); err != nil {
+				return Result{}, err
+			}
+			resolvedBytes += len(group.mutations.encoded)
+		}
+	}
+	return Result{}, nil
+}
+
+// resolveGroup turns the group's locks into versions at commitTS, or drops them if commitTS is 0.
+func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) error {
+	group.isResolved.Store(true)
+	m.resolvedGroups = append(m.resolvedGroups, group)
+	m.keyBuffer = group.appendStorageKey(m.keyBuffer[:0])
+	if err := m.batch.Delete(m.keyBuffer, nil); err != nil || commitTS == 0 {
+		return err
+	}
+	m.versions = slices.Grow(m.versions, group.mutations.Len())
+	for i := range group.mutations.Len() {
+		mutation := group.mutations.Get(i)
+		m.recordWrite(mutation.Key)
+		if !mutation.MustNotExist || mutation.Kind == KindDelete {
+			m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, commitTS)
+		}
+		version := Version{Key: mutation.Key, Value: mutation.Value, CommitTS: commitTS, IsDeleted: mutation.Kind == KindDelete}
+		if err := m.writeVersion(version, []byte{byte(mutation.Kind)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeVersion stores the version's row behind header.
+func (m *machine) writeVersion(version Version, header []byte) error {
+	m.versions = append(m.versions, version)
+	m.keyBuffer = versionKeyspace.appendKey(m.keyBuffer[:0], version.Key, version.CommitTS)
+	operation := m.batch.SetDeferred(len(m.keyBuffer), len(header)+len(version.Value))
+	copy(operation.Key, m.keyBuffer)
+	copy(operation.Value[copy(operation.Value, header):], version.Value)
+	m.batch.Attributes.SizeBytes += getVersionSize(operation.Key, operation.Value)
+	return operation.Finish()
+}
+
+// getMinUnlessZero returns the lower of a and b, where an a of 0 means none.
+func getMinUnlessZero(a, b protocol.Timestamp) protocol.Timestamp { return min(cmp.Or(a, b), b) }

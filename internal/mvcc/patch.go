@@ -1,0 +1,86 @@
+package mvcc
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// Patch overrides the stored state of one row. Lists of patches are in strictly ascending key order.
+type Patch struct {
+	Key keys.Key
+	// Value is the complete row, unless IsDeleted is set.
+	Value     []byte
+	IsDeleted bool
+}
+
+func comparePatchKey(patch Patch, key keys.Key) int { return bytes.Compare(patch.Key, key) }
+
+// SelectPatches returns the part of patches that lies in span, without copying.
+func SelectPatches(patches []Patch, span keys.Span) []Patch {
+	from, _ := slices.BinarySearchFunc(patches, span.Start, comparePatchKey)
+	count, _ := slices.BinarySearchFunc(patches[from:], span.End, comparePatchKey)
+	return patches[from : from+count]
+}
+
+// MergePatches returns the patches of both lists. For a key in both, overrides wins.
+// The result may be one of the arguments.
+func MergePatches(patches, overrides []Patch) []Patch {
+	if len(overrides) == 0 {
+		return patches
+	}
+	if len(patches) == 0 {
+		return overrides
+	}
+	merged := make([]Patch, 0, len(patches)+len(overrides))
+	for _, override := range overrides {
+		count, isFound := slices.BinarySearchFunc(patches, override.Key, comparePatchKey)
+		merged = append(append(merged, patches[:count]...), override)
+		if isFound {
+			count++
+		}
+		patches = patches[count:]
+	}
+	return append(merged, patches...)
+}
+
+// committedLock is a lock whose transaction has committed.
+type committedLock struct {
+	Mutation
+	startTS, commitTS protocol.Timestamp
+}
+
+func compareCommittedLocks(a, b committedLock) int {
+	if order := bytes.Compare(a.Key, b.Key); order != 0 {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.commitTS, b.commitTS), cmp.Compare(a.Kind, b.Kind))
+}
+
+// BuildPatches returns the rows that the view's locks have written at or before ReadTS.
+// commitTimestamps maps the start_ts of each holder that committed by then to its commit_ts.
+func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) ([]Patch, error) {
+	var committed []committedLock
+	for _, run := range v.locks {
+		commitTS := commitTimestamps[run.group.StartTS]
+		if commitTS == 0 || commitTS > v.ReadTS {
+			continue
+		}
+		for i := run.from; i < run.to; i++ {
+			committed = append(committed, committedLock{run.group.mutations.Get(i), run.group.StartTS, commitTS})
+		}
+	}
+	slices.SortFunc(committed, compareCommittedLocks)
+	patches := make([]Patch, 0, len(committed))
+	for _, lock := range committed {
+		patch := Patch{Key: lock.Key, Value: lock.Value, IsDeleted: lock.Kind == KindDelete}
+		if last := len(patches) - 1; last >= 0 && bytes.Equal(patches[last].Key, lock.Key) {
+			patches = patches[:last]
+		}
+		patches = append(patches, patch)
+	}
+	return patches, nil
+}

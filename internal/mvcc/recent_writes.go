@@ -1,0 +1,58 @@
+package mvcc
+
+import (
+	"slices"
+	"sort"
+)
+
+const (
+	maxRecentWriteCount = 4096
+	// recentWriteSlack is how many log entries a prewrite's check may lag behind that of an earlier one.
+	recentWriteSlack = 16
+)
+
+// recentWrites tells which keys got a version or an outcome after a log index. It lets replicas skip
+// the Pebble reads of a prewrite that the leader has checked at that index. A false positive only
+// repeats the check, so replicas with different contents reach the same result.
+type recentWrites struct {
+	// floorIndex is 0 until the region applies a command. Then writes has every write after it.
+	floorIndex uint64
+	writes     []recentWrite // In log order.
+}
+
+type recentWrite struct {
+	index   uint64
+	keyHash uint64
+}
+
+func (w *recentWrites) isComplete(sinceIndex uint64) bool {
+	return sinceIndex != 0 && sinceIndex >= w.floorIndex
+}
+
+func (w *recentWrites) add(index, keyHash uint64) {
+	if len(w.writes) == maxRecentWriteCount {
+		w.forgetThrough(w.writes[maxRecentWriteCount/2].index)
+	}
+	if index > w.floorIndex {
+		w.writes = append(w.writes, recentWrite{index: index, keyHash: keyHash})
+	}
+}
+
+func (w *recentWrites) getSince(index uint64) []recentWrite {
+	return w.writes[sort.Search(len(w.writes), func(i int) bool { return w.writes[i].index > index }):]
+}
+
+func (w *recentWrites) forgetThrough(index uint64) {
+	if index > w.floorIndex {
+		w.floorIndex, w.writes = index, w.getSince(index)
+	}
+}
+
+// getHashesSince returns the sorted hashes of the keys written after index.
+func (w *recentWrites) getHashesSince(buffer []uint64, index uint64) []uint64 {
+	for _, write := range w.getSince(index) {
+		buffer = append(buffer, write.keyHash)
+	}
+	slices.Sort(buffer)
+	return buffer
+}

@@ -1,0 +1,158 @@
+package mvcc
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+)
+
+// RegionSpan is a key range within one region.
+type RegionSpan struct {
+	RegionID protocol.RegionID
+	Span     keys.Span
+}
+
+// region is the in-memory state of one replica between two changes of its bounds. A split, a merge
+// or a Raft snapshot retires it and creates others.
+type region struct {
+	RegionSpan
+	// isRetired is set before the records of Span may change through another region.
+	isRetired atomic.Bool
+	// versionGarbageTS and outcomeGarbageTS are lower bounds of the timestamp at which a record of
+	// that kind becomes garbage. The initial 0 makes the first collection scan the region.
+	versionGarbageTS, outcomeGarbageTS minTimestamp
+
+	mutex sync.RWMutex
+	// locks is written only by the region's machine, which reads it without the mutex.
+	locks lockTable
+	// publishedIndex is the log index of the last command whose writes are in Pebble, or 0.
+	publishedIndex uint64
+	// locksReleased, if not nil, is closed when locks are removed or the region retires.
+	locksReleased chan struct{}
+
+	// recentWrites belongs to the region's machine.
+	recentWrites recentWrites
+}
+
+func newRegion(descriptor *protocol.RegionDescriptor) *region {
+	return &region{RegionSpan: RegionSpan{RegionID: descriptor.ID(), Span: descriptor.Span()}}
+}
+
+// notifyWaitersLocked wakes the prewrites that wait for a lock. The caller holds the mutex.
+func (r *region) notifyWaitersLocked() {
+	if r.locksReleased != nil {
+		close(r.locksReleased)
+		r.locksReleased = nil
+	}
+}
+
+func (r *region) retire() {
+	r.isRetired.Store(true)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.notifyWaitersLocked()
+}
+
+// Load reads the locks of a replica that was opened, bootstrapped or restored from a Raft snapshot.
+func (e *Engine) Load(descriptor *protocol.RegionDescriptor) (replication.RegionMachine, error) {
+	loaded := newRegion(descriptor)
+	err := visitRecords(e.db, lockKeyspace, loaded.Span, func(_, value []byte) error {
+		var record protocol.Prewrite
+		if err := record.UnmarshalVT(value); err != nil {
+			return err
+		}
+		group, err := newLockGroup(&record)
+		if err == nil {
+			loaded.locks.add(group)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load the locks of region %d: %w", loaded.RegionID, err)
+	}
+	e.observer.InvalidateSpan(loaded.Span)
+	e.replaceRegions(nil, loaded)
+	return &machine{engine: e, region: loaded}, nil
+}
+
+func (m *machine) Discard() error {
+	m.engine.replaceRegions([]*region{m.region})
+	m.engine.observer.InvalidateSpan(m.region.Span)
+	return nil
+}
+
+func (m *machine) Split(
+	batch *replication.ApplyBatch, descriptors []*protocol.RegionDescriptor,
+) ([]replication.RegionMachine, error) {
+	children, err := m.engine.reshapeRegions(batch.Batch, []*region{m.region}, descriptors...)
+	if err != nil {
+		return nil, err
+	}
+	m.region = children[0]
+	var machines []replication.RegionMachine
+	for _, child := range children[1:] {
+		machines = append(machines, &machine{engine: m.engine, region: child})
+	}
+	return machines, nil
+}
+
+func (m *machine) Merge(
+	batch *replication.ApplyBatch, descriptor *protocol.RegionDescriptor, right replication.RegionMachine,
+) error {
+	merged, err := m.engine.reshapeRegions(batch.Batch, []*region{m.region, right.(*machine).region}, descriptor)
+	if err == nil {
+		m.region = merged[0]
+	}
+	return err
+}
+
+// reshapeRegions replaces oldRegions, which have no unpublished commands, with regions that cover the same keys.
+func (e *Engine) reshapeRegions(
+	batch *pebble.Batch, oldRegions []*region, descriptors ...*protocol.RegionDescriptor,
+) ([]*region, error) {
+	newRegions := make([]*region, len(descriptors))
+	for i, descriptor := range descriptors {
+		created := newRegion(descriptor)
+		created.versionGarbageTS.reset()
+		created.outcomeGarbageTS.reset()
+		for _, old := range oldRegions {
+			created.versionGarbageTS.lowerTo(old.versionGarbageTS.get())
+			created.outcomeGarbageTS.lowerTo(old.outcomeGarbageTS.get())
+			if err := created.inheritLocks(batch, old); err != nil {
+				return nil, err
+			}
+		}
+		newRegions[i] = created
+	}
+	e.replaceRegions(oldRegions, newRegions...)
+	return newRegions, nil
+}
+
+// inheritLocks takes over the locks of old that lie in the region. Of the parts of a group that a
+// split cuts, the first has the group's storage key and overwrites its record.
+func (r *region) inheritLocks(batch *pebble.Batch, old *region) error {
+	for _, groups := range old.locks.groups {
+		for _, group := range groups {
+			if group.isWithin(r.Span) {
+				r.locks.add(group)
+				continue
+			}
+			from, to := group.mutations.search(r.Span.Start), group.mutations.search(r.Span.End)
+			if from == to {
+				continue
+			}
+			part := group.withMutations(group.mutations.filter(func(i int) bool { return from <= i && i < to }))
+			if err := part.writeRecord(batch); err != nil {
+				return err
+			}
+			r.locks.add(part)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+package mvcc
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// Snapshot is a set of views that share one state of Pebble. It pins memory and files until Close.
+type Snapshot struct {
+	// Views has one entry for each requested span, in the same order.
+	Views []View
+
+	engine *Engine
+	// base is never positioned. Its clones see the state of Pebble at its creation.
+	base *pebble.Iterator
+}
+
+// View is a consistent read of one span at one timestamp. It is safe for concurrent use and valid
+// until its Snapshot is closed. Taking it does not read from Pebble.
+type View struct {
+	RegionSpan
+	ReadTS protocol.Timestamp
+	// RegionSizeBytes is the approximate size of the whole region, if the taker of the view knows it.
+	RegionSizeBytes int64
+	// IsRejected is set if the region is not loaded or does not contain Span. The view must not be read.
+	IsRejected bool
+
+	snapshot *Snapshot
+	region   *region
+	locks    []lockRun // The locks in Span with start_ts <= ReadTS.
+}
+
+// NewSnapshot takes a view of each span at readTS. With protocol.MaxTimestamp, the views show the
+// newest version of each row. A caller that uses the views' locks must call it within
+// replication.Host.Capture, and compare readTS with the GC safe points that it captures.
+func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Snapshot, error) {
+	snapshot := &Snapshot{Views: make([]View, len(spans)), engine: e}
+	e.mutex.RLock()
+	for i, span := range spans {
+		snapshot.Views[i] = View{RegionSpan: span, ReadTS: readTS, snapshot: snapshot, region: e.regions[span.RegionID]}
+	}
+	e.mutex.RUnlock()
+	for i := range snapshot.Views {
+		view := &snapshot.Views[i]
+		if view.IsRejected = view.region == nil || !view.region.Span.Contains(view.Span); !view.IsRejected {
+			view.region.mutex.RLock()
+			view.locks = view.region.locks.appendRuns(nil, view.Span, readTS)
+			view.region.mutex.RUnlock()
+		}
+	}
+	var err error
+	if snapshot.base, err = e.db.NewIter(nil); err != nil {
+		return nil, err
+	}
+	// A region retires before its records are deleted, so base has all records of one that has not.
+	for i := range snapshot.Views {
+		view := &snapshot.Views[i]
+		view.IsRejected = view.IsRejected || view.region.isRetired.Load()
+	}
+	return snapshot, nil
+}
+
+// Close releases the snapshot. Iterators that are positioned on its views must be closed too.
+func (s *Snapshot) Close() error { return s.base.Close() }
+
+func (s *Snapshot) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+	return s.base.Clone(pebble.CloneOptions{IterOptions: options})
+}
+
+// CountLocks returns the number of locks in the view's span with start_ts <= ReadTS.
+func (v *View) CountLocks() int {
+	lockCount := 0
+	for _, run := range v.locks {
+		lockCount += run.to - run.from
+	}
+	return lockCount
+}
+
+// VisitLocks calls visit for each lock that CountLocks counts, in no particular order.
+func (v *View) VisitLocks(visit func(key keys.Key, holder Transaction)) {
+	for _, run := range v.locks {
+		for i := run.from; i < run.to; i++ {
+			visit(run.group.mutations.getKey(i), run.group.Transaction)
+		}
+	}
+}
+
+// VisitLockHolders calls visit at least once for each transaction that VisitLocks would report.
+func (v *View) VisitLockHolders(visit func(holder Transaction)) {
+	for _, run := range v.locks {
+		visit(run.group.Transaction)
+	}
+}

@@ -1,0 +1,51 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"tessel/internal/keys"
+)
+
+func getVersionSize(storageKey, stored []byte) int64 { return int64(len(storageKey) + len(stored)) }
+
+// MeasureSpan scans span and returns the uncompressed size of its versions, the unit of a region's size.
+func (e *Engine) MeasureSpan(span keys.Span) (sizeBytes int64, err error) {
+	err = visitRecords(e.db, versionKeyspace, span, func(storageKey, stored []byte) error {
+		sizeBytes += getVersionSize(storageKey, stored)
+		return nil
+	})
+	return sizeBytes, err
+}
+
+// Piece is a part of a span, which ends where the next piece starts.
+type Piece struct {
+	StartKey  keys.Key
+	SizeBytes int64
+}
+
+// CutSpan scans span and cuts it at table boundaries and into pieces of about pieceBytes, never
+// between the versions of one row. The first piece starts at span.Start. A remainder of less than
+// half of pieceBytes joins the piece before it.
+func (e *Engine) CutSpan(span keys.Span, pieceBytes int64) ([]Piece, error) {
+	pieces := []Piece{{StartKey: span.Start}}
+	var previousKey keys.Key
+	isLastCutBySize := false
+	err := visitRecords(e.db, versionKeyspace, span, func(storageKey, stored []byte) error {
+		key, _ := decodeStorageKey(storageKey)
+		switch sizeBytes, tableID := pieces[len(pieces)-1].SizeBytes, keys.DecodeTableID(key); {
+		case sizeBytes == 0:
+		case tableID != keys.DecodeTableID(previousKey):
+			pieces, isLastCutBySize = append(pieces, Piece{StartKey: keys.TablePrefix(tableID)}), false
+		case sizeBytes >= pieceBytes && !bytes.Equal(key, previousKey):
+			pieces, isLastCutBySize = append(pieces, Piece{StartKey: bytes.Clone(key)}), true
+		}
+		previousKey = append(previousKey[:0], key...)
+		pieces[len(pieces)-1].SizeBytes += getVersionSize(storageKey, stored)
+		return nil
+	})
+	if last := len(pieces) - 1; isLastCutBySize && pieces[last].SizeBytes < pieceBytes/2 {
+		pieces[last-1].SizeBytes += pieces[last].SizeBytes
+		pieces = pieces[:last]
+	}
+	return pieces, err
+}

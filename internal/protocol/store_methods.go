@@ -1,0 +1,22 @@
+package protocol
+
+import "tessel/internal/transport"
+
+// The data services of a store.
+var (
+	// StoreWrite runs commands in the regions that the store leads.
+	StoreWrite = transport.NewMethod[WriteRequest, WriteResponse]("store.Write", transport.ClassDefault)
+	// StoreWriteBulk is StoreWrite for the chunks of large transactions, which would delay small ones.
+	StoreWriteBulk = transport.NewMethod[WriteRequest, WriteResponse]("store.WriteBulk", transport.ClassBulk)
+	// StoreReserve waits until a rerun is the next writer of a contended key.
+	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassDefault)
+	// StoreReadRows reads rows at a timestamp.
+	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
+	// StoreReadOutcomes reads the outcome records of transactions.
+	StoreReadOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("store.ReadOutcomes", transport.ClassDefault)
+	// StoreCollectGarbage resolves old locks and deletes old versions, outcomes and dropped tables.
+	StoreCollectGarbage = transport.NewMethod[CollectGarbageRequest, CollectGarbageResponse](
+		"store.CollectGarbage", transport.ClassBulk)
+	// StoreListLocks lists locks without resolving them.
+	StoreListLocks = transport.NewMethod[LocksRequest, LocksResponse]("store.ListLocks", transport.ClassBulk)
+)
