@@ -1,0 +1,272 @@
+package expr
+
+import (
+	"slices"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// Evaluator computes one expression over batches. It owns reusable buffers, so
+// only one goroutine may use it, and a result is valid until its next call.
+type Evaluator struct {
+	expr     *Expr
+	compiler compiler
+	// root and filter are compiled on first use.
+	root   node
+	filter predicate
+}
+
+// Compile returns an evaluator of e. environment must not change while it is in use.
+func Compile(e *Expr, environment *Environment) *Evaluator {
+	return &Evaluator{expr: e, compiler: compiler{environment: environment}}
+}
+
+// Evaluate returns one value for each row of batch, in any layout. The result
+// may be a column of batch. Columns that the expression does not use may be nil.
+func (e *Evaluator) Evaluate(batch *vector.Batch) (*vector.Vector, error) {
+	if batch.RowCount == 0 {
+		return vector.New(e.expr.Type), nil
+	}
+	if e.root == nil {
+		e.root = e.compiler.compile(e.expr)
+	}
+	return e.root.evaluate(input{batch: batch})
+}
+
+// Select returns, in ascending order and never nil, the indexes in rows for which
+// the boolean expression is true. rows is ascending, or nil for all rows of batch.
+func (e *Evaluator) Select(batch *vector.Batch, rows []uint32) ([]uint32, error) {
+	candidates := input{batch: batch, rows: rows}
+	if candidates.length() == 0 {
+		return []uint32{}, nil
+	}
+	if e.filter == nil {
+		e.filter = e.compiler.compilePredicate(e.expr)
+	}
+	return e.filter.selectRows(candidates)
+}
+
+// input is the rows for which a node is evaluated. Nodes never receive an empty
+// input, which is how guarded expressions avoid raising errors.
+type input struct {
+	batch *vector.Batch
+	// rows is nil for all rows of batch.
+	rows []uint32
+}
+
+func (in input) length() int {
+	if in.rows == nil {
+		return in.batch.RowCount
+	}
+	return len(in.rows)
+}
+
+// node computes a vector with one value for each row of its input.
+type node interface {
+	evaluate(in input) (*vector.Vector, error)
+}
+
+type compiler struct {
+	environment *Environment
+	// isBelowDictionary is true inside the subtree of a dictionaryNode.
+	isBelowDictionary bool
+}
+
+func (c compiler) compile(e *Expr) node {
+	if e.Kind == KindColumn {
+		return &columnNode{index: e.Index}
+	}
+	columns, isVolatile := e.Columns(), e.IsVolatile()
+	switch {
+	case len(columns) == 0 && !isVolatile:
+		return &constantNode{expr: e, environment: c.environment}
+	case len(columns) == 1 && !isVolatile && !c.isBelowDictionary:
+		c.isBelowDictionary = true
+		return &dictionaryNode{column: columnNode{index: columns[0]}, subtree: c.compile(e)}
+	}
+	switch e.Kind {
+	case KindAnd, KindOr:
+		return &connectiveNode{splitter: splitter{columns: columns}, isOr: e.Kind == KindOr, operands: c.compileAll(e.Arguments)}
+	case KindCase:
+		return c.compileCase(e, columns)
+	case KindCoalesce:
+		return &coalesceNode{splitter: splitter{columns: columns}, resultType: e.Type, operands: c.compileAll(e.Arguments)}
+	}
+	if set, ok := buildValueSet(e, c.environment); ok {
+		return &membershipNode{operand: c.compile(e.Arguments[0]), set: set}
+	}
+	return &callNode{
+		call:      Call{Environment: c.environment, Expr: e, arguments: make([]types.Datum, len(e.Arguments))},
+		kernel:    selectKernel(e),
+		arguments: c.compileAll(e.Arguments),
+		values:    make([]*vector.Vector, len(e.Arguments)),
+		flattened: make([]vector.Vector, len(e.Arguments)),
+	}
+}
+
+func (c compiler) compileAll(expressions []*Expr) []node {
+	nodes := make([]node, len(expressions))
+	for i, e := range expressions {
+		nodes[i] = c.compile(e)
+	}
+	return nodes
+}
+
+func selectKernel(e *Expr) kernel {
+	switch e.Kind {
+	case KindCall:
+		return e.Function.kernel
+	case KindCast:
+		return castVector
+	case KindCompare:
+		return compareVectors
+	case KindNot:
+		return negateBools
+	case KindIsNull:
+		return testNulls
+	default:
+		return nil
+	}
+}
+
+type columnNode struct {
+	index    int
+	gathered vector.Vector
+}
+
+func (n *columnNode) evaluate(in input) (*vector.Vector, error) { return n.read(in), nil }
+
+func (n *columnNode) read(in input) *vector.Vector {
+	if in.rows == nil {
+		return in.batch.Columns[n.index]
+	}
+	n.gathered.Gather(in.batch.Columns[n.index], in.rows)
+	return &n.gathered
+}
+
+// constantNode computes a row-independent expression once, when a row first needs it.
+type constantNode struct {
+	expr        *Expr
+	environment *Environment
+	result      *vector.Vector
+}
+
+func (n *constantNode) evaluate(in input) (*vector.Vector, error) {
+	if n.result == nil {
+		value, err := n.expr.Evaluate(n.environment, nil)
+		if err != nil {
+			return nil, err
+		}
+		n.result = vector.NewConstant(n.expr.Type, value, 1)
+	}
+	n.result.Length = in.length()
+	return n.result, nil
+}
+
+// callNode computes the kinds of Call.apply.
+type callNode struct {
+	call      Call
+	kernel    kernel
+	arguments []node
+	values    []*vector.Vector
+	flattened []vector.Vector
+	result    vector.Vector
+}
+
+func (n *callNode) evaluate(in input) (*vector.Vector, error) {
+	for i, argument := range n.arguments {
+		var err error
+		if n.values[i], err = argument.evaluate(in); err != nil {
+			return nil, err
+		}
+	}
+	n.result.Reset(n.call.Expr.Type)
+	if n.call.Expr.isStrict() && slices.ContainsFunc(n.values, isConstantNull) {
+		n.result.SetConstant(types.Null, in.length())
+		return &n.result, nil
+	}
+	if n.kernel != nil && n.runKernel(in.length()) {
+		return &n.result, nil
+	}
+	n.result.Reset(n.call.Expr.Type)
+	for row := range in.length() {
+		for i, values := range n.values {
+			n.call.arguments[i] = values.Get(row)
+		}
+		value, err := n.call.apply(n.call.arguments)
+		if err != nil {
+			return nil, err
+		}
+		n.result.AppendDatum(value)
+	}
+	return &n.result, nil
+}
+
+func isConstantNull(values *vector.Vector) bool { return values.IsConstant && values.IsNull(0) }
+
+func (n *callNode) runKernel(length int) bool {
+	n.result.Resize(length)
+	for i, values := range n.values {
+		if values.IsConstant {
+			continue
+		}
+		n.values[i] = values.Flatten(&n.flattened[i])
+		if nulls := n.values[i].Nulls; nulls != nil && n.call.Expr.isStrict() {
+			mergeNulls(&n.result, nulls)
+		}
+	}
+	return n.kernel(&n.call, n.values, &n.result)
+}
+
+// mergeNulls makes the rows of result NULL for which nulls is true.
+func mergeNulls(result *vector.Vector, nulls []bool) {
+	if result.Nulls == nil {
+		copy(result.EnsureNulls(), nulls)
+		return
+	}
+	merged := result.Nulls[:len(nulls)]
+	for i, isNull := range nulls {
+		merged[i] = toInt(merged[i])|toInt(isNull) != 0
+	}
+}
+
+// dictionaryNode computes an expression of one column. If the column has a
+// dictionary, it computes the expression once for each dictionary entry.
+type dictionaryNode struct {
+	column  columnNode
+	subtree node
+	// source is the latest dictionary, and rowCount the rows seen with it.
+	source   *vector.Vector
+	rowCount int
+	// isAttempted is true once the subtree has been evaluated on source. mapped is
+	// the result, or nil if an entry, which perhaps no row uses, raised an error.
+	isAttempted bool
+	mapped      *vector.Vector
+	result      vector.Vector
+}
+
+func (n *dictionaryNode) evaluate(in input) (*vector.Vector, error) {
+	dictionary := in.batch.Columns[n.column.index].Dictionary
+	if dictionary == nil {
+		return n.subtree.evaluate(in)
+	}
+	if dictionary != n.source {
+		n.source, n.rowCount, n.isAttempted, n.mapped = dictionary, 0, false, nil
+	}
+	// Waiting for as many rows as entries limits the cost to twice the better strategy.
+	if n.rowCount += in.length(); !n.isAttempted && n.rowCount >= dictionary.Length {
+		n.isAttempted = true
+		entries := vector.Batch{Columns: make([]*vector.Vector, n.column.index+1), RowCount: dictionary.Length}
+		entries.Columns[n.column.index] = dictionary
+		if values, err := n.subtree.evaluate(input{batch: &entries}); err == nil {
+			n.mapped = vector.New(values.Type)
+			n.mapped.Append(values)
+		}
+	}
+	if n.mapped == nil {
+		return n.subtree.evaluate(in)
+	}
+	n.result = vector.Vector{Type: n.mapped.Type, Length: in.length(), Codes: n.column.read(in).Codes, Dictionary: n.mapped}
+	return &n.result, nil
+}

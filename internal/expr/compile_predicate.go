@@ -1,0 +1,189 @@
+package expr
+
+import (
+	"slices"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// predicate returns the batch indexes of the input rows for which it is true.
+// The result is never nil, and may overwrite in.rows if that is its own previous result.
+type predicate interface {
+	selectRows(in input) ([]uint32, error)
+}
+
+func (c compiler) compilePredicate(e *Expr) predicate {
+	if e.Kind != KindAnd {
+		return &valuePredicate{values: c.compile(e)}
+	}
+	conjuncts := make(conjunction, len(e.Arguments))
+	for i, argument := range e.Arguments {
+		conjuncts[i] = c.compilePredicate(argument)
+	}
+	return conjuncts
+}
+
+// conjunction passes the rows that each conjunct selects to the next one.
+type conjunction []predicate
+
+func (c conjunction) selectRows(in input) (_ []uint32, err error) {
+	for _, conjunct := range c {
+		if in.rows, err = conjunct.selectRows(in); err != nil || len(in.rows) == 0 {
+			break
+		}
+	}
+	return in.rows, err
+}
+
+// valuePredicate selects the rows for which a boolean node is true.
+type valuePredicate struct {
+	values    node
+	flattened vector.Vector
+	positions []uint32
+	selected  []uint32
+}
+
+func (p *valuePredicate) selectRows(in input) ([]uint32, error) {
+	values, err := p.values.evaluate(in)
+	if err != nil {
+		return nil, err
+	}
+	values = values.Flatten(&p.flattened)
+	positions := vector.ResizeSlice(p.positions, values.Length)
+	// Every index is stored and only the count depends on the value, so no branch is mispredicted.
+	count := 0
+	if values.Nulls == nil {
+		for i, value := range values.Ints {
+			positions[count] = uint32(i)
+			count += int(value & 1)
+		}
+	} else {
+		for i, value := range values.Ints {
+			positions[count] = uint32(i)
+			count += int(value & toInt(!values.Nulls[i]))
+		}
+	}
+	p.positions = positions[:count]
+	if in.rows == nil || count == 0 {
+		return p.positions, nil
+	}
+	p.selected = vector.ResizeSlice(p.selected, count)
+	for i, position := range p.positions {
+		p.selected[i] = in.rows[position]
+	}
+	return p.selected, nil
+}
+
+// valueSet is the row-independent right side of IN, = ANY or <> ALL.
+type valueSet struct {
+	// Only the set for the class of the operand is filled.
+	ints    hashSet[int64]
+	strings hashSet[string]
+	datums  hashSet[types.Datum]
+	hasNull bool
+	// isNegated is true for <> ALL.
+	isNegated bool
+}
+
+// hashSet searches linearly while it is small.
+type hashSet[T comparable] struct {
+	prefix  []T
+	members map[T]struct{}
+}
+
+const maxLinearSearchLength = 8
+
+func (s *hashSet[T]) add(value T) {
+	if s.members == nil {
+		s.members = map[T]struct{}{}
+	}
+	if s.members[value] = struct{}{}; len(s.prefix) <= maxLinearSearchLength {
+		s.prefix = append(s.prefix, value)
+	}
+}
+
+func (s *hashSet[T]) contains(value T) bool {
+	if len(s.prefix) <= maxLinearSearchLength {
+		return slices.Contains(s.prefix, value)
+	}
+	_, isMember := s.members[value]
+	return isMember
+}
+
+// buildValueSet returns false if e is no membership test, or if the general path
+// must define the result: for an error, a NULL array or an empty array.
+func buildValueSet(e *Expr, environment *Environment) (*valueSet, bool) {
+	set := &valueSet{isNegated: e.Kind == KindAll && e.Comparison == NotEqual}
+	if isAny := e.Kind == KindAny && e.Comparison == Equal; e.Kind != KindIn && !isAny && !set.isNegated {
+		return nil, false
+	}
+	var elements []types.Datum
+	for _, argument := range e.Arguments[1:] {
+		if !argument.IsRowIndependent() {
+			return nil, false
+		}
+		value, err := argument.Evaluate(environment, nil)
+		if err != nil {
+			return nil, false
+		}
+		if elements = append(elements, value); e.Kind != KindIn {
+			elements = value.Elements()
+		}
+	}
+	for _, element := range elements {
+		switch class := e.Arguments[0].Type.Class(); {
+		case element.IsNull():
+			set.hasNull = true
+		case class == types.ClassInt:
+			set.ints.add(element.Int())
+		case class == types.ClassString:
+			set.strings.add(element.Text())
+		default:
+			set.datums.add(element.Normalize())
+		}
+	}
+	return set, len(elements) > 0
+}
+
+type membershipNode struct {
+	operand   node
+	set       *valueSet
+	flattened vector.Vector
+	result    vector.Vector
+}
+
+func (n *membershipNode) evaluate(in input) (*vector.Vector, error) {
+	values, err := n.operand.evaluate(in)
+	if err != nil {
+		return nil, err
+	}
+	values = values.Flatten(&n.flattened)
+	n.result.Reset(types.Bool)
+	n.result.Resize(values.Length)
+	results := n.result.Ints
+	switch values.Type.Class() {
+	case types.ClassInt:
+		for i, value := range values.Ints {
+			results[i] = toInt(n.set.ints.contains(value) != n.set.isNegated)
+		}
+	case types.ClassString:
+		for i, value := range values.Strings {
+			results[i] = toInt(n.set.strings.contains(value) != n.set.isNegated)
+		}
+	default:
+		for i := range results {
+			results[i] = toInt(n.set.datums.contains(values.Get(i).Normalize()) != n.set.isNegated)
+		}
+	}
+	if n.set.hasNull {
+		nulls := n.result.EnsureNulls()
+		for i, result := range results {
+			nulls[i] = result == toInt(n.set.isNegated)
+		}
+	}
+	if values.Nulls != nil {
+		mergeNulls(&n.result, values.Nulls)
+	}
+	return &n.result, nil
+}

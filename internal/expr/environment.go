@@ -1,0 +1,43 @@
+package expr
+
+import (
+	"time"
+
+	"tessel/internal/types"
+)
+
+// Environment holds the values that are constant during one execution of a
+// statement. Evaluation only reads it, so goroutines may share it. It serializes
+// with CBOR, except for Session.
+type Environment struct {
+	Parameters []types.Datum `cbor:"1,keyasint,omitempty"`
+	// TransactionTime is the timestamptz that now() returns.
+	TransactionTime int64 `cbor:"2,keyasint,omitempty"`
+	// StatementTime is the timestamptz that statement_timestamp() returns.
+	StatementTime int64    `cbor:"3,keyasint,omitempty"`
+	TimeZone      TimeZone `cbor:"4,keyasint"`
+	// Session is available to the functions in Resolver.Functions.
+	Session any `cbor:"-"`
+}
+
+// TimeZone is a time zone that serializes as its name. The zero value is UTC.
+type TimeZone struct {
+	// Location is nil or a result of types.LoadTimeZone.
+	Location *time.Location
+}
+
+func (e *Environment) getLocation() *time.Location {
+	if e.TimeZone.Location == nil {
+		return time.UTC
+	}
+	return e.TimeZone.Location
+}
+
+// MarshalBinary implements encoding.BinaryMarshaler.
+func (z TimeZone) MarshalBinary() ([]byte, error) { return []byte(z.Location.String()), nil }
+
+// UnmarshalBinary implements encoding.BinaryUnmarshaler.
+func (z *TimeZone) UnmarshalBinary(name []byte) (err error) {
+	z.Location, err = types.LoadTimeZone(string(name))
+	return err
+}

@@ -1,0 +1,157 @@
+package expr
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// callPool keeps Evaluate free of allocations: a Call escapes through Function.Evaluate.
+var callPool = sync.Pool{New: func() any { return new(Call) }}
+
+// Evaluate computes e for one row, which may be nil if e has no columns.
+func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datum, error) {
+	switch e.Kind {
+	case KindConstant:
+		return e.Value, nil
+	case KindColumn:
+		return row[e.Index], nil
+	case KindParameter:
+		if e.Index >= len(environment.Parameters) {
+			return types.Null, sqlerror.New(sqlerror.UndefinedParameter, "there is no parameter $%d", e.Index+1)
+		}
+		return environment.Parameters[e.Index], nil
+	case KindAnd, KindOr:
+		return e.evaluateConnective(environment, row)
+	case KindCase:
+		return e.evaluateCase(environment, row)
+	case KindCoalesce:
+		for _, argument := range e.Arguments {
+			if value, err := argument.Evaluate(environment, row); err != nil || !value.IsNull() {
+				return value, err
+			}
+		}
+		return types.Null, nil
+	}
+	call := callPool.Get().(*Call)
+	defer callPool.Put(call)
+	*call = Call{Environment: environment, Expr: e, arguments: call.arguments[:0]}
+	for _, argument := range e.Arguments {
+		value, err := argument.Evaluate(environment, row)
+		if err != nil {
+			return types.Null, err
+		}
+		call.arguments = append(call.arguments, value)
+	}
+	return call.apply(call.arguments)
+}
+
+// quantifier folds booleans with the three-valued OR (if decisive is true) or AND.
+type quantifier struct {
+	decisive bool
+	result   types.Datum
+}
+
+func newQuantifier(decisive bool) quantifier {
+	return quantifier{decisive: decisive, result: types.NewBool(!decisive)}
+}
+
+// add folds in value and reports whether the result is final.
+func (q *quantifier) add(value types.Datum) bool {
+	isFinal := value == types.NewBool(q.decisive)
+	if isFinal || value.IsNull() {
+		q.result = value
+	}
+	return isFinal
+}
+
+func (e *Expr) evaluateConnective(environment *Environment, row []types.Datum) (types.Datum, error) {
+	fold := newQuantifier(e.Kind == KindOr)
+	for _, argument := range e.Arguments {
+		if value, err := argument.Evaluate(environment, row); err != nil || fold.add(value) {
+			return value, err
+		}
+	}
+	return fold.result, nil
+}
+
+func (e *Expr) evaluateCase(environment *Environment, row []types.Datum) (types.Datum, error) {
+	branches := e.Arguments
+	for ; len(branches) > 1; branches = branches[2:] {
+		condition, err := branches[0].Evaluate(environment, row)
+		if err != nil {
+			return types.Null, err
+		}
+		if condition.Bool() {
+			return branches[1].Evaluate(environment, row)
+		}
+	}
+	return branches[0].Evaluate(environment, row)
+}
+
+// isStrict reports whether the node e is NULL whenever one of its arguments is.
+func (e *Expr) isStrict() bool {
+	return e.Kind == KindCast || e.Kind == KindCompare || e.Kind == KindNot || (e.Kind == KindCall && !e.Function.AcceptsNull)
+}
+
+// apply computes a node that needs all of its arguments. It is the one
+// definition of these kinds for both rows and vectors.
+func (c *Call) apply(arguments []types.Datum) (types.Datum, error) {
+	e := c.Expr
+	if e.isStrict() && slices.ContainsFunc(arguments, types.Datum.IsNull) {
+		return types.Null, nil
+	}
+	switch e.Kind {
+	case KindCall:
+		return e.Function.Evaluate(c, arguments)
+	case KindCast:
+		return castValue(c.Environment, e, arguments[0])
+	case KindCompare:
+		return compareValues(e.Comparison, arguments[0], arguments[1]), nil
+	case KindNotDistinct:
+		return types.NewBool(types.Compare(arguments[0], arguments[1]) == 0), nil
+	case KindNot:
+		return types.NewBool(!arguments[0].Bool()), nil
+	case KindIsNull:
+		return types.NewBool(arguments[0].IsNull()), nil
+	case KindIn:
+		return c.quantify(Equal, arguments[0], arguments[1:])
+	case KindAny, KindAll:
+		if arguments[1].IsNull() {
+			return types.Null, nil
+		}
+		return c.quantify(e.Comparison, arguments[0], arguments[1].Elements())
+	default:
+		return types.Null, fmt.Errorf("unknown expression kind %d", e.Kind)
+	}
+}
+
+func compareValues(comparison Comparison, left, right types.Datum) types.Datum {
+	if left.IsNull() || right.IsNull() {
+		return types.Null
+	}
+	return types.NewBool(comparison.Holds(types.Compare(left, right)))
+}
+
+// quantify tests operand against any or all of elements.
+func (c *Call) quantify(comparison Comparison, operand types.Datum, elements []types.Datum) (types.Datum, error) {
+	fold := newQuantifier(c.Expr.Kind != KindAll)
+	for _, element := range elements {
+		var value types.Datum
+		if c.Expr.Function == nil {
+			value = compareValues(comparison, operand, element)
+		} else if !operand.IsNull() && !element.IsNull() {
+			var err error
+			if value, err = c.Expr.Function.Evaluate(c, []types.Datum{operand, element}); err != nil {
+				return types.Null, err
+			}
+		}
+		if fold.add(value) {
+			break
+		}
+	}
+	return fold.result, nil
+}

@@ -1,0 +1,109 @@
+package expr
+
+import (
+	"fmt"
+	"strings"
+
+	"tessel/internal/types"
+)
+
+// String formats e with columns as @index.
+func (e *Expr) String() string {
+	return e.Format(func(column int) string { return fmt.Sprintf("@%d", column) })
+}
+
+// Format returns e in SQL syntax, with the given names for columns.
+func (e *Expr) Format(getColumnName func(column int) string) string {
+	arguments := make([]string, len(e.Arguments))
+	for i, argument := range e.Arguments {
+		arguments[i] = argument.Format(getColumnName)
+	}
+	switch e.Kind {
+	case KindConstant:
+		return formatConstant(e.Type, e.Value)
+	case KindColumn:
+		return getColumnName(e.Index)
+	case KindParameter:
+		return fmt.Sprintf("$%d", e.Index+1)
+	case KindCall:
+		return formatCall(e.Function.Name, arguments)
+	case KindCast:
+		return fmt.Sprintf("%s::%s", arguments[0], e.Type)
+	case KindCompare:
+		return formatInfix(e.Comparison.String(), arguments...)
+	case KindNotDistinct:
+		return formatInfix("IS NOT DISTINCT FROM", arguments...)
+	case KindIn:
+		return formatInfix("IN", arguments[0], formatCall("", arguments[1:]))
+	case KindAny:
+		return e.formatQuantified("ANY", arguments)
+	case KindAll:
+		return e.formatQuantified("ALL", arguments)
+	case KindAnd:
+		return formatInfix("AND", arguments...)
+	case KindOr:
+		return formatInfix("OR", arguments...)
+	case KindNot:
+		return "(NOT " + arguments[0] + ")"
+	case KindIsNull:
+		return formatInfix("IS", arguments[0], "NULL")
+	case KindCase:
+		text := "CASE"
+		for ; len(arguments) > 1; arguments = arguments[2:] {
+			text += " WHEN " + arguments[0] + " THEN " + arguments[1]
+		}
+		return text + " ELSE " + arguments[0] + " END"
+	default:
+		return formatCall("COALESCE", arguments)
+	}
+}
+
+func (e *Expr) formatQuantified(keyword string, arguments []string) string {
+	operator := e.Comparison.String()
+	if e.Function != nil {
+		operator = e.Function.Name
+	}
+	return formatInfix(operator, arguments[0], keyword+" ("+arguments[1]+")")
+}
+
+func formatInfix(operator string, operands ...string) string {
+	return "(" + strings.Join(operands, " "+operator+" ") + ")"
+}
+
+func formatCall(name string, arguments []string) string {
+	switch {
+	case name == "array":
+		return "ARRAY[" + strings.Join(arguments, ", ") + "]"
+	case name == "subscript":
+		return "(" + arguments[0] + ")[" + arguments[1] + "]"
+	case name == "" || !isOperatorName(name):
+		return name + "(" + strings.Join(arguments, ", ") + ")"
+	case len(arguments) == 1:
+		return "(" + name + " " + arguments[0] + ")"
+	default:
+		return formatInfix(name, arguments...)
+	}
+}
+
+func formatConstant(t types.Type, value types.Datum) string {
+	switch {
+	case value.IsNull():
+		return "NULL"
+	case t == types.Bool:
+		return fmt.Sprint(value.Bool())
+	case t.IsInteger() || (t.Class() == types.ClassNumeric && !value.Numeric().IsNaN()):
+		return types.FormatText(t, value, nil)
+	case isTextual(t):
+		return quoteLiteral(value.Text())
+	default:
+		return fmt.Sprintf("%s::%s", quoteLiteral(types.FormatText(t, value, nil)), t)
+	}
+}
+
+func quoteLiteral(text string) string {
+	quoted := "'" + strings.ReplaceAll(text, "'", "''") + "'"
+	if strings.Contains(text, `\`) {
+		return "E" + strings.ReplaceAll(quoted, `\`, `\\`)
+	}
+	return quoted
+}

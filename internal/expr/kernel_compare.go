@@ -1,0 +1,79 @@
+package expr
+
+import (
+	"math"
+	"strings"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+func compareVectors(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	comparison, results := call.Expr.Comparison, result.Ints
+	left, right := arguments[0], arguments[1]
+	switch left.Storage() {
+	case vector.StorageInts:
+		a, b, _, ok := alignInts(arguments, results)
+		if ok {
+			compareInts(comparison, a, b, results)
+		}
+		return ok
+	case vector.StorageFloats:
+		a, b := newOperand(left, left.Floats), newOperand(right, right.Floats)
+		for i := range results {
+			x, y := a.get(i), b.get(i)
+			order := int(toInt(x > y) - toInt(x < y))
+			if math.IsNaN(x - y) {
+				order = types.CompareFloats(x, y)
+			}
+			results[i] = toInt(comparison.Holds(order))
+		}
+		return true
+	case vector.StorageStrings:
+		compareStrings(comparison, newOperand(left, left.Strings), newOperand(right, right.Strings), results)
+		return true
+	default:
+		return false
+	}
+}
+
+// compareInts expresses all six operators by = or <, a swap and a negation.
+func compareInts(comparison Comparison, a, b operand[int64], results []int64) {
+	negation := toInt(comparison == NotEqual || comparison == LessOrEqual || comparison == GreaterOrEqual)
+	if comparison == Greater || comparison == LessOrEqual {
+		a, b = b, a
+	}
+	if comparison == Equal || comparison == NotEqual {
+		for i := range results {
+			results[i] = toInt(a.get(i) == b.get(i)) ^ negation
+		}
+		return
+	}
+	for i := range results {
+		results[i] = toInt(a.get(i) < b.get(i)) ^ negation
+	}
+}
+
+func compareStrings(comparison Comparison, a, b operand[string], results []int64) {
+	if comparison == Equal || comparison == NotEqual {
+		for i := range results {
+			results[i] = toInt((a.get(i) == b.get(i)) == (comparison == Equal))
+		}
+		return
+	}
+	for i := range results {
+		results[i] = toInt(comparison.Holds(strings.Compare(a.get(i), b.get(i))))
+	}
+}
+
+func negateBools(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	return mapInts(arguments[0], result, func(value int64) (int64, bool) { return value ^ 1, true })
+}
+
+func testNulls(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	clear(result.Ints)
+	for i, isNull := range arguments[0].Nulls {
+		result.Ints[i] = toInt(isNull)
+	}
+	return !arguments[0].IsConstant
+}

@@ -1,0 +1,341 @@
+package expr
+
+import (
+	"slices"
+	"time"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Resolver builds typed expressions for one statement, and infers the types of
+// its parameters. The zero value is ready to use.
+//
+// It evaluates nothing that depends on an Environment, so its results can be
+// cached across executions and time zones.
+type Resolver struct {
+	// ParameterTypes starts with the types that the client declared. An entry is
+	// types.Unknown until a coercion determines it.
+	ParameterTypes []types.Type
+	// Functions adds overloads by name, such as those that read the session or the
+	// catalog. "regclass"(text) and "text"(regclass) also implement those casts.
+	Functions map[string][]*Function
+}
+
+// Parameter returns a reference to parameter $(index+1).
+func (r *Resolver) Parameter(index int) *Expr {
+	for len(r.ParameterTypes) <= index {
+		r.ParameterTypes = append(r.ParameterTypes, types.Unknown)
+	}
+	return NewParameter(index, r.ParameterTypes[index])
+}
+
+// getType returns the type of e, which for a parameter may have been inferred
+// after e was built.
+func (r *Resolver) getType(e *Expr) types.Type {
+	if e.Kind == KindParameter && isUnknown(e.Type) {
+		return r.Parameter(e.Index).Type
+	}
+	return e.Type
+}
+
+// ResolveUnknown gives an unknown literal or parameter the type text, as an
+// output column requires. It returns other expressions unchanged.
+func (r *Resolver) ResolveUnknown(e *Expr) (*Expr, error) {
+	if known := r.getType(e); !isUnknown(known) {
+		return r.Coerce(e, known, Implicit)
+	}
+	return r.Coerce(e, types.Text, Implicit)
+}
+
+// Coerce returns e converted to target, including its modifier. If context allows
+// no such cast, the code is CannotCoerce for Explicit and otherwise DatatypeMismatch.
+func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Expr, error) {
+	if e.Kind == KindParameter && isUnknown(e.Type) {
+		if isUnknown(r.getType(e)) {
+			r.ParameterTypes[e.Index] = target.WithoutModifier()
+		}
+		e = r.Parameter(e.Index)
+	}
+	if e.Type == target {
+		return e, nil
+	}
+	if !CanCast(e.Type, target, context) {
+		if context == Explicit {
+			return nil, sqlerror.New(sqlerror.CannotCoerce, "cannot cast type %s to %s", e.Type.WithoutModifier(), target.WithoutModifier())
+		}
+		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "expected type %s but expression is of type %s", target, e.Type)
+	}
+	if target == types.RegClass && isTextual(e.Type) && r.Functions["regclass"] != nil {
+		return r.Call("regclass", e)
+	}
+	if e.Type == types.RegClass && isTextual(target) && r.Functions["text"] != nil {
+		name, err := r.Call("text", e)
+		if err != nil {
+			return nil, err
+		}
+		return r.Coerce(name, target, context)
+	}
+	return foldCast(&Expr{Kind: KindCast, Type: target, Arguments: []*Expr{e}, IsExplicit: context == Explicit && target.MaxLength() > 0})
+}
+
+// foldCast replaces the cast of a constant by its result, unless that depends on
+// the Environment. Only an invalid literal is an error here, because other casts
+// may be guarded by a CASE.
+func foldCast(cast *Expr) (*Expr, error) {
+	source := cast.Arguments[0]
+	if source.Kind != KindConstant {
+		return cast, nil
+	}
+	value, err := cast.Evaluate(&Environment{}, nil)
+	if err != nil {
+		if isUnknown(source.Type) {
+			return nil, err
+		}
+		return cast, nil
+	}
+	if source.Type.Element().Category() == types.CategoryDateTime || cast.Type.Element().Category() == types.CategoryDateTime {
+		// Any dependence on the clock or the zone shows in an environment where both differ.
+		// A cast of a timestamptz to a date could agree in both by chance.
+		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: TimeZone{time.FixedZone("", 3600)}}
+		if otherValue, err := cast.Evaluate(&other, nil); err != nil || otherValue != value || source.Type.Kind == types.KindTimestampTZ {
+			return cast, nil //nolint:nilerr // The error recurs at execution if it applies to that environment.
+		}
+	}
+	return NewConstant(value, cast.Type), nil
+}
+
+// coerceOperand coerces e to the declared type of an argument. It omits a cast
+// that would not change any datum, so that columns stay recognizable as keys.
+func (r *Resolver) coerceOperand(e *Expr, target types.Type) (*Expr, error) {
+	if source := r.getType(e); !isUnknown(source) && isRelabeling(source, target.WithoutModifier()) {
+		return r.Coerce(e, source, Implicit)
+	}
+	return r.Coerce(e, target.WithoutModifier(), Implicit)
+}
+
+// CoerceToBool coerces the argument of construct, such as "WHERE", to boolean.
+func (r *Resolver) CoerceToBool(construct string, e *Expr) (*Expr, error) {
+	if source := r.getType(e); !CanCast(source, types.Bool, Assignment) {
+		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "argument of %s must be type boolean, not type %s", construct, source)
+	}
+	return r.Coerce(e, types.Bool, Assignment)
+}
+
+// CoerceToColumn coerces a value that is assigned to the named column.
+func (r *Resolver) CoerceToColumn(e *Expr, columnName string, columnType types.Type) (*Expr, error) {
+	if source := r.getType(e); !CanCast(source, columnType, Assignment) {
+		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "column %q is of type %s but expression is of type %s",
+			columnName, columnType.WithoutModifier(), source.WithoutModifier()).WithHint("Cast the expression to the type of the column.")
+	}
+	return r.Coerce(e, columnType, Assignment)
+}
+
+// CoerceToCommonType coerces operands to their SelectCommonType.
+func (r *Resolver) CoerceToCommonType(construct string, operands ...*Expr) ([]*Expr, types.Type, error) {
+	common, err := SelectCommonType(construct, r.getTypes(operands)...)
+	if err != nil {
+		return nil, common, err
+	}
+	coerced, err := mapOperands(operands, func(operand *Expr) (*Expr, error) { return r.Coerce(operand, common, Implicit) })
+	return coerced, common, err
+}
+
+func (r *Resolver) getTypes(operands []*Expr) []types.Type {
+	operandTypes := make([]types.Type, len(operands))
+	for i, operand := range operands {
+		operandTypes[i] = r.getType(operand)
+	}
+	return operandTypes
+}
+
+func mapOperands(operands []*Expr, convert func(*Expr) (*Expr, error)) ([]*Expr, error) {
+	converted := make([]*Expr, len(operands))
+	for i, operand := range operands {
+		var err error
+		if converted[i], err = convert(operand); err != nil {
+			return nil, err
+		}
+	}
+	return converted, nil
+}
+
+// HasFunction reports whether any scalar function or operator has this name.
+func (r *Resolver) HasFunction(name string) bool {
+	return builtins.byName[name] != nil || r.Functions[name] != nil
+}
+
+// Call resolves a call of the scalar function name, given without a schema.
+// Special syntax uses the names of PostgreSQL's parser (extract, timezone, btrim,
+// like_escape). There are also greatest, least, current_date, localtimestamp,
+// localtime and subscript(array, index).
+func (r *Resolver) Call(name string, arguments ...*Expr) (*Expr, error) {
+	functions := slices.Concat(builtins.byName[name], r.Functions[name])
+	if target, isType := types.LookupName(name); len(functions) == 0 && isType && len(arguments) == 1 {
+		return r.Coerce(arguments[0], target, Explicit)
+	}
+	signatures := make([]Signature, len(functions))
+	for i, function := range functions {
+		signatures[i] = function.Signature
+	}
+	overload, err := r.SelectOverload(name, signatures, arguments)
+	if err != nil {
+		return nil, err
+	}
+	return &Expr{Kind: KindCall, Type: overload.Result, Function: functions[overload.Index], Arguments: overload.Arguments}, nil
+}
+
+// Operator resolves a prefix or binary operator. A comparison becomes KindCompare.
+// LIKE, ILIKE and their negations are ~~, ~~*, !~~ and !~~*.
+func (r *Resolver) Operator(name string, operands ...*Expr) (*Expr, error) {
+	comparison, isComparison := ParseComparison(name)
+	if !isComparison || len(operands) != 2 {
+		return r.Call(name, operands...)
+	}
+	coerced, err := r.coerceForComparison(name, operands)
+	if err != nil {
+		return nil, err
+	}
+	return NewCompare(comparison, coerced[0], coerced[1]), nil
+}
+
+// selectComparisonType returns the type in which values of the given types are compared.
+func selectComparisonType(operator string, inputs []types.Type) (types.Type, error) {
+	common, err := SelectCommonType(operator, inputs...)
+	if err != nil || common.Kind == types.KindJSON || common.Kind == types.KindVoid {
+		if (slices.Contains(inputs, types.InternalChar)) && !slices.ContainsFunc(inputs, func(input types.Type) bool {
+			return !CanCast(input, types.Text, Implicit)
+		}) {
+			return types.Text, nil
+		}
+		other := max(slices.IndexFunc(inputs, func(input types.Type) bool { return input.Category() != inputs[0].Category() }), 1)
+		return common, newResolutionError(operator, []types.Type{inputs[0], inputs[other]}, false)
+	}
+	hasKind := func(kinds ...types.Kind) bool {
+		return slices.ContainsFunc(inputs, func(input types.Type) bool { return slices.Contains(kinds, input.Kind) })
+	}
+	switch {
+	case common.Kind == types.KindFloat4 && hasKind(types.KindInt2, types.KindInt4, types.KindInt8, types.KindNumeric):
+		common.Kind = types.KindFloat8
+	case common.Category() == types.CategoryString && hasKind(types.KindChar) && !hasKind(types.KindText, types.KindName):
+		common.Kind = types.KindChar
+	case common.Category() == types.CategoryString && (hasKind(types.KindText, types.KindVarchar, types.KindChar)):
+		common.Kind = types.KindText
+	}
+	return common.WithoutModifier(), nil
+}
+
+func (r *Resolver) coerceForComparison(operator string, operands []*Expr) ([]*Expr, error) {
+	common, err := selectComparisonType(operator, r.getTypes(operands))
+	if err != nil {
+		return nil, err
+	}
+	return mapOperands(operands, func(operand *Expr) (*Expr, error) { return r.coerceOperand(operand, common) })
+}
+
+func (r *Resolver) buildEquality(kind Kind, operands ...*Expr) (*Expr, error) {
+	coerced, err := r.coerceForComparison("=", operands)
+	if err != nil {
+		return nil, err
+	}
+	return newPredicate(kind, coerced...), nil
+}
+
+// NotDistinct resolves left IS NOT DISTINCT FROM right. It also expresses IS TRUE and IS FALSE.
+func (r *Resolver) NotDistinct(left, right *Expr) (*Expr, error) {
+	return r.buildEquality(KindNotDistinct, left, right)
+}
+
+// In resolves operand IN (list). list must not be empty.
+func (r *Resolver) In(operand *Expr, list ...*Expr) (*Expr, error) {
+	if len(list) == 1 {
+		return r.Operator("=", operand, list[0])
+	}
+	return r.buildEquality(KindIn, append([]*Expr{operand}, list...)...)
+}
+
+// Quantified resolves operand operator ANY (array), or ALL if isAll.
+func (r *Resolver) Quantified(operator string, isAll bool, operand, array *Expr) (*Expr, error) {
+	arrayType := r.getType(array)
+	if !arrayType.IsArray && !isUnknown(arrayType) {
+		return nil, sqlerror.New(sqlerror.WrongObjectType, "op ANY/ALL (array) requires array on right side")
+	}
+	// A NULL of the element type shows which overload applies and how elements are coerced.
+	test, err := r.Operator(operator, operand, NewConstant(types.Null, arrayType.Element()))
+	if err != nil {
+		return nil, err
+	}
+	elementType := test.Arguments[1].Type
+	if test.Type != types.Bool || elementType.IsArray {
+		return nil, sqlerror.New(sqlerror.WrongObjectType, "op ANY/ALL (array) requires a boolean operator on scalars")
+	}
+	if test.Arguments[1], err = r.coerceOperand(array, elementType.Array()); err != nil {
+		return nil, err
+	}
+	test.Kind = KindAny
+	if isAll {
+		test.Kind = KindAll
+	}
+	return test, nil
+}
+
+// Case resolves a searched CASE. conditions and results have the same length,
+// and elseResult may be nil. For a simple CASE, build conditions with Operator.
+func (r *Resolver) Case(conditions, results []*Expr, elseResult *Expr) (*Expr, error) {
+	if elseResult == nil {
+		elseResult = NewConstant(types.Null, types.Unknown)
+	}
+	// PostgreSQL considers the type of the ELSE result first.
+	results, common, err := r.CoerceToCommonType("CASE", append([]*Expr{elseResult}, results...)...)
+	if err != nil {
+		return nil, err
+	}
+	var arguments []*Expr
+	for i, condition := range conditions {
+		if condition, err = r.CoerceToBool("CASE/WHEN", condition); err != nil {
+			return nil, err
+		}
+		arguments = append(arguments, condition, results[i+1])
+	}
+	return &Expr{Kind: KindCase, Type: common, Arguments: append(arguments, results[0])}, nil
+}
+
+// Coalesce resolves COALESCE(operands). operands must not be empty.
+func (r *Resolver) Coalesce(operands ...*Expr) (*Expr, error) {
+	operands, common, err := r.CoerceToCommonType("COALESCE", operands...)
+	if err != nil {
+		return nil, err
+	}
+	return &Expr{Kind: KindCoalesce, Type: common, Arguments: operands}, nil
+}
+
+// NullIf resolves NULLIF(left, right).
+func (r *Resolver) NullIf(left, right *Expr) (*Expr, error) {
+	operands, err := r.coerceForComparison("=", []*Expr{left, right})
+	if err != nil {
+		return nil, err
+	}
+	return &Expr{Kind: KindCall, Type: operands[0].Type, Function: builtins.byName["nullif"][0], Arguments: operands}, nil
+}
+
+// Array resolves ARRAY[elements]. arrayType is the target of a directly
+// enclosing cast, or types.Unknown.
+func (r *Resolver) Array(arrayType types.Type, elements ...*Expr) (*Expr, error) {
+	if slices.ContainsFunc(elements, func(element *Expr) bool { return r.getType(element).IsArray }) {
+		return nil, sqlerror.Unsupported("a multidimensional array")
+	}
+	var err error
+	elementType := arrayType.Element()
+	switch {
+	case arrayType.IsArray:
+		elements, err = mapOperands(elements, func(element *Expr) (*Expr, error) { return r.Coerce(element, elementType, Explicit) })
+	case len(elements) == 0:
+		err = sqlerror.New(sqlerror.IndeterminateDatatype, "cannot determine type of empty array")
+	default:
+		elements, elementType, err = r.CoerceToCommonType("ARRAY", elements...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Expr{Kind: KindCall, Type: elementType.Array(), Function: builtins.byName["array"][0], Arguments: elements}, nil
+}

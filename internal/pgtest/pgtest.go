@@ -1,0 +1,151 @@
+// Package pgtest starts a temporary PostgreSQL server as a reference for tests.
+//
+// The server has the locale C, the encoding UTF8 and the time zone UTC. It listens
+// on a free loopback port and is removed when the test ends. If the test runs as
+// root, which PostgreSQL refuses, the server runs as the user nobody.
+package pgtest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	// binaryDirectoryVariable names an environment variable that overrides the search for initdb.
+	binaryDirectoryVariable = "TESSEL_POSTGRES_BIN"
+	// debianBinaryDirectory holds the version whose behavior Tessel follows.
+	debianBinaryDirectory = "/usr/lib/postgresql/15/bin"
+	startupTimeout        = time.Minute
+	pollInterval          = 20 * time.Millisecond
+)
+
+// Server is a running PostgreSQL server.
+type Server struct {
+	// URL connects to the database postgres as its superuser.
+	URL string
+}
+
+// Start starts a server, which takes about a second. It fails the test if
+// PostgreSQL is not installed. It cannot be used inside a synctest bubble.
+func Start(t testing.TB) *Server {
+	t.Helper()
+	binaryDirectory := findBinaryDirectory(t)
+	// The parents of t.TempDir are not accessible to another user.
+	dataDirectory, err := os.MkdirTemp("", "tessel-postgres-")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(dataDirectory)) })
+	credential := dropPrivileges(t, dataDirectory)
+	newCommand := func(name string, arguments ...string) *exec.Cmd {
+		command := exec.Command(filepath.Join(binaryDirectory, name), append(arguments, "-D", dataDirectory)...)
+		command.Dir, command.SysProcAttr = dataDirectory, &syscall.SysProcAttr{Credential: credential}
+		return command
+	}
+
+	output, err := newCommand("initdb", "--locale=C", "--encoding=UTF8", "--username=postgres", "--auth=trust", "--no-sync").CombinedOutput()
+	require.NoError(t, err, "initdb failed: %s", output)
+
+	port := findFreePort(t)
+	postgres := newCommand("postgres", "--listen_addresses=127.0.0.1", "--port="+port, "--unix_socket_directories=",
+		"--timezone=UTC", "--fsync=off", "--jit=off", "--log_min_messages=fatal")
+	log, err := os.Create(filepath.Join(dataDirectory, "server.log"))
+	require.NoError(t, err)
+	postgres.Stderr = log
+	require.NoError(t, postgres.Start())
+	require.NoError(t, log.Close())
+	exited := make(chan error, 1)
+	go func() {
+		exited <- postgres.Wait()
+		close(exited)
+	}()
+	t.Cleanup(func() {
+		// SIGQUIT is the immediate shutdown. It fails only if the server has exited.
+		_ = postgres.Process.Signal(syscall.SIGQUIT)
+		<-exited
+	})
+
+	server := &Server{URL: fmt.Sprintf("postgres://postgres@127.0.0.1:%s/postgres?sslmode=disable", port)}
+	if err := server.waitUntilReady(t.Context(), exited); err != nil {
+		output, _ := os.ReadFile(log.Name())
+		t.Fatalf("PostgreSQL did not start: %v\n%s", err, output)
+	}
+	return server
+}
+
+// Connect opens a connection that is closed when the test ends.
+func (s *Server) Connect(t testing.TB) *pgx.Conn {
+	t.Helper()
+	connection, err := pgx.Connect(t.Context(), s.URL)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close(context.Background())) })
+	return connection
+}
+
+func (s *Server) waitUntilReady(ctx context.Context, exited <-chan error) error {
+	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
+	defer cancel()
+	for {
+		connection, err := pgx.Connect(ctx, s.URL)
+		if err == nil {
+			return connection.Close(ctx)
+		}
+		select {
+		case exitErr := <-exited:
+			return fmt.Errorf("the server exited: %w", exitErr)
+		case <-ctx.Done():
+			return err
+		case <-time.After(pollInterval):
+		}
+	}
+}
+
+func findBinaryDirectory(t testing.TB) string {
+	t.Helper()
+	if directory := os.Getenv(binaryDirectoryVariable); directory != "" {
+		return directory
+	}
+	for _, candidate := range []string{filepath.Join(debianBinaryDirectory, "initdb"), "initdb"} {
+		if path, err := exec.LookPath(candidate); err == nil {
+			return filepath.Dir(path)
+		}
+	}
+	t.Fatalf("this test needs PostgreSQL 15: install it (apt-get install postgresql-15), or set %s to the directory that holds initdb",
+		binaryDirectoryVariable)
+	return ""
+}
+
+// dropPrivileges gives dataDirectory to the user nobody and returns that user if
+// this process is root. Otherwise it returns nil.
+func dropPrivileges(t testing.TB, dataDirectory string) *syscall.Credential {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		return nil
+	}
+	nobody, err := user.Lookup("nobody")
+	require.NoError(t, err)
+	userID, err := strconv.Atoi(nobody.Uid)
+	require.NoError(t, err)
+	groupID, err := strconv.Atoi(nobody.Gid)
+	require.NoError(t, err)
+	require.NoError(t, os.Chown(dataDirectory, userID, groupID))
+	return &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
+}
+
+func findFreePort(t testing.TB) string {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
+	return strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+}
