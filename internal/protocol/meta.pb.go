@@ -1436,6 +1436,149 @@ func (x *DropSpanRequest) GetDropTimestamp() uint64 {
 	return 0
 }
 
+type GetGCStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGCStateRequest) Reset() {
+	*x = GetGCStateRequest{}
+	mi := &file_meta_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGCStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGCStateRequest) ProtoMessage() {}
+
+func (x *GetGCStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGCStateRequest.ProtoReflect.Descriptor instead.
+func (*GetGCStateRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{23}
+}
+
+type GetGCStateResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No query or transaction reads below it. It never decreases.
+	SafePoint uint64 `protobuf:"varint,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// Every lock in the cluster with a start timestamp at or below it has been resolved. It never decreases.
+	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	// The spans that were dropped below the safe point, sorted and disjoint.
+	DroppedSpans  []*Span `protobuf:"bytes,3,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetGCStateResponse) Reset() {
+	*x = GetGCStateResponse{}
+	mi := &file_meta_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetGCStateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetGCStateResponse) ProtoMessage() {}
+
+func (x *GetGCStateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetGCStateResponse.ProtoReflect.Descriptor instead.
+func (*GetGCStateResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *GetGCStateResponse) GetSafePoint() uint64 {
+	if x != nil {
+		return x.SafePoint
+	}
+	return 0
+}
+
+func (x *GetGCStateResponse) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *GetGCStateResponse) GetDroppedSpans() []*Span {
+	if x != nil {
+		return x.DroppedSpans
+	}
+	return nil
+}
+
+type AdvanceHorizonRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdvanceHorizonRequest) Reset() {
+	*x = AdvanceHorizonRequest{}
+	mi := &file_meta_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdvanceHorizonRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdvanceHorizonRequest) ProtoMessage() {}
+
+func (x *AdvanceHorizonRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdvanceHorizonRequest.ProtoReflect.Descriptor instead.
+func (*AdvanceHorizonRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *AdvanceHorizonRequest) GetHorizon() uint64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
 type GetClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1444,7 +1587,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1599,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1612,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 type GetClusterStatusResponse struct {
@@ -1482,7 +1625,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1637,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1650,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*NodeStatus {
@@ -1541,7 +1684,7 @@ type ChangeRegionsRequest struct {
 
 func (x *ChangeRegionsRequest) Reset() {
 	*x = ChangeRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1696,7 @@ func (x *ChangeRegionsRequest) String() string {
 func (*ChangeRegionsRequest) ProtoMessage() {}
 
 func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1709,7 @@ func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeRegionsRequest) GetKind() RegionChangeKind {
@@ -1614,7 +1757,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1769,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1782,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -1657,7 +1800,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1812,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1825,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 type PingStoreResponse struct {
@@ -1694,7 +1837,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1849,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1862,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -1819,7 +1962,15 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_region_id\x18\x01 \x01(\x04R\rfirstRegionId\"Z\n" +
 	"\x0fDropSpanRequest\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12%\n" +
-	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"\x19\n" +
+	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"\x13\n" +
+	"\x11GetGCStateRequest\"\x80\x01\n" +
+	"\x12GetGCStateResponse\x12\x1d\n" +
+	"\n" +
+	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
+	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x121\n" +
+	"\rdropped_spans\x18\x03 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"1\n" +
+	"\x15AdvanceHorizonRequest\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
@@ -1865,7 +2016,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(HeartbeatVerdict)(0),                // 1: tessel.HeartbeatVerdict
@@ -1893,40 +2044,44 @@ var file_meta_proto_goTypes = []any{
 	(*AllocateRegionIDsRequest)(nil),     // 23: tessel.AllocateRegionIDsRequest
 	(*AllocateRegionIDsResponse)(nil),    // 24: tessel.AllocateRegionIDsResponse
 	(*DropSpanRequest)(nil),              // 25: tessel.DropSpanRequest
-	(*GetClusterStatusRequest)(nil),      // 26: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 27: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 28: tessel.ChangeRegionsRequest
-	(*ChangeRegionsResponse)(nil),        // 29: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 30: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 31: tessel.PingStoreResponse
-	(*RegionRoute)(nil),                  // 32: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 33: tessel.RegionDescriptor
-	(*Span)(nil),                         // 34: tessel.Span
+	(*GetGCStateRequest)(nil),            // 26: tessel.GetGCStateRequest
+	(*GetGCStateResponse)(nil),           // 27: tessel.GetGCStateResponse
+	(*AdvanceHorizonRequest)(nil),        // 28: tessel.AdvanceHorizonRequest
+	(*GetClusterStatusRequest)(nil),      // 29: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 30: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 31: tessel.ChangeRegionsRequest
+	(*ChangeRegionsResponse)(nil),        // 32: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 33: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 34: tessel.PingStoreResponse
+	(*RegionRoute)(nil),                  // 35: tessel.RegionRoute
+	(*RegionDescriptor)(nil),             // 36: tessel.RegionDescriptor
+	(*Span)(nil),                         // 37: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	3,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
 	4,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	32, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	35, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	3,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	4,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
 	1,  // 6: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	33, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	36, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	3,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	32, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	34, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	35, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	37, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	6,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	6,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	34, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	5,  // 14: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	7,  // 15: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	2,  // 16: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	34, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	37, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	37, // 14: tessel.GetGCStateResponse.dropped_spans:type_name -> tessel.Span
+	5,  // 15: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	7,  // 16: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	2,  // 17: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	37, // 18: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -1941,7 +2096,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,6 +17,8 @@ var (
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
 	AllocateRegionIDs     = transport.NewMethod[AllocateRegionIDsRequest, AllocateRegionIDsResponse]("meta.AllocateRegionIDs", transport.ClassDefault)
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
+	GetGCState            = transport.NewMethod[GetGCStateRequest, GetGCStateResponse]("meta.GetGCState", transport.ClassDefault)
+	AdvanceHorizon        = transport.NewMethod[AdvanceHorizonRequest, MetaAck]("meta.AdvanceHorizon", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
 )
