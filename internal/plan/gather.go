@@ -1,0 +1,77 @@
+package plan
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// NewGather runs fragment on the stores and returns all of their output.
+//
+// Following first inputs, fragment consists of at most one partial Aggregate,
+// partial TopN or partial Limit; then any number of Filter, Project and Join
+// nodes; then a Scan. Its expressions must be serializable. A Join must satisfy
+// CanBroadcast. Its right input is any gateway plan: NewGather moves that plan to
+// the later inputs of the Gather, and puts a Broadcast node in its position.
+func NewGather(fragment *Node) *Node {
+	gather := &Node{Kind: KindGather, Types: fragment.Types, Inputs: []*Node{nil}, fragment: &encodedFragment{}}
+	root := gather.extractBroadcasts(fragment)
+	gather.Inputs[0] = root
+	return gather
+}
+
+func (n *Node) extractBroadcasts(node *Node) *Node {
+	if node.Kind == KindScan {
+		return node
+	}
+	copied := *node
+	copied.Inputs = []*Node{n.extractBroadcasts(node.Inputs[0])}
+	if node.Kind == KindJoin {
+		right := node.Inputs[1]
+		copied.Inputs = append(copied.Inputs, &Node{Kind: KindBroadcast, Types: right.Types, Index: len(n.Inputs) - 1})
+		n.Inputs = append(n.Inputs, right)
+	}
+	return &copied
+}
+
+// FindScan returns the scan at the end of the first inputs of n, which is a Get,
+// a Gather or a node of a fragment.
+func (n *Node) FindScan() *Scan {
+	for n.Scan == nil {
+		n = n.Inputs[0]
+	}
+	return n.Scan
+}
+
+// encodedFragment is computed at the first execution of a plan.
+type encodedFragment struct {
+	once sync.Once
+	data []byte
+	err  error
+}
+
+// EncodeFragment returns the serialized fragment of the Gather n, without its key ranges.
+func (n *Node) EncodeFragment() ([]byte, error) {
+	n.fragment.once.Do(func() { n.fragment.data, n.fragment.err = cbor.Marshal(n.Inputs[0]) })
+	return n.fragment.data, n.fragment.err
+}
+
+// DecodeFragment is the inverse of EncodeFragment.
+func DecodeFragment(data []byte) (*Node, error) {
+	const maxNestedLevels = 1<<16 - 1
+	mode, err := cbor.DecOptions{MaxNestedLevels: maxNestedLevels, MaxArrayElements: max(len(data), 16)}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	var fragment Node
+	if err := mode.Unmarshal(data, &fragment); err != nil {
+		return nil, fmt.Errorf("decoding a plan fragment: %w", err)
+	}
+	for node := &fragment; node.Scan == nil; node = node.Inputs[0] {
+		if len(node.Inputs) == 0 || node.Inputs[0] == nil {
+			return nil, fmt.Errorf("plan fragment ends at a node of kind %d, expected a scan", node.Kind)
+		}
+	}
+	return &fragment, nil
+}
