@@ -1,0 +1,178 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// mergeSizeDivisor limits the result of an automatic merge to this fraction of the region size. A
+// split leaves halves, so the gap between the two keeps a region from alternating.
+const mergeSizeDivisor = 4
+
+// checkRegion starts the repair or merge that the region needs, if any.
+func (s *Scheduler) checkRegion(region *region, now time.Time) {
+	if region.operator != nil {
+		return // Finish schedules the next check.
+	}
+	if region.retryTime.After(now) {
+		s.scheduleCheck(region, region.retryTime)
+		return
+	}
+	if region.pinEnd.After(now) {
+		s.scheduleCheck(region, region.pinEnd)
+	} else {
+		s.changedTables[region.table] = struct{}{}
+	}
+	if stores := s.planRepair(region); stores != nil {
+		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))
+		return
+	}
+	if !region.isHealthy() || len(region.stores) < ReplicaCount {
+		s.blocked[region] = struct{}{}
+	}
+	if !s.checkMerge(region, s.findRegion(s.table.Find(region.Region.Span.End)), now) {
+		s.checkMerge(s.findRegion(s.table.FindEndingAt(region.Region.Span.Start)), region, now)
+	}
+}
+
+func (s *Scheduler) findRegion(route *routing.Region) *region {
+	if route == nil {
+		return nil
+	}
+	return s.regions[route.ID]
+}
+
+// isHealthy reports whether all of the region's stores are live.
+func (r *region) isHealthy() bool { return countLiveStores(r.stores) == len(r.stores) }
+
+// isIdle reports whether an optional operator may start on the region.
+func (r *region) isIdle(now time.Time) bool {
+	return r.operator == nil && !r.retryTime.After(now) && r.leader != nil && r.isHealthy()
+}
+
+func countLiveStores(stores []*store) int {
+	count := 0
+	for _, store := range stores {
+		if store.isLive() {
+			count++
+		}
+	}
+	return count
+}
+
+// planRepair returns the region's stores after the next step of its repair, or nil if it needs
+// none or none is possible.
+func (s *Scheduler) planRepair(region *region) []*store {
+	stores := region.stores
+	if 2*countLiveStores(stores) <= len(stores) {
+		return nil
+	}
+	if len(stores) > ReplicaCount {
+		return removeStore(stores, selectWorstStore(stores, region.table))
+	}
+	kept := stores
+	if index := slices.IndexFunc(stores, func(store *store) bool { return store.State == StoreDown }); index >= 0 {
+		kept = removeStore(stores, stores[index])
+	}
+	if len(kept) < ReplicaCount {
+		if added := s.selectAdditionalStore(region, kept); added != nil {
+			return append(slices.Clone(kept), added)
+		}
+	} else if improved := improvePlacement(region); improved != nil {
+		return improved
+	}
+	isUnfinished := func(replica *protocol.Replica) bool { return replica.Role != protocol.ReplicaRole_REPLICA_ROLE_VOTER }
+	if slices.ContainsFunc(region.Region.Route.Region.Replicas, isUnfinished) {
+		return stores
+	}
+	return nil
+}
+
+// selectAdditionalStore returns a store without a replica of the region: from its copyset if that
+// has one, and otherwise from anywhere.
+func (s *Scheduler) selectAdditionalStore(region *region, kept []*store) *store {
+	if home := findHomeCopyset(region.stores); home != nil {
+		if added := selectStore(home.stores, kept, region.stores, region.table); added != nil {
+			return added
+		}
+	}
+	return selectStore(s.listEligibleStores(), kept, region.stores, region.table)
+}
+
+func selectWorstStore(stores []*store, table keys.TableID) *store {
+	home := findHomeCopyset(stores)
+	rank := func(store *store) int {
+		switch {
+		case !store.isLive():
+			return 2
+		case store.copyset != home:
+			return 1
+		default:
+			return 0
+		}
+	}
+	return slices.MaxFunc(stores, func(a, b *store) int {
+		return cmp.Or(
+			cmp.Compare(rank(a), rank(b)),
+			cmp.Compare(countConflicts(a, stores), countConflicts(b, stores)),
+			compareLoads(a, b, replicaLoad, table),
+		)
+	})
+}
+
+// improvePlacement returns the region's stores after a move that brings a replica into the region's
+// copyset or separates two replicas, or nil.
+func improvePlacement(region *region) []*store {
+	stores := region.stores
+	worst := selectWorstStore(stores, region.table)
+	isOutside := worst.copyset != findHomeCopyset(stores)
+	if !region.isHealthy() || (!isOutside && sumConflicts(stores) == 0) {
+		return nil
+	}
+	improved := replaceInCopyset(stores, worst, region.table)
+	if improved == nil || (!isOutside && sumConflicts(improved) >= sumConflicts(stores)) {
+		return nil
+	}
+	return improved
+}
+
+// checkMerge reports whether the neighbors left and right, which may be nil, merge now.
+func (s *Scheduler) checkMerge(left, right *region, now time.Time) bool {
+	if left == nil || right == nil || left.SizeBytes+right.SizeBytes > s.regionSizeBytes/mergeSizeDivisor {
+		return false
+	}
+	boundary := right.Region.Span.Start
+	isDropped := s.droppedSpans.Contains(keys.PointSpan(boundary))
+	if len(boundary) == keys.TablePrefixLength && !isDropped {
+		return false
+	}
+	var earliest time.Time
+	if !isDropped {
+		earliest = slices.MaxFunc([]time.Time{
+			left.MergeHoldEnd, right.MergeHoldEnd, left.spanChangeTime.Add(minMergeAge), right.spanChangeTime.Add(minMergeAge),
+		}, time.Time.Compare)
+	}
+	if earliest.After(now) {
+		s.scheduleCheck(left, earliest)
+		return false
+	}
+	if !left.isIdle(now) || !right.isIdle(now) {
+		return false // The region that is not idle is checked when that changes.
+	}
+	s.startOrWait(newMergeOperator(PurposeMerge, left, right))
+	return true
+}
+
+// newMergeOperator moves the smaller region to the stores of the larger, unless those are not all live.
+func newMergeOperator(purpose Purpose, left, right *region) *Operator {
+	stores := left.stores
+	if !left.isHealthy() || (right.SizeBytes > left.SizeBytes && right.isHealthy()) {
+		stores = right.stores
+	}
+	return newOperator(purpose, newTarget(left, stores), newTarget(right, stores))
+}

@@ -1,0 +1,149 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// CopysetID identifies a copyset. Zero means none.
+type CopysetID uint32
+
+// maxCopysetSize is the number of stores above which a copyset is divided in two.
+const maxCopysetSize = 17
+
+// copyset holds the live members of one copyset.
+type copyset struct {
+	// stores is not empty.
+	stores []*store
+	// replicaCounts sums the members' replicas by table, and under allTables. No value is 0.
+	replicaCounts map[keys.TableID]int
+}
+
+// addReplicas does nothing on a nil copyset.
+func (c *copyset) addReplicas(table keys.TableID, count int) {
+	if c == nil {
+		return
+	}
+	for _, key := range [...]keys.TableID{table, allTables} {
+		if c.replicaCounts[key] += count; c.replicaCounts[key] == 0 {
+			delete(c.replicaCounts, key)
+		}
+	}
+}
+
+func (c *copyset) getMeanLoad(table keys.TableID) float64 {
+	return float64(c.replicaCounts[table]) / float64(len(c.stores))
+}
+
+func (s *Scheduler) joinCopyset(member *store) {
+	if !member.isLive() || member.Copyset == 0 {
+		return
+	}
+	if s.copysets[member.Copyset] == nil {
+		s.copysets[member.Copyset] = &copyset{replicaCounts: map[keys.TableID]int{}}
+	}
+	member.copyset = s.copysets[member.Copyset]
+	member.copyset.stores = append(member.copyset.stores, member)
+	for table, regions := range member.loads[replicaLoad].byTable {
+		member.copyset.addReplicas(table, len(regions))
+	}
+}
+
+func (s *Scheduler) leaveCopyset(member *store) {
+	if member.copyset == nil {
+		return
+	}
+	for table, regions := range member.loads[replicaLoad].byTable {
+		member.copyset.addReplicas(table, -len(regions))
+	}
+	member.copyset.stores = slices.DeleteFunc(member.copyset.stores, func(other *store) bool { return other == member })
+	if len(member.copyset.stores) == 0 {
+		delete(s.copysets, member.Copyset)
+	}
+	member.copyset = nil
+}
+
+// findLightestCopyset returns the copyset with the lowest mean load from table among those that can
+// hold a region, or nil.
+func (s *Scheduler) findLightestCopyset(table keys.TableID) *copyset {
+	var lightest *copyset
+	for _, candidate := range s.copysets {
+		if len(candidate.stores) >= ReplicaCount && (lightest == nil || cmp.Or(
+			cmp.Compare(candidate.getMeanLoad(table), lightest.getMeanLoad(table)),
+			cmp.Compare(candidate.getMeanLoad(allTables), lightest.getMeanLoad(allTables)),
+		) < 0) {
+			lightest = candidate
+		}
+	}
+	return lightest
+}
+
+// AssignCopysets returns the copysets of the live stores that have none, and of the stores whose
+// copyset has grown too large. The caller records them and passes them back through SetStore.
+func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
+	members := map[CopysetID][]*store{}
+	var unassigned []*store
+	var lastID CopysetID
+	for _, store := range slices.SortedFunc(maps.Values(s.stores), compareLocations) {
+		lastID = max(lastID, store.Copyset)
+		if store.Copyset == 0 && store.isLive() {
+			unassigned = append(unassigned, store)
+		} else if store.Copyset != 0 && store.State != StoreDown {
+			members[store.Copyset] = append(members[store.Copyset], store)
+		}
+	}
+	if len(members) == 0 {
+		lastID++
+		members[lastID], unassigned = unassigned, nil
+	}
+	pending := slices.Sorted(maps.Keys(members))
+	for _, store := range unassigned {
+		// The copyset with the fewest stores near this one gains most from it.
+		id := slices.MinFunc(pending, func(a, b CopysetID) int {
+			return cmp.Or(
+				cmp.Compare(countConflicts(store, members[a]), countConflicts(store, members[b])),
+				cmp.Compare(len(members[a]), len(members[b])),
+			)
+		})
+		members[id] = append(members[id], store)
+	}
+
+	assignments := map[protocol.NodeID]CopysetID{}
+	for len(pending) > 0 {
+		id := pending[0]
+		if len(members[id]) > maxCopysetSize {
+			lastID++
+			members[id], members[lastID] = divideStores(members[id])
+			pending = append(pending, lastID)
+			continue
+		}
+		pending = pending[1:]
+		for _, store := range members[id] {
+			if store.Copyset != id {
+				assignments[store.ID] = id
+			}
+		}
+	}
+	return assignments
+}
+
+// divideStores divides each zone and each machine evenly between two halves.
+func divideStores(stores []*store) (first, second []*store) {
+	slices.SortFunc(stores, compareLocations)
+	for i, store := range stores {
+		if i%2 == 0 {
+			first = append(first, store)
+		} else {
+			second = append(second, store)
+		}
+	}
+	return first, second
+}
+
+func compareLocations(a, b *store) int {
+	return cmp.Or(cmp.Compare(a.Zone, b.Zone), cmp.Compare(a.Machine, b.Machine), cmp.Compare(a.ID, b.ID))
+}

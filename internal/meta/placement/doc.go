@@ -1,0 +1,21 @@
+// Package placement decides where replicas and leaders belong, and which regions merge. It does no
+// I/O and reads no clock: the meta leader feeds it the routing table and the stores, and executes
+// the operators that it returns.
+//
+// In order of priority, the scheduler
+//
+//  1. keeps ReplicaCount replicas of each region on stores that are not down;
+//  2. keeps them within one copyset, on as many machines and zones as that copyset has;
+//  3. merges small neighbors, except across the start of a table that still exists;
+//  4. evens out the replicas and leaders of each table, and then those of all tables together.
+//
+// Balance is per table first because a query scans one table: stores with equal totals can still
+// leave that table on three of them.
+//
+// A copyset is a group of 9 to 17 stores that spans zones and machines. A store therefore has at
+// most 16 Raft peers at any cluster size, and few triples of stores hold all replicas of a region.
+//
+// The work is proportional to the changes. A region is checked when it or one of its stores has
+// changed, and a table is balanced when one of its regions has, by sampling the regions of its most
+// loaded stores. A running operator counts as complete, so concurrent operators do not overshoot.
+package placement

@@ -1,0 +1,176 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// maxRunningCount bounds the automatic operators of the whole cluster.
+	maxRunningCount = 4096
+	// failureDelay is how long a region gets no automatic operator after one has failed.
+	failureDelay = 2 * time.Second
+	// pinDuration is how long balancing leaves the result of a forced move or leader transfer alone.
+	pinDuration = time.Minute
+)
+
+// limitKind is a resource of a store that operators use.
+type limitKind uint8
+
+const (
+	snapshotSendLimit limitKind = iota
+	snapshotReceiveLimit
+	// proposalLimit is for the operators that copy no data, at the region's leader.
+	proposalLimit
+	limitKindCount
+)
+
+// maxOperatorCounts bounds the automatic operators of each store.
+var maxOperatorCounts = [limitKindCount]int{snapshotSendLimit: 4, snapshotReceiveLimit: 4, proposalLimit: 16}
+
+// limit is one resource of one store.
+type limit struct {
+	store *store
+	kind  limitKind
+}
+
+func (l limit) isReached() bool { return l.store.operatorCounts[l.kind] >= maxOperatorCounts[l.kind] }
+
+// Purpose tells why an operator runs.
+type Purpose string
+
+// The purposes of operators.
+const (
+	PurposeRepair         Purpose = "repair"
+	PurposeMerge          Purpose = "merge"
+	PurposeBalanceReplica Purpose = "balance_replica"
+	PurposeBalanceLeader  Purpose = "balance_leader"
+	PurposeForced         Purpose = "forced"
+)
+
+// Target is the placement that an operator gives to one region.
+type Target struct {
+	RegionID protocol.RegionID
+	// Stores are to hold the region's voters, and its only replicas.
+	Stores []protocol.NodeID
+	// Leader is one of Stores, or 0 if any may lead.
+	Leader protocol.NodeID
+
+	region *region
+	stores []*store
+	leader *store
+}
+
+// Operator is one change. No other operator touches its regions until it has finished.
+type Operator struct {
+	Purpose Purpose
+	// Targets has one element, or two for a merge: the left region, which absorbs the right one once
+	// both have reached their targets.
+	Targets []Target
+
+	limits []limit
+}
+
+func newOperator(purpose Purpose, targets ...Target) *Operator {
+	operator := &Operator{Purpose: purpose, Targets: targets}
+	for _, target := range targets {
+		sender := target.region.leader
+		kind := proposalLimit
+		for _, store := range target.stores {
+			if !slices.Contains(target.region.stores, store) {
+				operator.limits = append(operator.limits, limit{store: store, kind: snapshotReceiveLimit})
+				kind = snapshotSendLimit
+			}
+		}
+		if sender != nil {
+			operator.limits = append(operator.limits, limit{store: sender, kind: kind})
+		}
+	}
+	return operator
+}
+
+// newTarget keeps the region's leader if it is among stores, and otherwise selects one.
+func newTarget(region *region, stores []*store) Target {
+	leader := region.leader
+	if leader != nil && !slices.Contains(stores, leader) {
+		leader = selectLeader(stores, region.table)
+	}
+	return newTargetWithLeader(region, stores, leader)
+}
+
+func newTargetWithLeader(region *region, stores []*store, leader *store) Target {
+	target := Target{RegionID: region.Region.ID, Stores: listStoreIDs(stores), region: region, stores: stores, leader: leader}
+	if leader != nil && leader != region.leader {
+		target.Leader = leader.ID
+	}
+	return target
+}
+
+// findReachedLimit returns a limit that keeps the operator from starting.
+func (o *Operator) findReachedLimit() (limit, bool) {
+	if index := slices.IndexFunc(o.limits, limit.isReached); index >= 0 {
+		return o.limits[index], true
+	}
+	return limit{}, false
+}
+
+// reserve marks the operator as running.
+func (s *Scheduler) reserve(operator *Operator) *Operator {
+	s.runningCount++
+	for _, limit := range operator.limits {
+		limit.store.operatorCounts[limit.kind]++
+	}
+	for _, target := range operator.Targets {
+		target.region.operator = operator
+		s.place(target.region, target.stores, target.leader)
+	}
+	return operator
+}
+
+// startOrWait starts the operator, or has its first region checked again once it could start.
+func (s *Scheduler) startOrWait(operator *Operator) {
+	limit, isLimited := operator.findReachedLimit()
+	if !isLimited {
+		s.started = append(s.started, s.reserve(operator))
+	} else if region := operator.Targets[0].region; !region.isWaiting {
+		region.isWaiting = true
+		s.waiting[limit] = append(s.waiting[limit], region)
+	}
+}
+
+func (s *Scheduler) checkWaitingRegions(now time.Time) {
+	for limit := range s.waiting {
+		for len(s.waiting[limit]) > 0 && !limit.isReached() {
+			region := s.waiting[limit][0]
+			s.waiting[limit] = s.waiting[limit][1:]
+			if region.isWaiting = false; s.isCurrent(region) {
+				s.checkRegion(region, now)
+			}
+		}
+		if len(s.waiting[limit]) == 0 {
+			delete(s.waiting, limit)
+		}
+	}
+}
+
+// Finish ends an operator. The routing table must show its result already.
+func (s *Scheduler) Finish(operator *Operator, hasSucceeded bool, now time.Time) {
+	s.runningCount--
+	for _, limit := range operator.limits {
+		limit.store.operatorCounts[limit.kind]--
+	}
+	for _, target := range operator.Targets {
+		region := target.region
+		region.operator = nil
+		if !s.isCurrent(region) {
+			continue
+		}
+		if !hasSucceeded {
+			region.retryTime = now.Add(failureDelay)
+		}
+		s.placeAtRoute(region)
+		s.scheduleCheck(region, now)
+	}
+}

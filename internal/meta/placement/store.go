@@ -1,0 +1,163 @@
+package placement
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// StoreState is a store's availability.
+type StoreState uint8
+
+const (
+	// StoreSuspect has missed heartbeats. It keeps its replicas and gets no new ones.
+	StoreSuspect StoreState = iota
+	// StoreLive sends heartbeats.
+	StoreLive
+	// StoreDown has been silent for long, or was replaced. Its replicas are rebuilt elsewhere.
+	StoreDown
+)
+
+// StoreInfo describes a store.
+type StoreInfo struct {
+	ID      protocol.NodeID
+	Zone    string
+	Machine string
+	// Copyset is 0 until the store is assigned to one. Until then it gets no replicas.
+	Copyset CopysetID
+	State   StoreState
+}
+
+// loadKind selects one of the quantities that are balanced.
+type loadKind uint8
+
+const (
+	replicaLoad loadKind = iota
+	leaderLoad
+	loadKindCount
+)
+
+// load is the set of regions that count for a store.
+type load struct {
+	// byTable has no empty set.
+	byTable map[keys.TableID]map[*region]struct{}
+	total   int
+}
+
+type store struct {
+	StoreInfo
+	// copyset is nil while the store is unassigned or not live.
+	copyset *copyset
+	loads   [loadKindCount]load
+	// operatorCounts counts the running operators that occupy the store, by kind of limit.
+	operatorCounts [limitKindCount]int
+}
+
+func (s *store) isLive() bool { return s.State == StoreLive }
+
+// countRegions returns the store's load from table, or from all tables if table is allTables.
+func (s *store) countRegions(kind loadKind, table keys.TableID) int {
+	if table == allTables {
+		return s.loads[kind].total
+	}
+	return len(s.loads[kind].byTable[table])
+}
+
+// iterateRegions yields the regions that countRegions counts, starting at a random one.
+func (s *store) iterateRegions(kind loadKind, table keys.TableID) iter.Seq[*region] {
+	if table != allTables {
+		return maps.Keys(s.loads[kind].byTable[table])
+	}
+	return func(yield func(*region) bool) {
+		for _, regions := range s.loads[kind].byTable {
+			for region := range regions {
+				if !yield(region) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// compareLoads orders stores by their load from table, and then by their total load.
+func compareLoads(a, b *store, kind loadKind, table keys.TableID) int {
+	return cmp.Or(
+		cmp.Compare(a.countRegions(kind, table), b.countRegions(kind, table)),
+		cmp.Compare(a.loads[kind].total, b.loads[kind].total),
+	)
+}
+
+func (s *store) addLoad(kind loadKind, region *region) {
+	load := &s.loads[kind]
+	if load.byTable[region.table] == nil {
+		load.byTable[region.table] = newRegionSet()
+	}
+	load.byTable[region.table][region] = struct{}{}
+	load.total++
+	if kind == replicaLoad {
+		s.copyset.addReplicas(region.table, 1)
+	}
+}
+
+func (s *store) removeLoad(kind loadKind, region *region) {
+	load := &s.loads[kind]
+	delete(load.byTable[region.table], region)
+	if len(load.byTable[region.table]) == 0 {
+		delete(load.byTable, region.table)
+	}
+	load.total--
+	if kind == replicaLoad {
+		s.copyset.addReplicas(region.table, -1)
+	}
+}
+
+func newRegionSet() map[*region]struct{} { return map[*region]struct{}{} }
+
+// getStore returns the store with the ID. A store that SetStore has not described is suspect.
+func (s *Scheduler) getStore(id protocol.NodeID) *store {
+	found := s.stores[id]
+	if found == nil {
+		found = &store{StoreInfo: StoreInfo{ID: id}}
+		for kind := range found.loads {
+			found.loads[kind].byTable = map[keys.TableID]map[*region]struct{}{}
+		}
+		s.stores[id] = found
+	}
+	return found
+}
+
+// SetStore adds or updates a store.
+func (s *Scheduler) SetStore(info StoreInfo) {
+	changed := s.getStore(info.ID)
+	previous := changed.StoreInfo
+	if previous == info {
+		return
+	}
+	s.leaveCopyset(changed)
+	changed.StoreInfo = info
+	s.joinCopyset(changed)
+
+	if info.State == StoreDown || info.Copyset != previous.Copyset {
+		for region := range changed.iterateRegions(replicaLoad, allTables) {
+			s.scheduleCheck(region, urgent)
+		}
+	}
+	s.hasStoreChanged = true
+}
+
+// CountRegions returns how many replicas and leaders the store has once the running operators have ended.
+func (s *Scheduler) CountRegions(id protocol.NodeID) (replicaCount, leaderCount int) {
+	if store := s.stores[id]; store != nil {
+		return store.loads[replicaLoad].total, store.loads[leaderLoad].total
+	}
+	return 0, 0
+}
+
+// listEligibleStores returns the stores that may receive replicas.
+func (s *Scheduler) listEligibleStores() []*store {
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.stores)), func(store *store) bool { return store.copyset == nil })
+}
