@@ -24,6 +24,16 @@ type ColumnID uint16
 // equal ID and Version are equal, so the pair is a valid cache key.
 type Version uint32
 
+// Identity tells whether a column is GENERATED ... AS IDENTITY. Its Default reads its sequence.
+type Identity uint8
+
+// The kinds of identity.
+const (
+	IdentityNone Identity = iota
+	IdentityByDefault
+	IdentityAlways
+)
+
 // Column is one column of a table.
 type Column struct {
 	ID      ColumnID
@@ -34,7 +44,8 @@ type Column struct {
 	// list, as for the generated key of a table declared without a primary key.
 	IsHidden bool
 	// Default is the SQL text of the default expression, or empty for NULL.
-	Default string
+	Default  string
+	Identity Identity
 	// MissingValue is the value of the column in rows written before the column
 	// was added. It is constant for the lifetime of ID.
 	MissingValue types.Datum
