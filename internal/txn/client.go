@@ -1,0 +1,91 @@
+package txn
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+const toLeader = protocol.ReplicaRead_REPLICA_READ_LEADER
+
+// Client starts transactions and resolves locks. It is safe for concurrent use.
+type Client struct {
+	meta   *metaclient.Client
+	router *routing.Router
+	logger *slog.Logger
+
+	outcomes    outcomeCache
+	secondaries chan secondaryLocks
+
+	// ctx ends at Close.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+// NewClient returns a client, which must be closed before meta and router.
+func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger) *Client {
+	client := &Client{meta: meta, router: router, logger: logger, secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount)}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.goroutines.Go(client.resolveSecondaries)
+	return client
+}
+
+// Close stops the background work. The stores' sweepers resolve the locks that it leaves.
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
+}
+
+// Begin starts a transaction that sees every write acknowledged before the call.
+func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
+	startTS, err := c.meta.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	transaction, err := c.BeginAt(startTS)
+	if err != nil {
+		return nil, err
+	}
+	transaction.priority, transaction.startTime = startTS, time.Now()
+	return transaction, nil
+}
+
+// BeginAt starts a read-only transaction at readTS, which must not be above the oracle's last timestamp.
+func (c *Client) BeginAt(readTS protocol.Timestamp) (*Transaction, error) {
+	hold, err := c.meta.HoldSafePoint(readTS)
+	if err != nil {
+		return nil, &SnapshotTooOldError{Timestamp: readTS}
+	}
+	return &Transaction{client: c, startTS: readTS, hold: hold}, nil
+}
+
+// BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until
+// the older reruns on the contended key have finished, and the attempt keeps the first one's priority.
+// So every transaction on a contended key commits after a bounded number of others.
+func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Transaction, error) {
+	if conflict.Key != nil {
+		request := &protocol.ReserveRequest{Key: conflict.Key, Priority: uint64(conflict.priority)}
+		err := routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{conflict.Key}, getKey,
+			func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+				_, err := routing.Call(ctx, batch.Store, protocol.StoreReserve, request)
+				return nil, err
+			})
+		if err != nil {
+			return nil, err
+		}
+	}
+	transaction, err := c.Begin(ctx)
+	if err == nil && conflict.priority != 0 {
+		transaction.priority = conflict.priority
+	}
+	return transaction, err
+}
+
+func getKey(key keys.Key) keys.Key { return key }

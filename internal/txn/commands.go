@@ -1,0 +1,104 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/transport"
+)
+
+// commandSender sends commands to the leaders of their items' regions, with one request per store,
+// until each has a result. Every command tolerates duplicates, so any failed attempt is repeated.
+type commandSender[Item any] struct {
+	method transport.Method[protocol.WriteRequest, protocol.WriteResponse]
+	getKey func(Item) keys.Key
+	// build returns the command for items of one region.
+	build func(items []Item) *protocol.Command
+	// isOnePerItem calls build for each item instead of each region.
+	isOnePerItem bool
+	// accept, if not nil, receives each result, concurrently. Its error ends the sending.
+	accept func(region *routing.Region, items []Item, result *protocol.CommandResult) error
+}
+
+func (s commandSender[Item]) send(ctx context.Context, router *routing.Router, items []Item) error {
+	if len(items) == 0 {
+		return nil
+	}
+	return routing.DispatchKeys(ctx, router, toLeader, items, s.getKey, func(ctx context.Context, batch routing.KeyBatch[Item]) ([]Item, error) {
+		return s.sendBatch(ctx, router, batch)
+	})
+}
+
+func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Router, batch routing.KeyBatch[Item]) ([]Item, error) {
+	groups := batch.Regions
+	if s.isOnePerItem {
+		groups = nil
+		for _, group := range batch.Regions {
+			for i := range group.Items {
+				groups = append(groups, routing.RegionItems[Item]{Region: group.Region, Items: group.Items[i : i+1]})
+			}
+		}
+	}
+	request := &protocol.WriteRequest{Commands: make([]*protocol.RegionCommand, len(groups))}
+	for i, group := range groups {
+		request.Commands[i] = &protocol.RegionCommand{
+			RegionId: uint64(group.Region.ID),
+			Epoch:    uint64(group.Region.Epoch),
+			Command:  s.build(group.Items),
+		}
+	}
+	response, err := routing.Call(ctx, batch.Store, s.method, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.GetResults()) != len(groups) {
+		return nil, fmt.Errorf("store %d returned %d results for %d commands", batch.Store.ID, len(response.GetResults()), len(groups))
+	}
+	var rejected []Item
+	for i, result := range response.GetResults() {
+		switch {
+		case result.GetRegionError() != nil:
+			router.UpdateRoutes(result.GetRegionError().GetRoutes())
+			rejected = append(rejected, groups[i].Items...)
+		case result.GetStatus() == mvcc.StatusInvalid:
+			return nil, fmt.Errorf("region %d refused a command as invalid", groups[i].Region.ID)
+		case s.accept != nil:
+			if err := s.accept(groups[i].Region, groups[i].Items, result); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return rejected, nil
+}
+
+func getPrimaryKey(transaction mvcc.Transaction) keys.Key { return transaction.PrimaryKey }
+
+// sendToPrimary runs command in the region of the transaction's primary key, whose span it also returns.
+func (c *Client) sendToPrimary(
+	ctx context.Context, transaction mvcc.Transaction, command *protocol.Command,
+) (outcome Outcome, regionSpan keys.Span, err error) {
+	err = commandSender[mvcc.Transaction]{
+		method: protocol.StoreWrite,
+		getKey: getPrimaryKey,
+		build:  func([]mvcc.Transaction) *protocol.Command { return command },
+		accept: func(region *routing.Region, _ []mvcc.Transaction, result *protocol.CommandResult) error {
+			outcome, regionSpan = newOutcome(result), region.Span
+			return nil
+		},
+	}.send(ctx, c.router, []mvcc.Transaction{transaction})
+	return outcome, regionSpan, err
+}
+
+func newRollbackCommand(transaction mvcc.Transaction, currentTS protocol.Timestamp) *protocol.Command {
+	rollback := &protocol.Rollback{Transaction: transaction.Ref(), CurrentTs: uint64(currentTS)}
+	return &protocol.Command{Operation: &protocol.Command_Rollback{Rollback: rollback}}
+}
+
+// NewResolveCommand returns the command that applies resolutions to the locks of a region.
+func NewResolveCommand(resolutions ...*protocol.Resolution) *protocol.Command {
+	return &protocol.Command{Operation: &protocol.Command_Resolve{Resolve: &protocol.Resolve{Resolutions: resolutions}}}
+}

@@ -1,0 +1,223 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// LockTTL is how long after a prewrite or a heartbeat others may roll a transaction back.
+	LockTTL           = 2500 * time.Millisecond
+	heartbeatInterval = 500 * time.Millisecond
+	// rollbackTimeout bounds the attempt to record the outcome of a failed commit.
+	rollbackTimeout = time.Second
+
+	// A transaction above chunkBytes is prewritten in chunks, so that no log entry delays others for long.
+	chunkBytes          = mvcc.MaxResolveBytes
+	maxConcurrentChunks = 8
+)
+
+// BeforeCommit runs when all locks are in place. The transaction will commit at oracleCommitTS or
+// later. An error rolls it back.
+type BeforeCommit func(ctx context.Context, oracleCommitTS protocol.Timestamp) error
+
+// Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
+// result. It returns the commit timestamp, or 0 if there was nothing to write. beforeCommit may be nil.
+func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	if t.isFinished {
+		return 0, ErrFinished
+	}
+	defer t.Close()
+	if !t.HasWrites() {
+		return 0, nil
+	}
+	return t.client.newCommitter(t.startTS, t.priority, t.startTime, t.buffer.mutations.Items()).run(ctx, beforeCommit)
+}
+
+// committer runs the two-phase commit of one transaction.
+type committer struct {
+	mvcc.Transaction
+	client    *Client
+	priority  protocol.Timestamp
+	startTime time.Time
+	// mutations is in key order and not empty, and chunks partitions it.
+	mutations []mvcc.Mutation
+	chunks    [][]mvcc.Mutation
+}
+
+func (c *Client) newCommitter(startTS, priority protocol.Timestamp, startTime time.Time, mutations []mvcc.Mutation) *committer {
+	chunks := cutChunks(mutations)
+	// An inserted row is rarely contended, so the primary's lock and outcome stay clear of hot keys.
+	primaryIndex := max(slices.IndexFunc(chunks[0], func(mutation mvcc.Mutation) bool { return mutation.MustNotExist }), 0)
+	return &committer{
+		Transaction: mvcc.Transaction{StartTS: startTS, PrimaryKey: mutations[primaryIndex].Key},
+		client:      c,
+		priority:    priority,
+		startTime:   startTime,
+		mutations:   mutations,
+		chunks:      chunks,
+	}
+}
+
+// cutChunks cuts mutations into runs of at most chunkBytes, or of one mutation.
+func cutChunks(mutations []mvcc.Mutation) [][]mvcc.Mutation {
+	var chunks [][]mvcc.Mutation
+	start, sizeBytes := 0, 0
+	for i, mutation := range mutations {
+		if sizeBytes += mutation.GetEncodedSize(); sizeBytes > chunkBytes && i > start {
+			chunks, start, sizeBytes = append(chunks, mutations[start:i]), i, mutation.GetEncodedSize()
+		}
+	}
+	return append(chunks, mutations[start:])
+}
+
+func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	stopHeartbeats := c.startHeartbeats(ctx)
+	defer stopHeartbeats()
+	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
+	if err != nil {
+		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
+		_, resolvedSpan, _ := c.rollBack(ctx)
+		c.releaseLocks(ctx, 0, resolvedSpan)
+		return 0, err
+	}
+	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
+	outcome, resolvedSpan, commitErr := c.client.sendToPrimary(ctx, c.Transaction,
+		&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+	if commitErr != nil {
+		// The commit may have been applied. The rollback returns whichever outcome came first.
+		if outcome, resolvedSpan, err = c.rollBack(ctx); err != nil {
+			return 0, &UnknownOutcomeError{Cause: commitErr}
+		}
+	}
+	stopHeartbeats()
+	if !outcome.IsDecided() {
+		return 0, &UnknownOutcomeError{Cause: &SnapshotTooOldError{Timestamp: c.StartTS}}
+	}
+	c.releaseLocks(ctx, outcome.CommitTS, resolvedSpan)
+	switch {
+	case outcome.Status == mvcc.StatusCommitted:
+		return outcome.CommitTS, nil
+	case commitErr != nil:
+		return 0, commitErr
+	default:
+		return 0, &ConflictError{priority: c.priority}
+	}
+}
+
+// prepare locks all keys and then takes a commit timestamp. In the other order, a reader above that
+// timestamp could pass a key whose lock is still on its way.
+func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
+	if err := c.prewrite(ctx, c.chunks[0]); err != nil {
+		return 0, err
+	}
+	if len(c.chunks) > 1 {
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentChunks)
+		for _, chunk := range c.chunks[1:] {
+			if groupCtx.Err() == nil {
+				group.Go(func() error { return c.prewrite(groupCtx, chunk) })
+			}
+		}
+		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+			return 0, err
+		}
+	}
+	oracleCommitTS, err := c.client.meta.GetTimestamp(ctx)
+	if err == nil && beforeCommit != nil {
+		err = beforeCommit(ctx, oracleCommitTS)
+	}
+	return oracleCommitTS, err
+}
+
+func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
+
+func (c *committer) prewrite(ctx context.Context, mutations []mvcc.Mutation) error {
+	sender := commandSender[mvcc.Mutation]{
+		method: protocol.StoreWrite, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
+	}
+	if len(c.chunks) > 1 {
+		sender.method = protocol.StoreWriteBulk
+	}
+	return sender.send(ctx, c.client.router, mutations)
+}
+
+func (c *committer) buildPrewrite(mutations []mvcc.Mutation) *protocol.Command {
+	sizeBytes := 0
+	for _, mutation := range mutations {
+		sizeBytes += mutation.GetEncodedSize()
+	}
+	encoded := make([]byte, 0, sizeBytes)
+	for _, mutation := range mutations {
+		encoded = mvcc.AppendMutation(encoded, mutation)
+	}
+	return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
+		StartTs:    uint64(c.StartTS),
+		PrimaryKey: c.PrimaryKey,
+		ExpiryTs:   uint64(c.StartTS.Add(time.Since(c.startTime) + LockTTL)),
+		Priority:   uint64(c.priority),
+		Mutations:  encoded,
+	}}}
+}
+
+func (c *committer) acceptPrewrite(_ *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
+	switch result.GetStatus() {
+	case mvcc.StatusOK:
+		return nil
+	case mvcc.StatusLocked, mvcc.StatusWriteConflict, mvcc.StatusRolledBack:
+		return &ConflictError{Key: result.GetKey(), priority: c.priority}
+	case mvcc.StatusDuplicateKey:
+		return &DuplicateKeyError{Key: result.GetKey()}
+	case mvcc.StatusBelowSafePoint:
+		return &SnapshotTooOldError{Timestamp: c.StartTS}
+	default:
+		return fmt.Errorf("the prewrite at start_ts %d has the unexpected status %s", c.StartTS, result.GetStatus())
+	}
+}
+
+// rollBack records a rollback unless there is an outcome, even if ctx has ended. The record also lets
+// others remove at once a lock whose prewrite is still in flight.
+func (c *committer) rollBack(ctx context.Context) (Outcome, keys.Span, error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
+	defer cancel()
+	return c.client.sendToPrimary(ctx, c.Transaction, newRollbackCommand(c.Transaction, 0))
+}
+
+// startHeartbeats extends the primary lock until stop is called. A quick commit starts no goroutine.
+func (c *committer) startHeartbeats(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(heartbeatInterval, func() {
+		for isRunning := true; isRunning; isRunning = timeutil.Sleep(ctx, heartbeatInterval) {
+			if err := c.extendPrimaryLock(ctx); err != nil && ctx.Err() == nil {
+				c.client.logger.Debug("cannot extend a primary lock", "start_ts", c.StartTS, "error", err)
+			}
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+func (c *committer) extendPrimaryLock(ctx context.Context) error {
+	currentTS, err := c.client.meta.GetTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	extension := &protocol.ExtendLock{Transaction: c.Ref(), ExpiryTs: uint64(currentTS.Add(LockTTL))}
+	_, _, err = c.client.sendToPrimary(ctx, c.Transaction,
+		&protocol.Command{Operation: &protocol.Command_ExtendLock{ExtendLock: extension}})
+	return err
+}

@@ -1,0 +1,20 @@
+// Package txn runs snapshot-isolated transactions against the cluster, and finds out their outcomes.
+//
+// A Transaction reads at one timestamp and buffers its writes:
+//
+//	transaction, err := client.Begin(ctx)
+//	defer transaction.Close()
+//	balance, err := transaction.Get(ctx, key)
+//	err = transaction.Put(key, newBalance)
+//	commitTS, err := transaction.Commit(ctx, nil)
+//
+// Commit is Percolator's two-phase commit. It locks every key, with one request per store, takes a
+// commit timestamp once all locks are acknowledged, and records the outcome in the region of the
+// primary key. That one log entry commits the transaction; the other locks are resolved afterwards.
+//
+// The type of an error tells the caller what to do next:
+//
+//   - *ConflictError: nothing was written. Run the transaction again, reads included, in BeginRerun.
+//   - *UnknownOutcomeError: the transaction may have committed. It must not be run again blindly.
+//   - Any other error of Commit: nothing was written, and a rerun is unlikely to succeed.
+package txn

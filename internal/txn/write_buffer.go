@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/tidwall/btree"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+)
+
+// The size limits. A gateway holds a transaction's writes in memory, and so does each replica while they are locks.
+const (
+	MaxKeyBytes         = 8 << 10
+	MaxRowBytes         = 8 << 20
+	MaxTransactionBytes = 512 << 20
+
+	// mutationOverheadBytes is what a buffered write is charged beyond its key and value.
+	mutationOverheadBytes = 64
+	minArenaBytes         = 512
+	maxArenaBytes         = 256 << 10
+)
+
+// writeBuffer holds a transaction's last mutation of each key. The zero value is empty.
+type writeBuffer struct {
+	mutations *btree.BTreeG[mvcc.Mutation]
+	hint      btree.PathHint
+	// arena is the unused rest of the block that keys and values are copied to.
+	arena []byte
+	// sizeBytes counts overwritten mutations too, because their blocks stay allocated.
+	sizeBytes int
+}
+
+func (b *writeBuffer) clone() writeBuffer {
+	if b.mutations == nil {
+		return writeBuffer{}
+	}
+	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes}
+}
+
+func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
+	if b.mutations == nil {
+		return mvcc.Mutation{}, false
+	}
+	return b.mutations.Get(mvcc.Mutation{Key: key})
+}
+
+func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
+	if b.mutations == nil {
+		return nil
+	}
+	var mutations []mvcc.Mutation
+	b.mutations.Ascend(mvcc.Mutation{Key: span.Start}, func(mutation mvcc.Mutation) bool {
+		isInSpan := bytes.Compare(mutation.Key, span.End) < 0
+		if isInSpan {
+			mutations = append(mutations, mutation)
+		}
+		return isInSpan
+	})
+	return mutations
+}
+
+func (b *writeBuffer) add(mutation mvcc.Mutation) error {
+	sizeBytes := b.sizeBytes + len(mutation.Key) + len(mutation.Value) + mutationOverheadBytes
+	switch {
+	case len(mutation.Key) > MaxKeyBytes:
+		return &TooLargeError{Subject: "key", SizeBytes: len(mutation.Key), LimitBytes: MaxKeyBytes}
+	case len(mutation.Value) > MaxRowBytes:
+		return &TooLargeError{Subject: "row", SizeBytes: len(mutation.Value), LimitBytes: MaxRowBytes}
+	case sizeBytes > MaxTransactionBytes:
+		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}
+	case len(mutation.Key) == 0 || bytes.Compare(mutation.Key, keys.Max) >= 0:
+		return fmt.Errorf("key %s is outside the key space", keys.Format(mutation.Key))
+	}
+	if b.mutations == nil {
+		isLess := func(a, b mvcc.Mutation) bool { return bytes.Compare(a.Key, b.Key) < 0 }
+		b.mutations = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	}
+	mutation.Key, mutation.Value = b.copyBytes(mutation.Key), b.copyBytes(mutation.Value)
+	if previous, isReplaced := b.mutations.SetHint(mutation, &b.hint); isReplaced {
+		if mutation.MustNotExist && previous.Kind != mvcc.KindDelete {
+			b.mutations.SetHint(previous, &b.hint)
+			return &DuplicateKeyError{Key: mutation.Key}
+		}
+		// Only the first write of a key says what the stores must hold.
+		mutation.MustNotExist = previous.MustNotExist
+		b.mutations.SetHint(mutation, &b.hint)
+	}
+	b.sizeBytes = sizeBytes
+	return nil
+}
+
+// copyBytes returns a copy that is not nil.
+func (b *writeBuffer) copyBytes(source []byte) []byte {
+	if len(source) >= len(b.arena) {
+		b.arena = make([]byte, max(len(source), min(max(b.sizeBytes/4, minArenaBytes), maxArenaBytes)))
+	}
+	length := copy(b.arena, source)
+	copied := b.arena[:length:length]
+	b.arena = b.arena[length:]
+	return copied
+}
