@@ -1,0 +1,57 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+
+	"tessel/internal/keys"
+	"tessel/internal/vector"
+)
+
+// maxBatchBytes ends a batch of large rows early.
+const maxBatchBytes = 1 << 20
+
+func (s *Scanner) runRowStore(ctx context.Context, morsel *Morsel, consume Consumer) (keys.Span, error) {
+	options := &s.scan.options
+	s.iterator.Reset(morsel.view, morsel.Span, morsel.patches, options.IsReverse)
+	batchSize := vector.BatchSize
+	if options.RowCountHint > 0 {
+		batchSize = min(options.RowCountHint, batchSize)
+	}
+	for ; ctx.Err() == nil; batchSize = min(2*batchSize, vector.BatchSize) {
+		isExhausted, err := s.decodeBatch(batchSize)
+		if err != nil {
+			return keys.Span{}, err
+		}
+		s.Statistics.RowStoreRowCount += int64(s.decoder.RowCount())
+		shouldStop, err := s.filterAndDeliver(s.decoder.Finish(), consume)
+		switch {
+		case err != nil:
+			return keys.Span{}, err
+		case isExhausted:
+			return morsel.Span, nil
+		case shouldStop && options.IsReverse:
+			return keys.Span{Start: bytes.Clone(s.iterator.Key()), End: morsel.Span.End}, nil
+		case shouldStop:
+			return keys.Span{Start: morsel.Span.Start, End: keys.Next(s.iterator.Key())}, nil
+		}
+	}
+	return keys.Span{}, context.Cause(ctx)
+}
+
+// decodeBatch decodes the next rows. Unless isExhausted is set, the iterator
+// remains on the last of them.
+func (s *Scanner) decodeBatch(batchSize int) (isExhausted bool, err error) {
+	s.decoder.Reset()
+	for byteCount := 0; s.decoder.RowCount() < batchSize && byteCount < maxBatchBytes; {
+		if !s.iterator.Next() {
+			return true, s.iterator.Err()
+		}
+		key, value := s.iterator.Key(), s.iterator.Value()
+		if err := s.decoder.AppendRow(key, value); err != nil {
+			return false, err
+		}
+		byteCount += len(key) + len(value)
+	}
+	return false, nil
+}

@@ -1,0 +1,82 @@
+// Package scan reads a table from a store's views and pushes filtered column
+// batches to a consumer.
+//
+// A Scan is prepared once per request. It cuts each view into morsels, which
+// workers run in parallel, each with its own Scanner:
+//
+//	tableScan := scan.New(options)
+//	morsels = tableScan.AppendMorsels(morsels, view, patches)
+//
+//	scanner := tableScan.NewScanner()
+//	defer scanner.Close()
+//	covered, err := scanner.Run(ctx, &morsels[i], consume)
+//
+// Run reports the exact key span whose rows it delivered, so a caller can stop
+// between two batches and resume elsewhere without repeating or losing a row.
+package scan
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+)
+
+// Options describes what a scan reads.
+type Options struct {
+	// Table must be valid.
+	Table *schema.Table
+	// Columns holds the ordinals of the columns of the delivered batches.
+	Columns []int
+	// Filter, if not nil, selects the rows. Its column indexes are table ordinals,
+	// which need not be in Columns.
+	Filter      *expr.Expr
+	Environment *expr.Environment
+	// IsOrdered makes each morsel deliver its rows in key order, which is
+	// descending if IsReverse is set. IsReverse implies IsOrdered.
+	IsOrdered, IsReverse bool
+	// RowCountHint, if positive, is the number of rows after which the consumer
+	// expects to stop. It only sets the size of the first batches.
+	RowCountHint int
+}
+
+// Scan is a prepared scan. It is safe for concurrent use.
+type Scan struct {
+	options Options
+	codec   *rowcodec.Codec
+	// ordinals is options.Columns followed by the columns that only the filter reads.
+	ordinals []int
+	// filter is options.Filter with indexes into ordinals.
+	filter *expr.Expr
+}
+
+// New prepares a scan.
+func New(options Options) *Scan {
+	s := &Scan{options: options, codec: rowcodec.New(options.Table), ordinals: slices.Clone(options.Columns)}
+	s.filter = options.Filter.MapColumns(func(ordinal int) int {
+		if !slices.Contains(s.ordinals, ordinal) {
+			s.ordinals = append(s.ordinals, ordinal)
+		}
+		return slices.Index(s.ordinals, ordinal)
+	})
+	return s
+}
+
+// Morsel is the unit of parallel work: the rows of one span of one view.
+type Morsel struct {
+	Span keys.Span
+
+	view    *mvcc.View
+	patches []mvcc.Patch
+}
+
+// AppendMorsels appends morsels that cover the view's span exactly once, in
+// ascending key order. An ordered scan has one morsel per view. The view's span
+// must lie within the table. patches override the stored rows, and may include
+// keys outside the span.
+func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.Patch) []Morsel {
+	return append(morsels, Morsel{Span: view.Span, view: view, patches: patches})
+}

@@ -1,0 +1,76 @@
+package scan
+
+import (
+	"context"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/rowcodec"
+	"tessel/internal/vector"
+)
+
+// Consumer receives a batch that is not empty and is valid until it returns. It
+// sets shouldStop to end the morsel early.
+type Consumer func(batch *vector.Batch) (shouldStop bool, err error)
+
+// Statistics counts the rows that a scanner has read, before the filter.
+type Statistics struct {
+	RowStoreRowCount int64
+	SegmentRowCount  int64
+}
+
+// Scanner runs the morsels of one Scan, one at a time.
+type Scanner struct {
+	Statistics Statistics
+
+	scan     *Scan
+	iterator mvcc.Iterator
+	decoder  *rowcodec.Decoder
+	// filter is nil if the scan has none.
+	filter *expr.Evaluator
+	// gathered holds the rows that passed the filter; unfiltered only references vectors.
+	gathered   *vector.Batch
+	unfiltered vector.Batch
+}
+
+// NewScanner returns a scanner, which must be closed before the views that it has read.
+func (s *Scan) NewScanner() *Scanner {
+	scanner := &Scanner{scan: s, decoder: s.codec.NewDecoder(s.ordinals)}
+	if s.filter != nil {
+		scanner.filter = expr.Compile(s.filter, s.options.Environment)
+		scanner.gathered = vector.NewBatch(s.options.Table.ListTypes(s.options.Columns))
+	}
+	return scanner
+}
+
+// Run delivers the rows of morsel that pass the filter, and returns the span that
+// it has covered. That is morsel.Span unless consume stopped it; then it may be a
+// non-empty prefix of that span, or a suffix in a reverse scan.
+func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (covered keys.Span, err error) {
+	return s.runRowStore(ctx, morsel, consume)
+}
+
+// Close releases the scanner's hold on the views that it has read.
+func (s *Scanner) Close() error { return s.iterator.Close() }
+
+// filterAndDeliver passes the rows of batch that satisfy the filter to consume.
+// batch has the columns Scan.ordinals.
+func (s *Scanner) filterAndDeliver(batch *vector.Batch, consume Consumer) (shouldStop bool, err error) {
+	if batch.RowCount == 0 {
+		return false, nil
+	}
+	s.unfiltered = vector.Batch{Columns: batch.Columns[:len(s.scan.options.Columns)], RowCount: batch.RowCount}
+	if s.filter == nil {
+		return consume(&s.unfiltered)
+	}
+	rows, err := s.filter.Select(batch, nil)
+	switch {
+	case err != nil || len(rows) == 0:
+		return false, err
+	case len(rows) == batch.RowCount:
+		return consume(&s.unfiltered)
+	}
+	s.gathered.Gather(&s.unfiltered, rows)
+	return consume(s.gathered)
+}
