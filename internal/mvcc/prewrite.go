@@ -16,16 +16,6 @@ type Blocker struct {
 	Transaction
 	Key      keys.Key
 	Priority protocol.Timestamp
-	ExpiryTS protocol.Timestamp
-}
-
-func newBlocker(holder *lockGroup, key keys.Key) Blocker {
-	return Blocker{
-		Transaction: holder.Transaction,
-		Key:         key,
-		Priority:    holder.priority,
-		ExpiryTS:    protocol.Timestamp(holder.expiryTS.Load()),
-	}
 }
 
 // PrewriteCheck is the leader's prediction of a prewrite's result.
@@ -101,7 +91,8 @@ func (t *lockTable) findBlockers(group *lockGroup) []Blocker {
 	var lastHolder *lockGroup
 	t.visitOverlaps(group.mutations, func(_ int, holder *lockGroup, held Mutation) {
 		if holder.StartTS != group.StartTS && holder != lastHolder {
-			blockers, lastHolder = append(blockers, newBlocker(holder, held.Key)), holder
+			blockers = append(blockers, Blocker{Transaction: holder.Transaction, Key: held.Key, Priority: holder.priority})
+			lastHolder = holder
 		}
 	})
 	return blockers

@@ -730,7 +730,7 @@ type CommandResult struct {
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Set with COMMITTED.
 	CommitTs uint64 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	// If set, the other fields are not.
+	// If set, the other fields are not, and the command should be sent again. It may have been applied.
 	RegionError   *RegionError `protobuf:"bytes,4,opt,name=region_error,json=regionError,proto3" json:"region_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -796,10 +796,12 @@ func (x *CommandResult) GetRegionError() *RegionError {
 
 // RegionCommand addresses a command to a region's leader.
 type RegionCommand struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Command       *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Command  *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
+	// The region's bounds as the sender knows them. A region error carries the routes that overlap them.
+	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *RegionCommand) GetEpoch() uint64 {
 func (x *RegionCommand) GetCommand() *Command {
 	if x != nil {
 		return x.Command
+	}
+	return nil
+}
+
+func (x *RegionCommand) GetSpan() *Span {
+	if x != nil {
+		return x.Span
 	}
 	return nil
 }
@@ -1153,8 +1162,8 @@ type RowsResponse struct {
 	// An encoded mvcc.MutationList of puts: the rows of the spans that were not rejected.
 	Rows      []byte         `protobuf:"bytes,1,opt,name=rows,proto3" json:"rows,omitempty"`
 	Rejection *ReadRejection `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// Not 0 if read_ts is below this GC safe point of one of the regions; then nothing else is set.
-	SafePoint     uint64 `protobuf:"varint,3,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
+	// Set, alone, if read_ts is below the GC safe point of one of the regions.
+	IsTooOld      bool `protobuf:"varint,3,opt,name=is_too_old,json=isTooOld,proto3" json:"is_too_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,11 +1212,11 @@ func (x *RowsResponse) GetRejection() *ReadRejection {
 	return nil
 }
 
-func (x *RowsResponse) GetSafePoint() uint64 {
+func (x *RowsResponse) GetIsTooOld() bool {
 	if x != nil {
-		return x.SafePoint
+		return x.IsTooOld
 	}
-	return 0
+	return false
 }
 
 type OutcomesRequest struct {
@@ -1661,11 +1670,12 @@ const file_store_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x126\n" +
-	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"m\n" +
+	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"\x8f\x01\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
-	"\acommand\x18\x03 \x01(\v2\x0f.tessel.CommandR\acommand\"A\n" +
+	"\acommand\x18\x03 \x01(\v2\x0f.tessel.CommandR\acommand\x12 \n" +
+	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\"A\n" +
 	"\fWriteRequest\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"@\n" +
 	"\rWriteResponse\x12/\n" +
@@ -1680,12 +1690,12 @@ const file_store_proto_rawDesc = "" +
 	"\vRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"v\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"u\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
-	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1d\n" +
+	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"safe_point\x18\x03 \x01(\x04R\tsafePoint\"f\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"f\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xa7\x01\n" +
@@ -1787,27 +1797,28 @@ var file_store_proto_depIdxs = []int32{
 	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
 	27, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	11, // 14: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	10, // 15: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	26, // 16: tessel.ReadRejection.spans:type_name -> tessel.Span
-	28, // 17: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	29, // 18: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	26, // 19: tessel.RowsRequest.spans:type_name -> tessel.Span
-	16, // 20: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 21: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 22: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	16, // 23: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	26, // 24: tessel.LocksRequest.spans:type_name -> tessel.Span
-	22, // 25: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	16, // 26: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	26, // 27: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	26, // 28: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	16, // 29: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	26, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
+	11, // 15: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	10, // 16: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	26, // 17: tessel.ReadRejection.spans:type_name -> tessel.Span
+	28, // 18: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	29, // 19: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	26, // 20: tessel.RowsRequest.spans:type_name -> tessel.Span
+	16, // 21: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 22: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 23: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	16, // 24: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	26, // 25: tessel.LocksRequest.spans:type_name -> tessel.Span
+	22, // 26: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	16, // 27: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	26, // 28: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	26, // 29: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	16, // 30: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

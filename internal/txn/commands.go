@@ -48,6 +48,7 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Rout
 		request.Commands[i] = &protocol.RegionCommand{
 			RegionId: uint64(group.Region.ID),
 			Epoch:    uint64(group.Region.Epoch),
+			Span:     protocol.NewSpan(group.Region.Span),
 			Command:  s.build(group.Items),
 		}
 	}

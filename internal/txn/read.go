@@ -29,7 +29,7 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 		if err != nil {
 			return nil, err
 		}
-		if response.GetSafePoint() != 0 {
+		if response.GetIsTooOld() {
 			return nil, &SnapshotTooOldError{Timestamp: t.startTS}
 		}
 		list, err := mvcc.ParseMutationList(response.GetRows())

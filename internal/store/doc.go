@@ -1,0 +1,12 @@
+// Package store is the data services of a store: reads, transaction commands, lock sweeping and
+// garbage collection, over the regions that package replication runs and package mvcc stores.
+//
+// Read serves any replica. It passes the read barrier for all regions in one batch, takes their views
+// at unchanged epochs, and asks the primaries' regions for the outcomes of the locks that it meets.
+// A reader writes nothing, waits for no writer and rolls none back. What the store cannot serve comes
+// back as rejected spans, never as missing rows.
+//
+// Writes go to leaders. A prewrite that meets a lock removes it if its transaction is decided.
+// Otherwise the older of the two transactions waits and the younger fails (wait-die), so no cycle of
+// waits can form. The sweeper resolves expired locks that nobody meets.
+package store

@@ -1,0 +1,103 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+)
+
+// maxConcurrentCollections bounds the regions that one request collects at once.
+const maxConcurrentCollections = 4
+
+func (s *Store) handleCollectGarbage(ctx context.Context, request *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
+	spans, err := decodeSpans(request.GetSpans())
+	if err != nil {
+		return nil, err
+	}
+	collection := mvcc.Collection{
+		SafePoint:      protocol.Timestamp(request.GetSafePoint()),
+		OutcomeHorizon: protocol.Timestamp(request.GetOutcomeHorizon()),
+		DroppedSpans:   protocol.KeySpans(request.GetDroppedSpans()),
+	}
+	if collection.OutcomeHorizon > collection.SafePoint {
+		return nil, fmt.Errorf("outcome_horizon %d is above safe_point %d", collection.OutcomeHorizon, collection.SafePoint)
+	}
+	var regionSpans []keys.Span
+	for _, span := range spans {
+		for _, replica := range s.host.FindReplicas(span) {
+			regionSpans = append(regionSpans, replica.Region().Span())
+		}
+	}
+	regions, err := s.findLockFreeRegions(ctx, keys.NewSpanSet(regionSpans...).Spans(), collection.SafePoint)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	var collectedSpans []keys.Span
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCollections)
+	for _, region := range regions {
+		group.Go(func() error {
+			if err := s.collectRegion(ctx, region, collection); err != nil {
+				s.logger.Debug("cannot collect garbage", "region", region.ID(), "error", err)
+				return ctx.Err()
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			collectedSpans = append(collectedSpans, region.Span())
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	rejected := keys.NewSpanSet(spans...).Subtract(keys.NewSpanSet(collectedSpans...))
+	return &protocol.CollectGarbageResponse{Rejection: s.newRejection(rejected.Spans())}, nil
+}
+
+// findLockFreeRegions returns the regions within spans that the store leads and that, after a read
+// barrier at safePoint, have no lock at or below it. It starts to resolve the locks of the others, which
+// a later request then finds clean, wherever a split or a merge has taken their keys meanwhile.
+func (s *Store) findLockFreeRegions(
+	ctx context.Context, spans []keys.Span, safePoint protocol.Timestamp,
+) ([]*protocol.RegionDescriptor, error) {
+	request := ReadRequest{ReadTS: safePoint, Spans: spans, ReplicaRead: protocol.ReplicaRead_REPLICA_READ_LEADER}
+	result, err := s.takeViews(ctx, request, replication.BarrierOptions{})
+	if err != nil {
+		return nil, err
+	}
+	var regions []*protocol.RegionDescriptor
+	var holders []mvcc.LockHolder
+	for _, view := range result.Views {
+		view.View.VisitLockHolders(func(holder mvcc.Transaction) {
+			holders = append(holders, mvcc.LockHolder{Transaction: holder, RegionID: view.View.RegionID})
+		})
+		if view.View.CountLocks() == 0 && view.View.Span.Equal(view.read.Region.Span()) {
+			regions = append(regions, view.read.Region)
+		}
+	}
+	closeErr := result.Close()
+	if err := s.resolveHolders(ctx, holders, 0); err != nil {
+		s.logger.Debug("cannot resolve all locks below the safe point", "error", err)
+	}
+	return regions, errors.Join(closeErr, ctx.Err())
+}
+
+func (s *Store) collectRegion(ctx context.Context, region *protocol.RegionDescriptor, collection mvcc.Collection) error {
+	return s.rows.CollectGarbage(region.ID(), collection, func(collect *protocol.Collect) error {
+		command := &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}
+		err := s.runOwnCommands(ctx, newRegionCommand(region, command))
+		if err == nil {
+			s.metrics.collectedRecords.Add(float64(len(collect.GetStorageKeys())))
+		}
+		return err
+	})
+}

@@ -1,0 +1,221 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/txn"
+)
+
+// errOutcomeCollected means that a view has a lock whose transaction's outcome record may have been deleted.
+var errOutcomeCollected = errors.New("the outcome of a lock is below the GC safe point")
+
+// ReadRequest describes a read.
+type ReadRequest struct {
+	// ReadTS must not be above the oracle's last timestamp.
+	ReadTS protocol.Timestamp
+	// Spans is sorted and disjoint.
+	Spans []keys.Span
+	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
+	ReplicaRead protocol.ReplicaRead
+}
+
+// ReadView is the part of a requested span that lies in one region.
+type ReadView struct {
+	View *mvcc.View
+	// Patches are the rows in View.Span whose locks have committed at or before the read timestamp.
+	Patches []mvcc.Patch
+
+	read *replication.Read
+}
+
+// ReadResult is what a store can serve of a read. The spans of Views and of Rejection cover the
+// requested spans exactly once.
+type ReadResult struct {
+	// Views is in key order.
+	Views []ReadView
+	// Rejection is nil if nothing was rejected.
+	Rejection   *protocol.ReadRejection
+	RegionCount int
+	LockCount   int
+	BarrierWait time.Duration
+
+	snapshot *mvcc.Snapshot
+}
+
+// Close releases the views.
+func (r *ReadResult) Close() error { return r.snapshot.Close() }
+
+// Read returns consistent views of the requested spans, which the caller must close. It fails with a
+// *txn.SnapshotTooOldError, or if the primary region of a lock is unavailable.
+func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, error) {
+	for options := (replication.BarrierOptions{}); ; options.IgnoreSafeTimestamp = true {
+		result, err := s.takeViews(ctx, request, options)
+		if err != nil {
+			return nil, err
+		}
+		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return request.ReadTS < view.read.Attributes.GCSafePoint }) {
+			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
+		} else {
+			err = s.patchViews(ctx, result, request.ReadTS)
+		}
+		// The leader has resolved such a lock if its transaction committed, so a new barrier removes
+		// it from the view. If it is still there, the sweeper is about to roll it back.
+		isCollected := errors.Is(err, errOutcomeCollected)
+		if isCollected && options.IgnoreSafeTimestamp {
+			result.Views, result.Rejection, err = nil, s.newRejection(request.Spans), nil
+		}
+		if err == nil {
+			return result, nil
+		}
+		if closeErr := result.Close(); !isCollected || closeErr != nil {
+			return nil, errors.Join(err, closeErr)
+		}
+	}
+}
+
+// readPlan is the local replicas that a read addresses.
+type readPlan struct {
+	reads []replication.Read
+	// pieces are the requested spans, cut at the replicas' bounds; reads[readIndexes[i]] holds pieces[i].
+	pieces      []mvcc.RegionSpan
+	readIndexes []int
+	rejected    []keys.Span
+}
+
+func (s *Store) planRead(request ReadRequest) readPlan {
+	var plan readPlan
+	for _, rest := range request.Spans {
+		if len(plan.reads) > 0 {
+			rest = plan.takePiece(rest)
+		}
+		if rest.IsEmpty() {
+			continue
+		}
+		for _, replica := range s.host.FindReplicas(rest) {
+			if request.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_LEADER || replica.Status().IsLeader {
+				plan.reads = append(plan.reads, replication.Read{Replica: replica, Region: replica.Region()})
+				rest = plan.takePiece(rest)
+			}
+		}
+		if !rest.IsEmpty() {
+			plan.rejected = append(plan.rejected, rest)
+		}
+	}
+	return plan
+}
+
+// takePiece assigns to the last read its part of span, rejects the part before it and returns the part after it.
+func (p *readPlan) takePiece(span keys.Span) keys.Span {
+	readIndex := len(p.reads) - 1
+	region := p.reads[readIndex].Region
+	piece := span.Intersect(region.Span())
+	if piece.IsEmpty() {
+		return span
+	}
+	if bytes.Compare(span.Start, piece.Start) < 0 {
+		p.rejected = append(p.rejected, keys.Span{Start: span.Start, End: piece.Start})
+	}
+	p.pieces = append(p.pieces, mvcc.RegionSpan{RegionID: region.ID(), Span: piece})
+	p.readIndexes = append(p.readIndexes, readIndex)
+	return keys.Span{Start: piece.End, End: span.End}
+}
+
+// takeViews passes the read barrier and takes the views of the replicas whose epochs are still the same.
+func (s *Store) takeViews(ctx context.Context, request ReadRequest, options replication.BarrierOptions) (*ReadResult, error) {
+	plan := s.planRead(request)
+	barrierStart := time.Now()
+	s.host.PassBarrier(ctx, request.ReadTS, plan.reads, options)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	result := &ReadResult{BarrierWait: time.Since(barrierStart), Views: make([]ReadView, 0, len(plan.pieces))}
+	var err error
+	s.host.Capture(plan.reads, func() { result.snapshot, err = s.rows.NewSnapshot(request.ReadTS, plan.pieces) })
+	if err != nil {
+		return nil, err
+	}
+	for i := range result.snapshot.Views {
+		view, read := &result.snapshot.Views[i], &plan.reads[plan.readIndexes[i]]
+		if read.Err != nil || view.IsRejected {
+			plan.rejected = append(plan.rejected, view.Span)
+			continue
+		}
+		if len(result.Views) == 0 || result.Views[len(result.Views)-1].read != read {
+			result.RegionCount++
+		}
+		view.RegionSizeBytes = read.Attributes.SizeBytes
+		result.LockCount += view.CountLocks()
+		result.Views = append(result.Views, ReadView{View: view, read: read})
+	}
+	result.Rejection = s.newRejection(plan.rejected)
+	return result, nil
+}
+
+// newRejection returns the union of spans with the routes that the store knows, or nil if it is empty.
+func (s *Store) newRejection(spans []keys.Span) *protocol.ReadRejection {
+	if len(spans) == 0 {
+		return nil
+	}
+	spans = keys.NewSpanSet(spans...).Spans()
+	rejection := &protocol.ReadRejection{Spans: protocol.NewSpans(spans)}
+	for _, span := range spans {
+		rejection.Routes = append(rejection.Routes, s.host.FindRoutes(span)...)
+	}
+	rejection.Routes = slices.CompactFunc(rejection.Routes, func(a, b *protocol.RegionRoute) bool { return a.GetRegion() == b.GetRegion() })
+	return rejection
+}
+
+// transactionSet collects transactions without duplicates. The zero value is empty.
+type transactionSet struct {
+	list []mvcc.Transaction
+	// indexes maps each start_ts to its index in list.
+	indexes map[protocol.Timestamp]int
+}
+
+func (s *transactionSet) add(transaction mvcc.Transaction) {
+	if _, isKnown := s.indexes[transaction.StartTS]; isKnown {
+		return
+	}
+	if s.indexes == nil {
+		s.indexes = map[protocol.Timestamp]int{}
+	}
+	s.indexes[transaction.StartTS] = len(s.list)
+	s.list = append(s.list, transaction)
+}
+
+// patchViews looks up the outcome of each transaction that has locks in the views, once, and sets the patches.
+func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS protocol.Timestamp) error {
+	if result.LockCount == 0 {
+		return nil
+	}
+	s.metrics.locksMet.Add(float64(result.LockCount))
+	var holders transactionSet
+	for _, view := range result.Views {
+		view.View.VisitLockHolders(holders.add)
+	}
+	outcomes, err := s.transactions.LookUpOutcomes(ctx, holders.list, readTS)
+	if err != nil {
+		return err
+	}
+	commitTimestamps := map[protocol.Timestamp]protocol.Timestamp{}
+	for i, outcome := range outcomes {
+		if outcome.Status == mvcc.StatusBelowSafePoint {
+			return errOutcomeCollected
+		}
+		if outcome.Status == mvcc.StatusCommitted {
+			commitTimestamps[holders.list[i].StartTS] = outcome.CommitTS
+		}
+	}
+	for i := 0; i < len(result.Views) && len(commitTimestamps) > 0 && err == nil; i++ {
+		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(commitTimestamps)
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/routing"
+	"tessel/internal/transport"
+	"tessel/internal/txn"
+)
+
+// Config configures Open. Its components must stay open until the store is closed.
+type Config struct {
+	NodeID protocol.NodeID
+	// Address is where other nodes reach Server.
+	Address string
+	// Engine must have been opened with mvcc.NewComparer.
+	Engine *replication.Engine
+	Server *transport.Server
+	Client *transport.Client
+	Meta   *metaclient.Client
+	Router *routing.Router
+	// Observer and Registerer may be nil.
+	Observer   mvcc.Observer
+	Registerer prometheus.Registerer
+	Logger     *slog.Logger
+}
+
+// Store serves the regions of one node. It is safe for concurrent use.
+type Store struct {
+	host         *replication.Host
+	rows         *mvcc.Engine
+	meta         *metaclient.Client
+	transactions *txn.Client
+	reservations reservationTable
+	logger       *slog.Logger
+	metrics      metrics
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+type metrics struct {
+	locksMet, lockWaits, conflicts, sweptTransactions, collectedRecords prometheus.Counter
+}
+
+func newMetrics(registerer prometheus.Registerer) metrics {
+	newCounter := func(name, help string) prometheus.Counter {
+		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Namespace: "tessel", Subsystem: "store", Name: name, Help: help})
+	}
+	return metrics{
+		locksMet:          newCounter("read_locks_total", "Locks that reads have met."),
+		lockWaits:         newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
+		conflicts:         newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
+		sweptTransactions: newCounter("swept_transactions_total", "Transactions whose locks in one region the sweeper or GC has resolved."),
+		collectedRecords:  newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
+	}
+}
+
+// Open loads the node's replicas, registers the data services on config.Server and starts the lock sweeper.
+func Open(config Config) (*Store, error) {
+	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
+	host, err := replication.Open(replication.Config{
+		NodeID:         config.NodeID,
+		Address:        config.Address,
+		Engine:         config.Engine,
+		StateMachine:   rows,
+		Server:         config.Server,
+		Client:         config.Client,
+		ResolveAddress: config.Meta.ResolveStore,
+		GetTimestamp:   config.Meta.GetTimestamp,
+		Logger:         config.Logger,
+		Registerer:     config.Registerer,
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{
+		host:         host,
+		rows:         rows,
+		meta:         config.Meta,
+		transactions: txn.NewClient(config.Meta, config.Router, config.Logger),
+		logger:       config.Logger,
+		metrics:      newMetrics(config.Registerer),
+		cancel:       cancel,
+	}
+	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
+	protocol.StoreWriteBulk.Handle(config.Server, s.handleWrite)
+	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
+	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
+	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
+	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
+	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)
+	s.goroutines.Go(func() { s.runSweeper(ctx) })
+	return s, nil
+}
+
+// Close stops the store. The caller closes the transport server before it and the engine after it.
+func (s *Store) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+	s.transactions.Close()
+	s.host.Close()
+}
+
+// Host returns the node's Raft groups.
+func (s *Store) Host() *replication.Host { return s.host }
+
+// Rows returns the node's row store.
+func (s *Store) Rows() *mvcc.Engine { return s.rows }
+
+func (s *Store) isLeader(regionID protocol.RegionID) bool {
+	replica := s.host.GetReplica(regionID)
+	return replica != nil && replica.Status().IsLeader
+}

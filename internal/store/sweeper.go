@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn"
+)
+
+const (
+	sweepInterval = 250 * time.Millisecond
+	// decideTimeout bounds how long one unavailable primary region delays the other transactions' resolution.
+	decideTimeout = time.Second
+	// maxSweepBatchSize bounds the lock holders of one round of requests.
+	maxSweepBatchSize = 8192
+)
+
+// runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
+func (s *Store) runSweeper(ctx context.Context) {
+	for timeutil.Sleep(ctx, sweepInterval) {
+		if !s.rows.HasLocks() {
+			continue
+		}
+		currentTS, err := s.meta.GetTimestamp(ctx)
+		if err == nil {
+			err = s.resolveHolders(ctx, s.rows.ListExpiredHolders(currentTS, s.isLeader), currentTS)
+		}
+		if err != nil && ctx.Err() == nil {
+			s.logger.Debug("cannot resolve all expired locks", "error", err)
+		}
+	}
+}
+
+// resolveHolders has the primaries' regions decide the holders' transactions, as txn.Client.DecideOutcomes
+// describes, and resolves the locks of the decided ones. It continues after an error.
+func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp) (err error) {
+	for batch := range slices.Chunk(holders, maxSweepBatchSize) {
+		var transactions transactionSet
+		for _, holder := range batch {
+			transactions.add(holder.Transaction)
+		}
+		decideCtx, cancel := context.WithTimeout(ctx, decideTimeout)
+		outcomes, decideErr := s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)
+		cancel()
+
+		// A transaction below the safe point without a record is rolled back too: its record is deleted
+		// only after all its locks are resolved, so if it had committed, this lock is a late duplicate.
+		resolutions := map[protocol.RegionID][]*protocol.Resolution{}
+		for _, holder := range batch {
+			if outcome := outcomes[transactions.indexes[holder.StartTS]]; outcome.Status != mvcc.StatusPending {
+				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], newResolution(holder.Transaction, outcome))
+				s.metrics.sweptTransactions.Inc()
+			}
+		}
+		var commands []*protocol.RegionCommand
+		for regionID, list := range resolutions {
+			region := &protocol.RegionDescriptor{RegionId: uint64(regionID)}
+			if replica := s.host.GetReplica(regionID); replica != nil {
+				region = replica.Region()
+			}
+			commands = append(commands, newRegionCommand(region, txn.NewResolveCommand(list...)))
+		}
+		err = errors.Join(err, decideErr, s.runOwnCommands(ctx, commands...))
+	}
+	return err
+}

@@ -1,0 +1,119 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+)
+
+func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+	results, err := s.runCommands(ctx, request.GetCommands())
+	return &protocol.WriteResponse{Results: results}, err
+}
+
+// runCommands proposes the commands together and returns their results. It repeats a resolution until
+// it is complete, and a prewrite that lost the race for a lock until it wins or must fail.
+func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand) ([]*protocol.CommandResult, error) {
+	results := make([]*protocol.CommandResult, len(commands))
+	pendingIndexes := make([]int, len(commands))
+	for i := range pendingIndexes {
+		pendingIndexes[i] = i
+	}
+	for len(pendingIndexes) > 0 {
+		proposedIndexes, proposals, err := s.prepareProposals(ctx, commands, pendingIndexes, results)
+		if err != nil {
+			return nil, err
+		}
+		pendingIndexes = nil
+		for i, proposed := range s.host.ProposeAll(ctx, proposals) {
+			index := proposedIndexes[i]
+			results[index] = s.newCommandResult(commands[index], proposed)
+			if status := results[index].GetStatus(); status == mvcc.StatusLocked || status == mvcc.StatusIncomplete {
+				pendingIndexes = append(pendingIndexes, index)
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+	}
+	for i, command := range commands {
+		if prewrite := command.GetCommand().GetPrewrite(); prewrite != nil {
+			s.reservations.release(protocol.Timestamp(prewrite.GetPriority()))
+			if status := results[i].GetStatus(); status == mvcc.StatusLocked || status == mvcc.StatusWriteConflict {
+				s.metrics.conflicts.Inc()
+			}
+		}
+	}
+	return results, nil
+}
+
+// prepareProposals encodes the commands at indexes, except those whose result it can set at once. If a
+// prewrite fails, it rejects all others: they belong to the same transaction, whose locks would be in vain.
+func (s *Store) prepareProposals(
+	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult,
+) (proposedIndexes []int, proposals []replication.Proposal, err error) {
+	for _, index := range indexes {
+		command := commands[index]
+		if command.GetCommand().GetPrewrite() != nil {
+			failure, err := s.admitPrewrite(ctx, command)
+			if err != nil {
+				return nil, nil, err
+			}
+			if failure.Status != mvcc.StatusOK {
+				for _, other := range indexes {
+					results[other] = &protocol.CommandResult{RegionError: &protocol.RegionError{}}
+				}
+				results[index] = &protocol.CommandResult{Status: failure.Status, Key: failure.Key}
+				return nil, nil, nil
+			}
+		}
+		data, err := command.GetCommand().MarshalVT()
+		if err != nil {
+			return nil, nil, err
+		}
+		proposedIndexes = append(proposedIndexes, index)
+		proposals = append(proposals, replication.Proposal{
+			RegionID:             protocol.RegionID(command.GetRegionId()),
+			Epoch:                protocol.Epoch(command.GetEpoch()),
+			Data:                 data,
+			NeedsCommitTimestamp: command.GetCommand().GetCommit() != nil,
+		})
+	}
+	return proposedIndexes, proposals, nil
+}
+
+// newCommandResult reports a proposal whose outcome is unknown as a region error too, because every
+// command tolerates duplicates.
+func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed replication.Result) *protocol.CommandResult {
+	if proposed.Err == nil {
+		result := proposed.Value.(mvcc.Result)
+		return &protocol.CommandResult{Status: result.Status, Key: result.Key, CommitTs: uint64(result.CommitTS)}
+	}
+	regionError := &protocol.RegionError{Routes: s.host.FindRoutes(command.GetSpan().KeySpan())}
+	if rejection, isRejected := errors.AsType[*replication.RejectionError](proposed.Err); isRejected {
+		regionError.Code = rejection.Code
+	}
+	return &protocol.CommandResult{RegionError: regionError}
+}
+
+func newRegionCommand(region *protocol.RegionDescriptor, command *protocol.Command) *protocol.RegionCommand {
+	return &protocol.RegionCommand{RegionId: region.GetRegionId(), Epoch: region.GetEpoch(), Command: command}
+}
+
+// runOwnCommands runs commands that the store itself issues, and fails unless all succeed.
+func (s *Store) runOwnCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
+	results, err := s.runCommands(ctx, commands)
+	for i, result := range results {
+		if result.GetRegionError() != nil {
+			return fmt.Errorf("region %d rejected a command: %s", commands[i].GetRegionId(), result.GetRegionError().GetCode())
+		}
+		if result.GetStatus() != mvcc.StatusOK {
+			return fmt.Errorf("a command of region %d has the status %s", commands[i].GetRegionId(), result.GetStatus())
+		}
+	}
+	return err
+}
