@@ -20,6 +20,15 @@ func newRegistry() *registry {
 	r.defineArithmetic()
 	r.defineConditional()
 	r.defineDateTime()
+	r.defineDateTimeFormatting()
+	r.defineMath()
+	r.defineNumberFormatting()
+	r.defineStrings()
+	r.defineQuoting()
+	r.defineLike()
+	r.defineRegexp()
+	r.defineArrays()
+	r.defineJSON()
 	return r
 }
 

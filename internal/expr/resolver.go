@@ -168,7 +168,7 @@ func (r *Resolver) HasFunction(name string) bool {
 // Call resolves a call of the scalar function name, given without a schema.
 // Special syntax uses the names of PostgreSQL's parser (extract, timezone, btrim,
 // like_escape). There are also greatest, least, current_date, localtimestamp,
-// localtime and subscript(array, index).
+// localtime and subscript(array, index [, lastIndex]).
 func (r *Resolver) Call(name string, arguments ...*Expr) (*Expr, error) {
 	functions := slices.Concat(builtins.byName[name], r.Functions[name])
 	if target, isType := types.LookupName(name); len(functions) == 0 && isType && len(arguments) == 1 {

@@ -372,3 +372,10 @@ func (n Numeric) Shift(digits int) Numeric {
 		return NumericFromBig(n.Coefficient(), scale)
 	}
 }
+
+// SquareRoot returns the square root of n, which must not be negative or NaN,
+// rounded to scale digits.
+func (n Numeric) SquareRoot(scale int) Numeric {
+	radicand := n.Shift(2 * (scale + 1)).Truncate(0).Coefficient()
+	return NumericFromBig(radicand.Sqrt(radicand), scale+1).Round(scale)
+}

@@ -1,0 +1,304 @@
+package expr
+
+import (
+	"encoding/json"
+	"iter"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+const jsonTypes = "json jsonb"
+
+func (r *registry) defineJSON() {
+	r.define(forTypes("->($, text) $; ->($, int4) $; #>($, _text) $; $_extract_path($, text, text...) $;"+
+		"->>($, text) text; ->>($, int4) text; #>>($, _text) text; $_extract_path_text($, text, text...) text", jsonTypes), extractJSON)
+	r.define(forTypes("$_typeof($) text", jsonTypes), liftString(getJSONType))
+	r.define(forTypes("$_array_length($) int4", jsonTypes), func(_ *Call, arguments []datum) (datum, error) {
+		if jsonType := getJSONType(arguments[0].Text()); jsonType != "array" {
+			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot get array length of a JSON %s", jsonType)
+		}
+		return types.NewInt(int64(countJSONMembers(arguments[0].Text()))), nil
+	})
+	r.define(forTypes("to_$(any) $", jsonTypes), func(call *Call, arguments []datum) (datum, error) {
+		return types.ParseText(call.Expr.Type, encodeJSON(call, call.Expr.Arguments[0].Type, arguments[0]), nil)
+	})
+	r.define(forTypes("$_build_array(any...) $", jsonTypes), buildJSONArray, acceptingNull)
+	r.define(forTypes("$_build_object(any...) $", jsonTypes), buildJSONObject, acceptingNull)
+
+	contains := liftJSONPair(func(document, pattern any) (datum, error) {
+		// Only at the top level does an array contain a scalar.
+		if _, isArray := document.([]any); isArray && isJSONScalar(pattern) {
+			pattern = []any{pattern}
+		}
+		return types.NewBool(containsJSON(document, pattern)), nil
+	})
+	r.define("@>(jsonb, jsonb) bool", contains)
+	r.define("<@(jsonb, jsonb) bool", commute(contains))
+	r.define("||(jsonb, jsonb) jsonb", liftJSONPair(concatenateJSON))
+	r.define("?(jsonb, text) bool; ?| ?&(jsonb, _text) bool", testJSONKeys)
+	r.define("-(jsonb, text) jsonb; -(jsonb, _text) jsonb", deleteJSONKeys)
+}
+
+// iterateJSONMembers yields the undecoded keys and values of a valid document. The
+// keys of an array are empty, and a scalar has no members.
+func iterateJSONMembers(document string) iter.Seq2[string, string] {
+	return func(yield func(key, value string) bool) {
+		var key string
+		depth, start, isInString := 0, 0, false
+		for i := 0; i < len(document); i++ {
+			switch character := document[i]; {
+			case character == '\\':
+				i++
+			case character == '"' || isInString:
+				isInString = isInString != (character == '"')
+			case character == '{' || character == '[':
+				if depth++; depth == 1 {
+					start = i + 1
+				}
+			case depth > 1:
+				depth -= int(toInt(character == '}' || character == ']'))
+			case character == ':':
+				key, start = strings.TrimSpace(document[start:i]), i+1
+			case character == ',' || character == '}' || character == ']':
+				if value := strings.TrimSpace(document[start:i]); value == "" || !yield(key, value) {
+					return
+				}
+				start = i + 1
+			}
+		}
+	}
+}
+
+func countJSONMembers(document string) (count int) {
+	for range iterateJSONMembers(document) {
+		count++
+	}
+	return count
+}
+
+// decodeJSONString decodes a valid string literal.
+func decodeJSONString(literal string) string {
+	text := literal[1 : len(literal)-1]
+	if strings.Contains(text, `\`) {
+		_ = json.Unmarshal([]byte(literal), &text)
+	}
+	return text
+}
+
+// findJSONKey returns the last value of an object with the given key, or "".
+func findJSONKey(document, key string) (found string) {
+	for literal, value := range iterateJSONMembers(document) {
+		if literal != "" && decodeJSONString(literal) == key {
+			found = value
+		}
+	}
+	return found
+}
+
+// findJSONIndex returns an element of an array, or "". A negative index counts from the end.
+func findJSONIndex(document string, index int) string {
+	if index < 0 {
+		index += countJSONMembers(document)
+	}
+	for key, value := range iterateJSONMembers(document) {
+		if index--; index == -1 && key == "" {
+			return value
+		}
+	}
+	return ""
+}
+
+func findJSONPath(document string, path []datum) string {
+	for _, step := range path {
+		if step.IsNull() || document == "" {
+			return ""
+		}
+		if index, err := strconv.Atoi(step.Text()); err == nil && getJSONType(document) == "array" {
+			document = findJSONIndex(document, index)
+		} else {
+			document = findJSONKey(document, step.Text())
+		}
+	}
+	return document
+}
+
+func extractJSON(call *Call, arguments []datum) (datum, error) {
+	document := strings.TrimSpace(arguments[0].Text())
+	switch function := call.Expr.Function; {
+	case function.IsVariadic:
+		document = findJSONPath(document, arguments[1:])
+	case function.Arguments[1].IsArray:
+		document = findJSONPath(document, arguments[1].Elements())
+	case function.Arguments[1] == types.Int4:
+		document = findJSONIndex(document, int(arguments[1].Int()))
+	default:
+		document = findJSONKey(document, arguments[1].Text())
+	}
+	switch isText := call.Expr.Type == types.Text; {
+	case document == "" || (isText && document == "null"):
+		return types.Null, nil
+	case isText && document[0] == '"':
+		return types.NewString(decodeJSONString(document)), nil
+	default:
+		return types.NewString(document), nil
+	}
+}
+
+func liftJSONPair(compute func(left, right any) (datum, error)) implementation {
+	return func(call *Call, arguments []datum) (datum, error) {
+		left, err := types.DecodeJSON(arguments[0].Text())
+		if err != nil {
+			return types.Null, err
+		}
+		right, err := getCached(call, arguments[1].Text(), types.DecodeJSON)
+		if err != nil {
+			return types.Null, err
+		}
+		return compute(left, right)
+	}
+}
+
+func isJSONScalar(value any) bool {
+	switch value.(type) {
+	case []any, map[string]any:
+		return false
+	}
+	return true
+}
+
+func containsJSON(document, pattern any) bool {
+	switch pattern := pattern.(type) {
+	case map[string]any:
+		object, isObject := document.(map[string]any)
+		for key, expected := range pattern {
+			if member, hasKey := object[key]; !hasKey || !containsJSON(member, expected) {
+				return false
+			}
+		}
+		return isObject
+	case []any:
+		array, isArray := document.([]any)
+		for _, expected := range pattern {
+			if !slices.ContainsFunc(array, func(element any) bool { return containsJSON(element, expected) }) {
+				return false
+			}
+		}
+		return isArray
+	case types.Numeric:
+		number, isNumeric := document.(types.Numeric)
+		return isNumeric && number.Compare(pattern) == 0
+	default:
+		return document == pattern
+	}
+}
+
+func toJSONArray(value any) []any {
+	if array, isArray := value.([]any); isArray {
+		return array
+	}
+	return []any{value}
+}
+
+func concatenateJSON(left, right any) (datum, error) {
+	merged, isLeftObject := left.(map[string]any)
+	if added, isRightObject := right.(map[string]any); isLeftObject && isRightObject {
+		maps.Copy(merged, added)
+		return types.NewJSONB(merged), nil
+	}
+	return types.NewJSONB(slices.Concat(toJSONArray(left), toJSONArray(right))), nil
+}
+
+// decodeWithKeys decodes the arguments (jsonb, text) or (jsonb, text[]), without NULL keys.
+func decodeWithKeys(call *Call, arguments []datum) (document any, keys []datum, err error) {
+	if keys = arguments[1:]; call.Expr.Arguments[1].Type.IsArray {
+		keys = slices.DeleteFunc(arguments[1].Elements(), datum.IsNull)
+	}
+	document, err = types.DecodeJSON(arguments[0].Text())
+	return document, keys, err
+}
+
+func testJSONKeys(call *Call, arguments []datum) (datum, error) {
+	document, keys, err := decodeWithKeys(call, arguments)
+	object, _ := document.(map[string]any)
+	fold := newQuantifier(call.Expr.Function.Name != "?&")
+	for _, key := range keys {
+		if _, hasKey := object[key.Text()]; fold.add(types.NewBool(hasKey || slices.Contains(toJSONArray(document), any(key.Text())))) {
+			break
+		}
+	}
+	return fold.result, err
+}
+
+func deleteJSONKeys(call *Call, arguments []datum) (datum, error) {
+	document, keys, err := decodeWithKeys(call, arguments)
+	isDeleted := func(value any) bool {
+		text, isString := value.(string)
+		return isString && slices.Contains(keys, types.NewString(text))
+	}
+	switch container := document.(type) {
+	case map[string]any:
+		maps.DeleteFunc(container, func(key string, _ any) bool { return isDeleted(key) })
+		return types.NewJSONB(container), err
+	case []any:
+		return types.NewJSONB(slices.DeleteFunc(container, isDeleted)), err
+	default:
+		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot delete from scalar")
+	}
+}
+
+// encodeJSON returns the JSON text for an SQL value.
+func encodeJSON(call *Call, t types.Type, value datum) string {
+	switch {
+	case value.IsNull():
+		return "null"
+	case t.IsArray:
+		var elements []string
+		for _, element := range value.Elements() {
+			elements = append(elements, encodeJSON(call, t.Element(), element))
+		}
+		return "[" + strings.Join(elements, ",") + "]"
+	case t == types.Bool:
+		return strconv.FormatBool(value.Bool())
+	}
+	text := types.FormatText(t, value, call.Environment.getLocation())
+	if isJSON(t) || (isNumber(t) && json.Valid([]byte(text))) {
+		return text
+	}
+	if isDated(t) && t.Kind != types.KindDate && getInfinitySign(t, value) == 0 {
+		// JSON uses ISO 8601 with a T, and always shows the minutes of the offset.
+		text = strings.Replace(text, " ", "T", 1)
+		if t.Kind == types.KindTimestampTZ && strings.LastIndexAny(text, "+-") == len(text)-len("+00") {
+			text += ":00"
+		}
+	}
+	return types.NewJSONB(text).Text()
+}
+
+func buildJSONArray(call *Call, arguments []datum) (datum, error) {
+	elements := make([]string, len(arguments))
+	for i, argument := range arguments {
+		elements[i] = encodeJSON(call, call.Expr.Arguments[i].Type, argument)
+	}
+	return types.ParseText(call.Expr.Type, "["+strings.Join(elements, ", ")+"]", nil)
+}
+
+func buildJSONObject(call *Call, arguments []datum) (datum, error) {
+	var members []string
+	for i := 0; i < len(arguments); i += 2 {
+		keyType := call.Expr.Arguments[i].Type
+		if i+1 == len(arguments) || arguments[i].IsNull() || keyType.IsArray || isJSON(keyType) {
+			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "argument %d must be a non-null scalar key followed by a value", i+1)
+		}
+		key := encodeJSON(call, keyType, arguments[i])
+		if getJSONType(key) != "string" {
+			key = `"` + key + `"`
+		}
+		members = append(members, key+" : "+encodeJSON(call, call.Expr.Arguments[i+1].Type, arguments[i+1]))
+	}
+	return types.ParseText(call.Expr.Type, "{"+strings.Join(members, ", ")+"}", nil)
+}

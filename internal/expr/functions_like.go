@@ -1,0 +1,139 @@
+package expr
+
+import (
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// matcher reports whether a string matches a compiled pattern.
+type matcher func(text string) bool
+
+// defineMatching registers a pattern operator, its case-insensitive variant (*)
+// and their negations (!).
+func (r *registry) defineMatching(operator string, compile func(pattern string, ignoresCase bool) (matcher, error)) {
+	for _, name := range []string{operator, operator + "*", "!" + operator, "!" + operator + "*"} {
+		isNegated := strings.HasPrefix(name, "!")
+		build := func(pattern string) (matcher, error) { return compile(pattern, strings.HasSuffix(name, "*")) }
+		r.define(name+"(text, text) bool", func(call *Call, arguments []datum) (datum, error) {
+			matches, err := getCached(call, arguments[1].Text(), build)
+			return types.NewBool(err == nil && matches(arguments[0].Text()) != isNegated), err
+		}, withKernel(func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+			matches, err := getCached(call, arguments[1].Strings[0], build)
+			if err != nil || arguments[0].IsConstant || !arguments[1].IsConstant {
+				return false
+			}
+			for i, text := range arguments[0].Strings {
+				result.Ints[i] = toInt(matches(text) != isNegated)
+			}
+			return true
+		}))
+	}
+}
+
+func (r *registry) defineLike() {
+	r.defineMatching("~~", compileLike)
+	r.define("like_escape(text, text) text", convertLikeEscape)
+	r.define("similar_to_escape(text, text?) text", convertSimilarPattern)
+}
+
+func compileLike(pattern string, ignoresCase bool) (matcher, error) {
+	if ignoresCase {
+		matches, err := compileLike(toLower(pattern), false)
+		return func(text string) bool { return matches(toLower(text)) }, err
+	}
+	// Text has no zero bytes and is valid UTF-8, so these bytes can mark wildcards.
+	const anySequence, anyCharacter = "\x00", "\xFF"
+	var marked strings.Builder
+	for i := 0; i < len(pattern); i++ {
+		switch pattern[i] {
+		case '%':
+			marked.WriteString(anySequence)
+		case '_':
+			marked.WriteString(anyCharacter)
+		case '\\':
+			if i++; i == len(pattern) {
+				return nil, sqlerror.New(sqlerror.InvalidEscapeSequence, "LIKE pattern must not end with escape character")
+			}
+			fallthrough
+		default:
+			marked.WriteByte(pattern[i])
+		}
+	}
+	if !strings.Contains(marked.String(), anyCharacter) {
+		return newSegmentMatcher(strings.Split(marked.String(), anySequence)), nil
+	}
+	return compileRegexpMatcher("^"+strings.NewReplacer(anySequence, ".*", anyCharacter, ".").Replace(regexp.QuoteMeta(marked.String()))+"$", false)
+}
+
+// newSegmentMatcher matches literal segments that are separated by any text.
+func newSegmentMatcher(segments []string) matcher {
+	prefix, suffix := segments[0], segments[len(segments)-1]
+	if len(segments) == 1 {
+		return func(text string) bool { return text == prefix }
+	}
+	return func(text string) bool {
+		rest, isMatch := strings.CutPrefix(text, prefix)
+		for i := 1; isMatch && i < len(segments)-1; i++ {
+			_, rest, isMatch = strings.Cut(rest, segments[i])
+		}
+		return isMatch && strings.HasSuffix(rest, suffix)
+	}
+}
+
+// rewritePattern concatenates convert(character, isEscaped) for the characters of
+// pattern. A trailing escape character becomes a backslash.
+func rewritePattern(pattern, escape string, convert func(character string, isEscaped bool) string) (string, error) {
+	if utf8.RuneCountInString(escape) > 1 {
+		return "", sqlerror.New(sqlerror.InvalidEscapeSequence, "invalid escape string").WithHint("Use one character or an empty string.")
+	}
+	var result strings.Builder
+	isEscaped := false
+	for character := range strings.SplitSeq(pattern, "") {
+		if character == escape && !isEscaped {
+			isEscaped = true
+			continue
+		}
+		result.WriteString(convert(character, isEscaped))
+		isEscaped = false
+	}
+	if isEscaped {
+		result.WriteByte('\\')
+	}
+	return result.String(), nil
+}
+
+// convertLikeEscape rewrites a pattern so that its escape character is the backslash.
+func convertLikeEscape(_ *Call, arguments []datum) (datum, error) {
+	pattern, err := rewritePattern(arguments[0].Text(), arguments[1].Text(), func(character string, isEscaped bool) string {
+		if isEscaped || character == `\` {
+			return `\` + character
+		}
+		return character
+	})
+	return types.NewString(pattern), err
+}
+
+// convertSimilarPattern rewrites the pattern of SIMILAR TO as a regular expression.
+func convertSimilarPattern(_ *Call, arguments []datum) (datum, error) {
+	isInBrackets := false
+	escape := getOptional(arguments, 1, types.NewString(`\`)).Text()
+	pattern, err := rewritePattern(arguments[0].Text(), escape, func(character string, isEscaped bool) string {
+		switch {
+		case isEscaped || character == `\` || (!isInBrackets && strings.Contains(".^$", character)):
+			return `\` + character
+		case isInBrackets || character == "[":
+			isInBrackets = character != "]"
+		case character == "%":
+			return ".*"
+		case character == "_":
+			return "."
+		}
+		return character
+	})
+	return types.NewString("^(?:" + pattern + ")$"), err
+}

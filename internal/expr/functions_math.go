@@ -1,0 +1,152 @@
+package expr
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+func (r *registry) defineMath() {
+	r.defineRounding()
+	r.defineFloatMath()
+	r.defineNumericMath()
+	r.define("width_bucket(numeric, numeric, numeric, int4) int4; width_bucket(float8, float8, float8, int4) int4", findBucket)
+	r.define("width_bucket(anyelement, anyarray) int4", func(_ *Call, arguments []datum) (datum, error) {
+		thresholds := arguments[1].Elements()
+		if slices.Contains(thresholds, types.Null) {
+			return types.Null, sqlerror.New(sqlerror.NullValueNotAllowed, "thresholds array must not contain NULLs")
+		}
+		count, _ := slices.BinarySearchFunc(thresholds, arguments[0], func(threshold, value datum) int {
+			return 2*int(toInt(types.Compare(threshold, value) > 0)) - 1
+		})
+		return types.NewInt(int64(count)), nil
+	})
+	r.define("random() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(rand.Float64()), nil }, volatile)
+}
+
+func liftRounding(rounding types.Rounding) implementation {
+	return func(_ *Call, arguments []datum) (datum, error) {
+		return checkNumeric(arguments[0].Numeric().Rescale(int(getOptional(arguments, 1, types.NewInt(0)).Int()), rounding), nil)
+	}
+}
+
+func (r *registry) defineRounding() {
+	r.define("round(numeric, int4?) numeric", liftRounding(types.RoundHalfAway))
+	r.define("trunc(numeric, int4?) numeric", liftRounding(types.RoundTowardZero))
+	r.define("floor(numeric) numeric", liftRounding(types.RoundFloor))
+	r.define("ceil ceiling(numeric) numeric", liftRounding(types.RoundCeiling))
+	r.define("round(float8) float8", liftFloat(math.RoundToEven))
+	r.define("trunc(float8) float8", liftFloat(math.Trunc))
+	r.define("floor(float8) float8", liftFloat(math.Floor))
+	r.define("ceil ceiling(float8) float8", liftFloat(math.Ceil))
+	r.define("sign(float8) float8", liftFloat(func(value float64) float64 { return float64(toInt(value > 0) - toInt(value < 0)) }))
+	r.define("sign(numeric) numeric", liftNumeric(func(value types.Numeric) types.Numeric {
+		if value.IsNaN() {
+			return value
+		}
+		return types.NumericFromInt(int64(value.Sign()))
+	}))
+	r.define("trim_scale(numeric) numeric", liftNumeric(types.Numeric.TrimScale))
+	r.define("scale(numeric) int4", func(_ *Call, arguments []datum) (datum, error) {
+		if arguments[0].Numeric().IsNaN() {
+			return types.Null, nil
+		}
+		return types.NewInt(int64(arguments[0].Numeric().Scale())), nil
+	})
+}
+
+func newSquareRootError() error {
+	return sqlerror.New(sqlerror.InvalidArgumentForPowerFunction, "cannot take square root of a negative number")
+}
+
+func newLogarithmError() error {
+	return sqlerror.New(sqlerror.InvalidArgumentForLogarithm, "cannot take logarithm of zero or a negative number")
+}
+
+func newPowerError() error {
+	return sqlerror.New(sqlerror.InvalidArgumentForPowerFunction,
+		"power is undefined for zero with a negative exponent and for a negative base with a non-integer exponent")
+}
+
+func newDomainError() error {
+	return sqlerror.New(sqlerror.NumericValueOutOfRange, "input is out of range")
+}
+
+// liftPartialFloat raises newError() if compute maps a number to NaN, or a
+// finite number to an infinity.
+func liftPartialFloat(compute func(float64) float64, newError func() error) implementation {
+	return func(_ *Call, arguments []datum) (datum, error) {
+		value := arguments[0].Float()
+		result := compute(value)
+		if (math.IsNaN(result) && !math.IsNaN(value)) || (math.IsInf(result, 0) && !math.IsInf(value, 0)) {
+			return types.Null, newError()
+		}
+		return types.NewFloat(result), nil
+	}
+}
+
+// computeLog10 is exact for powers of ten, which math.Log10 is not.
+func computeLog10(value float64) float64 {
+	result := math.Log10(value)
+	if rounded := math.Round(result); math.Pow10(int(rounded)) == value {
+		return rounded
+	}
+	return result
+}
+
+func (r *registry) defineFloatMath() {
+	const radiansPerDegree = math.Pi / 180
+	r.define("sqrt |/(float8) float8", liftPartialFloat(math.Sqrt, newSquareRootError))
+	r.define("cbrt ||/(float8) float8", liftFloat(math.Cbrt))
+	r.define("ln(float8) float8", liftPartialFloat(math.Log, newLogarithmError))
+	r.define("log log10(float8) float8", liftPartialFloat(computeLog10, newLogarithmError))
+	for name, compute := range map[string]func(float64) float64{
+		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
+		"degrees": func(radians float64) float64 { return radians / radiansPerDegree },
+		"radians": func(degrees float64) float64 { return degrees * radiansPerDegree },
+	} {
+		r.define(name+"(float8) float8", liftPartialFloat(compute, newDomainError))
+	}
+	r.define("atan2(float8, float8) float8", liftFloats(math.Atan2, func(_, _ float64) bool { return true }))
+	r.define("pi() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(math.Pi), nil })
+	r.define("exp(float8) float8", func(_ *Call, arguments []datum) (datum, error) {
+		isInfinite := math.IsInf(arguments[0].Float(), 0)
+		return checkFloat(types.Float8, math.Exp(arguments[0].Float()), isInfinite, isInfinite)
+	})
+	r.define("^ power pow(float8, float8) float8", func(_ *Call, arguments []datum) (datum, error) {
+		base, exponent := arguments[0].Float(), arguments[1].Float()
+		if (base == 0 && exponent < 0) || (base < 0 && math.Floor(exponent) < exponent) {
+			return types.Null, newPowerError()
+		}
+		hasInfinity := math.IsInf(base, 0) || math.IsInf(exponent, 0)
+		return checkFloat(types.Float8, math.Pow(base, exponent), hasInfinity, hasInfinity || base == 0)
+	})
+}
+
+func findBucket(call *Call, arguments []datum) (datum, error) {
+	value, low, high, count := arguments[0], arguments[1], arguments[2], arguments[3].Int()
+	isFloat := call.Expr.Function.Arguments[0] == types.Float8
+	direction := types.Compare(high, low)
+	isValid := !value.Numeric().IsNaN() && !low.Numeric().IsNaN() && !high.Numeric().IsNaN()
+	if isFloat {
+		isValid = !math.IsNaN(value.Float()) && math.Abs(high.Float()-low.Float()) <= math.MaxFloat64
+	}
+	switch {
+	case !isValid || count <= 0 || direction == 0:
+		return types.Null, sqlerror.New(sqlerror.InvalidArgumentForWidthBucket,
+			"width_bucket requires a number, two different finite bounds and a positive count")
+	case types.Compare(low, value) == direction:
+		return types.NewInt(0), nil
+	case types.Compare(high, value) != direction:
+		return checkInt(types.Int4, count+1, true)
+	case isFloat:
+		return types.NewInt(min(int64(float64(count)*(value.Float()-low.Float())/(high.Float()-low.Float()))+1, count)), nil
+	}
+	distance := value.Numeric().Subtract(low.Numeric()).Multiply(types.NumericFromInt(count))
+	quotient, err := distance.DivideToScale(high.Numeric().Subtract(low.Numeric()), 0, types.RoundFloor)
+	bucket, _, _ := quotient.Fixed()
+	return types.NewInt(bucket + 1), err
+}
