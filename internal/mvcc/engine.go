@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -42,6 +43,8 @@ type Engine struct {
 	db       *pebble.DB
 	observer Observer
 	hashSeed maphash.Seed
+
+	snapshotCount atomic.Uint64
 
 	mutex   sync.RWMutex
 	regions map[protocol.RegionID]*region

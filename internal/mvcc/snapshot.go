@@ -15,6 +15,8 @@ type Snapshot struct {
 	engine *Engine
 	// base is never positioned. Its clones see the state of Pebble at its creation.
 	base *pebble.Iterator
+	// sequence is assigned after base is opened.
+	sequence uint64
 }
 
 // View is a consistent read of one span at one timestamp. It is safe for concurrent use and valid
@@ -54,6 +56,7 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 	if snapshot.base, err = e.db.NewIter(nil); err != nil {
 		return nil, err
 	}
+	snapshot.sequence = e.snapshotCount.Add(1)
 	// A region retires before its records are deleted, so base has all records of one that has not.
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
@@ -68,6 +71,9 @@ func (s *Snapshot) Close() error { return s.base.Close() }
 func (s *Snapshot) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
 	return s.base.Clone(pebble.CloneOptions{IterOptions: options})
 }
+
+// GetSequence orders the views of an engine by the time at which their snapshots were taken.
+func (v *View) GetSequence() uint64 { return v.snapshot.sequence }
 
 // CountLocks returns the number of locks in the view's span with start_ts <= ReadTS.
 func (v *View) CountLocks() int {
