@@ -23,6 +23,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
+	"tessel/internal/segment"
 )
 
 // Options describes what a scan reads.
@@ -41,6 +42,8 @@ type Options struct {
 	// RowCountHint, if positive, is the number of rows after which the consumer
 	// expects to stop. It only sets the size of the first batches.
 	RowCountHint int
+	// Segments, if not nil, serves unordered scans wherever it has a segment.
+	Segments *segment.Store
 }
 
 // Scan is a prepared scan. It is safe for concurrent use.
@@ -51,6 +54,8 @@ type Scan struct {
 	ordinals []int
 	// filter is options.Filter with indexes into ordinals.
 	filter *expr.Expr
+	// segments is nil if the scan reads only the row store.
+	segments *segment.Table
 }
 
 // New prepares a scan.
@@ -62,6 +67,9 @@ func New(options Options) *Scan {
 		}
 		return slices.Index(s.ordinals, ordinal)
 	})
+	if options.Segments != nil && !options.IsOrdered && !options.IsReverse && options.Table.ID >= keys.FirstUserTableID {
+		s.segments = options.Segments.OpenTable(options.Table)
+	}
 	return s
 }
 
@@ -70,7 +78,9 @@ type Morsel struct {
 	Span keys.Span
 
 	view    *mvcc.View
-	patches []mvcc.Patch
+	patches []mvcc.Patch // Those in Span.
+	// segment is nil if the rows come from the row store.
+	segment *segment.Segment
 }
 
 // AppendMorsels appends morsels that cover the view's span exactly once, in
@@ -78,5 +88,13 @@ type Morsel struct {
 // must lie within the table. patches override the stored rows, and may include
 // keys outside the span.
 func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.Patch) []Morsel {
-	return append(morsels, Morsel{Span: view.Span, view: view, patches: patches})
+	appendMorsel := func(span keys.Span, source *segment.Segment) {
+		morsels = append(morsels, Morsel{Span: span, view: view, patches: mvcc.SelectPatches(patches, span), segment: source})
+	}
+	if s.segments == nil {
+		appendMorsel(view.Span, nil)
+	} else {
+		s.segments.VisitSegments(view, appendMorsel)
+	}
+	return morsels
 }

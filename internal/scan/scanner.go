@@ -7,6 +7,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/rowcodec"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -20,9 +21,21 @@ type Statistics struct {
 	SegmentRowCount  int64
 }
 
+// Bound describes the rows that a consumer still needs, as a top-N operator knows
+// them: those in which "column Comparison Value" is true or the column is NULL.
+type Bound struct {
+	// Column is an index into Options.Columns.
+	Column     int
+	Comparison expr.Comparison
+	Value      types.Datum
+}
+
 // Scanner runs the morsels of one Scan, one at a time.
 type Scanner struct {
 	Statistics Statistics
+	// GetBound, if not nil, is called before each block of a segment. The scanner
+	// may omit the rows that fail the bound that it returns.
+	GetBound func() (bound Bound, isPresent bool)
 
 	scan     *Scan
 	iterator mvcc.Iterator
@@ -32,6 +45,8 @@ type Scanner struct {
 	// gathered holds the rows that passed the filter; unfiltered only references vectors.
 	gathered   *vector.Batch
 	unfiltered vector.Batch
+	// blocks is nil until the first segment.
+	blocks *blockScanner
 }
 
 // NewScanner returns a scanner, which must be closed before the views that it has read.
@@ -46,8 +61,12 @@ func (s *Scan) NewScanner() *Scanner {
 
 // Run delivers the rows of morsel that pass the filter, and returns the span that
 // it has covered. That is morsel.Span unless consume stopped it; then it may be a
-// non-empty prefix of that span, or a suffix in a reverse scan.
+// non-empty prefix of that span, or a suffix in a reverse scan. A morsel that reads
+// a segment is short and always runs to its end.
 func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (covered keys.Span, err error) {
+	if morsel.segment != nil && ctx.Err() == nil && s.openSegment(morsel) {
+		return morsel.Span, s.runSegment(morsel, consume)
+	}
 	return s.runRowStore(ctx, morsel, consume)
 }
 

@@ -1,0 +1,315 @@
+package scan
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/schema/schematest"
+	"tessel/internal/segment"
+	"tessel/internal/types"
+)
+
+var seedCount = flag.Uint64("seeds", 40, "number of seeds of TestSegmentsAgreeWithRowStore")
+
+// TestSegmentsAgreeWithRowStore runs a random history, and compares random scans of
+// the same views with and without segments.
+func TestSegmentsAgreeWithRowStore(t *testing.T) {
+	var totals coverage
+	for seed := range *seedCount {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { newHistory(t, seed, &totals).run() })
+		})
+	}
+	if totals.historyCount == *seedCount {
+		require.Greater(t, totals.segmentRowCount.Load(), totals.rowStoreRowCount.Load())
+		require.Positive(t, totals.rebuiltRowCount)
+		require.Positive(t, totals.loadedBytes)
+	}
+}
+
+// coverage shows that the histories reached the paths under test.
+type coverage struct {
+	historyCount                      uint64
+	segmentRowCount, rowStoreRowCount atomic.Int64
+	rebuiltRowCount, loadedBytes      float64
+}
+
+type history struct {
+	*fixture
+	random schematest.Random
+	totals *coverage
+	table  *schema.Table
+	// rows is the pool from which keys and filter operands are drawn.
+	rows [][]types.Datum
+	// unresolved holds the start_ts of the transactions that may have locks.
+	unresolved []protocol.Timestamp
+	// lastTS and safePoint change under the fixture's mutex.
+	lastTS, safePoint protocol.Timestamp
+	// readers are scans that overlap later writes and background work.
+	readers sync.WaitGroup
+}
+
+func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
+	h := &history{random: schematest.NewRandom(seed), totals: totals}
+	rowCount, config := 600, segment.Config{MemoryLimit: 1 << 30, TargetRowCount: 20 + h.random.IntN(300)}
+	switch seed % 8 {
+	case 0:
+		rowCount, config.TargetRowCount = 12000, 0
+	case 1, 2:
+		config.MemoryLimit = 40 << 10
+	}
+	h.fixture, h.table = newFixture(t, config), h.random.NextTable(keys.FirstUserTableID)
+	for range rowCount {
+		h.rows = append(h.rows, h.random.NextRow(h.table))
+	}
+	h.safePoint = h.issueTimestamp()
+	h.writeRows(h.table, h.issueTimestamp(), h.rows[:rowCount*3/4])
+	return h
+}
+
+func (h *history) run() {
+	defer h.readers.Wait()
+	frequentSteps := []func(){h.beginTransaction, h.commitTransaction, h.resolveTransaction, h.sleep, h.startScan}
+	rareSteps := []func(){h.split, h.merge, h.collectGarbage, h.reloadReplica, h.addColumn, h.restart}
+	for range 400 {
+		steps := frequentSteps
+		if h.random.IntN(25) == 0 {
+			steps = rareSteps
+		}
+		steps[h.random.IntN(len(steps))]()
+	}
+	h.totals.historyCount++
+	h.addMetrics()
+}
+
+func (h *history) addMetrics() {
+	h.totals.rebuiltRowCount += h.getMetric("rebuilt_rows_total")
+	h.totals.loadedBytes += h.getMetric("loaded_bytes_total")
+}
+
+func (h *history) issueTimestamp() protocol.Timestamp {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.lastTS = max(h.lastTS+2, protocol.NewTimestamp(time.Now()))
+	return h.lastTS
+}
+
+// sleep ends at a multiple of the maintenance interval, so that the next steps race with maintenance.
+func (h *history) sleep() { time.Sleep(time.Duration(1+h.random.IntN(8)) * 100 * time.Millisecond) }
+
+func (h *history) pickRow() []types.Datum {
+	const hotRowCount = 8
+	if h.random.IntN(8) == 0 {
+		return h.rows[h.random.IntN(hotRowCount)]
+	}
+	return h.rows[h.random.IntN(len(h.rows))]
+}
+
+func (h *history) generateMutations() []mvcc.Mutation {
+	codec, mutations := rowcodec.New(h.table), make([]mvcc.Mutation, 1+h.random.IntN(len(h.rows)/40))
+	for i := range mutations {
+		row, keyRow := h.random.NextRow(h.table), h.pickRow()
+		for _, ordinal := range h.table.PrimaryKey {
+			row[ordinal] = keyRow[ordinal]
+		}
+		mutations[i] = mvcc.Mutation{Key: codec.AppendKey(nil, row), Value: codec.AppendValue(nil, row)}
+		if h.random.IntN(4) == 0 {
+			mutations[i].Kind, mutations[i].Value = mvcc.KindDelete, nil
+		}
+	}
+	return mutations
+}
+
+func (h *history) beginTransaction() {
+	if startTS := h.issueTimestamp(); h.prewrite(startTS, h.generateMutations()) {
+		h.unresolved = append(h.unresolved, startTS)
+	} else {
+		h.resolve(startTS)
+		h.commitTransaction()
+		h.resolveTransaction()
+	}
+}
+
+func (h *history) commitTransaction() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, startTS := range h.unresolved {
+		if h.commitTimestamps[startTS] == 0 && h.random.IntN(4) != 0 {
+			h.lastTS++
+			h.commitTimestamps[startTS] = h.lastTS
+		}
+	}
+}
+
+func (h *history) resolveTransaction() {
+	if len(h.unresolved) > 0 {
+		i := h.random.IntN(len(h.unresolved))
+		h.resolve(h.unresolved[i])
+		h.unresolved = slices.Delete(h.unresolved, i, i+1)
+	}
+}
+
+// pickBound returns a key, a key prefix, or a bound next to one.
+func (h *history) pickBound() keys.Key {
+	key := rowcodec.New(h.table).AppendKey(nil, h.pickRow())
+	prefix := key[:keys.TablePrefixLength+h.random.IntN(len(key)-keys.TablePrefixLength+1)]
+	return []keys.Key{key, keys.Next(key), prefix, keys.PrefixEnd(prefix)}[h.random.IntN(4)]
+}
+
+func (h *history) split() {
+	key := h.pickBound()
+	i := slices.IndexFunc(h.replicas, func(r *replica) bool { return r.descriptor.Span().ContainsKey(key) })
+	left, span := h.replicas[i], h.replicas[i].descriptor.Span()
+	if bytes.Equal(key, span.Start) {
+		return
+	}
+	h.applyBatch(left, func(batch *replication.ApplyBatch) error {
+		left.descriptor = h.newDescriptor(keys.Span{Start: span.Start, End: key})
+		right := h.newDescriptor(keys.Span{Start: key, End: span.End})
+		machines, err := left.machine.Split(batch, []*protocol.RegionDescriptor{left.descriptor, right})
+		require.NoError(h, err)
+		h.replicas = slices.Insert(h.replicas, i+1, &replica{right, machines[0]})
+		return nil
+	})
+}
+
+func (h *history) merge() {
+	if i := h.random.IntN(len(h.replicas)); i > 0 {
+		left, right := h.replicas[i-1], h.replicas[i]
+		h.applyBatch(left, func(batch *replication.ApplyBatch) error {
+			left.descriptor = h.newDescriptor(keys.Span{Start: left.descriptor.Span().Start, End: right.descriptor.Span().End})
+			h.replicas = slices.Delete(h.replicas, i, i+1)
+			return left.machine.Merge(batch, left.descriptor, right.machine)
+		})
+	}
+}
+
+func (h *history) collectGarbage() {
+	for len(h.unresolved) > 0 {
+		h.resolveTransaction()
+	}
+	h.mutex.Lock()
+	h.safePoint = h.lastTS
+	h.mutex.Unlock()
+	for _, r := range h.replicas {
+		require.NoError(h, h.engine.CollectGarbage(r.descriptor.ID(), mvcc.Collection{SafePoint: h.safePoint}, func(collect *protocol.Collect) error {
+			require.Equal(h, mvcc.StatusOK, h.applyCommand(r, &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}))
+			return nil
+		}))
+	}
+}
+
+// reloadReplica changes the rows of a region without reporting them, as a Raft snapshot does.
+func (h *history) reloadReplica() {
+	h.readers.Wait()
+	r, observedEngine, all := h.replicas[h.random.IntN(len(h.replicas))], h.engine, h.replicas
+	require.NoError(h, r.machine.Discard())
+	h.engine, h.replicas = mvcc.NewEngine(h.db, nil), []*replica{r}
+	h.loadReplica(r)
+	startTS := h.issueTimestamp()
+	if h.prewrite(startTS, h.generateMutations()) {
+		h.commitTimestamps[startTS] = h.issueTimestamp()
+	}
+	h.resolve(startTS)
+	h.engine, h.replicas = observedEngine, all
+	h.loadReplica(r)
+}
+
+func (h *history) addColumn() {
+	h.table = h.table.Clone()
+	h.table.Version++
+	h.table.AddColumn(schema.Column{Type: types.Varchar, MissingValue: h.random.NextNullableDatum(types.Varchar)})
+}
+
+func (h *history) restart() {
+	h.readers.Wait()
+	h.addMetrics()
+	h.stop()
+	h.start()
+}
+
+func (h *history) generatePredicate() *expr.Expr {
+	ordinal := h.random.IntN(len(h.table.Columns))
+	columnType := h.table.Columns[ordinal].Type
+	column, operand := expr.NewColumn(ordinal, columnType), expr.NewConstant(h.random.NextNullableDatum(columnType), columnType)
+	if row := h.pickRow(); ordinal < len(row) && h.random.IntN(2) == 0 {
+		operand.Value = row[ordinal]
+	}
+	switch comparison := expr.Comparison(1 + h.random.IntN(6)); h.random.IntN(10) {
+	case 0:
+		return expr.NewIsNull(column)
+	case 1:
+		return expr.NewNot(h.generatePredicate())
+	case 2, 3:
+		return expr.NewOr(h.generatePredicate(), h.generatePredicate())
+	case 4:
+		return expr.NewCompare(comparison, operand, column)
+	default:
+		if columnType == types.Bool && h.random.IntN(2) == 0 {
+			return column
+		}
+		return expr.NewCompare(comparison, column, operand)
+	}
+}
+
+// startScan takes views now, and reads them while the history continues.
+func (h *history) startScan() {
+	options := Options{Table: h.table, Environment: &expr.Environment{}}
+	for range h.random.IntN(5) {
+		options.Columns = append(options.Columns, h.random.IntN(len(h.table.Columns)))
+	}
+	for range h.random.IntN(3) {
+		options.Filter = expr.NewAnd(options.Filter, h.generatePredicate())
+	}
+	span := keys.TableSpan(h.table.ID)
+	if h.random.IntN(2) == 0 {
+		bounds := []keys.Key{h.pickBound(), h.pickBound()}
+		slices.SortFunc(bounds, bytes.Compare)
+		span = span.Intersect(keys.Span{Start: bounds[0], End: bounds[1]})
+	}
+	age := time.Duration(h.random.IntN(2)*h.random.IntN(2)*h.random.IntN(2000)) * time.Millisecond
+	h.issueTimestamp()
+	views, release := h.takeViews(span, func() protocol.Timestamp { return max(h.lastTS.Add(-age), h.safePoint) })
+	if h.random.IntN(4) == 0 {
+		h.addOwnWrites(views)
+	}
+	delay, segments := time.Duration(h.random.IntN(2)*h.random.IntN(10))*100*time.Millisecond, h.segments
+	h.readers.Go(func() {
+		defer release()
+		time.Sleep(delay)
+		expected, _, expectedErr := readRows(options, views)
+		options.Segments = segments
+		actual, statistics, actualErr := readRows(options, views)
+		assert.NoError(h, expectedErr)
+		assert.NoError(h, actualErr)
+		assert.True(h, slices.Equal(expected, actual), "filter %v in %v: %d rows, expected %d", options.Filter, span, len(actual), len(expected))
+		h.totals.segmentRowCount.Add(statistics.SegmentRowCount)
+		h.totals.rowStoreRowCount.Add(statistics.RowStoreRowCount)
+	})
+}
+
+func (h *history) addOwnWrites(views []regionView) {
+	for _, mutation := range h.generateMutations() {
+		patch := mvcc.Patch{Key: mutation.Key, Value: mutation.Value, IsDeleted: mutation.Kind == mvcc.KindDelete}
+		for i := range views {
+			views[i].patches = mvcc.MergePatches(views[i].patches, []mvcc.Patch{patch})
+		}
+	}
+}

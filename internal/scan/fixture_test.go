@@ -1,0 +1,240 @@
+package scan
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/segment"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const segmentDirectory = "segments"
+
+// fixture is the storage of one store, without replication. Only one goroutine
+// may write; any number may scan.
+type fixture struct {
+	testing.TB
+	config   segment.Config
+	db       *pebble.DB
+	engine   *mvcc.Engine
+	segments *segment.Store
+	registry *prometheus.Registry
+	stop     func()
+
+	// mutex stands in for replication.Host.Capture. It guards replicas and commitTimestamps.
+	mutex    sync.RWMutex
+	replicas []*replica
+	// commitTimestamps maps the start_ts of each committed transaction to its commit_ts.
+	commitTimestamps map[protocol.Timestamp]protocol.Timestamp
+	lastID           uint64
+}
+
+type replica struct {
+	descriptor *protocol.RegionDescriptor
+	machine    replication.RegionMachine
+}
+
+func newFixture(t testing.TB, config segment.Config) *fixture {
+	config.FS, config.Directory, config.Logger = vfs.NewMem(), segmentDirectory, slog.New(slog.DiscardHandler)
+	db, err := pebble.Open("rows", &pebble.Options{
+		FS: config.FS, Comparer: mvcc.NewComparer(), FormatMajorVersion: pebble.FormatNewest,
+	})
+	require.NoError(t, err)
+	f := &fixture{TB: t, config: config, db: db, commitTimestamps: map[protocol.Timestamp]protocol.Timestamp{}}
+	f.replicas = []*replica{{descriptor: f.newDescriptor(keys.FullSpan())}}
+	f.start()
+	t.Cleanup(func() {
+		f.stop()
+		require.NoError(t, db.Close())
+	})
+	return f
+}
+
+func (f *fixture) start() {
+	f.registry = prometheus.NewRegistry()
+	f.config.Registerer = f.registry
+	f.segments = segment.NewStore(f.config)
+	f.engine = mvcc.NewEngine(f.db, f.segments)
+	for _, r := range f.replicas {
+		f.loadReplica(r)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func(engine *mvcc.Engine) { result <- f.segments.Run(ctx, engine) }(f.engine)
+	f.stop = func() {
+		cancel()
+		require.NoError(f, <-result)
+	}
+}
+
+func (f *fixture) loadReplica(r *replica) {
+	var err error
+	r.machine, err = f.engine.Load(r.descriptor)
+	require.NoError(f, err)
+}
+
+func (f *fixture) newDescriptor(span keys.Span) *protocol.RegionDescriptor {
+	f.lastID++
+	return &protocol.RegionDescriptor{RegionId: f.lastID, StartKey: span.Start, EndKey: span.End}
+}
+
+// applyBatch commits the batch that apply fills, and publishes it.
+func (f *fixture) applyBatch(r *replica, apply func(batch *replication.ApplyBatch) error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	batch := &replication.ApplyBatch{Batch: f.db.NewIndexedBatch(), Region: r.descriptor}
+	require.NoError(f, apply(batch))
+	require.NoError(f, batch.Commit(pebble.NoSync))
+	require.NoError(f, batch.Close())
+	r.machine.Publish()
+}
+
+func (f *fixture) applyCommand(r *replica, command *protocol.Command) (status mvcc.Status) {
+	data, err := command.MarshalVT()
+	require.NoError(f, err)
+	f.lastID++
+	f.applyBatch(r, func(batch *replication.ApplyBatch) error {
+		result, err := r.machine.Apply(batch, replication.Command{Data: data, Index: f.lastID})
+		if err == nil {
+			status = result.(mvcc.Result).Status
+		}
+		return err
+	})
+	return status
+}
+
+// prewrite locks the keys of mutations, and reports whether every region agreed.
+func (f *fixture) prewrite(startTS protocol.Timestamp, mutations []mvcc.Mutation) (isLocked bool) {
+	slices.SortFunc(mutations, func(a, b mvcc.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	mutations = slices.CompactFunc(mutations, func(a, b mvcc.Mutation) bool { return bytes.Equal(a.Key, b.Key) })
+	for _, r := range f.replicas {
+		prewrite := &protocol.Prewrite{StartTs: uint64(startTS), PrimaryKey: mutations[0].Key}
+		for _, mutation := range mutations {
+			if r.descriptor.Span().ContainsKey(mutation.Key) {
+				prewrite.Mutations = mvcc.AppendMutation(prewrite.Mutations, mutation)
+			}
+		}
+		command := &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: prewrite}}
+		if len(prewrite.Mutations) > 0 && f.applyCommand(r, command) != mvcc.StatusOK {
+			return false
+		}
+	}
+	return true
+}
+
+// resolve turns the locks of a transaction into versions, or removes them if it has not committed.
+func (f *fixture) resolve(startTS protocol.Timestamp) {
+	resolve := &protocol.Resolve{Resolutions: []*protocol.Resolution{
+		{StartTs: uint64(startTS), CommitTs: uint64(f.commitTimestamps[startTS])},
+	}}
+	for _, r := range f.replicas {
+		for f.applyCommand(r, &protocol.Command{Operation: &protocol.Command_Resolve{Resolve: resolve}}) == mvcc.StatusIncomplete {
+		}
+	}
+}
+
+// writeRows commits rows at commitTS.
+func (f *fixture) writeRows(table *schema.Table, commitTS protocol.Timestamp, rows [][]types.Datum) {
+	codec, mutations := rowcodec.New(table), make([]mvcc.Mutation, len(rows))
+	for i, row := range rows {
+		mutations[i] = mvcc.Mutation{Key: codec.AppendKey(nil, row), Value: codec.AppendValue(nil, row)}
+	}
+	require.True(f, f.prewrite(commitTS-1, mutations))
+	f.commitTimestamps[commitTS-1] = commitTS
+	f.resolve(commitTS - 1)
+}
+
+// regionView is a view with the patches of its committed locks.
+type regionView struct {
+	view    *mvcc.View
+	patches []mvcc.Patch
+}
+
+// takeViews returns the views of span. getReadTS runs atomically with taking them.
+func (f *fixture) takeViews(span keys.Span, getReadTS func() protocol.Timestamp) (views []regionView, release func()) {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	var spans []mvcc.RegionSpan
+	for _, r := range f.replicas {
+		if part := r.descriptor.Span().Intersect(span); !part.IsEmpty() {
+			spans = append(spans, mvcc.RegionSpan{RegionID: r.descriptor.ID(), Span: part})
+		}
+	}
+	snapshot, err := f.engine.NewSnapshot(getReadTS(), spans)
+	require.NoError(f, err)
+	for i := range snapshot.Views {
+		require.False(f, snapshot.Views[i].IsRejected)
+		patches, err := snapshot.Views[i].BuildPatches(f.commitTimestamps)
+		require.NoError(f, err)
+		views = append(views, regionView{&snapshot.Views[i], patches})
+	}
+	return views, func() { require.NoError(f, snapshot.Close()) }
+}
+
+func (f *fixture) takeTableViews(table *schema.Table, readTS protocol.Timestamp) []regionView {
+	views, release := f.takeViews(keys.TableSpan(table.ID), func() protocol.Timestamp { return readTS })
+	f.Cleanup(release)
+	return views
+}
+
+// runScan runs every morsel of views on one scanner.
+func runScan(options Options, views []regionView, getBound func() (Bound, bool), consume Consumer) (Statistics, error) {
+	tableScan := New(options)
+	var morsels []Morsel
+	for _, v := range views {
+		morsels = tableScan.AppendMorsels(morsels, v.view, v.patches)
+	}
+	scanner := tableScan.NewScanner()
+	scanner.GetBound = getBound
+	var err error
+	for i := 0; i < len(morsels) && err == nil; i++ {
+		_, err = scanner.Run(context.Background(), &morsels[i], consume)
+	}
+	return scanner.Statistics, errors.Join(err, scanner.Close())
+}
+
+// readRows returns the encoded rows of a scan, sorted.
+func readRows(options Options, views []regionView) (rows []string, statistics Statistics, err error) {
+	statistics, err = runScan(options, views, nil, func(batch *vector.Batch) (bool, error) {
+		for row := range batch.RowCount {
+			var encoded []byte
+			for _, value := range batch.GetRow(row, nil) {
+				encoded = types.AppendDatum(encoded, value)
+			}
+			rows = append(rows, string(encoded))
+		}
+		return false, nil
+	})
+	slices.Sort(rows)
+	return rows, statistics, err
+}
+
+// getMetric returns the value of a counter or gauge of the segment store.
+func (f *fixture) getMetric(name string) float64 {
+	families, err := f.registry.Gather()
+	require.NoError(f, err)
+	for _, family := range families {
+		if family.GetName() == "tessel_segment_"+name {
+			return family.GetMetric()[0].GetCounter().GetValue() + family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	f.Fatalf("no metric is called %q", name)
+	return 0
+}

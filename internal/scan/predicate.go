@@ -1,0 +1,118 @@
+package scan
+
+import (
+	"tessel/internal/expr"
+	"tessel/internal/segment"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// predicateForm is a shape of predicate that segments evaluate without decoding.
+type predicateForm uint8
+
+const (
+	formGeneral predicateForm = iota
+	formCompare
+	formIsNull
+	formIsNotNull
+)
+
+// predicate is one conjunct of a scan's filter. It belongs to one scanner.
+type predicate struct {
+	expression  *expr.Expr
+	environment *expr.Environment
+	columns     []int
+	// evaluator is nil until it is needed.
+	evaluator *expr.Evaluator
+
+	form predicateForm
+	// With formCompare, the predicate is "columns[0] comparison operand".
+	comparison expr.Comparison
+	operand    types.Datum
+
+	// isFunctionOfColumn is set if the result depends only on the value of columns[0].
+	isFunctionOfColumn bool
+	// acceptedCodes is the result for each entry of dictionary, or nil if one raised an error.
+	dictionary    *vector.Vector
+	acceptedCodes *segment.CodeSet
+}
+
+func newPredicate(e *expr.Expr, environment *expr.Environment) *predicate {
+	p := &predicate{expression: e, environment: environment, columns: e.Columns()}
+	if p.isFunctionOfColumn = len(p.columns) == 1 && !e.IsVolatile(); !p.isFunctionOfColumn {
+		return p
+	}
+	isNegated := e.Kind == expr.KindNot
+	if isNegated {
+		e = e.Arguments[0]
+	}
+	switch {
+	case e.Kind == expr.KindColumn:
+		p.form, p.comparison, p.operand = formCompare, expr.Equal, types.NewBool(!isNegated)
+	case e.Kind == expr.KindIsNull && e.Arguments[0].Kind == expr.KindColumn:
+		if p.form = formIsNull; isNegated {
+			p.form = formIsNotNull
+		}
+	case e.Kind == expr.KindCompare && !isNegated:
+		p.matchComparison(e.Arguments[0], e.Comparison, e.Arguments[1])
+		p.matchComparison(e.Arguments[1], e.Comparison.Commute(), e.Arguments[0])
+	}
+	return p
+}
+
+// matchComparison leaves an operand that raises an error to the evaluator, which
+// raises it only if a row gets that far.
+func (p *predicate) matchComparison(column *expr.Expr, comparison expr.Comparison, operand *expr.Expr) {
+	if column.Kind != expr.KindColumn || !operand.IsRowIndependent() {
+		return
+	}
+	if value, err := operand.Evaluate(p.environment, nil); err == nil {
+		p.form, p.comparison, p.operand = formCompare, comparison, value
+	}
+}
+
+func (p *predicate) getEvaluator() *expr.Evaluator {
+	if p.evaluator == nil {
+		p.evaluator = expr.Compile(p.expression, p.environment)
+	}
+	return p.evaluator
+}
+
+// filterEncoded applies the predicate to the reader's block, if that needs no decoding.
+func (p *predicate) filterEncoded(reader *segment.Reader) (isApplied bool) {
+	if !p.isFunctionOfColumn {
+		return false
+	}
+	column := p.columns[0]
+	if dictionary := reader.GetDictionary(column); dictionary != nil {
+		// Evaluating a large dictionary costs more than a few rows do.
+		if dictionary != p.dictionary && dictionary.Length <= maxEntriesPerRow*reader.CountSelected() {
+			p.evaluateDictionary(dictionary)
+		}
+		if isApplied = dictionary == p.dictionary && p.acceptedCodes != nil; isApplied {
+			reader.FilterCodes(column, p.acceptedCodes)
+		}
+		return isApplied
+	}
+	switch p.form {
+	case formCompare:
+		return reader.FilterCompare(column, p.comparison, p.operand)
+	case formIsNull, formIsNotNull:
+		return reader.FilterNull(column, p.form == formIsNull)
+	}
+	return false
+}
+
+// maxEntriesPerRow is the largest ratio of dictionary entries to selected rows at
+// which a predicate is evaluated on the dictionary.
+const maxEntriesPerRow = 8
+
+// evaluateDictionary ignores errors, because no selected row may have the entry that raised one.
+func (p *predicate) evaluateDictionary(dictionary *vector.Vector) {
+	entries := vector.Batch{Columns: make([]*vector.Vector, p.columns[0]+1), RowCount: dictionary.Length}
+	entries.Columns[p.columns[0]] = dictionary
+	p.dictionary, p.acceptedCodes = dictionary, nil
+	if codes, err := p.getEvaluator().Select(&entries, nil); err == nil {
+		p.acceptedCodes = segment.NewCodeSet(dictionary.Length, codes)
+	}
+}

@@ -1,0 +1,203 @@
+package scan
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/segment"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const (
+	counterRowCount = 10000
+	loadTS          = protocol.Timestamp(100)
+	laterTS         = protocol.Timestamp(1 << 40)
+)
+
+// counters is a table (id, value) in which value initially equals id.
+type counters struct {
+	*fixture
+	options Options
+}
+
+func runWithCounters(t *testing.T, memoryLimit int64, test func(t *testing.T, c counters)) {
+	synctest.Test(t, func(t *testing.T) {
+		table := &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{0}}
+		table.AddColumn(schema.Column{Type: types.Int8})
+		table.AddColumn(schema.Column{Type: types.Int8})
+		f := newFixture(t, segment.Config{MemoryLimit: memoryLimit})
+		c := counters{f, Options{Table: table, Columns: []int{1}, Environment: &expr.Environment{}, Segments: f.segments}}
+		c.writeRange(loadTS, 0, counterRowCount, 0)
+		f.segments.OpenTable(table)
+		time.Sleep(time.Second)
+		test(t, c)
+	})
+}
+
+// writeRange sets the value of each id in [start, end) to id+offset.
+func (c counters) writeRange(commitTS protocol.Timestamp, start, end, offset int64) {
+	var rows [][]types.Datum
+	for id := start; id < end; id++ {
+		rows = append(rows, []types.Datum{types.NewInt(id), types.NewInt(id + offset)})
+	}
+	c.writeRows(c.options.Table, commitTS, rows)
+}
+
+func (c counters) readValues(readTS protocol.Timestamp, getBound func() (Bound, bool)) (values []int64, statistics Statistics) {
+	statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, readTS), getBound, func(batch *vector.Batch) (bool, error) {
+		values = append(values, batch.Columns[0].Ints...)
+		return false, nil
+	})
+	require.NoError(c, err)
+	slices.Sort(values)
+	return values, statistics
+}
+
+func listRange(start, end int64) (values []int64) {
+	for value := start; value < end; value++ {
+		values = append(values, value)
+	}
+	return values
+}
+
+func TestStoppedScanResumesExactly(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		for _, isReverse := range []bool{false, true} {
+			c.options.IsOrdered, c.options.IsReverse, c.options.RowCountHint = true, isReverse, 700
+			tableScan := New(c.options)
+			scanner := tableScan.NewScanner()
+			morsel := tableScan.AppendMorsels(nil, c.takeTableViews(c.options.Table, laterTS)[0].view, nil)[0]
+			var values []int64
+			for !morsel.Span.IsEmpty() {
+				covered, err := scanner.Run(t.Context(), &morsel, func(batch *vector.Batch) (bool, error) {
+					require.LessOrEqual(t, batch.RowCount, 700)
+					values = append(values, batch.Columns[0].Ints...)
+					return true, nil
+				})
+				require.NoError(t, err)
+				if isReverse {
+					morsel.Span.End = covered.Start
+				} else {
+					morsel.Span.Start = covered.End
+				}
+			}
+			require.NoError(t, scanner.Close())
+			if isReverse {
+				slices.Reverse(values)
+			}
+			require.Equal(t, listRange(0, counterRowCount), values)
+		}
+	})
+}
+
+func TestCanceledScanFailsH41(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		tableScan := New(c.options)
+		scanner := tableScan.NewScanner()
+		morsels := tableScan.AppendMorsels(nil, c.takeTableViews(c.options.Table, laterTS)[0].view, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := scanner.Run(ctx, &morsels[0], nil)
+		require.ErrorIs(t, err, context.Canceled)
+		require.NoError(t, scanner.Close())
+	})
+}
+
+func TestBoundOmitsOnlyFailingRows(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		values, _ := c.readValues(laterTS, func() (Bound, bool) {
+			return Bound{Comparison: expr.GreaterOrEqual, Value: types.NewInt(9000)}, true
+		})
+		require.Equal(t, listRange(9000, counterRowCount), values)
+	})
+}
+
+func TestReadOlderThanSegmentUsesRowStore(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		c.writeRange(loadTS+10, 0, counterRowCount, 5)
+		c.readValues(laterTS, nil)
+		time.Sleep(time.Second)
+		require.EqualValues(t, counterRowCount, c.getMetric("rebuilt_rows_total"))
+		require.Zero(t, c.getMetric("overlay_bytes"))
+
+		values, statistics := c.readValues(loadTS+9, nil)
+		require.Equal(t, listRange(0, counterRowCount), values)
+		require.Equal(t, Statistics{RowStoreRowCount: counterRowCount}, statistics)
+		values, statistics = c.readValues(loadTS+10, nil)
+		require.Equal(t, listRange(5, counterRowCount+5), values)
+		require.Equal(t, Statistics{SegmentRowCount: counterRowCount}, statistics)
+	})
+}
+
+func TestLateVersionsKeepCommitOrder(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		codec := rowcodec.New(c.options.Table)
+		newVersion := func(commitTS protocol.Timestamp, value int64) mvcc.Version {
+			row := []types.Datum{types.NewInt(0), types.NewInt(value)}
+			return mvcc.Version{Key: codec.AppendKey(nil, row), Value: codec.AppendValue(nil, row), CommitTS: commitTS}
+		}
+		c.segments.ObserveVersions([]mvcc.Version{newVersion(130, -1), newVersion(150, -2)})
+		c.segments.ObserveVersions([]mvcc.Version{newVersion(150, -12), newVersion(120, -10), newVersion(130, -11)})
+		for readTS, expected := range map[protocol.Timestamp]int64{119: 0, 120: -10, 149: -11, 150: -12} {
+			values, _ := c.readValues(readTS, nil)
+			require.Equal(t, append([]int64{expected}, listRange(1, counterRowCount)...), values)
+		}
+	})
+}
+
+func TestCorruptFileIsBypassedAndRebuilt(t *testing.T) {
+	const memoryLimit = 8 << 10
+	runWithCounters(t, memoryLimit, func(t *testing.T, c counters) {
+		require.LessOrEqual(t, c.getMetric("base_bytes"), float64(memoryLimit))
+		checkScan := func(expected Statistics) {
+			values, statistics := c.readValues(laterTS, nil)
+			require.Equal(t, listRange(0, counterRowCount), values)
+			require.Equal(t, expected, statistics)
+		}
+		checkScan(Statistics{SegmentRowCount: counterRowCount})
+
+		names, err := c.config.FS.List(segmentDirectory)
+		require.NoError(t, err)
+		require.Len(t, names, 1)
+		file, err := c.config.FS.OpenReadWrite(c.config.FS.PathJoin(segmentDirectory, names[0]), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt([]byte("damage"), 20000)
+		require.NoError(t, errors.Join(err, file.Close()))
+		checkScan(Statistics{RowStoreRowCount: counterRowCount})
+		require.EqualValues(t, 1, c.getMetric("failures_total"))
+
+		time.Sleep(time.Second)
+		checkScan(Statistics{SegmentRowCount: counterRowCount})
+		newNames, err := c.config.FS.List(segmentDirectory)
+		require.NoError(t, err)
+		require.NotContains(t, newNames, names[0])
+	})
+}
+
+func TestOverflowedOverlayIsBypassedAndRebuilt(t *testing.T) {
+	runWithCounters(t, 200<<10, func(t *testing.T, c counters) {
+		c.writeRange(loadTS+10, 0, counterRowCount, 5)
+		for _, expected := range []Statistics{{RowStoreRowCount: counterRowCount}, {SegmentRowCount: counterRowCount}} {
+			values, statistics := c.readValues(laterTS, nil)
+			require.Equal(t, listRange(5, counterRowCount+5), values)
+			require.Equal(t, expected, statistics)
+			time.Sleep(time.Second)
+		}
+		c.segments.InvalidateSpan(keys.FullSpan())
+		require.Zero(t, c.getMetric("base_bytes")+c.getMetric("overlay_bytes"))
+	})
+}

@@ -1,0 +1,128 @@
+package scan
+
+import (
+	"tessel/internal/expr"
+	"tessel/internal/segment"
+	"tessel/internal/vector"
+)
+
+func (s *Scanner) openSegment(morsel *Morsel) (isReadable bool) {
+	if s.blocks == nil {
+		s.blocks = s.scan.newBlockScanner()
+	}
+	return s.blocks.reader.Open(morsel.segment, morsel.Span, morsel.view.ReadTS, morsel.patches)
+}
+
+// runSegment delivers the rows of the open segment: its base, its overlay, and the patches.
+func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
+	reader := s.blocks.reader
+	for reader.NextBlock() {
+		s.Statistics.SegmentRowCount += int64(reader.CountSelected())
+		batch, err := s.blocks.readBlock(s.GetBound)
+		if err == nil && batch != nil {
+			_, err = consume(batch)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := s.deliverSegmentRows(reader.GetOverlayRows(), consume); err != nil || len(morsel.patches) == 0 {
+		return err
+	}
+	s.decoder.Reset()
+	for _, patch := range morsel.patches {
+		if !patch.IsDeleted {
+			if err := s.decoder.AppendRow(patch.Key, patch.Value); err != nil {
+				return err
+			}
+		}
+	}
+	return s.deliverSegmentRows(s.decoder.Finish(), consume)
+}
+
+func (s *Scanner) deliverSegmentRows(batch *vector.Batch, consume Consumer) error {
+	s.Statistics.SegmentRowCount += int64(batch.RowCount)
+	_, err := s.filterAndDeliver(batch, consume)
+	return err
+}
+
+// blockScanner filters the blocks of segments. It evaluates what it can on encoded
+// data, and decodes each column only for the rows that remain when it is needed.
+type blockScanner struct {
+	reader     *segment.Reader
+	predicates []*predicate
+	// residual holds the predicates that the current block's encodings cannot evaluate.
+	residual []*predicate
+	// decoded has the columns Scan.ordinals. Those with isDecoded set hold the selected rows.
+	decoded   *vector.Batch
+	isDecoded []bool
+	// output references the leading vectors of decoded.
+	output vector.Batch
+}
+
+func (s *Scan) newBlockScanner() *blockScanner {
+	b := &blockScanner{
+		reader:    s.segments.NewReader(s.ordinals),
+		decoded:   vector.NewBatch(s.options.Table.ListTypes(s.ordinals)),
+		isDecoded: make([]bool, len(s.ordinals)),
+	}
+	b.output.Columns = b.decoded.Columns[:len(s.options.Columns)]
+	for _, conjunct := range s.filter.Conjuncts() {
+		b.predicates = append(b.predicates, newPredicate(conjunct, s.options.Environment))
+	}
+	return b
+}
+
+// readBlock returns the rows of the reader's block that pass the filter, or nil if none does.
+func (b *blockScanner) readBlock(getBound func() (Bound, bool)) (*vector.Batch, error) {
+	if getBound != nil {
+		if bound, isPresent := getBound(); isPresent && !b.reader.HasNulls(bound.Column) {
+			b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)
+		}
+	}
+	// Encoded predicates raise no error, so they may run before earlier conjuncts.
+	b.residual = b.residual[:0]
+	for _, p := range b.predicates {
+		if !b.reader.HasSelected() {
+			return nil, nil
+		}
+		if !p.filterEncoded(b.reader) {
+			b.residual = append(b.residual, p)
+		}
+	}
+	clear(b.isDecoded)
+	b.decoded.RowCount = b.reader.CountSelected()
+	for i := 0; i < len(b.residual) && b.decoded.RowCount > 0; i++ {
+		if err := b.filterDecoded(b.residual[i].getEvaluator(), b.residual[i].columns); err != nil {
+			return nil, err
+		}
+	}
+	if b.decoded.RowCount == 0 {
+		return nil, nil
+	}
+	for column := range b.output.Columns {
+		b.decodeColumn(column)
+	}
+	b.output.RowCount = b.decoded.RowCount
+	return &b.output, nil
+}
+
+func (b *blockScanner) filterDecoded(evaluator *expr.Evaluator, columns []int) error {
+	for _, column := range columns {
+		b.decodeColumn(column)
+	}
+	rows, err := evaluator.Select(b.decoded, nil)
+	if err == nil && len(rows) < b.decoded.RowCount {
+		b.reader.KeepRows(rows)
+		b.decoded.RowCount = len(rows)
+		clear(b.isDecoded)
+	}
+	return err
+}
+
+func (b *blockScanner) decodeColumn(column int) {
+	if !b.isDecoded[column] {
+		b.reader.Decode(column, b.decoded.Columns[column])
+		b.isDecoded[column] = true
+	}
+}

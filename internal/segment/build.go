@@ -1,0 +1,149 @@
+package segment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"sort"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// targetSegmentBytes ends a segment of large rows early.
+const targetSegmentBytes = 16 << 20
+
+// buildTask is a span of one region to build from the row store.
+type buildTask struct {
+	table *Table
+	mvcc.RegionSpan
+}
+
+func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
+	var regions []mvcc.RegionSpan
+	var tasks []buildTask
+	for _, t := range s.listTables() {
+		if !s.areBuildsSuspended() && t.mayHaveGaps.Swap(false) {
+			if regions == nil {
+				regions = engine.ListRegions()
+			}
+			tasks = t.appendBuildTasks(tasks, regions)
+		}
+	}
+	runWorkers(ctx, tasks, func(w *worker, task buildTask) {
+		if s.areBuildsSuspended() {
+			task.table.mayHaveGaps.Store(true)
+			return
+		}
+		startTime := time.Now()
+		w.buildSpan(ctx, engine, task)
+		s.metrics.buildSeconds.Add(time.Since(startTime).Seconds())
+	})
+}
+
+// appendBuildTasks appends the parts of regions that no segment covers. It also
+// includes the small segments next to them or to each other, which merges and
+// deletions leave behind, so that they are replaced by larger ones.
+func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) []buildTask {
+	tableSpan := keys.TableSpan(t.definition.ID)
+	first := sort.Search(len(regions), func(i int) bool { return bytes.Compare(regions[i].Span.End, tableSpan.Start) > 0 })
+	for _, region := range regions[first:] {
+		if region.Span = region.Span.Intersect(tableSpan); region.Span.IsEmpty() {
+			break
+		}
+		var run keys.Span
+		isWorthBuilding := false
+		finishRun := func() {
+			if isWorthBuilding {
+				tasks = append(tasks, buildTask{t, mvcc.RegionSpan{RegionID: region.RegionID, Span: run}})
+			}
+			run, isWorthBuilding = keys.Span{}, false
+		}
+		t.mutex.RLock()
+		t.visitPartsLocked(region.Span, func(part keys.Span, s *Segment) {
+			switch {
+			case s != nil && (!s.isSmall() || !part.Equal(s.span)):
+				finishRun()
+			case run.IsEmpty():
+				run, isWorthBuilding = part, s == nil
+			default:
+				run.End, isWorthBuilding = part.End, true
+			}
+		})
+		t.mutex.RUnlock()
+		finishRun()
+	}
+	return tasks
+}
+
+func (s *Segment) isSmall() bool {
+	const smallFraction = 16
+	return s.rowCount < s.table.store.config.TargetRowCount/smallFraction && s.sumColumnSizes() < targetSegmentBytes/smallFraction
+}
+
+// buildSpan starts recording before it takes its view, so each version is in the
+// view, in the log or in both.
+func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildTask) {
+	t := task.table
+	placeholder := t.addPlaceholder(task.Span)
+	if placeholder == nil {
+		return
+	}
+	snapshot, err := engine.NewSnapshot(protocol.MaxTimestamp, []mvcc.RegionSpan{task.RegionSpan})
+	if err == nil {
+		if view := &snapshot.Views[0]; !view.IsRejected {
+			placeholder, err = w.buildView(ctx, view, placeholder)
+		}
+		err = errors.Join(err, snapshot.Close())
+	}
+	if err != nil {
+		t.store.suspendBuilds()
+		t.store.config.Logger.Warn("building column segments failed", "region_id", task.RegionID, "error", err)
+	}
+	if placeholder != nil {
+		t.dropSegment(placeholder)
+	}
+}
+
+// buildView replaces placeholder with segments, from left to right. It returns the
+// placeholder of the keys that it has not built, or nil.
+func (w *worker) buildView(ctx context.Context, view *mvcc.View, placeholder *Segment) (remaining *Segment, err error) {
+	t, store := placeholder.table, placeholder.table.store
+	var iterator mvcc.Iterator
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	iterator.Reset(view, view.Span, nil, false)
+	decoder := t.codec.NewDecoder(t.definition.ListOrdinals())
+	for hasRow := iterator.Next(); placeholder != nil && ctx.Err() == nil; {
+		decoder.Reset()
+		sourceBytes := 0
+		for ; hasRow && decoder.RowCount() < store.config.TargetRowCount && sourceBytes < targetSegmentBytes; hasRow = iterator.Next() {
+			if err := decoder.AppendRow(iterator.Key(), iterator.Value()); err != nil {
+				return placeholder, err
+			}
+			sourceBytes += len(iterator.Key()) + len(iterator.Value())
+		}
+		if err := iterator.Err(); err != nil {
+			return placeholder, err
+		}
+		span := placeholder.span
+		var rest *Segment
+		if hasRow {
+			span.End = bytes.Clone(iterator.Key())
+			rest = t.newPlaceholder(keys.Span{Start: span.End, End: view.Span.End})
+		}
+		replacements := []*Segment{t.newSegment(&w.encoder, span, iterator.MaxCommitTS(), decoder.Finish())}
+		replacements[0].sourceSequence = view.GetSequence()
+		if rest != nil {
+			replacements = append(replacements, rest)
+		}
+		if !t.replaceSegment(placeholder, replacements, 0) {
+			break
+		}
+		placeholder = rest
+		store.metrics.builtRows.Add(float64(decoder.RowCount()))
+		store.evictColumns()
+	}
+	return placeholder, nil
+}

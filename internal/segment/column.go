@@ -1,0 +1,158 @@
+package segment
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+	"unsafe"
+
+	"tessel/internal/segment/kernel"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// blockSize is the number of rows in every block of a segment but the last.
+const blockSize = vector.BatchSize
+
+// encoding says what the packed integers of a column mean.
+type encoding uint8
+
+const (
+	// encodingInteger packs integers or fixed-point coefficients.
+	encodingInteger encoding = iota
+	// encodingFloat packs the bits of floats.
+	encodingFloat
+	// encodingDictionary packs codes. NULL is an entry of the dictionary.
+	encodingDictionary
+	// encodingString packs offsets into the bytes that follow them.
+	encodingString
+	// encodingDatum is encodingString for the output of types.AppendDatum.
+	encodingDatum
+)
+
+// block describes one column of up to blockSize rows. Its data is a NULL bitmap if
+// hasNulls is set, then the packed offsets from minimum, then any string bytes.
+type block struct {
+	// minimum and maximum bound the packed integers of the rows that are not NULL.
+	minimum, maximum int64
+	// Positions in the column's data.
+	nullsOffset, packedOffset, textOffset uint32
+	// Row i's bytes start at textOffset + i*minLength + packed[i], so strings of
+	// one length need no bits. Such a block packs one more integer than it has rows.
+	minLength uint32
+	width     uint8
+	hasNulls  bool
+}
+
+// column is one column of a segment's base. Only data and checksum ever change.
+type column struct {
+	valueType types.Type
+	encoding  encoding
+	scale     int
+	blocks    []block
+	// dictionary is set for encodingDictionary.
+	dictionary *dictionary
+
+	// data is nil while the column is only in the segment's file.
+	data atomic.Pointer[[]byte]
+	size int
+	// checksum is set before data first becomes nil.
+	checksum uint32
+}
+
+// loadedColumn is a column with its data, which eviction cannot take away.
+type loadedColumn struct {
+	*column
+	data []byte
+}
+
+func (c loadedColumn) getPacked(b *block) kernel.Packed {
+	return kernel.Packed{Data: c.data[b.packedOffset:], Width: b.width}
+}
+
+func (c loadedColumn) getNulls(b *block) kernel.Packed {
+	return kernel.Packed{Data: c.data[b.nullsOffset:], Width: 1}
+}
+
+func (c loadedColumn) getBytes(b *block, row int) []byte {
+	offsets, start := c.getPacked(b), uint64(b.textOffset)+uint64(row)*uint64(b.minLength)
+	return c.data[start+offsets.Get(row) : start+uint64(b.minLength)+offsets.Get(row+1)]
+}
+
+// viewString returns data, which must never change, as a string without copying.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// getDatum returns the value of one row of the segment.
+func (c loadedColumn) getDatum(segmentRow int) types.Datum {
+	b, row := &c.blocks[segmentRow/blockSize], segmentRow%blockSize
+	switch {
+	case b.hasNulls && c.getNulls(b).Get(row) != 0:
+		return types.Null
+	case c.encoding == encodingString:
+		return types.NewString(viewString(c.getBytes(b, row)))
+	case c.encoding == encodingDatum:
+		return decodeDatum(c.getBytes(b, row))
+	}
+	value := b.minimum + int64(c.getPacked(b).Get(row))
+	switch {
+	case c.encoding == encodingDictionary:
+		return c.dictionary.getValues().Get(int(value))
+	case c.encoding == encodingFloat:
+		return types.NewFloat(math.Float64frombits(uint64(value)))
+	case c.valueType.Class() == types.ClassNumeric:
+		return types.NewNumeric(types.NumericFromFixed(value, c.scale))
+	}
+	return types.NewInt(value)
+}
+
+func decodeDatum(data []byte) types.Datum {
+	value, _, err := types.DecodeDatum(data)
+	if err != nil {
+		panic(fmt.Sprintf("a segment holds an invalid datum of %d bytes: %v", len(data), err))
+	}
+	return value
+}
+
+// blockDecoder holds the buffers that decoding reuses.
+type blockDecoder struct {
+	rows []uint32
+	ints []int64
+}
+
+// decode replaces output with the selected rows of one block.
+func (d *blockDecoder) decode(c loadedColumn, b *block, selection kernel.Selection, output *vector.Vector) {
+	output.Reset(c.valueType)
+	switch c.encoding {
+	case encodingInteger:
+		output.Ints = c.getPacked(b).UnpackInts(output.Ints, selection, b.minimum)
+		output.Length, output.Scale = len(output.Ints), c.scale
+	case encodingFloat:
+		d.ints = c.getPacked(b).UnpackInts(d.ints, selection, b.minimum)
+		output.Resize(len(d.ints))
+		for i, bits := range d.ints {
+			output.Floats[i] = math.Float64frombits(uint64(bits))
+		}
+	case encodingDictionary:
+		output.Codes = c.getPacked(b).UnpackCodes(output.Codes, selection, uint32(b.minimum))
+		output.Length, output.Dictionary = len(output.Codes), c.dictionary.getValues()
+	case encodingString:
+		d.rows = selection.ListRows(d.rows)
+		output.Resize(len(d.rows))
+		for i, row := range d.rows {
+			output.Strings[i] = viewString(c.getBytes(b, int(row)))
+		}
+	case encodingDatum:
+		d.rows = selection.ListRows(d.rows)
+		output.Datums, output.Length = vector.ResizeSlice(output.Datums, len(d.rows)), len(d.rows)
+		for i, row := range d.rows {
+			output.Datums[i] = decodeDatum(c.getBytes(b, int(row)))
+		}
+	}
+	if b.hasNulls {
+		d.rows = c.getNulls(b).UnpackCodes(d.rows, selection, 0)
+		nulls := output.EnsureNulls()
+		for i, isNull := range d.rows {
+			nulls[i] = isNull != 0
+		}
+	}
+}

@@ -1,0 +1,129 @@
+package segment
+
+import (
+	"math"
+
+	"tessel/internal/expr"
+	"tessel/internal/segment/kernel"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// FilterCompare deselects the rows for which "column comparison operand" is not
+// true. It returns false, and changes nothing, if the column's encoding cannot
+// evaluate that. operand must have the column's storage class.
+func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
+	c := r.columns[column]
+	if c.encoding != encodingInteger || operand.IsNull() {
+		return false
+	}
+	value := operand.Int()
+	if c.valueType.Class() == types.ClassNumeric {
+		var isExact bool
+		if value, isExact = operand.Numeric().ToFixed(c.scale); !isExact {
+			return false
+		}
+	}
+	// <, > and <> are the complements of >=, <= and =.
+	isComplement := comparison&expr.Equal == 0
+	if isComplement {
+		comparison = comparison.Negate()
+	}
+	low, high := value, value
+	if comparison&expr.Less != 0 {
+		low = math.MinInt64
+	}
+	if comparison&expr.Greater != 0 {
+		high = math.MaxInt64
+	}
+	r.filterRange(c, low, high, isComplement)
+	return r.FilterNull(column, false)
+}
+
+// filterRange reads the block's data only if its bounds do not decide for all rows.
+func (r *Reader) filterRange(c loadedColumn, low, high int64, isComplement bool) {
+	b := &c.blocks[r.blockIndex]
+	low, high = max(low, b.minimum), min(high, b.maximum)
+	if isWhole := low == b.minimum && high == b.maximum; isWhole || low > high {
+		if isWhole == isComplement {
+			r.selection = r.selection[:0]
+		}
+		return
+	}
+	accepted := kernel.Range{Low: uint64(low - b.minimum), High: uint64(high - b.minimum), IsComplement: isComplement}
+	c.getPacked(b).FilterRange(r.selection, accepted)
+}
+
+// FilterNull keeps the rows in which column is NULL if isNull is set, and
+// otherwise the others. It returns false for a column with a dictionary.
+func (r *Reader) FilterNull(column int, isNull bool) (isApplied bool) {
+	c := r.columns[column]
+	switch b := &c.blocks[r.blockIndex]; {
+	case c.encoding == encodingDictionary:
+		return false
+	case b.hasNulls:
+		c.getNulls(b).FilterRange(r.selection, kernel.Range{IsComplement: isNull})
+	case isNull:
+		r.selection = r.selection[:0]
+	}
+	return true
+}
+
+// HasNulls reports whether the current block has a NULL in column, which has no dictionary.
+func (r *Reader) HasNulls(column int) bool { return r.columns[column].blocks[r.blockIndex].hasNulls }
+
+// GetDictionary returns the dictionary of column, or nil if it has none.
+func (r *Reader) GetDictionary(column int) *vector.Vector {
+	if dictionary := r.columns[column].dictionary; dictionary != nil {
+		return dictionary.getValues()
+	}
+	return nil
+}
+
+// CodeSet is a set of codes of one dictionary.
+type CodeSet struct {
+	isMember []bool
+	// If isRange is set, the set is the codes from low to high, or their complement.
+	isRange, isComplement bool
+	low, high             int64
+}
+
+// NewCodeSet returns the set of codes, of a dictionary with entryCount entries.
+func NewCodeSet(entryCount int, codes []uint32) *CodeSet {
+	set := &CodeSet{isMember: make([]bool, entryCount)}
+	for _, code := range codes {
+		set.isMember[code] = true
+	}
+	// The range is the second run of equal elements, if there are at most three runs.
+	var runStarts []int64
+	for code := 1; code < entryCount; code++ {
+		if set.isMember[code] != set.isMember[code-1] {
+			runStarts = append(runStarts, int64(code))
+		}
+	}
+	runStarts = append(runStarts, int64(entryCount), int64(entryCount))
+	set.isRange, set.isComplement = len(runStarts) <= 4, set.isMember[0]
+	set.low, set.high = runStarts[0], runStarts[1]-1
+	return set
+}
+
+// FilterCodes deselects the rows whose code in column is not in set, which was
+// built for a result of GetDictionary since the last Open.
+func (r *Reader) FilterCodes(column int, set *CodeSet) {
+	c := r.columns[column]
+	if set.isRange {
+		r.filterRange(c, set.low, set.high, set.isComplement)
+		return
+	}
+	b := &c.blocks[r.blockIndex]
+	c.getPacked(b).FilterSet(r.selection, set.isMember[b.minimum:])
+}
+
+// KeepRows narrows the selection to the given ascending indexes into the selected rows.
+func (r *Reader) KeepRows(indexes []uint32) {
+	r.rows = r.selection.ListRows(r.rows)
+	clear(r.selection)
+	for _, index := range indexes {
+		r.selection.Add(int(r.rows[index]))
+	}
+}

@@ -1,0 +1,122 @@
+package segment
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"sync"
+	"time"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/timeutil"
+)
+
+const (
+	maintenanceInterval = 100 * time.Millisecond
+	// tableIdleTimeout is how long a table keeps its segments without a scan.
+	tableIdleTimeout = 6 * time.Hour
+	// failureBackoff suspends builds after an error, which would probably recur.
+	failureBackoff = 10 * time.Second
+	maxWorkerCount = 4
+)
+
+// Run builds, rebuilds and evicts the segments of engine's regions until ctx ends.
+func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
+	if err := s.config.FS.RemoveAll(s.config.Directory); err != nil {
+		return fmt.Errorf("delete old column segments: %w", err)
+	}
+	var group sync.WaitGroup
+	group.Go(func() {
+		for timeutil.Sleep(ctx, maintenanceInterval) {
+			s.buildMissingSegments(ctx, engine)
+		}
+	})
+	for startTime := time.Now(); timeutil.Sleep(ctx, maintenanceInterval); {
+		s.clock.Store(int64(time.Since(startTime)))
+		runWorkers(ctx, s.queue.takeAll(), (*worker).maintainSegment)
+		s.closeIdleTables()
+		s.evictColumns()
+		s.removeObsoleteFiles()
+	}
+	group.Wait()
+	return nil
+}
+
+// worker holds the buffers of one background goroutine.
+type worker struct {
+	encoder columnEncoder
+	decoder blockDecoder
+	finder  keyFinder
+}
+
+// runWorkers processes items on at most a quarter of the processors, until ctx ends.
+func runWorkers[T any](ctx context.Context, items []T, process func(w *worker, item T)) {
+	pending := make(chan T, len(items))
+	for _, item := range items {
+		pending <- item
+	}
+	close(pending)
+	var group sync.WaitGroup
+	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkerCount, len(items)) {
+		group.Go(func() {
+			var w worker
+			for item := range pending {
+				if ctx.Err() == nil {
+					process(&w, item)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+// maintainSegment brings the overlay of s up to date, so that readers need not,
+// and rebuilds s if its overlay is large.
+func (w *worker) maintainSegment(s *Segment) {
+	s.log.setQueued(false)
+	table, store := s.table, s.table.store
+	switch {
+	case s.log.isOverflowed.Load():
+		table.dropSegment(s)
+		return
+	case s.isPlaceholder() || s.cache.isReleased.Load():
+		return
+	}
+	var err error
+	startTime, versions := time.Now(), s.log.getVersions()
+	if mergeTS := max(table.readLag.getMergeTS(), s.baseTS); s.isRebuildDue(versions, mergeTS) {
+		err = w.rebuildSegment(s, mergeTS)
+		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
+		store.evictColumns()
+	} else if s.hasKeysInMemory() {
+		w.finder.reset(s)
+		s.overlay.mutex.Lock()
+		err = s.overlay.catchUp(versions, &w.finder)
+		s.overlay.mutex.Unlock()
+		store.metrics.indexSeconds.Add(time.Since(startTime).Seconds())
+	}
+	if err != nil {
+		table.dropFailedSegment(s, err)
+	}
+	// Versions that are too new to merge now become old enough without another write.
+	if len(versions) >= s.getRebuildThreshold() && !s.log.setQueued(true) {
+		store.queue.push(s)
+	}
+}
+
+func (s *Store) closeIdleTables() {
+	for _, t := range s.listTables() {
+		if t.lastUse.getIdleTime(s) > tableIdleTimeout {
+			s.mutex.Lock()
+			if s.tables[t.definition.ID] == t {
+				t.close()
+				delete(s.tables, t.definition.ID)
+			}
+			s.mutex.Unlock()
+		}
+	}
+}
+
+func (s *Store) suspendBuilds() { s.buildResumeTime.Store(s.clock.Load() + int64(failureBackoff)) }
+
+func (s *Store) areBuildsSuspended() bool { return s.clock.Load() < s.buildResumeTime.Load() }

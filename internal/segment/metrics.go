@@ -1,0 +1,37 @@
+package segment
+
+import (
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	builtRows, rebuiltRows                     prometheus.Counter
+	buildSeconds, rebuildSeconds, indexSeconds prometheus.Counter
+	evictedBytes, loadedBytes, failures        prometheus.Counter
+}
+
+func newMetrics(s *Store) metrics {
+	const prefix = "tessel_segment_"
+	factory := promauto.With(s.config.Registerer)
+	addGauge := func(name, help string, value *atomic.Int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() float64 { return float64(value.Load()) })
+	}
+	addCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
+	}
+	addGauge("base_bytes", "Memory of the segments' bases.", &s.baseBytes)
+	addGauge("overlay_bytes", "Estimated memory of the segments' overlays.", &s.overlayBytes)
+	return metrics{
+		builtRows:      addCounter("built_rows", "Rows of the segments built from the row store."),
+		rebuiltRows:    addCounter("rebuilt_rows", "Rows of the segments rebuilt from a base and its overlay."),
+		buildSeconds:   addCounter("build_seconds", "Time spent building from the row store."),
+		rebuildSeconds: addCounter("rebuild_seconds", "Time spent rebuilding."),
+		indexSeconds:   addCounter("index_seconds", "Background time spent decoding and locating new versions."),
+		evictedBytes:   addCounter("evicted_bytes", "Column data evicted from memory."),
+		loadedBytes:    addCounter("loaded_bytes", "Column data read from files."),
+		failures:       addCounter("failures", "Segments dropped because of an error."),
+	}
+}

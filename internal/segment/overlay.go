@@ -1,0 +1,109 @@
+package segment
+
+import (
+	"sync"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+)
+
+// noIndex stands for no entry or no row.
+const noIndex = -1
+
+// overlay is the decoded and indexed form of a prefix of a segment's log.
+type overlay struct {
+	mutex sync.Mutex
+	// entries[i] describes versions[i]. The slices have equal lengths.
+	entries  []overlayEntry
+	versions []mvcc.Version
+	// newestEntries maps a key to its entry with the highest commit_ts.
+	newestEntries map[string]int32
+	// decoder accumulates every column of the versions that are not deletions.
+	decoder *rowcodec.Decoder
+	// err is permanent: the overlay no longer matches the log.
+	err error
+}
+
+// overlayEntry is one version. It is what reads in [commitTS, endTS) see of its key.
+type overlayEntry struct {
+	commitTS, endTS protocol.Timestamp
+	// baseRow is the number of base rows that precede the key. If isInBase is set,
+	// that row has the key, and reads at or after commitTS must skip it.
+	baseRow  int32
+	isInBase bool
+	// decodedRow is the row in the decoder's batch, or noIndex for a deletion.
+	decodedRow int32
+	// older is the entry of the same key with the next lower commit_ts, or noIndex.
+	older int32
+}
+
+func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
+	return e.commitTS <= ts && ts < e.endTS && e.decodedRow != noIndex
+}
+
+// catchUp extends the overlay to versions, a prefix of the log of finder's segment.
+// The caller holds the mutex.
+func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
+	if o.decoder == nil && len(versions) > 0 {
+		table := finder.segment.table
+		o.decoder, o.newestEntries = table.codec.NewDecoder(table.definition.ListOrdinals()), map[string]int32{}
+	}
+	for o.err == nil && len(o.entries) < len(versions) {
+		if o.err = o.addEntry(&versions[len(o.entries)], finder); o.err == nil {
+			o.versions = versions[:len(o.entries)]
+		}
+	}
+	return o.err
+}
+
+func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
+	entry := overlayEntry{commitTS: version.CommitTS, endTS: protocol.MaxTimestamp, decodedRow: noIndex}
+	if !version.IsDeleted {
+		entry.decodedRow = int32(o.decoder.RowCount())
+		if err := o.decoder.AppendRow(version.Key, version.Value); err != nil {
+			return err
+		}
+	}
+	if entry.older = o.findNewestEntry(version.Key); entry.older != noIndex {
+		entry.baseRow, entry.isInBase = o.entries[entry.older].baseRow, o.entries[entry.older].isInBase
+	} else {
+		baseRow, isInBase, err := finder.findRow(version.Key)
+		if err != nil {
+			return err
+		}
+		entry.baseRow, entry.isInBase = int32(baseRow), isInBase
+	}
+
+	index, newer := int32(len(o.entries)), int32(noIndex)
+	for entry.older != noIndex && o.entries[entry.older].commitTS > entry.commitTS {
+		newer, entry.older = entry.older, o.entries[entry.older].older
+	}
+	if newer == noIndex {
+		o.newestEntries[viewString(version.Key)] = index
+	} else {
+		o.entries[newer].older, entry.endTS = index, o.entries[newer].commitTS
+	}
+	if entry.older != noIndex {
+		// An entry with the same commit_ts is replaced: its interval becomes empty.
+		o.entries[entry.older].endTS = entry.commitTS
+	}
+	o.entries = append(o.entries, entry)
+	return nil
+}
+
+func (o *overlay) findNewestEntry(key []byte) int32 {
+	if index, isFound := o.newestEntries[string(key)]; isFound {
+		return index
+	}
+	return noIndex
+}
+
+// findLiveEntry returns the entry of key that is live at ts, or noIndex.
+func (o *overlay) findLiveEntry(key []byte, ts protocol.Timestamp) int32 {
+	index := o.findNewestEntry(key)
+	for index != noIndex && !o.entries[index].isLiveAt(ts) {
+		index = o.entries[index].older
+	}
+	return index
+}

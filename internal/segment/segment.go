@@ -1,0 +1,117 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+	"tessel/internal/vector"
+)
+
+// Segment holds the rows of one key span of a table.
+type Segment struct {
+	table *Table
+	span  keys.Span
+	// baseTS is S: at least the commit_ts of every change that the base reflects,
+	// deletions included. It is MaxTimestamp in a placeholder, which has no base
+	// and records the versions that are applied while its span is being built.
+	baseTS protocol.Timestamp
+	// sourceSequence is that of the view that the segment, or its ancestor, was built
+	// from. Garbage collection may have removed rows since an earlier view was taken.
+	sourceSequence uint64
+	rowCount       int
+	// columns is indexed by ordinal.
+	columns []column
+	// firstKeys holds the key of the first row of each block.
+	firstKeys []keys.Key
+
+	log     versionLog
+	overlay overlay
+	cache   cacheState
+}
+
+func (t *Table) newPlaceholder(span keys.Span) *Segment {
+	return &Segment{table: t, span: span, baseTS: protocol.MaxTimestamp}
+}
+
+// newSegment encodes rows, which are flat, in key order and have every column.
+func (t *Table) newSegment(encoder *columnEncoder, span keys.Span, baseTS protocol.Timestamp, rows *vector.Batch) *Segment {
+	s := &Segment{table: t, span: span, baseTS: baseTS, rowCount: rows.RowCount, columns: make([]column, len(rows.Columns))}
+	s.cache.fixedBytes = int64(unsafe.Sizeof(*s))
+	for ordinal, values := range rows.Columns {
+		c, shared := &s.columns[ordinal], &t.columns[ordinal].dictionary
+		encoder.encode(c, values, shared)
+		s.cache.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
+		if c.dictionary != nil && c.dictionary != &shared.dictionary {
+			s.cache.fixedBytes += c.dictionary.getValues().MemorySize()
+		}
+	}
+	for row := 0; row < rows.RowCount; row += blockSize {
+		s.firstKeys = append(s.firstKeys, t.encodeKey(rows, row))
+	}
+	return s
+}
+
+func (t *Table) encodeKey(rows *vector.Batch, row int) keys.Key {
+	return t.codec.AppendKey(nil, rows.GetRow(row, nil))
+}
+
+func (s *Segment) isPlaceholder() bool { return s.baseTS == protocol.MaxTimestamp }
+
+// keyFinder searches a segment's base by key. Keys are not stored: the finder
+// encodes the key columns of the rows that it probes.
+type keyFinder struct {
+	segment *Segment
+	// keyColumns is empty until the first search.
+	keyColumns []loadedColumn
+	buffer     []byte
+}
+
+func (f *keyFinder) reset(s *Segment) {
+	clear(f.keyColumns)
+	f.segment, f.keyColumns = s, f.keyColumns[:0]
+}
+
+// findRow returns the number of base rows that precede key, and whether the next
+// row has that key. key may be any bound within the table.
+func (f *keyFinder) findRow(key keys.Key) (row int, isFound bool, err error) {
+	s := f.segment
+	blockIndex, isFirstKey := slices.BinarySearchFunc(s.firstKeys, key, bytes.Compare)
+	if isFirstKey || blockIndex == 0 {
+		return blockIndex * blockSize, isFirstKey, nil
+	}
+	if len(f.keyColumns) == 0 {
+		if f.keyColumns, err = s.appendLoadedColumns(f.keyColumns, s.table.definition.PrimaryKey); err != nil {
+			return 0, false, err
+		}
+	}
+	start := (blockIndex - 1) * blockSize
+	row, isFound = sort.Find(min(blockSize, s.rowCount-start), func(i int) int {
+		return f.compareKeyToRow(key[keys.TablePrefixLength:], start+i)
+	})
+	return start + row, isFound, nil
+}
+
+func (f *keyFinder) compareKeyToRow(suffix []byte, row int) int {
+	for _, c := range f.keyColumns {
+		f.buffer = rowcodec.AppendKeyDatum(f.buffer[:0], c.valueType, c.getDatum(row))
+		length := min(len(suffix), len(f.buffer))
+		if order := bytes.Compare(suffix[:length], f.buffer); order != 0 {
+			return order
+		}
+		suffix = suffix[length:]
+	}
+	return len(suffix)
+}
+
+func (s *Segment) sumColumnSizes() int {
+	size := 0
+	for i := range s.columns {
+		size += s.columns[i].size
+	}
+	return size
+}

@@ -1,0 +1,175 @@
+package segment
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/schema"
+)
+
+const (
+	defaultTargetRowCount = 16 * blockSize
+	// layoutIdleTimeout is how long a layout must be unused before one with a lower
+	// schema version replaces it, as after an ALTER TABLE that was rolled back.
+	layoutIdleTimeout = 10 * time.Second
+)
+
+// Config configures a Store.
+type Config struct {
+	FS vfs.FS
+	// Directory holds the evicted columns. Run deletes its contents.
+	Directory string
+	// MemoryLimit bounds the bytes of bases and overlays in memory.
+	MemoryLimit int64
+	// TargetRowCount is the number of rows in a new segment. The default is 65,536.
+	TargetRowCount int
+	Logger         *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Store holds the segments of one store. It is the mvcc.Observer of the store's
+// engine, and is safe for concurrent use.
+type Store struct {
+	config  Config
+	metrics metrics
+
+	mutex  sync.RWMutex
+	tables map[keys.TableID]*Table
+
+	// queue holds the segments whose logs need maintenance.
+	queue workList[*Segment]
+	// obsoleteFiles holds the paths of the files of removed segments.
+	obsoleteFiles workList[string]
+
+	// clock is the running time of maintenance, as a time.Duration.
+	clock atomic.Int64
+	// baseBytes and overlayBytes are the memory of the segments in tables.
+	baseBytes, overlayBytes atomic.Int64
+	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
+	hasRefusedColumn atomic.Bool
+	// buildResumeTime is the clock reading before which no segment is built.
+	buildResumeTime atomic.Int64
+	// evictionSlot is a semaphore of size 1, whose holder owns lastFileNumber.
+	evictionSlot   chan struct{}
+	lastFileNumber uint64
+}
+
+// NewStore returns a store without segments. It builds none until Run is called.
+func NewStore(config Config) *Store {
+	config.TargetRowCount = cmp.Or(config.TargetRowCount, defaultTargetRowCount)
+	s := &Store{config: config, tables: map[keys.TableID]*Table{}, evictionSlot: make(chan struct{}, 1)}
+	s.metrics = newMetrics(s)
+	return s
+}
+
+// OpenTable returns the segments of the table that definition describes, or nil if
+// they have a newer layout. The first call for a table, or for a new layout, makes
+// the store build segments for all of its replicas of that table.
+func (s *Store) OpenTable(definition *schema.Table) *Table {
+	t := s.getTable(definition.ID)
+	if t == nil || !t.hasLayout(definition) {
+		if t = s.adoptLayout(definition); t == nil {
+			return nil
+		}
+	}
+	t.lastUse.refresh(s)
+	return t
+}
+
+func (s *Store) adoptLayout(definition *schema.Table) *Table {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if old := s.tables[definition.ID]; old != nil {
+		if old.hasLayout(definition) {
+			return old
+		}
+		if definition.Version < old.definition.Version && old.lastUse.getIdleTime(s) < layoutIdleTimeout {
+			return nil
+		}
+		old.close()
+	}
+	t := s.newTable(definition)
+	t.lastUse.refresh(s)
+	s.tables[definition.ID] = t
+	return t
+}
+
+func (s *Store) getTable(id keys.TableID) *Table {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tables[id]
+}
+
+func (s *Store) listTables() []*Table {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.tables))
+}
+
+// ObserveVersions implements mvcc.Observer.
+func (s *Store) ObserveVersions(versions []mvcc.Version) {
+	// A table must receive its versions in one call, wherever they are in the report.
+	var stackBuffer [8]keys.TableID
+	visitedIDs := stackBuffer[:0]
+	for i := range versions {
+		if id := keys.DecodeTableID(versions[i].Key); !slices.Contains(visitedIDs, id) {
+			visitedIDs = append(visitedIDs, id)
+			if t := s.getTable(id); t != nil {
+				t.recordVersions(versions[i:])
+			}
+		}
+	}
+}
+
+// InvalidateSpan implements mvcc.Observer.
+func (s *Store) InvalidateSpan(span keys.Span) {
+	for _, t := range s.listTables() {
+		if keys.TableSpan(t.definition.ID).Overlaps(span) {
+			t.dropSpan(span)
+		}
+	}
+}
+
+// useTime is the reading of Store.clock at the last use of something.
+type useTime struct{ atomic.Int64 }
+
+// refresh writes only if the clock has advanced, so readers rarely contend.
+func (u *useTime) refresh(s *Store) {
+	if now := s.clock.Load(); u.Load() != now {
+		u.Store(now)
+	}
+}
+
+func (u *useTime) getIdleTime(s *Store) time.Duration {
+	return time.Duration(s.clock.Load() - u.Load())
+}
+
+// workList collects items for the maintenance goroutine.
+type workList[T any] struct {
+	mutex sync.Mutex
+	items []T
+}
+
+func (l *workList[T]) push(item T) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.items = append(l.items, item)
+}
+
+func (l *workList[T]) takeAll() (items []T) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	items, l.items = l.items, nil
+	return items
+}

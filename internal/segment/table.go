@@ -1,0 +1,225 @@
+package segment
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+)
+
+// Table holds the segments of one table, in one layout of its columns.
+type Table struct {
+	store      *Store
+	definition *schema.Table
+	codec      *rowcodec.Codec
+	// columns is indexed by ordinal.
+	columns []tableColumn
+	lastUse useTime
+	readLag readLag
+	// mayHaveGaps is set if a local replica may hold keys that no segment covers.
+	mayHaveGaps atomic.Bool
+
+	// mutex is held for reading during each report of versions, so its writer sees
+	// whole reports in the logs.
+	mutex sync.RWMutex
+	// segments is sorted and disjoint. Only its members receive versions.
+	segments []*Segment
+	// isClosed is set when the table has left the store. segments then stays empty.
+	isClosed bool
+}
+
+type tableColumn struct {
+	dictionary sharedDictionary
+	lastUse    useTime
+}
+
+func (s *Store) newTable(definition *schema.Table) *Table {
+	t := &Table{
+		store: s, definition: definition, codec: rowcodec.New(definition),
+		columns: make([]tableColumn, len(definition.Columns)),
+	}
+	t.mayHaveGaps.Store(true)
+	return t
+}
+
+// hasLayout reports whether definition decodes rows as the table's own does.
+func (t *Table) hasLayout(definition *schema.Table) bool {
+	return slices.Equal(t.definition.PrimaryKey, definition.PrimaryKey) &&
+		slices.EqualFunc(t.definition.Columns, definition.Columns, func(a, b schema.Column) bool {
+			return a.ID == b.ID && a.Type == b.Type && a.MissingValue == b.MissingValue
+		})
+}
+
+// searchLocked returns the index of the first segment that ends after key.
+func (t *Table) searchLocked(key keys.Key) int {
+	return sort.Search(len(t.segments), func(i int) bool { return bytes.Compare(t.segments[i].span.End, key) > 0 })
+}
+
+// visitPartsLocked cuts span at the bounds of the segments. A gap has a nil segment.
+func (t *Table) visitPartsLocked(span keys.Span, visit func(part keys.Span, s *Segment)) {
+	for _, s := range t.segments[t.searchLocked(span.Start):] {
+		part := s.span.Intersect(span)
+		if part.IsEmpty() {
+			break
+		}
+		if !bytes.Equal(part.Start, span.Start) {
+			visit(keys.Span{Start: span.Start, End: part.Start}, nil)
+		}
+		visit(part, s)
+		if span.Start = part.End; span.IsEmpty() {
+			return
+		}
+	}
+	if !span.IsEmpty() {
+		visit(span, nil)
+	}
+}
+
+// VisitSegments cuts the span of view into consecutive parts, and calls visit with
+// the segment that can serve each, or with nil if only the row store can. visit
+// must not call into this package.
+func (t *Table) VisitSegments(view *mvcc.View, visit func(part keys.Span, s *Segment)) {
+	t.readLag.observeRead(view.ReadTS)
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	t.visitPartsLocked(view.Span, func(part keys.Span, s *Segment) {
+		if s == nil {
+			t.mayHaveGaps.Store(true)
+		} else if s.isPlaceholder() || s.baseTS > view.ReadTS || s.sourceSequence > view.GetSequence() || s.log.isOverflowed.Load() {
+			s = nil
+		}
+		visit(part, s)
+	})
+}
+
+// recordVersions appends each version to the log of the segment that covers it.
+func (t *Table) recordVersions(versions []mvcc.Version) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var s *Segment
+	var newestTS protocol.Timestamp
+	for i := range versions {
+		version := &versions[i]
+		newestTS = max(newestTS, version.CommitTS)
+		if s == nil || !s.span.ContainsKey(version.Key) {
+			s = t.findSegmentLocked(version.Key)
+		}
+		if s != nil {
+			s.recordVersion(version)
+		}
+	}
+	t.readLag.advance(newestTS)
+}
+
+func (t *Table) findSegmentLocked(key keys.Key) *Segment {
+	if i := t.searchLocked(key); i < len(t.segments) && t.segments[i].span.ContainsKey(key) {
+		return t.segments[i]
+	}
+	return nil
+}
+
+// findOverlapLocked returns the indexes [start, end) of the segments that overlap span.
+func (t *Table) findOverlapLocked(span keys.Span) (start, end int) {
+	start = t.searchLocked(span.Start)
+	for end = start; end < len(t.segments) && t.segments[end].span.Overlaps(span); {
+		end++
+	}
+	return start, end
+}
+
+// spliceLocked replaces the segments that overlap span with added.
+func (t *Table) spliceLocked(span keys.Span, added ...*Segment) {
+	start, end := t.findOverlapLocked(span)
+	for _, s := range t.segments[start:end] {
+		s.release()
+	}
+	for _, s := range added {
+		s.register()
+	}
+	t.segments = slices.Replace(t.segments, start, end, added...)
+}
+
+// addPlaceholder starts recording the versions of span, in place of the segments
+// that overlap it. It returns nil if the table is closed.
+func (t *Table) addPlaceholder(span keys.Span) *Segment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isClosed {
+		return nil
+	}
+	placeholder := t.newPlaceholder(span)
+	t.spliceLocked(span, placeholder)
+	return placeholder
+}
+
+// replaceSegment substitutes replacements, which cover the same span, for old.
+// They inherit its versions, except those among the first mergedCount that are at
+// or below their baseTS. It returns false if old has been dropped or has overflowed.
+func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCount int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.findSegmentLocked(old.span.Start) != old || old.log.isOverflowed.Load() {
+		return false
+	}
+	t.spliceLocked(old.span, replacements...)
+	versions, s := old.log.getVersions(), replacements[0]
+	for i := range versions {
+		if i < mergedCount && versions[i].CommitTS <= s.baseTS {
+			continue
+		}
+		if !s.span.ContainsKey(versions[i].Key) {
+			s = t.findSegmentLocked(versions[i].Key)
+		}
+		s.recordVersion(&versions[i])
+	}
+	return true
+}
+
+// dropSpan removes the segments that overlap span.
+func (t *Table) dropSpan(span keys.Span) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.spliceLocked(span)
+	t.mayHaveGaps.Store(true)
+}
+
+// dropSegment removes s and reports whether it was still in the table.
+func (t *Table) dropSegment(s *Segment) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.findSegmentLocked(s.span.Start) != s {
+		return false
+	}
+	t.spliceLocked(s.span)
+	t.mayHaveGaps.Store(true)
+	return true
+}
+
+// dropFailedSegment removes a segment that is unusable because of err. A segment
+// that has already been replaced may fail merely because its file is gone.
+func (t *Table) dropFailedSegment(s *Segment, err error) {
+	if t.dropSegment(s) {
+		t.store.metrics.failures.Inc()
+		t.store.config.Logger.Warn("dropped a column segment", "table_id", t.definition.ID, "error", err)
+	}
+}
+
+func (t *Table) close() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.spliceLocked(keys.FullSpan())
+	t.isClosed = true
+}
+
+func (t *Table) listSegments() []*Segment {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Clone(t.segments)
+}

@@ -1,0 +1,81 @@
+package segment
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/mvcc"
+)
+
+const (
+	// maxLogBytes bounds the overlay of one segment if rebuilds fall behind.
+	maxLogBytes = 64 << 20
+	// maxChunkSize is the size of the buffers that a log copies versions into.
+	maxChunkSize = 16 << 10
+	// versionOverheadBytes estimates the index entries of one version.
+	versionOverheadBytes = 160
+	// decodedValueBytes estimates one decoded value, without the bytes of a string.
+	decodedValueBytes = 12
+)
+
+// versionLog holds the versions that were applied in a segment's span, in the
+// order of their arrival. Appending is all that the apply loop waits for.
+type versionLog struct {
+	mutex sync.Mutex
+	// versions and chunk are append-only, so a prefix may be read without the mutex.
+	versions []mvcc.Version
+	chunk    []byte
+	// sizeBytes estimates the memory of the log and of the overlay derived from it.
+	sizeBytes int64
+	// isQueued is set while the segment is in Store.queue.
+	isQueued bool
+	// isOverflowed is set once a version was discarded. Readers that took their
+	// views earlier may finish; no new reader may use the segment.
+	isOverflowed atomic.Bool
+}
+
+// recordVersion copies version into the log. The caller holds Table.mutex.
+func (s *Segment) recordVersion(version *mvcc.Version) {
+	store, log := s.table.store, &s.log
+	log.mutex.Lock()
+	if log.sizeBytes > maxLogBytes || store.overlayBytes.Load() > store.config.MemoryLimit/2 {
+		log.isOverflowed.Store(true)
+	}
+	if !log.isOverflowed.Load() {
+		copied := *version
+		copied.Key, copied.Value = log.copyBytes(version.Key), log.copyBytes(version.Value)
+		log.versions = append(log.versions, copied)
+		size := int64(len(copied.Key) + 2*len(copied.Value) + versionOverheadBytes + decodedValueBytes*len(s.columns))
+		log.sizeBytes += size
+		store.overlayBytes.Add(size)
+	}
+	wasQueued := log.isQueued
+	log.isQueued = true
+	log.mutex.Unlock()
+	if !wasQueued {
+		store.queue.push(s)
+	}
+}
+
+func (l *versionLog) copyBytes(data []byte) []byte {
+	if len(data) > cap(l.chunk)-len(l.chunk) {
+		l.chunk = make([]byte, 0, max(len(data), min(2*cap(l.chunk)+128, maxChunkSize)))
+	}
+	start := len(l.chunk)
+	l.chunk = append(l.chunk, data...)
+	return l.chunk[start:len(l.chunk):len(l.chunk)]
+}
+
+func (l *versionLog) getVersions() []mvcc.Version {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.versions
+}
+
+// setQueued sets isQueued and returns its previous value.
+func (l *versionLog) setQueued(isQueued bool) (wasQueued bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	wasQueued, l.isQueued = l.isQueued, isQueued
+	return wasQueued
+}
