@@ -38,6 +38,13 @@ func (c *Client) ListRegions(ctx context.Context, spans ...keys.Span) ([]*protoc
 	return regions, nil
 }
 
+// DropSpan has the data of span deleted once the GC safe point has passed dropTimestamp. Nothing
+// may write to span again.
+func (c *Client) DropSpan(ctx context.Context, span keys.Span, dropTimestamp protocol.Timestamp) error {
+	_, err := Call(ctx, c, protocol.DropSpan, &protocol.DropSpanRequest{Span: protocol.NewSpan(span), DropTimestamp: uint64(dropTimestamp)})
+	return err
+}
+
 // SplitRegion splits the region at its middle key. Like the other forced changes, it returns when
 // the routing table shows the result, or with a *ChangeError.
 func (c *Client) SplitRegion(ctx context.Context, id protocol.RegionID) error {

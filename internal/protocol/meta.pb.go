@@ -182,6 +182,59 @@ func (RegionChangeKind) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
+// RegionStepKind is a change that the leader of a region makes.
+type RegionStepKind int32
+
+const (
+	RegionStepKind_REGION_STEP_KIND_SPLIT           RegionStepKind = 0
+	RegionStepKind_REGION_STEP_KIND_MERGE           RegionStepKind = 1
+	RegionStepKind_REGION_STEP_KIND_MOVE            RegionStepKind = 2
+	RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER RegionStepKind = 3
+)
+
+// Enum value maps for RegionStepKind.
+var (
+	RegionStepKind_name = map[int32]string{
+		0: "REGION_STEP_KIND_SPLIT",
+		1: "REGION_STEP_KIND_MERGE",
+		2: "REGION_STEP_KIND_MOVE",
+		3: "REGION_STEP_KIND_TRANSFER_LEADER",
+	}
+	RegionStepKind_value = map[string]int32{
+		"REGION_STEP_KIND_SPLIT":           0,
+		"REGION_STEP_KIND_MERGE":           1,
+		"REGION_STEP_KIND_MOVE":            2,
+		"REGION_STEP_KIND_TRANSFER_LEADER": 3,
+	}
+)
+
+func (x RegionStepKind) Enum() *RegionStepKind {
+	p := new(RegionStepKind)
+	*p = x
+	return p
+}
+
+func (x RegionStepKind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RegionStepKind) Descriptor() protoreflect.EnumDescriptor {
+	return file_meta_proto_enumTypes[3].Descriptor()
+}
+
+func (RegionStepKind) Type() protoreflect.EnumType {
+	return &file_meta_proto_enumTypes[3]
+}
+
+func (x RegionStepKind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RegionStepKind.Descriptor instead.
+func (RegionStepKind) EnumDescriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{3}
+}
+
 // Node is an entry of the node directory.
 type Node struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -790,11 +843,9 @@ type HeartbeatRequest struct {
 	ClusterId uint64 `protobuf:"varint,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A counter that the node has synced to its disk. Meta records it.
 	DiskCounter uint64 `protobuf:"varint,3,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
-	// Whether disk_counter is the value that the node found when it started.
-	IsStarting bool `protobuf:"varint,4,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// The GC safe point must not pass this timestamp. 0 holds nothing.
-	HeldTimestamp uint64     `protobuf:"varint,5,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
-	Usage         *NodeUsage `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
+	HeldTimestamp uint64     `protobuf:"varint,4,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
+	Usage         *NodeUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,13 +901,6 @@ func (x *HeartbeatRequest) GetDiskCounter() uint64 {
 	return 0
 }
 
-func (x *HeartbeatRequest) GetIsStarting() bool {
-	if x != nil {
-		return x.IsStarting
-	}
-	return false
-}
-
 func (x *HeartbeatRequest) GetHeldTimestamp() uint64 {
 	if x != nil {
 		return x.HeldTimestamp
@@ -879,10 +923,12 @@ type HeartbeatResponse struct {
 	RetentionNanoseconds int64                  `protobuf:"varint,4,opt,name=retention_nanoseconds,json=retentionNanoseconds,proto3" json:"retention_nanoseconds,omitempty"`
 	// The size above which a region splits.
 	RegionSizeBytes uint64 `protobuf:"varint,5,opt,name=region_size_bytes,json=regionSizeBytes,proto3" json:"region_size_bytes,omitempty"`
-	// Set for the stores of the cluster's first region, until that region has a leader.
+	// Set for the stores of the cluster's first region, until that region changes.
 	BootstrapRegion *RegionDescriptor `protobuf:"bytes,6,opt,name=bootstrap_region,json=bootstrapRegion,proto3" json:"bootstrap_region,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sum of the fingerprints of the regions that the routing table places on the node.
+	ReplicaFingerprint uint64 `protobuf:"varint,7,opt,name=replica_fingerprint,json=replicaFingerprint,proto3" json:"replica_fingerprint,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -955,6 +1001,13 @@ func (x *HeartbeatResponse) GetBootstrapRegion() *RegionDescriptor {
 		return x.BootstrapRegion
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetReplicaFingerprint() uint64 {
+	if x != nil {
+		return x.ReplicaFingerprint
+	}
+	return 0
 }
 
 type WatchNodesRequest struct {
@@ -1436,149 +1489,6 @@ func (x *DropSpanRequest) GetDropTimestamp() uint64 {
 	return 0
 }
 
-type GetGCStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetGCStateRequest) Reset() {
-	*x = GetGCStateRequest{}
-	mi := &file_meta_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetGCStateRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetGCStateRequest) ProtoMessage() {}
-
-func (x *GetGCStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetGCStateRequest.ProtoReflect.Descriptor instead.
-func (*GetGCStateRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
-}
-
-type GetGCStateResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// No query or transaction reads below it. It never decreases.
-	SafePoint uint64 `protobuf:"varint,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
-	// Every lock in the cluster with a start timestamp at or below it has been resolved. It never decreases.
-	Horizon uint64 `protobuf:"varint,2,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	// The spans that were dropped below the safe point, sorted and disjoint.
-	DroppedSpans  []*Span `protobuf:"bytes,3,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetGCStateResponse) Reset() {
-	*x = GetGCStateResponse{}
-	mi := &file_meta_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetGCStateResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetGCStateResponse) ProtoMessage() {}
-
-func (x *GetGCStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetGCStateResponse.ProtoReflect.Descriptor instead.
-func (*GetGCStateResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *GetGCStateResponse) GetSafePoint() uint64 {
-	if x != nil {
-		return x.SafePoint
-	}
-	return 0
-}
-
-func (x *GetGCStateResponse) GetHorizon() uint64 {
-	if x != nil {
-		return x.Horizon
-	}
-	return 0
-}
-
-func (x *GetGCStateResponse) GetDroppedSpans() []*Span {
-	if x != nil {
-		return x.DroppedSpans
-	}
-	return nil
-}
-
-type AdvanceHorizonRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       uint64                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *AdvanceHorizonRequest) Reset() {
-	*x = AdvanceHorizonRequest{}
-	mi := &file_meta_proto_msgTypes[25]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *AdvanceHorizonRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*AdvanceHorizonRequest) ProtoMessage() {}
-
-func (x *AdvanceHorizonRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use AdvanceHorizonRequest.ProtoReflect.Descriptor instead.
-func (*AdvanceHorizonRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
-}
-
-func (x *AdvanceHorizonRequest) GetHorizon() uint64 {
-	if x != nil {
-		return x.Horizon
-	}
-	return 0
-}
-
 type GetClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1587,7 +1497,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1509,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1522,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 type GetClusterStatusResponse struct {
@@ -1625,7 +1535,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1547,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1560,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*NodeStatus {
@@ -1684,7 +1594,7 @@ type ChangeRegionsRequest struct {
 
 func (x *ChangeRegionsRequest) Reset() {
 	*x = ChangeRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1606,7 @@ func (x *ChangeRegionsRequest) String() string {
 func (*ChangeRegionsRequest) ProtoMessage() {}
 
 func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1619,7 @@ func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ChangeRegionsRequest) GetKind() RegionChangeKind {
@@ -1757,7 +1667,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1679,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1692,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -1800,7 +1710,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1722,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1735,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 type PingStoreResponse struct {
@@ -1837,7 +1747,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1759,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1772,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -1870,6 +1780,282 @@ func (x *PingStoreResponse) GetIsDiskStalled() bool {
 		return x.IsDiskStalled
 	}
 	return false
+}
+
+type ExecuteStepRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Kind     RegionStepKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=tessel.RegionStepKind" json:"kind,omitempty"`
+	RegionId uint64                 `protobuf:"varint,2,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// The step is rejected at any other epoch.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For SPLIT: ascending keys inside the region, or none to split it in the middle.
+	SplitKeys [][]byte `protobuf:"bytes,4,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
+	// For MERGE.
+	RightRegionId uint64 `protobuf:"varint,5,opt,name=right_region_id,json=rightRegionId,proto3" json:"right_region_id,omitempty"`
+	// For MOVE: the store to leave, or 0.
+	SourceNodeId uint64 `protobuf:"varint,6,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	// For MOVE: the store to add, or 0. For TRANSFER_LEADER: the new leader.
+	TargetNodeId  uint64 `protobuf:"varint,7,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteStepRequest) Reset() {
+	*x = ExecuteStepRequest{}
+	mi := &file_meta_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteStepRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteStepRequest) ProtoMessage() {}
+
+func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
+func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ExecuteStepRequest) GetKind() RegionStepKind {
+	if x != nil {
+		return x.Kind
+	}
+	return RegionStepKind_REGION_STEP_KIND_SPLIT
+}
+
+func (x *ExecuteStepRequest) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *ExecuteStepRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ExecuteStepRequest) GetSplitKeys() [][]byte {
+	if x != nil {
+		return x.SplitKeys
+	}
+	return nil
+}
+
+func (x *ExecuteStepRequest) GetRightRegionId() uint64 {
+	if x != nil {
+		return x.RightRegionId
+	}
+	return 0
+}
+
+func (x *ExecuteStepRequest) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
+}
+
+func (x *ExecuteStepRequest) GetTargetNodeId() uint64 {
+	if x != nil {
+		return x.TargetNodeId
+	}
+	return 0
+}
+
+type ExecuteStepResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's replicas in the region's range, after the step or its failure.
+	Regions []*RegionStatus `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	// Empty on success.
+	Failure string `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Whether another attempt would fail in the same way.
+	IsPermanent   bool `protobuf:"varint,3,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExecuteStepResponse) Reset() {
+	*x = ExecuteStepResponse{}
+	mi := &file_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExecuteStepResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExecuteStepResponse) ProtoMessage() {}
+
+func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
+func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
+func (x *ExecuteStepResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *ExecuteStepResponse) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
+}
+
+type GetMetaPeerStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sender        *Node                  `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetMetaPeerStatusRequest) Reset() {
+	*x = GetMetaPeerStatusRequest{}
+	mi := &file_meta_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMetaPeerStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMetaPeerStatusRequest) ProtoMessage() {}
+
+func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetMetaPeerStatusRequest) GetSender() *Node {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+// GetMetaPeerStatusResponse is what a meta node has on its own disk.
+type GetMetaPeerStatusResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The group's first descriptor, if this node is in it.
+	InitialGroup *RegionDescriptor `protobuf:"bytes,2,opt,name=initial_group,json=initialGroup,proto3" json:"initial_group,omitempty"`
+	// Whether the node holds replicated state.
+	HasState bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
+	// The sender's last recorded disk counter.
+	RecordedDiskCounter uint64 `protobuf:"varint,4,opt,name=recorded_disk_counter,json=recordedDiskCounter,proto3" json:"recorded_disk_counter,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *GetMetaPeerStatusResponse) Reset() {
+	*x = GetMetaPeerStatusResponse{}
+	mi := &file_meta_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetMetaPeerStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetMetaPeerStatusResponse) ProtoMessage() {}
+
+func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
+func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *GetMetaPeerStatusResponse) GetInitialGroup() *RegionDescriptor {
+	if x != nil {
+		return x.InitialGroup
+	}
+	return nil
+}
+
+func (x *GetMetaPeerStatusResponse) GetHasState() bool {
+	if x != nil {
+		return x.HasState
+	}
+	return false
+}
+
+func (x *GetMetaPeerStatusResponse) GetRecordedDiskCounter() uint64 {
+	if x != nil {
+		return x.RecordedDiskCounter
+	}
+	return 0
 }
 
 var File_meta_proto protoreflect.FileDescriptor
@@ -1920,16 +2106,14 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12+\n" +
 	"\x11catalog_watermark\x18\x02 \x01(\x04R\x10catalogWatermark\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xe7\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc6\x01\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12!\n" +
-	"\fdisk_counter\x18\x03 \x01(\x04R\vdiskCounter\x12\x1f\n" +
-	"\vis_starting\x18\x04 \x01(\bR\n" +
-	"isStarting\x12%\n" +
-	"\x0eheld_timestamp\x18\x05 \x01(\x04R\rheldTimestamp\x12'\n" +
-	"\x05usage\x18\x06 \x01(\v2\x11.tessel.NodeUsageR\x05usage\"\xab\x02\n" +
+	"\fdisk_counter\x18\x03 \x01(\x04R\vdiskCounter\x12%\n" +
+	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12'\n" +
+	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\"\xdc\x02\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -1938,7 +2122,8 @@ const file_meta_proto_rawDesc = "" +
 	"safe_point\x18\x03 \x01(\x04R\tsafePoint\x123\n" +
 	"\x15retention_nanoseconds\x18\x04 \x01(\x03R\x14retentionNanoseconds\x12*\n" +
 	"\x11region_size_bytes\x18\x05 \x01(\x04R\x0fregionSizeBytes\x12C\n" +
-	"\x10bootstrap_region\x18\x06 \x01(\v2\x18.tessel.RegionDescriptorR\x0fbootstrapRegion\"8\n" +
+	"\x10bootstrap_region\x18\x06 \x01(\v2\x18.tessel.RegionDescriptorR\x0fbootstrapRegion\x12/\n" +
+	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +
@@ -1962,15 +2147,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_region_id\x18\x01 \x01(\x04R\rfirstRegionId\"Z\n" +
 	"\x0fDropSpanRequest\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12%\n" +
-	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"\x13\n" +
-	"\x11GetGCStateRequest\"\x80\x01\n" +
-	"\x12GetGCStateResponse\x12\x1d\n" +
-	"\n" +
-	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12\x18\n" +
-	"\ahorizon\x18\x02 \x01(\x04R\ahorizon\x121\n" +
-	"\rdropped_spans\x18\x03 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"1\n" +
-	"\x15AdvanceHorizonRequest\x12\x18\n" +
-	"\ahorizon\x18\x01 \x01(\x04R\ahorizon\"\x19\n" +
+	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
@@ -1986,7 +2163,27 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"\x12\n" +
 	"\x10PingStoreRequest\";\n" +
 	"\x11PingStoreResponse\x12&\n" +
-	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled*J\n" +
+	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\"\x86\x02\n" +
+	"\x12ExecuteStepRequest\x12*\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x16.tessel.RegionStepKindR\x04kind\x12\x1b\n" +
+	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x12&\n" +
+	"\x0fright_region_id\x18\x05 \x01(\x04R\rrightRegionId\x12$\n" +
+	"\x0esource_node_id\x18\x06 \x01(\x04R\fsourceNodeId\x12$\n" +
+	"\x0etarget_node_id\x18\a \x01(\x04R\ftargetNodeId\"\x82\x01\n" +
+	"\x13ExecuteStepResponse\x12.\n" +
+	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
+	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
+	"\x18GetMetaPeerStatusRequest\x12$\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xc4\x01\n" +
+	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
+	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
+	"\thas_state\x18\x03 \x01(\bR\bhasState\x122\n" +
+	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter*J\n" +
 	"\bNodeRole\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x00\x12\x12\n" +
 	"\x0eNODE_ROLE_META\x10\x01\x12\x15\n" +
@@ -2001,7 +2198,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x18REGION_CHANGE_KIND_MERGE\x10\x02\x12\x1b\n" +
 	"\x17REGION_CHANGE_KIND_MOVE\x10\x03\x12&\n" +
 	"\"REGION_CHANGE_KIND_TRANSFER_LEADER\x10\x04\x12\x1e\n" +
-	"\x1aREGION_CHANGE_KIND_SCATTER\x10\x05B\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x1aREGION_CHANGE_KIND_SCATTER\x10\x05*\x89\x01\n" +
+	"\x0eRegionStepKind\x12\x1a\n" +
+	"\x16REGION_STEP_KIND_SPLIT\x10\x00\x12\x1a\n" +
+	"\x16REGION_STEP_KIND_MERGE\x10\x01\x12\x19\n" +
+	"\x15REGION_STEP_KIND_MOVE\x10\x02\x12$\n" +
+	" REGION_STEP_KIND_TRANSFER_LEADER\x10\x03B\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_meta_proto_rawDescOnce sync.Once
@@ -2015,73 +2217,78 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(HeartbeatVerdict)(0),                // 1: tessel.HeartbeatVerdict
 	(RegionChangeKind)(0),                // 2: tessel.RegionChangeKind
-	(*Node)(nil),                         // 3: tessel.Node
-	(*NodeUsage)(nil),                    // 4: tessel.NodeUsage
-	(*NodeStatus)(nil),                   // 5: tessel.NodeStatus
-	(*RegionStatus)(nil),                 // 6: tessel.RegionStatus
-	(*RegionChangeCounts)(nil),           // 7: tessel.RegionChangeCounts
-	(*MetaAck)(nil),                      // 8: tessel.MetaAck
-	(*AwaitLeadershipRequest)(nil),       // 9: tessel.AwaitLeadershipRequest
-	(*AwaitLeadershipResponse)(nil),      // 10: tessel.AwaitLeadershipResponse
-	(*GetTimestampsRequest)(nil),         // 11: tessel.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),        // 12: tessel.GetTimestampsResponse
-	(*RaiseCatalogWatermarkRequest)(nil), // 13: tessel.RaiseCatalogWatermarkRequest
-	(*HeartbeatRequest)(nil),             // 14: tessel.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 15: tessel.HeartbeatResponse
-	(*WatchNodesRequest)(nil),            // 16: tessel.WatchNodesRequest
-	(*WatchNodesResponse)(nil),           // 17: tessel.WatchNodesResponse
-	(*WatchRoutesRequest)(nil),           // 18: tessel.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),          // 19: tessel.WatchRoutesResponse
-	(*ListRegionsRequest)(nil),           // 20: tessel.ListRegionsRequest
-	(*ListRegionsResponse)(nil),          // 21: tessel.ListRegionsResponse
-	(*ReportRegionsRequest)(nil),         // 22: tessel.ReportRegionsRequest
-	(*AllocateRegionIDsRequest)(nil),     // 23: tessel.AllocateRegionIDsRequest
-	(*AllocateRegionIDsResponse)(nil),    // 24: tessel.AllocateRegionIDsResponse
-	(*DropSpanRequest)(nil),              // 25: tessel.DropSpanRequest
-	(*GetGCStateRequest)(nil),            // 26: tessel.GetGCStateRequest
-	(*GetGCStateResponse)(nil),           // 27: tessel.GetGCStateResponse
-	(*AdvanceHorizonRequest)(nil),        // 28: tessel.AdvanceHorizonRequest
-	(*GetClusterStatusRequest)(nil),      // 29: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 30: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 31: tessel.ChangeRegionsRequest
-	(*ChangeRegionsResponse)(nil),        // 32: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 33: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 34: tessel.PingStoreResponse
-	(*RegionRoute)(nil),                  // 35: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 36: tessel.RegionDescriptor
-	(*Span)(nil),                         // 37: tessel.Span
+	(RegionStepKind)(0),                  // 3: tessel.RegionStepKind
+	(*Node)(nil),                         // 4: tessel.Node
+	(*NodeUsage)(nil),                    // 5: tessel.NodeUsage
+	(*NodeStatus)(nil),                   // 6: tessel.NodeStatus
+	(*RegionStatus)(nil),                 // 7: tessel.RegionStatus
+	(*RegionChangeCounts)(nil),           // 8: tessel.RegionChangeCounts
+	(*MetaAck)(nil),                      // 9: tessel.MetaAck
+	(*AwaitLeadershipRequest)(nil),       // 10: tessel.AwaitLeadershipRequest
+	(*AwaitLeadershipResponse)(nil),      // 11: tessel.AwaitLeadershipResponse
+	(*GetTimestampsRequest)(nil),         // 12: tessel.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),        // 13: tessel.GetTimestampsResponse
+	(*RaiseCatalogWatermarkRequest)(nil), // 14: tessel.RaiseCatalogWatermarkRequest
+	(*HeartbeatRequest)(nil),             // 15: tessel.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 16: tessel.HeartbeatResponse
+	(*WatchNodesRequest)(nil),            // 17: tessel.WatchNodesRequest
+	(*WatchNodesResponse)(nil),           // 18: tessel.WatchNodesResponse
+	(*WatchRoutesRequest)(nil),           // 19: tessel.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),          // 20: tessel.WatchRoutesResponse
+	(*ListRegionsRequest)(nil),           // 21: tessel.ListRegionsRequest
+	(*ListRegionsResponse)(nil),          // 22: tessel.ListRegionsResponse
+	(*ReportRegionsRequest)(nil),         // 23: tessel.ReportRegionsRequest
+	(*AllocateRegionIDsRequest)(nil),     // 24: tessel.AllocateRegionIDsRequest
+	(*AllocateRegionIDsResponse)(nil),    // 25: tessel.AllocateRegionIDsResponse
+	(*DropSpanRequest)(nil),              // 26: tessel.DropSpanRequest
+	(*GetClusterStatusRequest)(nil),      // 27: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 28: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 29: tessel.ChangeRegionsRequest
+	(*ChangeRegionsResponse)(nil),        // 30: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 31: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 32: tessel.PingStoreResponse
+	(*ExecuteStepRequest)(nil),           // 33: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 34: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 35: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 36: tessel.GetMetaPeerStatusResponse
+	(*RegionRoute)(nil),                  // 37: tessel.RegionRoute
+	(*RegionDescriptor)(nil),             // 38: tessel.RegionDescriptor
+	(*Span)(nil),                         // 39: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
-	3,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
-	4,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	35, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
-	3,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
-	4,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
+	4,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
+	5,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
+	37, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	4,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
+	5,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
 	1,  // 6: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	36, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	3,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	35, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	37, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	6,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	6,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	37, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	37, // 14: tessel.GetGCStateResponse.dropped_spans:type_name -> tessel.Span
-	5,  // 15: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	7,  // 16: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	2,  // 17: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	37, // 18: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	38, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	4,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	37, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	39, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	7,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	7,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	39, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	6,  // 14: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	8,  // 15: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	2,  // 16: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	39, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	3,  // 18: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	7,  // 19: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	4,  // 20: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	38, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2095,8 +2302,8 @@ func file_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   32,
+			NumEnums:      4,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,11 @@
 package protocol
 
-import "tessel/internal/transport"
+import (
+	"math/bits"
+	"slices"
+
+	"tessel/internal/transport"
+)
 
 // AwaitLeadership returns once the called meta node leads in a term above the known one.
 var AwaitLeadership = transport.NewMethod[AwaitLeadershipRequest, AwaitLeadershipResponse]("meta.AwaitLeadership", transport.ClassControl)
@@ -17,14 +22,29 @@ var (
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
 	AllocateRegionIDs     = transport.NewMethod[AllocateRegionIDsRequest, AllocateRegionIDsResponse]("meta.AllocateRegionIDs", transport.ClassDefault)
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
-	GetGCState            = transport.NewMethod[GetGCStateRequest, GetGCStateResponse]("meta.GetGCState", transport.ClassDefault)
-	AdvanceHorizon        = transport.NewMethod[AdvanceHorizonRequest, MetaAck]("meta.AdvanceHorizon", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
 )
 
 // PingStore tells a caller with slow requests whether the store still responds.
 var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)
+
+// ExecuteStep has the leader of a region make one change, and returns when it has ended.
+var ExecuteStep = transport.NewMethod[ExecuteStepRequest, ExecuteStepResponse]("agent.ExecuteStep", transport.ClassDefault)
+
+// GetMetaPeerStatus is exchanged by starting meta nodes. It needs no leader.
+var GetMetaPeerStatus = transport.NewMethod[GetMetaPeerStatusRequest, GetMetaPeerStatusResponse]("meta.GetPeerStatus", transport.ClassControl)
+
+// Fingerprint is a hash of the region's ID and epoch. Sums of fingerprints compare sets of regions.
+func (x *RegionDescriptor) Fingerprint() uint64 {
+	high, low := bits.Mul64(x.GetRegionId()^0xa0761d6478bd642f, x.GetEpoch()^0xe7037ed1a0b428db)
+	return high ^ low
+}
+
+// HasUnfinishedChange reports whether the region has a learner or is in joint consensus.
+func (x *RegionDescriptor) HasUnfinishedChange() bool {
+	return slices.ContainsFunc(x.GetReplicas(), func(replica *Replica) bool { return replica.Role != ReplicaRole_REPLICA_ROLE_VOTER })
+}
 
 // ID returns the node's ID.
 func (x *Node) ID() NodeID { return NodeID(x.GetNodeId()) }

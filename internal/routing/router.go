@@ -84,6 +84,14 @@ func (r *Router) UpdateRoutes(routes []*protocol.RegionRoute) {
 	r.snapshot.Store(r.table.Clone())
 }
 
+// ReplaceRoutes replaces the cache by table, which the router then owns.
+func (r *Router) ReplaceRoutes(table *Table) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.table = *table
+	r.snapshot.Store(r.table.Clone())
+}
+
 // refreshRoutes looks up the routes of spans at meta. After a failure the cache stays as it is.
 func (r *Router) refreshRoutes(ctx context.Context, spans []keys.Span, timeout time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tessel/internal/keys"
-	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
 
@@ -86,8 +85,7 @@ func (s *Scheduler) planRepair(region *region) []*store {
 	} else if improved := improvePlacement(region); improved != nil {
 		return improved
 	}
-	isUnfinished := func(replica *protocol.Replica) bool { return replica.Role != protocol.ReplicaRole_REPLICA_ROLE_VOTER }
-	if slices.ContainsFunc(region.Region.Route.Region.Replicas, isUnfinished) {
+	if region.Region.Route.Region.HasUnfinishedChange() {
 		return stores
 	}
 	return nil

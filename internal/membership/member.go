@@ -1,0 +1,162 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// HeartbeatInterval separates a node's heartbeats.
+	HeartbeatInterval = 500 * time.Millisecond
+	// formatVersion is the version of a data directory's contents.
+	formatVersion = 1
+	// diskStallTimeout is how long the sync of the counter may take before the disk counts as stalled.
+	diskStallTimeout = 2 * time.Second
+)
+
+// ErrOldDisk means that the node must discard its data and join under a new ID.
+var ErrOldDisk = errors.New("the data directory is older than the node's last recorded heartbeat")
+
+func identityKey() []byte { return []byte{replication.NodeLocalPrefix, 'i'} }
+
+// GenerateID returns a random ID for a node or a cluster. It is not 0, and is exact as a JSON number.
+func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
+
+// ReadRecord decodes the value of key into record, and reports whether the key exists.
+func ReadRecord(db *pebble.DB, key []byte, record interface{ UnmarshalVT([]byte) error }) (bool, error) {
+	value, closer, err := db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, errors.Join(record.UnmarshalVT(value), closer.Close())
+}
+
+// Member is a node's membership. Only IsDiskStalled may be called concurrently with Join and Run.
+type Member struct {
+	node   *protocol.Node
+	db     *pebble.DB
+	meta   *metaclient.Client
+	logger *slog.Logger
+
+	identity *protocol.NodeIdentity
+	// syncStart is when the sync in progress began, or nil.
+	syncStart atomic.Pointer[time.Time]
+}
+
+// Open reads the identity in db, or creates one, and sets node's ID. A gateway passes a nil db,
+// and is a new node at each start.
+func Open(node *protocol.Node, db *pebble.DB, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
+	member := &Member{node: node, db: db, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}}
+	var exists bool
+	var err error
+	if db != nil {
+		if exists, err = ReadRecord(db, identityKey(), member.identity); err != nil {
+			return nil, fmt.Errorf("read the node's identity: %w", err)
+		}
+	}
+	switch identity := member.identity; {
+	case !exists:
+		member.identity = &protocol.NodeIdentity{FormatVersion: formatVersion, Role: node.Role, NodeId: GenerateID()}
+		err = member.syncIdentity()
+	case identity.FormatVersion != formatVersion:
+		err = fmt.Errorf("the data directory has format version %d, and this binary reads version %d", identity.FormatVersion, formatVersion)
+	case identity.Role != node.Role:
+		err = fmt.Errorf("the data directory belongs to a %s node, not to a %s node", identity.Role.Label(), node.Role.Label())
+	}
+	node.NodeId = member.identity.NodeId
+	return member, err
+}
+
+// DiskCounter returns the counter on the disk.
+func (m *Member) DiskCounter() uint64 { return m.identity.DiskCounter }
+
+// IsDiskStalled reports whether a synced write has been in progress for seconds.
+func (m *Member) IsDiskStalled() bool {
+	start := m.syncStart.Load()
+	return start != nil && time.Since(*start) > diskStallTimeout
+}
+
+// Join waits until meta has accepted the node, and has recorded a counter that no earlier copy of
+// its disk has. Only then may a store use its replicas.
+func (m *Member) Join(ctx context.Context) (*protocol.HeartbeatResponse, error) {
+	response, err := m.sendHeartbeat(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.identity.ClusterId = response.ClusterId
+	return m.renew(ctx)
+}
+
+// Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
+// the disk fails, meta refuses the node or handle fails.
+func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatResponse) error) error {
+	for timeutil.Sleep(ctx, HeartbeatInterval) {
+		response, err := m.renew(ctx)
+		if err == nil && handle != nil {
+			err = handle(response)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+func (m *Member) renew(ctx context.Context) (*protocol.HeartbeatResponse, error) {
+	m.identity.DiskCounter++
+	if err := m.syncIdentity(); err != nil {
+		return nil, err
+	}
+	return m.sendHeartbeat(ctx)
+}
+
+func (m *Member) syncIdentity() error {
+	if m.db == nil {
+		return nil
+	}
+	m.syncStart.Store(new(time.Now()))
+	defer m.syncStart.Store(nil)
+	value, err := m.identity.MarshalVT()
+	if err == nil {
+		err = m.db.Set(identityKey(), value, pebble.Sync)
+	}
+	if err != nil {
+		return fmt.Errorf("write the node's identity: %w", err)
+	}
+	return nil
+}
+
+// sendHeartbeat waits for meta as long as ctx lasts.
+func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse, error) {
+	for {
+		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
+			Node: m.node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: measureUsage(),
+		})
+		switch {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil:
+			m.logger.Warn("waiting for the meta group", "error", err)
+		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_DISK:
+			return nil, ErrOldDisk
+		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER:
+			return nil, fmt.Errorf("this node belongs to cluster %d, but the meta nodes to cluster %d", m.identity.ClusterId, response.ClusterId)
+		default:
+			return response, nil
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package meta
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/keys"
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// busyTimeout is how long a forced change waits for the other operators on its regions.
+	busyTimeout    = time.Minute
+	busyRetryDelay = 5 * time.Millisecond
+	// bulkConcurrency bounds the regions that one SplitAt or Scatter changes at a time.
+	bulkConcurrency = 64
+	// maxSplitKeyCount bounds the keys of one split, and with it the size of its log entry.
+	maxSplitKeyCount = 512
+)
+
+func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
+	err := l.forceChange(ctx, request)
+	if err == nil {
+		return &protocol.ChangeRegionsResponse{}, nil
+	}
+	// After a change of leader the client sends the request again.
+	return &protocol.ChangeRegionsResponse{Failure: err.Error()}, ctx.Err()
+}
+
+func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
+	id, scheduler := protocol.RegionID(request.RegionId), l.state.scheduler
+	var start func() (*placement.Operator, error)
+	switch request.Kind {
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT:
+		return l.forceSplit(ctx, id, nil)
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
+		return l.splitAt(ctx, request.SplitKeys)
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
+		return l.scatter(ctx, request.Span.KeySpan())
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
+		start = func() (*placement.Operator, error) { return scheduler.ForceMerge(id) }
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE:
+		start = func() (*placement.Operator, error) { return scheduler.ForceMove(id, time.Now()) }
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_TRANSFER_LEADER:
+		start = func() (*placement.Operator, error) {
+			for storeID, record := range l.state.nodes {
+				if node := record.Node; node.Name == request.NodeName && node.IsLive && node.Role == protocol.NodeRole_NODE_ROLE_STORE {
+					return scheduler.ForceLeader(id, storeID, time.Now())
+				}
+			}
+			return nil, fmt.Errorf("no live store is named %q", request.NodeName)
+		}
+	default:
+		return fmt.Errorf("unknown kind of region change %d", request.Kind)
+	}
+	return l.forceOperator(ctx, start, l.executeOperator)
+}
+
+// forceOperator executes the operator that start, called with the state locked, returns. It starts
+// over while either reports placement.ErrBusy.
+func (l *leader) forceOperator(
+	ctx context.Context, start func() (*placement.Operator, error), execute func(context.Context, *placement.Operator) error,
+) error {
+	for deadline := time.Now().Add(busyTimeout); ; {
+		var operator *placement.Operator
+		var err error
+		l.state.inspect(func() { operator, err = start() })
+		if operator != nil {
+			err = l.finishOperator(operator, execute(ctx, operator))
+		}
+		if !errors.Is(err, placement.ErrBusy) || time.Now().After(deadline) || !timeutil.Sleep(ctx, busyRetryDelay) {
+			return err
+		}
+	}
+}
+
+// forceSplit splits the region at those of the ascending splitKeys that it contains, or in the
+// middle if splitKeys is nil.
+func (l *leader) forceSplit(ctx context.Context, id protocol.RegionID, splitKeys []keys.Key) error {
+	plan := func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		inner := slices.DeleteFunc(slices.Clone(splitKeys), func(key keys.Key) bool { return !region.Span.ContainsKey(key) })
+		if hasSucceeded || (splitKeys != nil && len(inner) == 0) {
+			return nil, nil
+		}
+		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT, SplitKeys: inner}, nil
+	}
+	return l.forceOperator(ctx,
+		func() (*placement.Operator, error) { return l.state.scheduler.ForceSplit(id) },
+		func(ctx context.Context, _ *placement.Operator) error { return l.executeSteps(ctx, id, plan) })
+}
+
+func (l *leader) cloneTable() (table *routing.Table) {
+	l.state.inspect(func() { table = l.state.table.Clone() })
+	return table
+}
+
+// splitAt splits in rounds until each key starts a region. A region with too many keys is split at
+// evenly spaced ones first, so that the next round runs in parallel.
+func (l *leader) splitAt(ctx context.Context, splitKeys []keys.Key) error {
+	for _, key := range splitKeys {
+		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
+			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
+		}
+	}
+	slices.SortFunc(splitKeys, bytes.Compare)
+	pending := slices.CompactFunc(splitKeys, bytes.Equal)
+	for lastProgress := time.Now(); time.Since(lastProgress) < busyTimeout; {
+		table, previousCount := l.cloneTable(), len(pending)
+		keysByRegion := map[protocol.RegionID][]keys.Key{}
+		pending = slices.DeleteFunc(pending, func(key keys.Key) bool {
+			region := table.Find(key)
+			isDone := region != nil && bytes.Equal(region.Span.Start, key)
+			if region != nil && !isDone {
+				keysByRegion[region.ID] = append(keysByRegion[region.ID], key)
+			}
+			return isDone
+		})
+		if len(pending) == 0 {
+			return nil
+		} else if len(pending) < previousCount {
+			lastProgress = time.Now()
+		}
+		if len(keysByRegion) == 0 && !timeutil.Sleep(ctx, busyRetryDelay) {
+			return ctx.Err()
+		}
+		if err := changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
+			return l.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
+		}); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("no region contains the split key %s", keys.Format(pending[0]))
+}
+
+// sampleKeys returns at most maxCount evenly spaced elements of sorted.
+func sampleKeys(sorted []keys.Key, maxCount int) []keys.Key {
+	var sample []keys.Key
+	for chunk := range slices.Chunk(sorted, (len(sorted)+maxCount-1)/maxCount) {
+		sample = append(sample, chunk[0])
+	}
+	return sample
+}
+
+func (l *leader) scatter(ctx context.Context, span keys.Span) error {
+	var ids []protocol.RegionID
+	for _, region := range l.cloneTable().Cut(span) {
+		if region != nil {
+			ids = append(ids, region.ID)
+		}
+	}
+	// In key order, the regions that stay where they are would all be neighbors.
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
+		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, l.executeOperator)
+	})
+}
+
+// changeEachRegion calls change concurrently, and ignores the regions that have merged away.
+func changeEachRegion(ctx context.Context, ids iter.Seq[protocol.RegionID], change func(context.Context, protocol.RegionID) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(bulkConcurrency)
+	for id := range ids {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			if err := change(ctx, id); !errors.Is(err, placement.ErrNoRegion) {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

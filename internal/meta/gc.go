@@ -1,0 +1,95 @@
+package meta
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeutil"
+)
+
+// maxGCInterval bounds the pause between two rounds, which is otherwise a quarter of the retention.
+const maxGCInterval = time.Minute
+
+func (s *state) getDroppedSpans() keys.SpanSet {
+	return keys.NewSpanSet(protocol.KeySpans(s.gc.DroppedSpans)...)
+}
+
+func (s *state) applyDrop(drop *protocol.DropSpanRequest) {
+	s.gc.PendingDrops = append(s.gc.PendingDrops, drop)
+	s.writer.put(gcRecord, 0, s.gc)
+}
+
+// applySafePoint raises the safe point to limit, or as far as the nodes' holds allow.
+func (s *state) applySafePoint(limit uint64) {
+	for _, record := range s.nodes {
+		if record.HeldTimestamp != 0 && !record.IsDown {
+			// One below, because a round resolves the locks at the safe point too.
+			limit = min(limit, record.HeldTimestamp-1)
+		}
+	}
+	s.gc.SafePoint = max(s.gc.SafePoint, limit)
+
+	spans := protocol.KeySpans(s.gc.DroppedSpans)
+	s.gc.PendingDrops = slices.DeleteFunc(s.gc.PendingDrops, func(drop *protocol.DropSpanRequest) bool {
+		isDue := drop.DropTimestamp <= s.gc.SafePoint
+		if isDue {
+			spans = append(spans, drop.Span.KeySpan())
+		}
+		return isDue
+	})
+	dropped := keys.NewSpanSet(spans...)
+	s.gc.DroppedSpans = protocol.NewSpans(dropped.Spans())
+	s.scheduler.SetDroppedSpans(dropped, time.Now())
+	s.writer.put(gcRecord, 0, s.gc)
+}
+
+func (l *leader) dropSpan(ctx context.Context, request *protocol.DropSpanRequest) (*protocol.MetaAck, error) {
+	return l.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_DropSpan{DropSpan: request}})
+}
+
+func (l *leader) runGC() {
+	for timeutil.Sleep(l.ctx, min(l.config.Retention/4, maxGCInterval)) {
+		l.logFailure("complete a round of garbage collection", l.collectGarbage())
+	}
+}
+
+// collectGarbage runs one round. Only after stores have resolved the locks below its safe point in
+// the whole key space may the next round delete the outcomes that those locks needed. Coverage is
+// by key range, since a list of regions misses one that merges into a region that is done.
+func (l *leader) collectGarbage() error {
+	now, err := l.issueTimestamps(l.ctx, 1)
+	if err != nil {
+		return err
+	}
+	limit := uint64(now.Add(-l.config.Retention))
+	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
+		return err
+	}
+	var round *protocol.GCRecord
+	var table *routing.Table
+	l.state.inspect(func() {
+		gc := l.state.gc
+		round = &protocol.GCRecord{SafePoint: gc.SafePoint, OutcomeHorizon: gc.OutcomeHorizon, DroppedSpans: gc.DroppedSpans}
+		table = l.state.table.Clone()
+	})
+	if table.Len() == 0 {
+		return nil
+	}
+	l.router.ReplaceRoutes(table)
+	err = l.router.DispatchSpans(l.ctx, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Span{keys.FullSpan()},
+		func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+			response, err := routing.Call(ctx, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
+				Spans: protocol.NewSpans(batch.Spans), SafePoint: round.SafePoint, OutcomeHorizon: round.OutcomeHorizon, DroppedSpans: round.DroppedSpans,
+			})
+			l.router.UpdateRoutes(response.GetRejection().GetRoutes())
+			return protocol.KeySpans(response.GetRejection().GetSpans()), err
+		})
+	if err == nil {
+		_, err = l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseOutcomeHorizon{RaiseOutcomeHorizon: round.SafePoint}})
+	}
+	return err
+}

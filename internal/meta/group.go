@@ -1,0 +1,154 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/membership"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const (
+	peerPollTimeout     = 500 * time.Millisecond
+	peerPollInterval    = 50 * time.Millisecond
+	waitLogInterval     = 5 * time.Second
+	groupRepairInterval = 250 * time.Millisecond
+)
+
+// initialGroupKey holds the group's first descriptor on the nodes that are in it.
+func initialGroupKey() []byte { return []byte{replication.NodeLocalPrefix, 'g'} }
+
+func (s *Service) resolvePeer(id protocol.NodeID) (string, bool) {
+	address, ok := s.peerAddresses.Load(id)
+	if !ok {
+		return "", false
+	}
+	return address.(string), true
+}
+
+// getPeerStatus reads the engine directly, because peers ask before this node has started its replica.
+func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeerStatusRequest) (*protocol.GetMetaPeerStatusResponse, error) {
+	s.peerAddresses.Store(request.Sender.ID(), request.Sender.GetAddress())
+	group, sender := &protocol.RegionDescriptor{}, &protocol.NodeRecord{}
+	db := s.config.Engine.DB
+	hasGroup, groupErr := membership.ReadRecord(db, initialGroupKey(), group)
+	hasState, stateErr := membership.ReadRecord(db, encodeRecordKey(clusterRecord, 0), &protocol.ClusterRecord{})
+	_, senderErr := membership.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
+	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
+	if hasGroup {
+		response.InitialGroup = group
+	}
+	return response, errors.Join(groupErr, stateErr, senderErr)
+}
+
+// pollPeers returns the status of the meta nodes that answer, this one included, and the addresses of the others.
+func (s *Service) pollPeers(ctx context.Context) (statuses []*protocol.GetMetaPeerStatusResponse, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
+	defer cancel()
+	responses := make([]*protocol.GetMetaPeerStatusResponse, len(s.config.Addresses))
+	var calls sync.WaitGroup
+	for i, address := range s.config.Addresses {
+		calls.Go(func() {
+			responses[i], _ = protocol.GetMetaPeerStatus.Call(ctx, s.config.Client, address, &protocol.GetMetaPeerStatusRequest{Sender: s.config.Node})
+		})
+	}
+	calls.Wait()
+	for i, response := range responses {
+		if response == nil {
+			silent = append(silent, s.config.Addresses[i])
+			continue
+		}
+		s.peerAddresses.Store(protocol.NodeID(response.NodeId), s.config.Addresses[i])
+		statuses = append(statuses, response)
+	}
+	return statuses, silent
+}
+
+// joinGroup waits until this node may start its replica. It returns the group's first descriptor if
+// the node is in it.
+func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, error) {
+	for lastLogTime := time.Now(); ; {
+		statuses, silent := s.pollPeers(ctx)
+		var nodeIDs []protocol.NodeID
+		var initialGroup *protocol.RegionDescriptor
+		groupExists := false
+		for _, status := range statuses {
+			if status.RecordedDiskCounter > s.config.DiskCounter {
+				return nil, membership.ErrOldDisk
+			}
+			if status.InitialGroup.FindReplica(s.config.Node.ID()) != nil {
+				initialGroup = status.InitialGroup
+			}
+			groupExists = groupExists || status.HasState || status.InitialGroup != nil
+			nodeIDs = append(nodeIDs, protocol.NodeID(status.NodeId))
+		}
+		// One silent node may hold the only trace of an existing group, so a new one needs all.
+		if !groupExists && len(silent) == 0 && s.config.Node.Address == slices.Min(s.config.Addresses) {
+			initialGroup, groupExists = newFirstDescriptor(nodeIDs), true
+		}
+		if groupExists && len(statuses) > len(silent) {
+			return initialGroup, s.saveInitialGroup(initialGroup)
+		}
+		if time.Since(lastLogTime) >= waitLogInterval {
+			lastLogTime = time.Now()
+			s.config.Logger.Info("waiting for other meta nodes", "addresses", silent)
+		}
+		if !timeutil.Sleep(ctx, peerPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (s *Service) saveInitialGroup(group *protocol.RegionDescriptor) error {
+	if group == nil {
+		return nil
+	}
+	value, err := group.MarshalVT()
+	if err != nil {
+		return err
+	}
+	return s.config.Engine.Set(initialGroupKey(), value, pebble.Sync)
+}
+
+// runGroupRepair gives a replica of the meta group to each registered meta node that has none.
+func (l *leader) runGroupRepair() {
+	for timeutil.Sleep(l.ctx, groupRepairInterval) {
+		group := l.replica.Region()
+		source, target := l.planGroupRepair(group)
+		if target != 0 || group.HasUnfinishedChange() {
+			l.config.Logger.Info("changing the members of the meta group", "removed_node_id", source, "added_node_id", target)
+			_, err := l.host.MoveReplica(l.ctx, firstRegionID, source, target)
+			l.logFailure("change the members of its group", err)
+		}
+	}
+}
+
+// planGroupRepair returns a live meta node that is no member, or 0, and the member that it replaces, or 0.
+func (l *leader) planGroupRepair(group *protocol.RegionDescriptor) (source, target protocol.NodeID) {
+	if group.HasUnfinishedChange() {
+		return 0, 0
+	}
+	l.state.mutex.Lock()
+	defer l.state.mutex.Unlock()
+	for _, address := range l.config.Addresses {
+		node := l.state.nodes[l.state.endpoints[endpoint{address: address}]].GetNode()
+		if !node.GetIsLive() || node.Role != protocol.NodeRole_NODE_ROLE_META || group.FindReplica(node.ID()) != nil {
+			continue
+		}
+		for _, member := range group.Replicas {
+			memberAddress, isKnown := l.resolvePeer(member.Node())
+			if member.Node() != l.config.Node.ID() && (memberAddress == address || !isKnown || !slices.Contains(l.config.Addresses, memberAddress)) {
+				return member.Node(), node.ID()
+			}
+		}
+		return 0, node.ID()
+	}
+	return 0, 0
+}

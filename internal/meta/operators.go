@@ -1,0 +1,168 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// The scheduler runs when an operator has ended, but within these intervals.
+	minScheduleInterval = 5 * time.Millisecond
+	maxScheduleInterval = 100 * time.Millisecond
+	// stepTimeout bounds one attempt at a step, which may copy a region.
+	stepTimeout = 5 * time.Minute
+	// stepRetryTimeout is how long a step is attempted again after its first failure.
+	stepRetryTimeout  = 10 * time.Second
+	maxStepRetryDelay = 200 * time.Millisecond
+	// mergeHoldDuration is how long the regions of a forced split are not merged automatically.
+	mergeHoldDuration = 10 * time.Minute
+)
+
+// stepPlanner returns the next step for region, or nil if none is left. It runs with the state
+// locked. hasSucceeded tells whether the previous step is known to have succeeded.
+type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error)
+
+func (l *leader) runScheduler() {
+	for timeutil.Sleep(l.ctx, minScheduleInterval) {
+		hasEnded := l.operatorEnds.subscribe()
+		var operators []*placement.Operator
+		l.state.inspect(func() { operators = l.state.scheduler.Schedule(time.Now()) })
+		for _, operator := range operators {
+			l.tasks.Go(func() {
+				if err := l.finishOperator(operator, l.executeOperator(l.ctx, operator)); err != nil && l.ctx.Err() == nil {
+					l.config.Logger.Info("operator failed", "purpose", operator.Purpose, "region_id", operator.Targets[0].RegionID, "error", err)
+				}
+			})
+		}
+		select {
+		case <-hasEnded:
+		case <-time.After(maxScheduleInterval):
+		case <-l.ctx.Done():
+		}
+	}
+}
+
+// finishOperator releases the operator's regions, and returns err.
+func (l *leader) finishOperator(operator *placement.Operator, err error) error {
+	l.state.inspect(func() { l.state.scheduler.Finish(operator, err == nil, time.Now()) })
+	l.operatorEnds.fire()
+	l.metrics.operators.WithLabelValues(string(operator.Purpose), strconv.FormatBool(err == nil)).Inc()
+	return err
+}
+
+func (l *leader) executeOperator(ctx context.Context, operator *placement.Operator) error {
+	for _, target := range operator.Targets {
+		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target)); err != nil {
+			return err
+		}
+	}
+	if len(operator.Targets) == 1 {
+		return nil
+	}
+	return l.executeSteps(ctx, operator.Targets[0].RegionID, l.planMerge(operator.Targets[1].RegionID))
+}
+
+// planPlacement moves one replica at a time, the leader's last, and then the leadership.
+func (l *leader) planPlacement(target placement.Target) stepPlanner {
+	isTransferSent := false
+	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		step := &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE}
+		if region.Route.Region.HasUnfinishedChange() {
+			return step, nil
+		}
+		for _, id := range region.Voters {
+			if !slices.Contains(target.Stores, id) && (step.SourceNodeId == 0 || id != region.Leader) {
+				step.SourceNodeId = uint64(id)
+			}
+		}
+		if index := slices.IndexFunc(target.Stores, func(id protocol.NodeID) bool { return !slices.Contains(region.Voters, id) }); index >= 0 {
+			step.TargetNodeId = uint64(target.Stores[index])
+		}
+		if step.SourceNodeId == 0 && step.TargetNodeId == 0 {
+			if target.Leader == 0 || (isTransferSent && hasSucceeded) {
+				return nil, nil
+			}
+			step.Kind, step.TargetNodeId, isTransferSent = protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER, uint64(target.Leader), true
+		}
+		if node := l.state.nodes[protocol.NodeID(step.TargetNodeId)].GetNode(); node != nil && !node.IsLive {
+			return nil, fmt.Errorf("store %s is not live", node.Name)
+		}
+		return step, nil
+	}
+}
+
+func (l *leader) planMerge(rightID protocol.RegionID) stepPlanner {
+	return func(left *routing.Region, _ bool) (*protocol.ExecuteStepRequest, error) {
+		right := l.state.findRegion(rightID)
+		if right == nil {
+			return nil, nil
+		}
+		if !slices.Equal(left.Span.End, right.Span.Start) {
+			return nil, fmt.Errorf("region %d has split, and no longer borders on region %d: %w", left.ID, rightID, placement.ErrBusy)
+		}
+		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MERGE, RightRegionId: uint64(rightID)}, nil
+	}
+}
+
+// executeSteps sends the steps that plan yields to the region's leader. It plans each attempt from
+// the routing table, which the previous response has updated.
+func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan stepPlanner) error {
+	var firstFailure time.Time
+	for attempt, hasSucceeded := 0, false; ; {
+		var region *routing.Region
+		var step *protocol.ExecuteStepRequest
+		err := fmt.Errorf("region %d has left the routing table: %w", id, placement.ErrBusy)
+		l.state.inspect(func() {
+			if region = l.state.findRegion(id); region != nil {
+				step, err = plan(region, hasSucceeded)
+			}
+		})
+		if step == nil {
+			return err
+		}
+		isPermanent, err := l.sendStep(ctx, region, step, attempt)
+		if hasSucceeded = err == nil; hasSucceeded {
+			// A step that only undoes an interrupted move brings the operator no closer to its end.
+			if isUndo := step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_MOVE && step.SourceNodeId == 0 && step.TargetNodeId == 0; !isUndo {
+				attempt = 0
+			}
+			continue
+		}
+		if attempt == 0 {
+			firstFailure = time.Now()
+		}
+		delay := min(time.Duration(attempt*attempt)*time.Millisecond, maxStepRetryDelay)
+		if attempt++; isPermanent || time.Since(firstFailure) > stepRetryTimeout || !timeutil.Sleep(ctx, delay) {
+			return err
+		}
+	}
+}
+
+// sendStep makes one attempt, and records the routes of its response.
+func (l *leader) sendStep(ctx context.Context, region *routing.Region, step *protocol.ExecuteStepRequest, attempt int) (isPermanent bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	step.RegionId, step.Epoch = uint64(region.ID), uint64(region.Epoch)
+	store := l.router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, attempt)
+	response, err := routing.Call(ctx, store, protocol.ExecuteStep, step)
+	if err != nil {
+		return false, err
+	}
+	update := &protocol.UpdateRegionsCommand{Regions: response.Regions}
+	if step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_SPLIT && response.Failure == "" {
+		update.MergeHoldEnd = time.Now().Add(mergeHoldDuration).Unix()
+	}
+	if err := l.updateRegions(ctx, update); err != nil || response.Failure == "" {
+		return false, err
+	}
+	return response.IsPermanent, errors.New(response.Failure)
+}

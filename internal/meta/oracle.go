@@ -1,0 +1,118 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+)
+
+const (
+	// reservationWindow is how far the replicated limit is ahead of the oracle's clock. A new leader
+	// starts at the limit, so a window near the time of a failover keeps timestamps near the wall clock.
+	reservationWindow   = 750 * time.Millisecond
+	reservationInterval = 250 * time.Millisecond
+	// reserveHeadroom is the end of the reservation that the oracle's clock does not enter. Its 26
+	// million timestamps serve requests while a slow disk delays the next reservation.
+	reserveHeadroom = 100 * time.Millisecond
+)
+
+var errReservationExhausted = errors.New("the oracle has used all timestamps that it has reserved")
+
+// oracle allocates the timestamps of one term.
+type oracle struct {
+	mutex sync.Mutex
+	// next <= limit. limit is at most the replicated limit, and next at least that of all earlier terms.
+	next, limit protocol.Timestamp
+	// anchor is a reading of the oracle's clock, taken at anchorTime.
+	anchor     protocol.Timestamp
+	anchorTime time.Time
+}
+
+func newOracle(previousLimit protocol.Timestamp, now time.Time) *oracle {
+	return &oracle{next: previousLimit, limit: previousLimit, anchor: previousLimit, anchorTime: now}
+}
+
+// readClock follows the wall clock. When that is behind, it advances at 7/8 of the monotonic clock's
+// rate: locks still expire after the wall clock was set back, and the difference shrinks.
+func (o *oracle) readClock(now time.Time) protocol.Timestamp {
+	elapsed := now.Sub(o.anchorTime)
+	return max(protocol.NewTimestamp(now), o.anchor.Add(elapsed-elapsed/8))
+}
+
+// allocate returns the first of count consecutive timestamps.
+func (o *oracle) allocate(count uint32, now time.Time) (protocol.Timestamp, error) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	first := max(o.next, min(o.readClock(now), o.limit.Add(-reserveHeadroom)))
+	if first+protocol.Timestamp(count) > o.limit {
+		return 0, errReservationExhausted
+	}
+	o.next = first + protocol.Timestamp(count)
+	return first, nil
+}
+
+// planLimit returns the limit to replicate next.
+func (o *oracle) planLimit(now time.Time) protocol.Timestamp {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.anchor, o.anchorTime = max(o.readClock(now), o.next), now
+	return o.anchor.Add(reservationWindow)
+}
+
+// raiseLimit lets the oracle allocate below limit, which has been replicated.
+func (o *oracle) raiseLimit(limit protocol.Timestamp) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.limit = max(o.limit, limit)
+}
+
+func (l *leader) reserveTimestamps() error {
+	limit := l.oracle.planLimit(time.Now())
+	_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)}})
+	if err == nil {
+		l.oracle.raiseLimit(limit)
+	}
+	return err
+}
+
+func (l *leader) runReservations() {
+	for timeutil.Sleep(l.ctx, reservationInterval) {
+		l.logFailure("reserve timestamps", l.reserveTimestamps())
+	}
+}
+
+// issueTimestamps allocates timestamps and then has a quorum confirm the term. Without that, a
+// leader that was paused would issue timestamps below those of its successor.
+func (l *leader) issueTimestamps(ctx context.Context, count uint32) (protocol.Timestamp, error) {
+	first, err := l.oracle.allocate(count, time.Now())
+	if err != nil {
+		return 0, err
+	}
+	return first, l.confirmTerm(ctx)
+}
+
+func (l *leader) confirmTerm(ctx context.Context) error {
+	term, err := l.host.ConfirmLeadership(ctx, firstRegionID)
+	if err == nil && term != l.term {
+		return fmt.Errorf("term %d has ended: the current one is %d", l.term, term)
+	}
+	return err
+}
+
+func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimestampsRequest) (*protocol.GetTimestampsResponse, error) {
+	first, err := l.issueTimestamps(ctx, request.Count)
+	if err != nil {
+		return nil, err
+	}
+	l.metrics.timestamps.Add(float64(request.Count))
+	return &protocol.GetTimestampsResponse{FirstTimestamp: uint64(first), CatalogWatermark: l.state.catalogWatermark.Load()}, nil
+}
+
+func (l *leader) raiseCatalogWatermark(ctx context.Context, request *protocol.RaiseCatalogWatermarkRequest) (*protocol.MetaAck, error) {
+	return l.acknowledge(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseCatalogWatermark{RaiseCatalogWatermark: request.Timestamp}})
+}

@@ -1,0 +1,197 @@
+package meta
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+)
+
+const (
+	registryInterval = 100 * time.Millisecond
+	// livenessTimeout is how long a node is silent before it is no longer live.
+	livenessTimeout = 3 * time.Second
+	// gatewayLeaseDuration is how long a silent gateway stays listed and holds the safe point.
+	gatewayLeaseDuration = 30 * time.Second
+	// joinSettleTime is how long no store must have joined before new ones get their copysets, which
+	// are better when they are chosen together. maxJoinDelay bounds that wait.
+	joinSettleTime = 500 * time.Millisecond
+	maxJoinDelay   = 30 * time.Second
+	// smallClusterDelay is how long no store must have joined before a new cluster starts with fewer
+	// than placement.ReplicaCount.
+	smallClusterDelay = 10 * time.Second
+)
+
+type heartbeat struct {
+	time  time.Time
+	usage *protocol.NodeUsage
+}
+
+// livenessTracker holds the last heartbeat of each node in this term.
+type livenessTracker struct {
+	startTime  time.Time
+	mutex      sync.Mutex
+	heartbeats map[protocol.NodeID]heartbeat
+}
+
+func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.heartbeats[id] = heartbeat{time: time.Now(), usage: usage}
+}
+
+// findLast treats the start of the term as a heartbeat of every node.
+func (t *livenessTracker) findLast(id protocol.NodeID) heartbeat {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if last, ok := t.heartbeats[id]; ok {
+		return last
+	}
+	return heartbeat{time: t.startTime, usage: &protocol.NodeUsage{}}
+}
+
+func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
+	id := request.Node.ID()
+	if id == 0 {
+		return nil, errors.New("the heartbeat has no node ID")
+	}
+	l.liveness.record(id, request.Usage)
+	request.Usage = nil
+	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
+	if err != nil {
+		return nil, err
+	}
+	l.state.mutex.Lock()
+	defer l.state.mutex.Unlock()
+	return &protocol.HeartbeatResponse{
+		Verdict:              verdict.(protocol.HeartbeatVerdict),
+		ClusterId:            l.state.cluster.ClusterId,
+		SafePoint:            l.state.gc.SafePoint,
+		RetentionNanoseconds: int64(l.config.Retention),
+		RegionSizeBytes:      l.config.RegionSizeBytes,
+		BootstrapRegion:      l.state.findBootstrapRegion(id),
+		ReplicaFingerprint:   l.state.fingerprints[id],
+	}, nil
+}
+
+func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
+	response := &protocol.WatchNodesResponse{}
+	return response, l.state.nodeChanges.waitUntil(ctx, func() bool {
+		l.state.mutex.Lock()
+		defer l.state.mutex.Unlock()
+		l.state.storesByVersion.Ascend(request.KnownVersion+1, func(version uint64, node *protocol.Node) bool {
+			response.Nodes, response.Version = append(response.Nodes, node), version
+			return true
+		})
+		return len(response.Nodes) > 0
+	})
+}
+
+func (l *leader) getClusterStatus(context.Context, *protocol.GetClusterStatusRequest) (*protocol.GetClusterStatusResponse, error) {
+	response := &protocol.GetClusterStatusResponse{}
+	l.state.inspect(func() {
+		response.ChangeCounts = proto.CloneOf(l.state.cluster.ChangeCounts)
+		for id, record := range l.state.nodes {
+			if record.Node.IsReplaced && l.state.fingerprints[id] == 0 && l.replica.Region().FindReplica(id) == nil {
+				continue
+			}
+			regionCount, leaderCount := l.state.scheduler.CountRegions(id)
+			response.Nodes = append(response.Nodes, &protocol.NodeStatus{
+				Node: record.Node, Usage: l.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
+			})
+		}
+	})
+	slices.SortFunc(response.Nodes, func(a, b *protocol.NodeStatus) int {
+		return cmp.Or(cmp.Compare(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.NodeId, b.Node.NodeId))
+	})
+	return response, nil
+}
+
+// storeCensus follows the stores that join.
+type storeCensus struct {
+	liveCount, unassignedCount int
+	// lastJoinTime is when liveCount last grew. lastSettledTime is when unassignedCount was last 0.
+	lastJoinTime, lastSettledTime time.Time
+}
+
+// runRegistry expires silent nodes, assigns copysets and creates the first region.
+func (l *leader) runRegistry() {
+	census := storeCensus{lastJoinTime: time.Now(), lastSettledTime: time.Now()}
+	for timeutil.Sleep(l.ctx, registryInterval) {
+		var update *protocol.UpdateNodesCommand
+		var initialStores []protocol.NodeID
+		l.state.inspect(func() {
+			update = l.findExpiredNodes(&census)
+			if isDue := l.isAssignmentDue(census); isDue && census.unassignedCount > 0 {
+				for id, copyset := range l.state.scheduler.AssignCopysets() {
+					update.Copysets[uint64(id)] = uint32(copyset)
+				}
+			} else if isDue && !l.state.hasRegions() {
+				initialStores = l.state.scheduler.SelectInitialStores()
+			}
+		})
+		if update.SizeVT() > 0 {
+			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateNodes{UpdateNodes: update}})
+			l.logFailure("update the node registry", err)
+		}
+		if len(initialStores) > 0 {
+			l.config.Logger.Info("creating the first region", "replica_count", len(initialStores))
+			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateFirstRegion{CreateFirstRegion: newFirstDescriptor(initialStores)}})
+			l.logFailure("create the first region", err)
+		}
+	}
+}
+
+// findExpiredNodes also updates census. The state is locked.
+func (l *leader) findExpiredNodes(census *storeCensus) *protocol.UpdateNodesCommand {
+	update := &protocol.UpdateNodesCommand{Copysets: map[uint64]uint32{}}
+	now, previousCount := time.Now(), census.liveCount
+	census.liveCount, census.unassignedCount = 0, 0
+	for id, record := range l.state.nodes {
+		node, silence := record.Node, now.Sub(l.liveness.findLast(id).time)
+		downTime := l.config.StoreDownTime
+		if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+			downTime = gatewayLeaseDuration
+		}
+		switch {
+		case node.IsLive && silence > livenessTimeout:
+			l.config.Logger.Warn("node has stopped sending heartbeats", "name", node.Name)
+			update.SilentNodeIds = append(update.SilentNodeIds, uint64(id))
+		case !node.IsLive && !record.IsDown && silence > downTime:
+			l.config.Logger.Warn("node is down", "name", node.Name)
+			update.DownNodeIds = append(update.DownNodeIds, uint64(id))
+		case node.IsLive && node.Role == protocol.NodeRole_NODE_ROLE_STORE:
+			if census.liveCount++; record.Copyset == 0 {
+				census.unassignedCount++
+			}
+		}
+	}
+	if census.liveCount > previousCount {
+		census.lastJoinTime = now
+	}
+	if census.unassignedCount == 0 {
+		census.lastSettledTime = now
+	}
+	return update
+}
+
+// isAssignmentDue reports whether the stores that have joined are to be put to use. The state is locked.
+func (l *leader) isAssignmentDue(census storeCensus) bool {
+	quietTime := time.Since(census.lastJoinTime)
+	switch {
+	case !l.state.hasRegions() && l.config.InitialStoreCount > 0:
+		return census.liveCount >= l.config.InitialStoreCount
+	case !l.state.hasRegions() && census.liveCount < placement.ReplicaCount:
+		return quietTime >= smallClusterDelay
+	default:
+		return quietTime >= joinSettleTime || time.Since(census.lastSettledTime) >= maxJoinDelay
+	}
+}

@@ -1,0 +1,63 @@
+package meta
+
+import (
+	"context"
+
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// routePageSize bounds the regions of one response, and with it the time that the state is locked.
+const routePageSize = 4096
+
+func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesRequest) (*protocol.WatchRoutesResponse, error) {
+	response := &protocol.WatchRoutesResponse{}
+	return response, l.state.routeChanges.waitUntil(ctx, func() bool {
+		l.state.mutex.Lock()
+		defer l.state.mutex.Unlock()
+		l.state.regionsByVersion.Ascend(request.KnownVersion+1, func(version uint64, record *protocol.RegionRecord) bool {
+			response.Routes, response.Version = append(response.Routes, record.Status.Route), version
+			return len(response.Routes) < routePageSize
+		})
+		return len(response.Routes) > 0
+	})
+}
+
+func (l *leader) listRegions(_ context.Context, request *protocol.ListRegionsRequest) (*protocol.ListRegionsResponse, error) {
+	l.state.mutex.Lock()
+	defer l.state.mutex.Unlock()
+	response := &protocol.ListRegionsResponse{}
+	var previous *routing.Region
+	for _, span := range request.Spans {
+		for _, region := range l.state.table.Cut(span.KeySpan()) {
+			if region == nil || region == previous {
+				continue
+			}
+			if response.HasMore = len(response.Regions) == routePageSize; response.HasMore {
+				return response, nil
+			}
+			response.Regions, previous = append(response.Regions, l.state.regions[region.ID].Status), region
+		}
+	}
+	return response, nil
+}
+
+func (l *leader) reportRegions(ctx context.Context, request *protocol.ReportRegionsRequest) (*protocol.MetaAck, error) {
+	return &protocol.MetaAck{}, l.updateRegions(ctx, &protocol.UpdateRegionsCommand{Regions: request.Regions})
+}
+
+func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegionsCommand) error {
+	if len(update.Regions) == 0 {
+		return nil
+	}
+	_, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
+	return err
+}
+
+func (l *leader) allocateRegionIDs(ctx context.Context, request *protocol.AllocateRegionIDsRequest) (*protocol.AllocateRegionIDsResponse, error) {
+	first, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.AllocateRegionIDsResponse{FirstRegionId: uint64(first.(protocol.RegionID))}, nil
+}

@@ -1,0 +1,191 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/routing"
+	"tessel/internal/transport"
+)
+
+var errNotLeader = errors.New("this meta node is not the leader")
+
+// Config configures Open.
+type Config struct {
+	// Node describes this node. Its address is one of Addresses.
+	Node *protocol.Node
+	// DiskCounter is the counter that the node found on its disk.
+	DiskCounter uint64
+	// Addresses lists all meta nodes.
+	Addresses []string
+
+	RegionSizeBytes uint64
+	Retention       time.Duration
+	// StoreDownTime is how long a store is silent before its replicas are rebuilt.
+	StoreDownTime time.Duration
+	// InitialStoreCount is the number of stores that a new cluster waits for. If it is 0, the cluster
+	// waits for placement.ReplicaCount stores, or for fewer once none has joined for 10 s.
+	InitialStoreCount int
+
+	Engine *replication.Engine
+	Server *transport.Server
+	Client *transport.Client
+	// Meta is this node's own client of the group.
+	Meta   *metaclient.Client
+	Logger *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Service is one member of the meta group.
+type Service struct {
+	config  Config
+	host    *replication.Host
+	router  *routing.Router
+	metrics metrics
+	// peerAddresses maps the protocol.NodeID of a meta node to its address.
+	peerAddresses sync.Map
+
+	// serving is nil unless this node leads and is ready for requests.
+	serving       atomic.Pointer[leader]
+	leaderChanges signal
+
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+}
+
+type metrics struct {
+	timestamps prometheus.Counter
+	operators  *prometheus.CounterVec
+}
+
+// Open waits for a majority of the meta nodes, or for all if the group is new, and starts this node's
+// replica. It returns membership.ErrOldDisk if one of them has recorded a higher disk counter.
+func Open(ctx context.Context, config Config) (*Service, error) {
+	factory := promauto.With(config.Registerer)
+	service := &Service{config: config, metrics: metrics{
+		timestamps: factory.NewCounter(prometheus.CounterOpts{Name: "tessel_meta_timestamps_total", Help: "Timestamps issued."}),
+		operators: factory.NewCounterVec(
+			prometheus.CounterOpts{Name: "tessel_meta_operators_total", Help: "Placement operators that have ended."},
+			[]string{"purpose", "succeeded"}),
+	}}
+	service.registerHandlers()
+	initialGroup, err := service.joinGroup(ctx)
+	if err != nil {
+		return nil, err
+	}
+	service.host, err = replication.Open(replication.Config{
+		NodeID:         config.Node.ID(),
+		Address:        config.Node.Address,
+		Engine:         config.Engine,
+		StateMachine:   stateMachine{engine: config.Engine, regionSizeBytes: config.RegionSizeBytes, peerAddresses: &service.peerAddresses},
+		Server:         config.Server,
+		Client:         config.Client,
+		ResolveAddress: service.resolvePeer,
+		Logger:         config.Logger,
+		Registerer:     config.Registerer,
+		WorkerCount:    2,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if initialGroup != nil {
+		if err := service.host.Bootstrap(initialGroup); err != nil {
+			service.host.Close()
+			return nil, err
+		}
+	}
+	service.router = routing.NewRouter(config.Meta, config.Client)
+	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))
+	service.goroutines.Go(func() { service.followLeadership(ctx) })
+	return service, nil
+}
+
+// Close stops the service. The caller has closed Config.Server, and closes the engine afterwards.
+func (s *Service) Close() {
+	s.cancel()
+	s.goroutines.Wait()
+	s.router.Close()
+	s.host.Close()
+}
+
+func (s *Service) registerHandlers() {
+	protocol.GetMetaPeerStatus.Handle(s.config.Server, s.getPeerStatus)
+	protocol.AwaitLeadership.Handle(s.config.Server, s.awaitLeadership)
+	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
+	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
+	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
+	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
+	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
+	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
+	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
+	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)
+	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
+	handleAsLeader(s, protocol.DropSpan, (*leader).dropSpan)
+	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
+}
+
+// handleAsLeader registers a handler that runs only on the leader, with a context that ends with its term.
+func handleAsLeader[Request, Response any](
+	service *Service, method transport.Method[Request, Response], handle func(*leader, context.Context, *Request) (*Response, error),
+) {
+	method.Handle(service.config.Server, func(ctx context.Context, request *Request) (*Response, error) {
+		serving := service.serving.Load()
+		if serving == nil {
+			return nil, errNotLeader
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(serving.ctx, cancel)()
+		return handle(serving, ctx, request)
+	})
+}
+
+func (s *Service) awaitLeadership(ctx context.Context, request *protocol.AwaitLeadershipRequest) (*protocol.AwaitLeadershipResponse, error) {
+	response := &protocol.AwaitLeadershipResponse{}
+	return response, s.leaderChanges.waitUntil(ctx, func() bool {
+		if serving := s.serving.Load(); serving != nil {
+			response.Term = serving.term
+		}
+		return response.Term > request.KnownTerm
+	})
+}
+
+// followLeadership runs a leader for each term in which this node leads.
+func (s *Service) followLeadership(ctx context.Context) {
+	var leadingTerm uint64
+	stopLeader := func() {}
+	defer func() { stopLeader() }()
+	for {
+		select {
+		case <-s.host.Changes():
+		case <-ctx.Done():
+			return
+		}
+		s.host.TakeChanges()
+		replica := s.host.GetReplica(firstRegionID)
+		var term uint64
+		if replica != nil {
+			if status := replica.Status(); status.IsLeader {
+				term = status.Term
+			}
+		}
+		if term == leadingTerm {
+			continue
+		}
+		stopLeader()
+		if leadingTerm, stopLeader = term, func() {}; term != 0 {
+			stopLeader = s.startLeader(ctx, replica, term)
+		}
+	}
+}

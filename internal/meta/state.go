@@ -1,0 +1,221 @@
+package meta
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
+
+	"tessel/internal/keys"
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/routing"
+)
+
+// recordKind is the second byte of a record's engine key. The record's ID follows.
+type recordKind byte
+
+const (
+	clusterRecord recordKind = iota + 1
+	gcRecord
+	nodeRecord
+	regionRecord
+)
+
+var errSingleRegion = errors.New("the meta group does not split or merge")
+
+func encodeRecordKey(kind recordKind, id uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{replication.MinStateMachinePrefix, byte(kind)}, id)
+}
+
+// stateMachine loads the state of the meta group's only region.
+type stateMachine struct {
+	engine          *replication.Engine
+	regionSizeBytes uint64
+	peerAddresses   *sync.Map
+}
+
+func (stateMachine) EngineSpans(keys.Span) []keys.Span {
+	return []keys.Span{keys.PrefixSpan([]byte{replication.MinStateMachinePrefix})}
+}
+
+func (m stateMachine) Load(*protocol.RegionDescriptor) (replication.RegionMachine, error) {
+	loaded := newState(m.regionSizeBytes, m.peerAddresses)
+	span := m.EngineSpans(keys.FullSpan())[0]
+	iterator, err := m.engine.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return nil, err
+	}
+	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
+		if err = loaded.loadRecord(recordKind(iterator.Key()[1]), iterator.Value()); err != nil {
+			err = fmt.Errorf("load the meta record %x: %w", iterator.Key(), err)
+		}
+	}
+	return loaded, errors.Join(err, iterator.Close())
+}
+
+// state is the replicated state, with indexes derived from it.
+type state struct {
+	// catalogWatermark mirrors cluster.CatalogWatermark, so that the oracle takes no lock.
+	catalogWatermark atomic.Uint64
+	// peerAddresses maps the protocol.NodeID of a meta node to its address.
+	peerAddresses *sync.Map
+	// nodeChanges and routeChanges fire after a version has been assigned.
+	nodeChanges, routeChanges signal
+
+	// mutex guards the fields below. Messages that handlers return are replaced, never modified.
+	mutex   sync.Mutex
+	cluster *protocol.ClusterRecord
+	gc      *protocol.GCRecord
+
+	nodes map[protocol.NodeID]*protocol.NodeRecord
+	// endpoints maps each endpoint to the node that is not replaced.
+	endpoints       map[endpoint]protocol.NodeID
+	storesByVersion btree.Map[uint64, *protocol.Node]
+
+	// table, regions, regionsByVersion and scheduler hold the same regions.
+	table            routing.Table
+	regions          map[protocol.RegionID]*protocol.RegionRecord
+	regionsByVersion btree.Map[uint64, *protocol.RegionRecord]
+	scheduler        *placement.Scheduler
+	// fingerprints has the sum of the fingerprints of each store's regions.
+	fingerprints map[protocol.NodeID]uint64
+
+	// writer receives the changed records while a command is applied.
+	writer recordWriter
+}
+
+func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
+	created := &state{
+		peerAddresses: peerAddresses,
+		cluster:       &protocol.ClusterRecord{ChangeCounts: &protocol.RegionChangeCounts{}},
+		gc:            &protocol.GCRecord{},
+		nodes:         map[protocol.NodeID]*protocol.NodeRecord{},
+		endpoints:     map[endpoint]protocol.NodeID{},
+		regions:       map[protocol.RegionID]*protocol.RegionRecord{},
+		fingerprints:  map[protocol.NodeID]uint64{},
+	}
+	created.scheduler = placement.NewScheduler(&created.table, regionSizeBytes)
+	return created
+}
+
+func (s *state) loadRecord(kind recordKind, value []byte) error {
+	switch kind {
+	case clusterRecord:
+		err := s.cluster.UnmarshalVT(value)
+		s.catalogWatermark.Store(s.cluster.CatalogWatermark)
+		return err
+	case gcRecord:
+		err := s.gc.UnmarshalVT(value)
+		s.scheduler.SetDroppedSpans(s.getDroppedSpans(), time.Now())
+		return err
+	case nodeRecord:
+		record := &protocol.NodeRecord{}
+		if err := record.UnmarshalVT(value); err != nil {
+			return err
+		}
+		s.indexNode(record)
+	case regionRecord:
+		record := &protocol.RegionRecord{}
+		if err := record.UnmarshalVT(value); err != nil {
+			return err
+		}
+		region, _ := s.table.Insert(record.Status.Route)
+		s.indexRegion(region, record)
+	default:
+		return fmt.Errorf("unknown record kind %d", kind)
+	}
+	return nil
+}
+
+// recordWriter keeps the first error, so that the commands need not check each write.
+type recordWriter struct {
+	batch *pebble.Batch
+	err   error
+}
+
+func (w *recordWriter) put(kind recordKind, id uint64, record interface{ MarshalVT() ([]byte, error) }) {
+	value, err := record.MarshalVT()
+	w.err = errors.Join(w.err, err, w.batch.Set(encodeRecordKey(kind, id), value, nil))
+}
+
+func (w *recordWriter) delete(kind recordKind, id uint64) {
+	w.err = errors.Join(w.err, w.batch.Delete(encodeRecordKey(kind, id), nil))
+}
+
+// Apply changes the in-memory state at once: the command is committed, so it may be seen.
+func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) (result any, err error) {
+	command := &protocol.MetaCommand{}
+	if err := command.UnmarshalVT(entry.Data); err != nil {
+		return nil, fmt.Errorf("decode the meta command at index %d: %w", entry.Index, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.writer = recordWriter{batch: batch.Batch}
+	previousVersion := s.cluster.LastVersion
+	switch kind := command.Kind.(type) {
+	case *protocol.MetaCommand_Heartbeat:
+		if result = s.applyHeartbeat(kind.Heartbeat); s.cluster.LastVersion == previousVersion {
+			return result, s.writer.err
+		}
+	case *protocol.MetaCommand_SetClusterId:
+		if s.cluster.ClusterId == 0 {
+			s.cluster.ClusterId = kind.SetClusterId
+		}
+	case *protocol.MetaCommand_RaiseTimestampLimit:
+		s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, kind.RaiseTimestampLimit)
+	case *protocol.MetaCommand_RaiseCatalogWatermark:
+		s.cluster.CatalogWatermark = max(s.cluster.CatalogWatermark, kind.RaiseCatalogWatermark)
+		s.catalogWatermark.Store(s.cluster.CatalogWatermark)
+	case *protocol.MetaCommand_AllocateRegionIds:
+		result = protocol.RegionID(s.cluster.LastRegionId + 1)
+		s.cluster.LastRegionId += uint64(kind.AllocateRegionIds)
+	case *protocol.MetaCommand_UpdateNodes:
+		s.applyNodeUpdates(kind.UpdateNodes)
+	case *protocol.MetaCommand_CreateFirstRegion:
+		s.applyFirstRegion(kind.CreateFirstRegion)
+	case *protocol.MetaCommand_UpdateRegions:
+		s.applyRegionUpdates(kind.UpdateRegions)
+	case *protocol.MetaCommand_DropSpan:
+		s.applyDrop(kind.DropSpan)
+	case *protocol.MetaCommand_RaiseSafePoint:
+		s.applySafePoint(kind.RaiseSafePoint)
+	case *protocol.MetaCommand_RaiseOutcomeHorizon:
+		s.gc.OutcomeHorizon = max(s.gc.OutcomeHorizon, kind.RaiseOutcomeHorizon)
+		s.writer.put(gcRecord, 0, s.gc)
+	default:
+		return nil, fmt.Errorf("the meta command at index %d is of a kind that this version does not know", entry.Index)
+	}
+	s.writer.put(clusterRecord, 0, s.cluster)
+	return result, s.writer.err
+}
+
+func (s *state) allocateVersion() uint64 {
+	s.cluster.LastVersion++
+	return s.cluster.LastVersion
+}
+
+// inspect calls read with the state locked.
+func (s *state) inspect(read func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	read()
+}
+
+func (*state) Publish() {}
+
+func (*state) Discard() error { return nil }
+
+func (*state) Split(*replication.ApplyBatch, []*protocol.RegionDescriptor) ([]replication.RegionMachine, error) {
+	return nil, errSingleRegion
+}
+
+func (*state) Merge(*replication.ApplyBatch, *protocol.RegionDescriptor, replication.RegionMachine) error {
+	return errSingleRegion
+}

@@ -1,0 +1,119 @@
+package meta
+
+import (
+	"maps"
+	"net"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+)
+
+// endpoint is what only one node can have at a time.
+type endpoint struct {
+	address string
+	// gatewayName tells apart gateways, which need not advertise a unique address.
+	gatewayName string
+}
+
+func getEndpoint(node *protocol.Node) endpoint {
+	if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+		return endpoint{address: node.Address, gatewayName: node.Name}
+	}
+	return endpoint{address: node.Address}
+}
+
+// applyHeartbeat registers or renews a node. A node that was replaced may return: its successor
+// may have been started on the wrong directory, and the old disk may hold the only copy of a region.
+func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.HeartbeatVerdict {
+	id := request.Node.ID()
+	known := s.nodes[id]
+	if request.ClusterId != 0 && request.ClusterId != s.cluster.ClusterId {
+		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER
+	}
+	if request.DiskCounter < known.GetDiskCounter() {
+		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_DISK
+	}
+	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id {
+		s.updateNode(previousID, func(record *protocol.NodeRecord) {
+			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, true
+		})
+	}
+	request.Node.IsLive, request.Node.IsReplaced = true, false
+	s.saveNode(&protocol.NodeRecord{
+		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
+	})
+	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
+}
+
+func (s *state) applyNodeUpdates(command *protocol.UpdateNodesCommand) {
+	for _, id := range command.SilentNodeIds {
+		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Node.IsLive = false })
+	}
+	for _, id := range command.DownNodeIds {
+		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.IsDown = !record.Node.IsLive })
+	}
+	for _, id := range slices.Sorted(maps.Keys(command.Copysets)) {
+		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Copyset = command.Copysets[id] })
+	}
+}
+
+// updateNode calls change with a copy of the node's record, if it has one, and saves the copy.
+func (s *state) updateNode(id protocol.NodeID, change func(*protocol.NodeRecord)) {
+	if known := s.nodes[id]; known != nil {
+		record := proto.CloneOf(known)
+		change(record)
+		s.saveNode(record)
+	}
+}
+
+// saveNode replaces a node's record. The record of a gateway that is down is deleted, which ends
+// its hold on the safe point. Those of other nodes stay, with their disk counters.
+func (s *state) saveNode(record *protocol.NodeRecord) {
+	id := record.Node.ID()
+	known := s.nodes[id]
+	if known != nil && s.endpoints[getEndpoint(known.Node)] == id {
+		delete(s.endpoints, getEndpoint(known.Node))
+	}
+	if record.IsDown && record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+		delete(s.nodes, id)
+		s.writer.delete(nodeRecord, uint64(id))
+		return
+	}
+	if record.Version = known.GetVersion(); !proto.Equal(known.GetNode(), record.Node) {
+		s.storesByVersion.Delete(record.Version)
+		record.Version = s.allocateVersion()
+		s.nodeChanges.fire()
+	}
+	s.indexNode(record)
+	s.writer.put(nodeRecord, uint64(id), record)
+}
+
+func (s *state) indexNode(record *protocol.NodeRecord) {
+	node := record.Node
+	s.nodes[node.ID()] = record
+	if !node.IsReplaced {
+		s.endpoints[getEndpoint(node)] = node.ID()
+	}
+	switch node.Role {
+	case protocol.NodeRole_NODE_ROLE_META:
+		s.peerAddresses.Store(node.ID(), node.Address)
+	case protocol.NodeRole_NODE_ROLE_STORE:
+		s.storesByVersion.Set(record.Version, node)
+		s.scheduler.SetStore(describeStore(record))
+	case protocol.NodeRole_NODE_ROLE_GATEWAY:
+	}
+}
+
+func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
+	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
+	info.Machine, _, _ = net.SplitHostPort(record.Node.Address) // Malformed addresses count as one machine.
+	if record.IsDown {
+		info.State = placement.StoreDown
+	} else if record.Node.IsLive {
+		info.State = placement.StoreLive
+	}
+	return info
+}

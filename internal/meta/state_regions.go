@@ -1,0 +1,142 @@
+package meta
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// firstRegionID is the ID of the region that starts at keys.Min, and of the meta group in its own host.
+const firstRegionID protocol.RegionID = 1
+
+func newFirstDescriptor(nodeIDs []protocol.NodeID) *protocol.RegionDescriptor {
+	descriptor := &protocol.RegionDescriptor{
+		RegionId: uint64(firstRegionID), StartKey: keys.Min, EndKey: keys.Max, Epoch: 1, NextReplicaId: uint64(len(nodeIDs) + 1),
+	}
+	for i, id := range nodeIDs {
+		descriptor.Replicas = append(descriptor.Replicas, &protocol.Replica{ReplicaId: uint64(i + 1), NodeId: uint64(id)})
+	}
+	return descriptor
+}
+
+func (s *state) hasRegions() bool { return s.cluster.LastRegionId != 0 }
+
+func (s *state) applyFirstRegion(descriptor *protocol.RegionDescriptor) {
+	if !s.hasRegions() {
+		s.cluster.LastRegionId = descriptor.RegionId
+		s.updateRegion(&protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor}}, 0)
+	}
+}
+
+func (s *state) applyRegionUpdates(command *protocol.UpdateRegionsCommand) {
+	// In key order, a parent narrows before its children arrive, and so keeps its record.
+	slices.SortStableFunc(command.Regions, func(a, b *protocol.RegionStatus) int {
+		return bytes.Compare(a.GetRoute().GetRegion().GetStartKey(), b.GetRoute().GetRegion().GetStartKey())
+	})
+	for _, status := range command.Regions {
+		s.updateRegion(status, command.MergeHoldEnd)
+	}
+}
+
+// updateRegion records status, except for what the routing table has a more recent value of.
+func (s *state) updateRegion(status *protocol.RegionStatus, mergeHoldEnd int64) {
+	descriptor := status.GetRoute().GetRegion()
+	known := s.regions[descriptor.ID()]
+	record := &protocol.RegionRecord{Version: known.GetVersion(), MergeHoldEnd: max(known.GetMergeHoldEnd(), mergeHoldEnd)}
+	region, removed := s.table.Insert(status.Route)
+	if region != nil {
+		s.countChanges(known, region, removed)
+		record.Version = s.allocateVersion()
+		s.routeChanges.fire()
+	} else if region = s.findRegion(descriptor.ID()); region == nil {
+		return
+	}
+	for _, other := range removed {
+		if other.ID != region.ID {
+			s.unindexRegion(s.regions[other.ID])
+			s.scheduler.RemoveRegion(other.ID)
+			s.writer.delete(regionRecord, uint64(other.ID))
+		}
+	}
+	record.Status = &protocol.RegionStatus{Route: region.Route, SizeBytes: status.SizeBytes}
+	if known != nil {
+		s.unindexRegion(known)
+		if descriptor.Epoch < uint64(region.Epoch) {
+			record.Status.SizeBytes = known.Status.SizeBytes
+		}
+	}
+	s.indexRegion(region, record)
+	s.writer.put(regionRecord, uint64(region.ID), record)
+}
+
+// countChanges counts the changes that lead from known, which may be nil, and removed to region.
+func (s *state) countChanges(known *protocol.RegionRecord, region *routing.Region, removed []*routing.Region) {
+	counts := s.cluster.ChangeCounts
+	for _, other := range removed {
+		if other.ID != region.ID && region.Span.ContainsKey(other.Span.Start) {
+			counts.MergeCount++
+		}
+	}
+	if known == nil {
+		if region.ID != firstRegionID {
+			counts.SplitCount++
+		}
+		return
+	}
+	before, after := listSettledVoters(known.Status.Route.Region), listSettledVoters(region.Route.Region)
+	if len(before) == len(after) && slices.ContainsFunc(after, func(id protocol.NodeID) bool { return !slices.Contains(before, id) }) {
+		counts.MoveCount++
+	}
+}
+
+// listSettledVoters returns the stores of the voters that the last completed membership change left.
+func listSettledVoters(descriptor *protocol.RegionDescriptor) []protocol.NodeID {
+	var ids []protocol.NodeID
+	for _, replica := range descriptor.Replicas {
+		if replica.Role == protocol.ReplicaRole_REPLICA_ROLE_VOTER || replica.Role == protocol.ReplicaRole_REPLICA_ROLE_OUTGOING_VOTER {
+			ids = append(ids, replica.Node())
+		}
+	}
+	return ids
+}
+
+func (s *state) indexRegion(region *routing.Region, record *protocol.RegionRecord) {
+	s.regions[region.ID] = record
+	s.regionsByVersion.Set(record.Version, record)
+	for _, replica := range region.Route.Region.Replicas {
+		s.fingerprints[replica.Node()] += region.Route.Region.Fingerprint()
+	}
+	info := placement.RegionInfo{Region: region, SizeBytes: record.Status.SizeBytes, MergeHoldEnd: time.Unix(record.MergeHoldEnd, 0)}
+	s.scheduler.SetRegion(info, time.Now())
+}
+
+func (s *state) unindexRegion(record *protocol.RegionRecord) {
+	descriptor := record.Status.Route.Region
+	delete(s.regions, descriptor.ID())
+	s.regionsByVersion.Delete(record.Version)
+	for _, replica := range descriptor.Replicas {
+		s.fingerprints[replica.Node()] -= descriptor.Fingerprint()
+	}
+}
+
+// findRegion returns the region with the ID, or nil.
+func (s *state) findRegion(id protocol.RegionID) *routing.Region {
+	if record := s.regions[id]; record != nil {
+		return s.table.FindEndingAt(record.Status.Route.Region.EndKey)
+	}
+	return nil
+}
+
+// findBootstrapRegion returns the first region's descriptor if the node is to create a replica of it.
+func (s *state) findBootstrapRegion(id protocol.NodeID) *protocol.RegionDescriptor {
+	descriptor := s.regions[firstRegionID].GetStatus().GetRoute().GetRegion()
+	if descriptor.GetEpoch() != 1 || descriptor.FindReplica(id) == nil {
+		return nil
+	}
+	return descriptor
+}
