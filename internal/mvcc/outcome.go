@@ -128,6 +128,10 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 		if !mutation.MustNotExist || mutation.Kind == KindDelete {
 			m.versionGarbageTS = getMinUnlessZero(m.versionGarbageTS, commitTS)
 		}
+		if mutation.Kind == KindIncrement {
+			m.increments = append(m.increments, committedLock{mutation, group.StartTS, commitTS})
+			continue
+		}
 		version := Version{Key: mutation.Key, Value: mutation.Value, CommitTS: commitTS, IsDeleted: mutation.Kind == KindDelete}
 		if err := m.writeVersion(version, []byte{byte(mutation.Kind)}); err != nil {
 			return err

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"tessel/internal/keys"
@@ -62,7 +63,7 @@ func compareCommittedLocks(a, b committedLock) int {
 
 // BuildPatches returns the rows that the view's locks have written at or before ReadTS.
 // commitTimestamps maps the start_ts of each holder that committed by then to its commit_ts.
-func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) ([]Patch, error) {
+func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (patches []Patch, err error) {
 	var committed []committedLock
 	for _, run := range v.locks {
 		commitTS := commitTimestamps[run.group.StartTS]
@@ -74,13 +75,36 @@ func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Tim
 		}
 	}
 	slices.SortFunc(committed, compareCommittedLocks)
-	patches := make([]Patch, 0, len(committed))
-	for _, lock := range committed {
-		patch := Patch{Key: lock.Key, Value: lock.Value, IsDeleted: lock.Kind == KindDelete}
-		if last := len(patches) - 1; last >= 0 && bytes.Equal(patches[last].Key, lock.Key) {
-			patches = patches[:last]
-		}
-		patches = append(patches, patch)
+	patches = make([]Patch, 0, len(committed))
+	var iterator Iterator
+	for len(committed) > 0 && err == nil {
+		count := countLeadingKey(committed)
+		var patch Patch
+		patch, err = v.buildPatch(&iterator, committed[:count])
+		patches, committed = append(patches, patch), committed[count:]
 	}
-	return patches, nil
+	return patches, errors.Join(err, iterator.Close())
+}
+
+// buildPatch returns the row after one key's committed locks, which are in commit order.
+func (v *View) buildPatch(iterator *Iterator, locks []committedLock) (patch Patch, err error) {
+	var sum deltaSum
+	incrementCount := 0
+	for incrementCount < len(locks) && locks[len(locks)-1-incrementCount].Kind == KindIncrement {
+		incrementCount++
+		err = errors.Join(err, sum.add(locks[len(locks)-incrementCount].Value))
+	}
+	patch.Key = locks[0].Key
+	if incrementCount < len(locks) {
+		base := locks[len(locks)-1-incrementCount]
+		patch.Value, patch.IsDeleted = base.Value, base.Kind == KindDelete
+	} else {
+		iterator.Reset(v, keys.PointSpan(patch.Key), nil, false)
+		patch.IsDeleted = !iterator.Next()
+		patch.Value, err = iterator.Value(), errors.Join(err, iterator.Err())
+	}
+	if incrementCount > 0 && !patch.IsDeleted && err == nil {
+		patch.Value, err = sum.applyTo(patch.Value)
+	}
+	return patch, err
 }

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 
@@ -44,7 +45,7 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	isBlocked := len(checked.locks.findBlockers(group)) > 0
 	checked.mutex.RUnlock()
 
-	result, err := checkVersions(e.db, group, group.mutations)
+	result, err := checkVersions(e.db, group, group.mutations, nil)
 	switch {
 	case err != nil || checked.isRetired.Load():
 		return PrewriteCheck{}, err
@@ -89,14 +90,20 @@ func (r *region) watchBlockers(group *lockGroup) ([]Blocker, <-chan struct{}) {
 func (t *lockTable) findBlockers(group *lockGroup) []Blocker {
 	var blockers []Blocker
 	var lastHolder *lockGroup
-	t.visitOverlaps(group.mutations, func(_ int, holder *lockGroup, held Mutation) {
-		if holder.StartTS != group.StartTS && holder != lastHolder {
+	t.visitOverlaps(group.mutations, func(index int, holder *lockGroup, held Mutation) {
+		if holder.StartTS != group.StartTS && holder != lastHolder && !isCompatible(held, group.mutations.Get(index)) {
 			blockers = append(blockers, Blocker{Transaction: holder.Transaction, Key: held.Key, Priority: holder.priority})
 			lastHolder = holder
 		}
 	})
 	return blockers
 }
+
+// isCompatible reports whether two transactions may lock a key with these mutations at once.
+func isCompatible(a, b Mutation) bool { return a.Kind == KindIncrement && b.Kind == KindIncrement }
+
+// pendingDeltas holds, for each key, the deltas of the other transactions' increment locks.
+type pendingDeltas map[string][][]byte
 
 func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	group, err := newLockGroup(prewrite)
@@ -108,10 +115,14 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	}
 	var blockedKey keys.Key
 	heldIndexes := map[int]bool{}
+	pending := pendingDeltas{}
 	m.region.locks.visitOverlaps(group.mutations, func(index int, holder *lockGroup, held Mutation) {
-		if holder.StartTS == group.StartTS {
+		switch {
+		case holder.StartTS == group.StartTS:
 			heldIndexes[index] = true
-		} else {
+		case isCompatible(held, group.mutations.Get(index)):
+			pending[string(held.Key)] = append(pending[string(held.Key)], held.Value)
+		default:
 			blockedKey = held.Key
 		}
 	})
@@ -124,8 +135,8 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 			return Result{}, nil
 		}
 	}
-	unchecked := m.selectUncheckedMutations(group.mutations, prewrite.GetCheckedIndex())
-	if result, err := checkVersions(m.batch, group, unchecked); err != nil || result.Status != StatusOK {
+	unchecked := m.selectUncheckedMutations(group.mutations, prewrite.GetCheckedIndex(), pending)
+	if result, err := checkVersions(m.batch, group, unchecked, pending); err != nil || result.Status != StatusOK {
 		return result, err
 	}
 	m.region.mutex.Lock()
@@ -134,8 +145,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	return Result{}, group.writeRecord(m.batch.Batch)
 }
 
-// selectUncheckedMutations returns the mutations whose keys may have been written after checkedIndex.
-func (m *machine) selectUncheckedMutations(mutations MutationList, checkedIndex uint64) MutationList {
+// selectUncheckedMutations returns the mutations whose keys may have been written after checkedIndex,
+// or have pending increments, which the leader's check ignores.
+func (m *machine) selectUncheckedMutations(mutations MutationList, checkedIndex uint64, pending pendingDeltas) MutationList {
 	recent := &m.region.recentWrites
 	if !recent.isComplete(checkedIndex) {
 		return mutations
@@ -143,17 +155,18 @@ func (m *machine) selectUncheckedMutations(mutations MutationList, checkedIndex 
 	var buffer [64]uint64
 	hashes := recent.getHashesSince(buffer[:0], checkedIndex)
 	recent.forgetThrough(checkedIndex - min(checkedIndex, recentWriteSlack))
-	if len(hashes) == 0 {
+	if len(hashes) == 0 && len(pending) == 0 {
 		return MutationList{}
 	}
 	return mutations.filter(func(i int) bool {
-		_, isWritten := slices.BinarySearch(hashes, m.engine.hashKey(mutations.getKey(i)))
-		return isWritten
+		key := mutations.getKey(i)
+		_, isWritten := slices.BinarySearch(hashes, m.engine.hashKey(key))
+		return isWritten || pending[string(key)] != nil
 	})
 }
 
 // checkVersions tests whether the outcome record and the versions permit the group's transaction to lock mutations.
-func checkVersions(reader pebble.Reader, group *lockGroup, mutations MutationList) (result Result, err error) {
+func checkVersions(reader pebble.Reader, group *lockGroup, mutations MutationList, pending pendingDeltas) (result Result, err error) {
 	if mutations.Len() == 0 {
 		return Result{}, nil
 	}
@@ -167,95 +180,74 @@ func checkVersions(reader pebble.Reader, group *lockGroup, mutations MutationLis
 	if err != nil {
 		return Result{}, err
 	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
 	finder := newestVersionFinder{iterator: iterator, mutations: mutations}
-	for finder.advance() {
-		mutation := mutations.Get(finder.index)
-		_, commitTS := decodeStorageKey(iterator.Key())
-		stored, err := iterator.ValueAndErr()
+	defer func() { err = errors.Join(err, finder.err, iterator.Close()) }()
+	for i := range mutations.Len() {
+		mutation := mutations.Get(i)
 		switch {
-		case err != nil:
-			return Result{}, err
-		case mutation.MustNotExist && !isDeletion(stored):
-			return Result{Status: StatusDuplicateKey, Key: mutation.Key}, nil
-		case commitTS > group.StartTS:
-			return Result{Status: StatusWriteConflict, Key: mutation.Key}, nil
+		case finder.seek(i):
+			result, err = checkNewestVersion(iterator, group.StartTS, mutation, pending)
+		case mutation.Kind == KindIncrement:
+			result.Status = StatusMissingRow
+		}
+		if err != nil || result.Status != StatusOK {
+			result.Key = mutation.Key
+			break
 		}
 	}
-	return Result{}, nil
+	return result, err
 }
 
-// newestVersionFinder positions an iterator on the newest version of each key of a list that has one.
+// checkNewestVersion tests a mutation against the newest version of its key, which the iterator is on.
+func checkNewestVersion(iterator *pebble.Iterator, startTS protocol.Timestamp, mutation Mutation, pending pendingDeltas) (Result, error) {
+	_, commitTS := decodeStorageKey(iterator.Key())
+	stored, err := iterator.ValueAndErr()
+	switch {
+	case err != nil:
+		return Result{}, err
+	case mutation.Kind == KindIncrement:
+		return checkIncrement(iterator, stored, startTS, mutation.Value, pending[string(mutation.Key)])
+	case mutation.MustNotExist && !isDeletion(stored):
+		return Result{Status: StatusDuplicateKey}, nil
+	case commitTS > startTS:
+		return Result{Status: StatusWriteConflict}, nil
+	default:
+		return Result{}, nil
+	}
+}
+
+// newestVersionFinder positions an iterator on the newest version of each key of a list, in order.
 type newestVersionFinder struct {
 	iterator  *pebble.Iterator
 	mutations MutationList
-	// index is the mutation that the iterator is on; nextIndex is the first that is not yet examined.
-	index, nextIndex int
-	rangeSeekCount   int
-	seekKey          []byte
+	// gapEnd is the index of the first mutation that the last range seek has not ruled out.
+	gapEnd         int
+	rangeSeekCount int
+	seekKey        []byte
+	err            error
 }
 
 // minKeysPerRangeSeek is how many keys a range seek must rule out on average to beat the bloom filters.
 const minKeysPerRangeSeek = 8
 
-func (f *newestVersionFinder) advance() bool {
-	for f.nextIndex < f.mutations.Len() && f.iterator.Error() == nil {
-		f.index = f.nextIndex
-		f.nextIndex++
-		key := f.mutations.getKey(f.index)
-		f.seekKey = versionKeyspace.appendKey(f.seekKey[:0], key, protocol.MaxTimestamp)
-		// Bulk loads mostly fill gaps in the key space, and one range seek rules out a whole gap.
-		if f.mutations.Len() <= maxIndexedGroupSize || (f.rangeSeekCount-minKeysPerRangeSeek)*minKeysPerRangeSeek > f.index {
-			if f.iterator.SeekPrefixGE(f.seekKey) {
-				return true
-			}
-			continue
-		}
-		f.rangeSeekCount++
-		if !f.iterator.SeekGE(f.seekKey) {
-			return false
-		}
-		storedKey, _ := decodeStorageKey(f.iterator.Key())
-		if bytes.Equal(storedKey, key) {
-			return true
-		}
-		f.nextIndex = f.mutations.search(storedKey)
+// seek reports whether the key of the mutation at index has a version.
+func (f *newestVersionFinder) seek(index int) bool {
+	if index < f.gapEnd {
+		return false
 	}
-	return false
-}
-
-// LockHolder is a transaction that holds locks in a region.
-type LockHolder struct {
-	Transaction
-	RegionID protocol.RegionID
-}
-
-// ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a
-// lock whose own expiry is at or before currentTS. Only the primary lock's expiry is authoritative.
-func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected func(protocol.RegionID) bool) []LockHolder {
-	var holders []LockHolder
-	isExpired := func(group *lockGroup) bool { return protocol.Timestamp(group.expiryTS.Load()) <= currentTS }
-	for _, candidate := range e.listRegions() {
-		previousCount := len(holders)
-		candidate.mutex.RLock()
-		for _, groups := range candidate.locks.groups {
-			if slices.ContainsFunc(groups, isExpired) {
-				holders = append(holders, LockHolder{Transaction: groups[0].Transaction, RegionID: candidate.RegionID})
-			}
-		}
-		candidate.mutex.RUnlock()
-		if len(holders) > previousCount && !isSelected(candidate.RegionID) {
-			holders = holders[:previousCount]
-		}
+	defer func() { f.err = cmp.Or(f.err, f.iterator.Error()) }() // The next seek would clear it.
+	key := f.mutations.getKey(index)
+	f.seekKey = versionKeyspace.appendKey(f.seekKey[:0], key, protocol.MaxTimestamp)
+	// Bulk loads mostly fill gaps in the key space, and one range seek rules out a whole gap.
+	if f.mutations.Len() <= maxIndexedGroupSize || (f.rangeSeekCount-minKeysPerRangeSeek)*minKeysPerRangeSeek > index {
+		return f.iterator.SeekPrefixGE(f.seekKey)
 	}
-	return holders
-}
-
-// HasLocks reports whether any region holds a lock.
-func (e *Engine) HasLocks() bool {
-	return slices.ContainsFunc(e.listRegions(), func(candidate *region) bool {
-		candidate.mutex.RLock()
-		defer candidate.mutex.RUnlock()
-		return !candidate.locks.isEmpty()
-	})
+	f.rangeSeekCount++
+	if !f.iterator.SeekGE(f.seekKey) {
+		f.gapEnd = f.mutations.Len()
+		return false
+	}
+	storedKey, _ := decodeStorageKey(f.iterator.Key())
+	f.gapEnd = f.mutations.search(storedKey)
+	return bytes.Equal(storedKey, key)
 }

@@ -99,3 +99,15 @@ func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 		visit(run.group.Transaction)
 	}
 }
+
+// HasExclusiveLock reports whether a put or a deletion is among the view's locks.
+func (v *View) HasExclusiveLock() bool {
+	for _, run := range v.locks {
+		for i := run.from; i < run.to; i++ {
+			if run.group.mutations.Get(i).Kind != KindIncrement {
+				return true
+			}
+		}
+	}
+	return false
+}

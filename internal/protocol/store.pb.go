@@ -34,7 +34,7 @@ const (
 	CommandStatus_COMMAND_STATUS_BELOW_SAFE_POINT CommandStatus = 4
 	// Another transaction holds a lock on the key.
 	CommandStatus_COMMAND_STATUS_LOCKED CommandStatus = 5
-	// The key has a version that committed after start_ts, or the row to increment is absent.
+	// The key has a version that committed after start_ts.
 	CommandStatus_COMMAND_STATUS_WRITE_CONFLICT CommandStatus = 6
 	CommandStatus_COMMAND_STATUS_DUPLICATE_KEY  CommandStatus = 7
 	// An increment could overflow a column.
@@ -43,6 +43,8 @@ const (
 	CommandStatus_COMMAND_STATUS_INCOMPLETE CommandStatus = 9
 	// The command is malformed or names a key outside the region.
 	CommandStatus_COMMAND_STATUS_INVALID CommandStatus = 10
+	// The key of an increment has no row.
+	CommandStatus_COMMAND_STATUS_MISSING_ROW CommandStatus = 11
 )
 
 // Enum value maps for CommandStatus.
@@ -59,6 +61,7 @@ var (
 		8:  "COMMAND_STATUS_OVERFLOW",
 		9:  "COMMAND_STATUS_INCOMPLETE",
 		10: "COMMAND_STATUS_INVALID",
+		11: "COMMAND_STATUS_MISSING_ROW",
 	}
 	CommandStatus_value = map[string]int32{
 		"COMMAND_STATUS_OK":               0,
@@ -72,6 +75,7 @@ var (
 		"COMMAND_STATUS_OVERFLOW":         8,
 		"COMMAND_STATUS_INCOMPLETE":       9,
 		"COMMAND_STATUS_INVALID":          10,
+		"COMMAND_STATUS_MISSING_ROW":      11,
 	}
 )
 
@@ -1219,6 +1223,96 @@ func (x *RowsResponse) GetIsTooOld() bool {
 	return false
 }
 
+// ProbeRequest asks a leader, without a read barrier, which keys have a row that no put or delete has locked.
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_store_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ProbeRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type ProbeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key. False also if the store does not lead the key's region.
+	IsPresent     []bool `protobuf:"varint,1,rep,packed,name=is_present,json=isPresent,proto3" json:"is_present,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_store_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ProbeResponse) GetIsPresent() []bool {
+	if x != nil {
+		return x.IsPresent
+	}
+	return nil
+}
+
 type OutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If 0, the store passes no read barrier, and PENDING says nothing about the commit timestamp.
@@ -1230,7 +1324,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1336,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1349,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1285,7 +1379,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1391,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1404,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1345,7 +1439,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1451,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1464,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1398,7 +1492,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1504,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1517,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1457,7 +1551,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1563,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1576,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1516,7 +1610,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1528,7 +1622,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1541,7 +1635,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1581,7 +1675,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1687,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1700,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -1695,7 +1789,12 @@ const file_store_proto_rawDesc = "" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"f\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"\"\n" +
+	"\fProbeRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\".\n" +
+	"\rProbeResponse\x12\x1d\n" +
+	"\n" +
+	"is_present\x18\x01 \x03(\bR\tisPresent\"f\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xa7\x01\n" +
@@ -1721,7 +1820,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"M\n" +
 	"\x16CollectGarbageResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xdd\x02\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xfd\x02\n" +
 	"\rCommandStatus\x12\x15\n" +
 	"\x11COMMAND_STATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16COMMAND_STATUS_PENDING\x10\x01\x12\x1c\n" +
@@ -1734,7 +1833,8 @@ const file_store_proto_rawDesc = "" +
 	"\x17COMMAND_STATUS_OVERFLOW\x10\b\x12\x1d\n" +
 	"\x19COMMAND_STATUS_INCOMPLETE\x10\t\x12\x1a\n" +
 	"\x16COMMAND_STATUS_INVALID\x10\n" +
-	"B\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x12\x1e\n" +
+	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\vB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -1749,7 +1849,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -1770,24 +1870,26 @@ var file_store_proto_goTypes = []any{
 	(*ReadRejection)(nil),          // 16: tessel.ReadRejection
 	(*RowsRequest)(nil),            // 17: tessel.RowsRequest
 	(*RowsResponse)(nil),           // 18: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 19: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 20: tessel.OutcomesResponse
-	(*LocksRequest)(nil),           // 21: tessel.LocksRequest
-	(*LockInfo)(nil),               // 22: tessel.LockInfo
-	(*LocksResponse)(nil),          // 23: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 24: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 25: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 26: tessel.Span
-	(*RegionError)(nil),            // 27: tessel.RegionError
-	(*RegionRoute)(nil),            // 28: tessel.RegionRoute
-	(ReplicaRead)(0),               // 29: tessel.ReplicaRead
+	(*ProbeRequest)(nil),           // 19: tessel.ProbeRequest
+	(*ProbeResponse)(nil),          // 20: tessel.ProbeResponse
+	(*OutcomesRequest)(nil),        // 21: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 22: tessel.OutcomesResponse
+	(*LocksRequest)(nil),           // 23: tessel.LocksRequest
+	(*LockInfo)(nil),               // 24: tessel.LockInfo
+	(*LocksResponse)(nil),          // 25: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 26: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 27: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 28: tessel.Span
+	(*RegionError)(nil),            // 29: tessel.RegionError
+	(*RegionRoute)(nil),            // 30: tessel.RegionRoute
+	(ReplicaRead)(0),               // 31: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
 	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	26, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	28, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -1795,24 +1897,24 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
 	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	27, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	29, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	26, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
+	28, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
 	11, // 15: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	10, // 16: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	26, // 17: tessel.ReadRejection.spans:type_name -> tessel.Span
-	28, // 18: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	29, // 19: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	26, // 20: tessel.RowsRequest.spans:type_name -> tessel.Span
+	28, // 17: tessel.ReadRejection.spans:type_name -> tessel.Span
+	30, // 18: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	31, // 19: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	28, // 20: tessel.RowsRequest.spans:type_name -> tessel.Span
 	16, // 21: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
 	1,  // 22: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
 	0,  // 23: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
 	16, // 24: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	26, // 25: tessel.LocksRequest.spans:type_name -> tessel.Span
-	22, // 26: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	28, // 25: tessel.LocksRequest.spans:type_name -> tessel.Span
+	24, // 26: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
 	16, // 27: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	26, // 28: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	26, // 29: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	28, // 28: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	28, // 29: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
 	16, // 30: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
 	31, // [31:31] is the sub-list for method output_type
 	31, // [31:31] is the sub-list for method input_type
@@ -1841,7 +1943,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -67,6 +67,29 @@ func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsReques
 	return response, nil
 }
 
+func (s *Store) handleProbeRows(_ context.Context, request *protocol.ProbeRequest) (*protocol.ProbeResponse, error) {
+	spans := make([]mvcc.RegionSpan, len(request.GetKeys()))
+	for i, key := range request.GetKeys() {
+		if replica := s.host.FindReplica(key); replica != nil && replica.Status().IsLeader {
+			spans[i] = mvcc.RegionSpan{RegionID: replica.Region().ID(), Span: keys.PointSpan(key)}
+		}
+	}
+	snapshot, err := s.rows.NewSnapshot(protocol.MaxTimestamp, spans)
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.ProbeResponse{IsPresent: make([]bool, len(spans))}
+	var iterator mvcc.Iterator
+	for i := range snapshot.Views {
+		if view := &snapshot.Views[i]; !view.IsRejected && !view.HasExclusiveLock() {
+			iterator.Reset(view, view.Span, nil, false)
+			response.IsPresent[i] = iterator.Next()
+			err = errors.Join(err, iterator.Err())
+		}
+	}
+	return response, errors.Join(err, iterator.Close(), snapshot.Close())
+}
+
 func (s *Store) handleListLocks(ctx context.Context, request *protocol.LocksRequest) (*protocol.LocksResponse, error) {
 	spans, err := decodeSpans(request.GetSpans())
 	if err != nil {

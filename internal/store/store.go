@@ -97,6 +97,7 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWrite)
 	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
+	protocol.StoreProbeRows.Handle(config.Server, s.handleProbeRows)
 	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)

@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
+	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
@@ -22,6 +23,7 @@ type Client struct {
 
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
+	groupQueue  chan *groupMember
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -31,9 +33,16 @@ type Client struct {
 
 // NewClient returns a client, which must be closed before meta and router.
 func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger) *Client {
-	client := &Client{meta: meta, router: router, logger: logger, secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount)}
+	client := &Client{
+		meta:        meta,
+		router:      router,
+		logger:      logger,
+		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
+		groupQueue:  make(chan *groupMember, maxQueuedCommits),
+	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
+	client.goroutines.Go(client.formGroups)
 	return client
 }
 
@@ -63,14 +72,14 @@ func (c *Client) BeginAt(readTS protocol.Timestamp) (*Transaction, error) {
 	if err != nil {
 		return nil, &SnapshotTooOldError{Timestamp: readTS}
 	}
-	return &Transaction{client: c, startTS: readTS, hold: hold}, nil
+	return &Transaction{client: c, attempt: attempt{startTS: readTS}, hold: hold}, nil
 }
 
 // BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until
 // the older reruns on the contended key have finished, and the attempt keeps the first one's priority.
 // So every transaction on a contended key commits after a bounded number of others.
 func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Transaction, error) {
-	if conflict.Key != nil {
+	if conflict.Key != nil && conflict.status != mvcc.StatusMissingRow {
 		request := &protocol.ReserveRequest{Key: conflict.Key, Priority: uint64(conflict.priority)}
 		err := routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{conflict.Key}, getKey,
 			func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {

@@ -29,7 +29,7 @@ const (
 )
 
 // BeforeCommit runs when all locks are in place. The transaction will commit at oracleCommitTS or
-// later. An error rolls it back.
+// later. An error rolls it back. It may run more than once, on any goroutine.
 type BeforeCommit func(ctx context.Context, oracleCommitTS protocol.Timestamp) error
 
 // Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
@@ -42,7 +42,19 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (pr
 	if !t.HasWrites() {
 		return 0, nil
 	}
-	return t.client.newCommitter(t.startTS, t.priority, t.startTime, t.buffer.mutations.Items()).run(ctx, beforeCommit)
+	mutations := t.buffer.mutations.Items()
+	if t.hasRead.Load() || slices.ContainsFunc(mutations, dependsOnSnapshot) {
+		return t.commitOnSnapshot(ctx, mutations, beforeCommit)
+	}
+	return t.commitWriteOnly(ctx, mutations, beforeCommit)
+}
+
+// commitOnSnapshot commits with exclusive locks, unless a key was written after the snapshot.
+func (t *Transaction) commitOnSnapshot(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	if err := t.convertIncrements(ctx, mutations); err != nil {
+		return 0, err
+	}
+	return t.client.newCommitter(t.attempt, mutations).run(ctx, beforeCommit)
 }
 
 // committer runs the two-phase commit of one transaction.
@@ -51,20 +63,22 @@ type committer struct {
 	client    *Client
 	priority  protocol.Timestamp
 	startTime time.Time
+	// prewriteTimeout, if not 0, bounds the prewrite of the first chunk.
+	prewriteTimeout time.Duration
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
 }
 
-func (c *Client) newCommitter(startTS, priority protocol.Timestamp, startTime time.Time, mutations []mvcc.Mutation) *committer {
+func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *committer {
 	chunks := cutChunks(mutations)
 	// An inserted row is rarely contended, so the primary's lock and outcome stay clear of hot keys.
 	primaryIndex := max(slices.IndexFunc(chunks[0], func(mutation mvcc.Mutation) bool { return mutation.MustNotExist }), 0)
 	return &committer{
-		Transaction: mvcc.Transaction{StartTS: startTS, PrimaryKey: mutations[primaryIndex].Key},
+		Transaction: mvcc.Transaction{StartTS: current.startTS, PrimaryKey: mutations[primaryIndex].Key},
 		client:      c,
-		priority:    priority,
-		startTime:   startTime,
+		priority:    current.priority,
+		startTime:   current.startTime,
 		mutations:   mutations,
 		chunks:      chunks,
 	}
@@ -120,7 +134,12 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 // timestamp could pass a key whose lock is still on its way.
 func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
-	if err := c.prewrite(ctx, c.chunks[0]); err != nil {
+	firstCtx, cancel := ctx, func() {}
+	if c.prewriteTimeout != 0 {
+		firstCtx, cancel = context.WithTimeout(ctx, c.prewriteTimeout)
+	}
+	defer cancel()
+	if err := c.prewrite(firstCtx, c.chunks[0]); err != nil {
 		return 0, err
 	}
 	if len(c.chunks) > 1 {
@@ -176,8 +195,8 @@ func (c *committer) acceptPrewrite(_ *routing.Region, _ []mvcc.Mutation, result 
 	switch result.GetStatus() {
 	case mvcc.StatusOK:
 		return nil
-	case mvcc.StatusLocked, mvcc.StatusWriteConflict, mvcc.StatusRolledBack:
-		return &ConflictError{Key: result.GetKey(), priority: c.priority}
+	case mvcc.StatusLocked, mvcc.StatusWriteConflict, mvcc.StatusRolledBack, mvcc.StatusMissingRow, mvcc.StatusOverflow:
+		return &ConflictError{Key: result.GetKey(), priority: c.priority, status: result.GetStatus()}
 	case mvcc.StatusDuplicateKey:
 		return &DuplicateKeyError{Key: result.GetKey()}
 	case mvcc.StatusBelowSafePoint:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tessel/internal/keys"
+	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
 
@@ -21,11 +22,15 @@ type ConflictError struct {
 	Key keys.Key
 
 	priority protocol.Timestamp
+	status   mvcc.Status
 }
 
 func (e *ConflictError) Error() string {
 	if e.Key == nil {
 		return "the transaction was rolled back because its locks expired before it could commit"
+	}
+	if e.status == mvcc.StatusMissingRow {
+		return "the row to increment, at key " + keys.Format(e.Key) + ", does not exist"
 	}
 	return "a concurrent transaction has written or locked key " + keys.Format(e.Key)
 }

@@ -37,7 +37,7 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 		}.send(ctx, c.client.router, c.mutations))
 		return
 	}
-	remaining := c.mutations[:0]
+	remaining := make([]mvcc.Mutation, 0, len(c.mutations))
 	for _, mutation := range c.mutations {
 		if !resolvedSpan.ContainsKey(mutation.Key) {
 			remaining = append(remaining, mutation)

@@ -1,9 +1,8 @@
 package txn
 
 import (
-	"bytes"
 	"context"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/keys"
@@ -18,15 +17,22 @@ type Transaction struct {
 	// ReplicaRead selects the replicas that serve Get, BatchGet and Scan.
 	ReplicaRead protocol.ReplicaRead
 
-	client  *Client
+	attempt
+	client *Client
+	hold   metaclient.Hold
+	buffer writeBuffer
+	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
+	hasRead    atomic.Bool
+	isFinished bool
+}
+
+// attempt is the timestamps of one attempt to commit.
+type attempt struct {
 	startTS protocol.Timestamp
 	// priority is the start_ts of the first attempt, or 0 if the transaction is read-only.
 	priority protocol.Timestamp
 	// startTime is when startTS arrived from the oracle, on this node's monotonic clock.
-	startTime  time.Time
-	hold       metaclient.Hold
-	buffer     writeBuffer
-	isFinished bool
+	startTime time.Time
 }
 
 // Row is a key and its value.
@@ -58,30 +64,44 @@ func (t *Transaction) Get(ctx context.Context, key keys.Key) ([]byte, error) {
 
 // BatchGet is Get for keys in any order, with one request per store. The caller must not modify the values.
 func (t *Transaction) BatchGet(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
-	values := make([][]byte, len(rowKeys))
+	t.hasRead.Store(true)
+	return t.Peek(ctx, rowKeys)
+}
+
+// Peek is BatchGet for a caller that uses the result only to report early an error that Commit would
+// report too, such as a duplicate key. It does not count as a read in the sense of Increment.
+func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	var spans []keys.Span
 	for _, key := range rowKeys {
-		if _, isBuffered := t.buffer.get(key); !isBuffered {
+		if mutation, isBuffered := t.buffer.get(key); !isBuffered || mutation.Kind == mvcc.KindIncrement {
 			spans = append(spans, keys.PointSpan(key))
 		}
 	}
 	rows, err := t.readRows(ctx, spans)
+	values := make([][]byte, len(rowKeys))
+	for i := 0; i < len(rowKeys) && err == nil; i++ {
+		switch mutation, isBuffered := t.buffer.get(rowKeys[i]); {
+		case !isBuffered:
+			values[i] = findValue(rows, rowKeys[i])
+		case mutation.Kind == mvcc.KindPut:
+			values[i] = mutation.Value
+		case mutation.Kind == mvcc.KindIncrement:
+			values[i], err = t.addDeltas(findValue(rows, rowKeys[i]), mutation)
+		}
+	}
 	if err != nil {
 		return nil, err
-	}
-	for i, key := range rowKeys {
-		if mutation, isBuffered := t.buffer.get(key); isBuffered {
-			if mutation.Kind == mvcc.KindPut {
-				values[i] = mutation.Value
-			}
-		} else if index, isFound := slices.BinarySearchFunc(rows, key, compareRowKey); isFound {
-			values[i] = rows[index].Value
-		}
 	}
 	return values, nil
 }
 
-func compareRowKey(row mvcc.Patch, key keys.Key) int { return bytes.Compare(row.Key, key) }
+// findValue returns the value of key in the sorted rows, or nil.
+func findValue(rows []mvcc.Patch, key keys.Key) []byte {
+	if found := mvcc.SelectPatches(rows, keys.PointSpan(key)); len(found) > 0 {
+		return found[0].Value
+	}
+	return nil
+}
 
 // Scan returns all rows of span in key order. It holds them in memory, so it suits small spans.
 func (t *Transaction) Scan(ctx context.Context, span keys.Span) ([]Row, error) {
@@ -103,9 +123,15 @@ func (t *Transaction) Scan(ctx context.Context, span keys.Span) ([]Row, error) {
 }
 
 // GetPatches returns the transaction's writes in span. Later writes do not change the result.
-func (t *Transaction) GetPatches(_ context.Context, span keys.Span) ([]mvcc.Patch, error) {
+// It counts as a read of span, so a caller that reads through the stores itself must always call it.
+func (t *Transaction) GetPatches(ctx context.Context, span keys.Span) ([]mvcc.Patch, error) {
+	t.hasRead.Store(true)
+	mutations := t.buffer.listMutations(span)
+	if err := t.convertIncrements(ctx, mutations); err != nil {
+		return nil, err
+	}
 	var patches []mvcc.Patch
-	for _, mutation := range t.buffer.listMutations(span) {
+	for _, mutation := range mutations {
 		patches = append(patches, mvcc.Patch{Key: mutation.Key, Value: mutation.Value, IsDeleted: mutation.Kind == mvcc.KindDelete})
 	}
 	return patches, nil
@@ -117,7 +143,7 @@ func (t *Transaction) Put(key keys.Key, value []byte) error {
 }
 
 // Insert is Put for a key that must have no row. It returns a *DuplicateKeyError if the transaction has
-// written one. If another transaction has, Commit returns that error; a Get before Insert finds it earlier.
+// written one. If another transaction has, Commit returns that error; a Peek before Insert finds it earlier.
 func (t *Transaction) Insert(key keys.Key, value []byte) error {
 	return t.write(mvcc.Mutation{Key: key, Value: value, Kind: mvcc.KindPut, MustNotExist: true})
 }
