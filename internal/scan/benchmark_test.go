@@ -1,0 +1,181 @@
+package scan
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/segment"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const (
+	paymentRowCount = 1 << 20
+	paymentPeriod   = int64(30 * 24 * time.Hour / time.Microsecond)
+)
+
+// The ordinals of the payments table.
+const (
+	merchantColumn = iota
+	timeColumn
+	idColumn
+	accountColumn
+	amountColumn
+	feeColumn
+	currencyColumn
+	channelColumn
+	countryColumn
+	riskColumn
+	referenceColumn
+)
+
+// payments is a table that resembles a ledger's transfers.
+type payments struct {
+	*fixture
+	table  *schema.Table
+	random *rand.Rand
+	lastTS protocol.Timestamp
+	// rows is a sample of the loaded rows.
+	rows [][]types.Datum
+}
+
+func loadPayments(b *testing.B) *payments {
+	p := &payments{
+		fixture: newFixture(b, segment.Config{MemoryLimit: 4 << 30}),
+		table:   &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{merchantColumn, timeColumn, idColumn}},
+		random:  rand.New(rand.NewPCG(1, 1)),
+	}
+	for _, columnType := range []types.Type{
+		types.Int8, types.TimestampTZ, types.Int8, types.Int8, types.Int8, types.NumericType,
+		types.Text, types.Text, types.Text, types.Int2, types.Text,
+	} {
+		p.table.AddColumn(schema.Column{Type: columnType})
+	}
+	for range paymentRowCount / vector.BatchSize {
+		rows := make([][]types.Datum, vector.BatchSize)
+		for i := range rows {
+			rows[i] = p.generateRow()
+		}
+		p.lastTS += 2
+		p.writeRows(p.table, p.lastTS, rows)
+		p.rows = append(p.rows, rows[:len(rows)/8]...)
+	}
+	require.NoError(b, p.db.Compact(b.Context(), nil, []byte{0xff}, true))
+	return p
+}
+
+func (p *payments) generateRow() []types.Datum {
+	pickText := func(count int) types.Datum { return types.NewString(fmt.Sprint("value", p.random.IntN(count))) }
+	amount := int64(3000 * math.Exp(1.2*p.random.NormFloat64()))
+	return []types.Datum{
+		types.NewInt(int64(math.Exp(6 * p.random.Float64()))), types.NewInt(p.random.Int64N(paymentPeriod)),
+		types.NewInt(p.random.Int64N(20e6)), types.NewInt(p.random.Int64N(2e6)), types.NewInt(amount),
+		types.NewNumeric(types.NumericFromFixed(amount*290, 4)), pickText(4), pickText(5), pickText(40),
+		types.NewInt(min(int64(25*p.random.ExpFloat64()), 100)),
+		types.NewString(fmt.Sprintf("%016x%08x", p.random.Uint64(), p.random.Uint32())),
+	}
+}
+
+// generateChanges returns equal numbers of random inserts, updates and deletes.
+func (p *payments) generateChanges(count int) []mvcc.Mutation {
+	codec, mutations := rowcodec.New(p.table), make([]mvcc.Mutation, count)
+	for i := range mutations {
+		row := p.generateRow()
+		if i%3 != 0 {
+			copy(row[:idColumn+1], p.rows[i])
+		}
+		mutations[i] = mvcc.Mutation{Key: codec.AppendKey(nil, row), Value: codec.AppendValue(nil, row)}
+		if i%3 == 2 {
+			mutations[i].Kind, mutations[i].Value = mvcc.KindDelete, nil
+		}
+	}
+	return mutations
+}
+
+func (p *payments) buildSegments() {
+	p.segments.InvalidateSpan(keys.FullSpan())
+	p.segments.OpenTable(p.table)
+	for previous := p.getMetric("build_seconds_total"); p.getMetric("build_seconds_total") == previous; {
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (p *payments) listScans() map[string]Options {
+	newOptions := func(columns []int, filters ...*expr.Expr) Options {
+		return Options{Table: p.table, Columns: columns, Filter: expr.NewAnd(filters...), Environment: &expr.Environment{}}
+	}
+	isAtLeast := func(ordinal int, value int64) *expr.Expr {
+		columnType := p.table.Columns[ordinal].Type
+		return expr.NewCompare(expr.GreaterOrEqual, expr.NewColumn(ordinal, columnType), expr.NewConstant(types.NewInt(value), columnType))
+	}
+	return map[string]Options{
+		"recent": newOptions([]int{currencyColumn, amountColumn}, isAtLeast(timeColumn, paymentPeriod/2)),
+		"risky": newOptions([]int{channelColumn, countryColumn, amountColumn, riskColumn},
+			isAtLeast(riskColumn, 40), isAtLeast(amountColumn, 3000)),
+	}
+}
+
+func (p *payments) benchmarkScans(b *testing.B, source string, segments *segment.Store) {
+	for name, options := range p.listScans() {
+		options.Segments = segments
+		b.Run(source+"/"+name, func(b *testing.B) {
+			views, release := p.takeViews(keys.TableSpan(p.table.ID), func() protocol.Timestamp { return p.lastTS })
+			defer release()
+			for b.Loop() {
+				_, err := runScan(options, views, nil, func(*vector.Batch) (bool, error) { return false, nil })
+				require.NoError(b, err)
+			}
+			b.ReportMetric(float64(b.N)*paymentRowCount/b.Elapsed().Seconds()/1e6, "Mrows/s")
+		})
+	}
+}
+
+// BenchmarkScan measures one core. The changes are first committed but locked, so
+// each scan locates and decodes them again, and then in the overlay.
+func BenchmarkScan(b *testing.B) {
+	p := loadPayments(b)
+	p.benchmarkScans(b, "row_store", nil)
+	for _, percent := range []float64{0, 0.1, 1, 10} {
+		p.buildSegments()
+		if percent == 0 {
+			b.Logf("%.1f bytes/row; built at %.0f ns/row", p.getMetric("base_bytes")/paymentRowCount, 1e9*p.getMetric("build_seconds_total")/paymentRowCount)
+			p.benchmarkScans(b, "unchanged", p.segments)
+			continue
+		}
+		p.lastTS += 2
+		require.True(b, p.prewrite(p.lastTS-1, p.generateChanges(int(percent/100*paymentRowCount))))
+		p.commitTimestamps[p.lastTS-1] = p.lastTS
+		p.benchmarkScans(b, fmt.Sprintf("patches=%v%%", percent), p.segments)
+		p.resolve(p.lastTS - 1)
+		time.Sleep(time.Second)
+		p.benchmarkScans(b, fmt.Sprintf("overlay=%v%%", percent), p.segments)
+	}
+}
+
+// BenchmarkMaintenance measures the background work that one change causes.
+func BenchmarkMaintenance(b *testing.B) {
+	const changeCount = paymentRowCount / 50
+	p := loadPayments(b)
+	p.buildSegments()
+	for b.Loop() {
+		p.lastTS = p.lastTS.Add(2 * time.Second)
+		require.True(b, p.prewrite(p.lastTS-1, p.generateChanges(changeCount)))
+		p.commitTimestamps[p.lastTS-1] = p.lastTS
+		p.resolve(p.lastTS - 1)
+		time.Sleep(300 * time.Millisecond)
+	}
+	b.ReportMetric(1e9*p.getMetric("index_seconds_total")/float64(b.N*changeCount), "index-ns/change")
+	b.ReportMetric(1e9*p.getMetric("rebuild_seconds_total")/float64(b.N*changeCount), "rebuild-ns/change")
+	b.ReportMetric(1e9*p.getMetric("rebuild_seconds_total")/max(p.getMetric("rebuilt_rows_total"), 1), "rebuild-ns/row")
+}
