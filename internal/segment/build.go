@@ -127,15 +127,17 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, placeholder *Se
 		if err := iterator.Err(); err != nil {
 			return placeholder, err
 		}
-		span := placeholder.span
+		built := t.newSegment(decoder.RowCount(), iterator.MaxCommitTS(), view.GetSequence())
+		for ordinal, values := range decoder.Finish().Columns {
+			built.encodeColumn(&w.encoder, ordinal, values)
+		}
+		built.finishBase()
+		built.span = placeholder.span
+		replacements := []*Segment{built}
 		var rest *Segment
 		if hasRow {
-			span.End = bytes.Clone(iterator.Key())
-			rest = t.newPlaceholder(keys.Span{Start: span.End, End: view.Span.End})
-		}
-		replacements := []*Segment{t.newSegment(&w.encoder, span, iterator.MaxCommitTS(), decoder.Finish())}
-		replacements[0].sourceSequence = view.GetSequence()
-		if rest != nil {
+			built.span.End = bytes.Clone(iterator.Key())
+			rest = t.newPlaceholder(keys.Span{Start: built.span.End, End: view.Span.End})
 			replacements = append(replacements, rest)
 		}
 		if !t.replaceSegment(placeholder, replacements, 0) {

@@ -3,6 +3,7 @@ package segment
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"tessel/internal/segment/kernel"
 	"tessel/internal/types"
@@ -21,7 +22,7 @@ type columnEncoder struct {
 	codes             map[string]int64
 }
 
-// encode fills c from the flat vector values.
+// encode fills c from values, which are flat or have codes of shared.
 func (e *columnEncoder) encode(c *column, values *vector.Vector, shared *sharedDictionary) {
 	c.valueType, c.scale = values.Type, values.Scale
 	c.blocks = make([]block, (values.Length+blockSize-1)/blockSize)
@@ -85,34 +86,43 @@ func (e *columnEncoder) convertValues(c *column, values *vector.Vector, shared *
 // buildDictionary sets e.integers to the codes of values in the dictionary that it
 // returns. It returns nil if values repeat too rarely.
 func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDictionary) *dictionary {
-	maxPrivateCount := values.Length / minRowsPerEntry
-	entries := e.listDistinctValues(values, max(maxPrivateCount, min(values.Length/2, maxSharedEntryCount)))
-	if entries == nil {
-		return nil
-	}
-	if sharedCodes := shared.assignCodes(values.Type, entries); sharedCodes != nil {
-		for row, code := range e.integers {
-			e.integers[row] = sharedCodes[code]
+	if values.Dictionary != nil {
+		for row, code := range values.Codes {
+			e.integers[row] = int64(code)
 		}
 		return &shared.dictionary
 	}
-	if len(entries) > maxPrivateCount {
+	maxPrivateCount := values.Length / minRowsPerEntry
+	entries := e.listDistinctValues(values, max(maxPrivateCount, min(values.Length/2, maxSharedEntryCount)))
+	if entries.Length == 0 {
 		return nil
 	}
+	if sharedCodes, fits := shared.extendCodes(nil, entries); fits {
+		for row, code := range e.integers {
+			e.integers[row] = int64(sharedCodes[code])
+		}
+		return &shared.dictionary
+	}
+	if entries.Length > maxPrivateCount {
+		return nil
+	}
+	for i, text := range entries.Strings {
+		entries.Strings[i] = strings.Clone(text)
+	}
 	private := &dictionary{}
-	private.addEntries(values.Type, entries)
+	private.values.Store(entries)
 	return private
 }
 
-// listDistinctValues sets e.integers to indexes into its result. It returns nil
-// if there are more than maxCount distinct values.
-func (e *columnEncoder) listDistinctValues(values *vector.Vector, maxCount int) []types.Datum {
+// listDistinctValues sets e.integers to indexes into its result. The result is empty
+// if there are more than maxCount distinct values, or if the first rows suggest that.
+func (e *columnEncoder) listDistinctValues(values *vector.Vector, maxCount int) *vector.Vector {
+	const sampleSize, maxDistinctInSample = 1024, 1000
 	if e.codes == nil {
 		e.codes = map[string]int64{}
 	}
 	defer clear(e.codes)
-	var entries []types.Datum
-	nullCode := int64(-1)
+	entries, nullCode := vector.New(values.Type), int64(-1)
 	for row, text := range values.Strings {
 		isNull := values.Nulls != nil && values.Nulls[row]
 		code, isKnown := nullCode, nullCode >= 0
@@ -120,11 +130,11 @@ func (e *columnEncoder) listDistinctValues(values *vector.Vector, maxCount int) 
 			code, isKnown = e.codes[text]
 		}
 		if !isKnown {
-			if len(entries) == maxCount {
-				return nil
+			if entries.Length == maxCount || (row < sampleSize && entries.Length == maxDistinctInSample) {
+				return vector.New(values.Type)
 			}
-			code, entries = int64(len(entries)), append(entries, values.Get(row))
-			if isNull {
+			code = int64(entries.Length)
+			if entries.AppendDatum(values.Get(row)); isNull {
 				nullCode = code
 			} else {
 				e.codes[text] = code

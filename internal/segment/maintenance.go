@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/timeutil"
+	"tessel/internal/vector"
 )
 
 const (
@@ -47,7 +48,11 @@ type worker struct {
 	encoder columnEncoder
 	decoder blockDecoder
 	finder  keyFinder
+	// concatenation and merged hold one column during a rebuild.
+	concatenation, merged vector.Vector
 }
+
+var workerPool = sync.Pool{New: func() any { return new(worker) }}
 
 // runWorkers processes items on at most a quarter of the processors, until ctx ends.
 func runWorkers[T any](ctx context.Context, items []T, process func(w *worker, item T)) {
@@ -59,10 +64,11 @@ func runWorkers[T any](ctx context.Context, items []T, process func(w *worker, i
 	var group sync.WaitGroup
 	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkerCount, len(items)) {
 		group.Go(func() {
-			var w worker
+			w := workerPool.Get().(*worker)
+			defer workerPool.Put(w)
 			for item := range pending {
 				if ctx.Err() == nil {
-					process(&w, item)
+					process(w, item)
 				}
 			}
 		})

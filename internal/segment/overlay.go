@@ -6,6 +6,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
+	"tessel/internal/vector"
 )
 
 // noIndex stands for no entry or no row.
@@ -21,8 +22,17 @@ type overlay struct {
 	newestEntries map[string]int32
 	// decoder accumulates every column of the versions that are not deletions.
 	decoder *rowcodec.Decoder
+	// codedColumns repeats, as codes, the decoded columns that the base stores as
+	// codes of the shared dictionary. A column leaves it when a value does not fit.
+	codedColumns []codedColumn
 	// err is permanent: the overlay no longer matches the log.
 	err error
+}
+
+type codedColumn struct {
+	ordinal    int
+	dictionary *sharedDictionary
+	codes      []uint32
 }
 
 // overlayEntry is one version. It is what reads in [commitTS, endTS) see of its key.
@@ -46,15 +56,47 @@ func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
 // The caller holds the mutex.
 func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
 	if o.decoder == nil && len(versions) > 0 {
-		table := finder.segment.table
-		o.decoder, o.newestEntries = table.codec.NewDecoder(table.definition.ListOrdinals()), map[string]int32{}
+		o.initialize(finder.segment)
 	}
 	for o.err == nil && len(o.entries) < len(versions) {
 		if o.err = o.addEntry(&versions[len(o.entries)], finder); o.err == nil {
 			o.versions = versions[:len(o.entries)]
 		}
 	}
+	o.encodeNewRows()
 	return o.err
+}
+
+func (o *overlay) initialize(s *Segment) {
+	o.decoder, o.newestEntries = s.table.codec.NewDecoder(s.table.definition.ListOrdinals()), map[string]int32{}
+	for ordinal := range s.columns {
+		if s.hasSharedDictionary(ordinal) {
+			o.codedColumns = append(o.codedColumns, codedColumn{ordinal: ordinal, dictionary: &s.table.columns[ordinal].dictionary})
+		}
+	}
+}
+
+func (o *overlay) encodeNewRows() {
+	kept := o.codedColumns[:0]
+	for _, c := range o.codedColumns {
+		var fits bool
+		if c.codes, fits = c.dictionary.extendCodes(c.codes, o.decoder.Finish().Columns[c.ordinal]); fits {
+			kept = append(kept, c)
+		}
+	}
+	o.codedColumns = kept
+}
+
+// gatherColumn replaces output with the given decoded rows of one column.
+func (o *overlay) gatherColumn(ordinal int, rows []uint32, output *vector.Vector) {
+	values := o.decoder.Finish().Columns[ordinal]
+	for _, c := range o.codedColumns {
+		if c.ordinal == ordinal {
+			output.Gather(&vector.Vector{Type: values.Type, Length: len(c.codes), Codes: c.codes, Dictionary: c.dictionary.getValues()}, rows)
+			return
+		}
+	}
+	output.Gather(values, rows)
 }
 
 func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {

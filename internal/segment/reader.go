@@ -130,9 +130,8 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 			r.rows = append(r.rows, uint32(entry.decodedRow))
 		}
 	}
-	decoded := o.decoder.Finish()
 	for i, ordinal := range r.ordinals {
-		r.overlayRows.Columns[i].Gather(decoded.Columns[ordinal], r.rows)
+		o.gatherColumn(ordinal, r.rows, r.overlayRows.Columns[i])
 	}
 	r.overlayRows.RowCount = len(r.rows)
 	return nil

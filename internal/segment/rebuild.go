@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"slices"
 
-	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/segment/kernel"
@@ -63,40 +62,56 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	if err != nil {
 		return err
 	}
-	rows := plan.overlayRows
-	sizeBytes := s.sumColumnSizes() + int(rows.MemorySize())
-	var concatenation, decoded vector.Vector
-	var selection kernel.Selection
-	for ordinal, c := range columns {
-		concatenation.Reset(c.valueType)
-		for i := range c.blocks {
-			selection = kernel.SelectRange(selection, 0, min(blockSize, s.rowCount-i*blockSize))
-			w.decoder.decode(c, &c.blocks[i], selection, &decoded)
-			concatenation.Append(&decoded)
-		}
-		concatenation.Append(rows.Columns[ordinal])
-		rows.Columns[ordinal].Gather(&concatenation, plan.order)
-	}
-	rows.RowCount = len(plan.order)
-
 	// Rounding to the nearest count splits a segment at 1.5 times the target size.
-	targetRowCount := t.store.config.TargetRowCount
-	count := max((rows.RowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetSegmentBytes/2)/targetSegmentBytes)
-	replacements := make([]*Segment, max(min(count, rows.RowCount), 1))
-	span := keys.Span{End: s.span.Start}
+	rowCount, targetRowCount := len(plan.order), t.store.config.TargetRowCount
+	sizeBytes := s.sumColumnSizes() + int(plan.overlayRows.MemorySize())
+	count := max((rowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetSegmentBytes/2)/targetSegmentBytes)
+	replacements := make([]*Segment, max(min(count, rowCount), 1))
 	for i := range replacements {
-		start, end := i*rows.RowCount/len(replacements), (i+1)*rows.RowCount/len(replacements)
-		if span = (keys.Span{Start: span.End, End: s.span.End}); end < rows.RowCount {
-			span.End = t.encodeKey(rows, end)
+		replacements[i] = t.newSegment((rowCount+i)/len(replacements), plan.baseTS, s.sourceSequence)
+	}
+	for ordinal, c := range columns {
+		w.concatenateColumn(c, s.rowCount, plan.overlayRows.Columns[ordinal])
+		order := plan.order
+		for _, replacement := range replacements {
+			w.merged.Gather(&w.concatenation, order[:replacement.rowCount])
+			replacement.encodeColumn(&w.encoder, ordinal, &w.merged)
+			order = order[replacement.rowCount:]
 		}
-		replacements[i] = t.newSegment(&w.encoder, span, plan.baseTS, rows.Slice(start, end))
-		replacements[i].sourceSequence = s.sourceSequence
+	}
+	for i, replacement := range replacements {
+		replacement.finishBase()
+		if replacement.span = s.span; i > 0 {
+			replacement.span.Start, replacements[i-1].span.End = replacement.firstKeys[0], replacement.firstKeys[0]
+		}
 	}
 	if t.replaceSegment(s, replacements, plan.versionCount) && replacements[0].isSmall() && !s.isSmall() {
 		t.mayHaveGaps.Store(true)
 	}
-	t.store.metrics.rebuiltRows.Add(float64(rows.RowCount))
+	t.store.metrics.rebuiltRows.Add(float64(rowCount))
 	return nil
+}
+
+// concatenateColumn sets w.concatenation to the rows of c followed by added. If added
+// has codes of the shared dictionary, c has too, and no string is hashed again.
+func (w *worker) concatenateColumn(c loadedColumn, rowCount int, added *vector.Vector) {
+	all := &w.concatenation
+	all.Reset(c.valueType)
+	all.Dictionary = added.Dictionary
+	appendValues := func(values *vector.Vector) {
+		if all.Dictionary == nil {
+			all.Append(values)
+		} else {
+			all.Codes, all.Length = append(all.Codes, values.Codes...), all.Length+values.Length
+		}
+	}
+	var selection kernel.Selection
+	for i := range c.blocks {
+		selection = kernel.SelectRange(selection, 0, min(blockSize, rowCount-i*blockSize))
+		w.decoder.decode(c, &c.blocks[i], selection, &w.merged)
+		appendValues(&w.merged)
+	}
+	appendValues(added)
 }
 
 func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, error) {
@@ -145,6 +160,8 @@ func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, e
 	plan.order = append(plan.order, baseRows...)
 	definition := s.table.definition
 	plan.overlayRows = vector.NewBatch(definition.ListTypes(definition.ListOrdinals()))
-	plan.overlayRows.Gather(o.decoder.Finish(), decodedRows)
+	for ordinal, output := range plan.overlayRows.Columns {
+		o.gatherColumn(ordinal, decodedRows, output)
+	}
 	return plan, nil
 }

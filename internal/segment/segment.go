@@ -38,26 +38,39 @@ func (t *Table) newPlaceholder(span keys.Span) *Segment {
 	return &Segment{table: t, span: span, baseTS: protocol.MaxTimestamp}
 }
 
-// newSegment encodes rows, which are flat, in key order and have every column.
-func (t *Table) newSegment(encoder *columnEncoder, span keys.Span, baseTS protocol.Timestamp, rows *vector.Batch) *Segment {
-	s := &Segment{table: t, span: span, baseTS: baseTS, rowCount: rows.RowCount, columns: make([]column, len(rows.Columns))}
-	s.cache.fixedBytes = int64(unsafe.Sizeof(*s))
-	for ordinal, values := range rows.Columns {
-		c, shared := &s.columns[ordinal], &t.columns[ordinal].dictionary
-		encoder.encode(c, values, shared)
-		s.cache.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
-		if c.dictionary != nil && c.dictionary != &shared.dictionary {
-			s.cache.fixedBytes += c.dictionary.getValues().MemorySize()
-		}
+// newSegment returns a segment that needs encodeColumn for each column, and then finishBase.
+func (t *Table) newSegment(rowCount int, baseTS protocol.Timestamp, sourceSequence uint64) *Segment {
+	return &Segment{
+		table: t, baseTS: baseTS, sourceSequence: sourceSequence,
+		rowCount: rowCount, columns: make([]column, len(t.columns)),
 	}
-	for row := 0; row < rows.RowCount; row += blockSize {
-		s.firstKeys = append(s.firstKeys, t.encodeKey(rows, row))
-	}
-	return s
 }
 
-func (t *Table) encodeKey(rows *vector.Batch, row int) keys.Key {
-	return t.codec.AppendKey(nil, rows.GetRow(row, nil))
+// encodeColumn stores values, which are in key order. They are flat, or codes of
+// the column's shared dictionary.
+func (s *Segment) encodeColumn(encoder *columnEncoder, ordinal int, values *vector.Vector) {
+	c := &s.columns[ordinal]
+	encoder.encode(c, values, &s.table.columns[ordinal].dictionary)
+	s.cache.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
+	if c.dictionary != nil && !s.hasSharedDictionary(ordinal) {
+		s.cache.fixedBytes += c.dictionary.getValues().MemorySize()
+	}
+}
+
+func (s *Segment) finishBase() {
+	s.cache.fixedBytes += int64(unsafe.Sizeof(*s))
+	for row := 0; row < s.rowCount; row += blockSize {
+		key := keys.TablePrefix(s.table.definition.ID)
+		for _, ordinal := range s.table.definition.PrimaryKey {
+			c := &s.columns[ordinal]
+			key = rowcodec.AppendKeyDatum(key, c.valueType, loadedColumn{c, *c.data.Load()}.getDatum(row))
+		}
+		s.firstKeys = append(s.firstKeys, key)
+	}
+}
+
+func (s *Segment) hasSharedDictionary(ordinal int) bool {
+	return s.columns[ordinal].dictionary == &s.table.columns[ordinal].dictionary.dictionary
 }
 
 func (s *Segment) isPlaceholder() bool { return s.baseTS == protocol.MaxTimestamp }
