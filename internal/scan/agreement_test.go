@@ -173,22 +173,7 @@ func (h *history) pickBound() keys.Key {
 	return []keys.Key{key, keys.Next(key), prefix, keys.PrefixEnd(prefix)}[h.random.IntN(4)]
 }
 
-func (h *history) split() {
-	key := h.pickBound()
-	i := slices.IndexFunc(h.replicas, func(r *replica) bool { return r.descriptor.Span().ContainsKey(key) })
-	left, span := h.replicas[i], h.replicas[i].descriptor.Span()
-	if bytes.Equal(key, span.Start) {
-		return
-	}
-	h.applyBatch(left, func(batch *replication.ApplyBatch) error {
-		left.descriptor = h.newDescriptor(keys.Span{Start: span.Start, End: key})
-		right := h.newDescriptor(keys.Span{Start: key, End: span.End})
-		machines, err := left.machine.Split(batch, []*protocol.RegionDescriptor{left.descriptor, right})
-		require.NoError(h, err)
-		h.replicas = slices.Insert(h.replicas, i+1, &replica{right, machines[0]})
-		return nil
-	})
-}
+func (h *history) split() { h.splitAt(h.pickBound()) }
 
 func (h *history) merge() {
 	if i := h.random.IntN(len(h.replicas)); i > 0 {

@@ -1,9 +1,11 @@
 package scan
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,6 +24,7 @@ import (
 
 const (
 	paymentRowCount = 1 << 20
+	sampleInterval  = 8
 	paymentPeriod   = int64(30 * 24 * time.Hour / time.Microsecond)
 )
 
@@ -69,7 +72,7 @@ func loadPayments(b *testing.B) *payments {
 		}
 		p.lastTS += 2
 		p.writeRows(p.table, p.lastTS, rows)
-		p.rows = append(p.rows, rows[:len(rows)/8]...)
+		p.rows = append(p.rows, rows[:len(rows)/sampleInterval]...)
 	}
 	require.NoError(b, p.db.Compact(b.Context(), nil, []byte{0xff}, true))
 	return p
@@ -87,8 +90,9 @@ func (p *payments) generateRow() []types.Datum {
 	}
 }
 
-// generateChanges returns equal numbers of random inserts, updates and deletes.
-func (p *payments) generateChanges(count int) []mvcc.Mutation {
+// commitChanges commits equal numbers of random inserts, updates and deletes, delay
+// after the last commit, and leaves them locked.
+func (p *payments) commitChanges(count int, delay time.Duration) {
 	codec, mutations := rowcodec.New(p.table), make([]mvcc.Mutation, count)
 	for i := range mutations {
 		row := p.generateRow()
@@ -100,7 +104,9 @@ func (p *payments) generateChanges(count int) []mvcc.Mutation {
 			mutations[i].Kind, mutations[i].Value = mvcc.KindDelete, nil
 		}
 	}
-	return mutations
+	p.lastTS = p.lastTS.Add(delay)
+	require.True(p, p.prewrite(p.lastTS-1, mutations))
+	p.commitTimestamps[p.lastTS-1] = p.lastTS
 }
 
 func (p *payments) buildSegments() {
@@ -153,14 +159,34 @@ func BenchmarkScan(b *testing.B) {
 			p.benchmarkScans(b, "unchanged", p.segments)
 			continue
 		}
-		p.lastTS += 2
-		require.True(b, p.prewrite(p.lastTS-1, p.generateChanges(int(percent/100*paymentRowCount))))
-		p.commitTimestamps[p.lastTS-1] = p.lastTS
+		p.commitChanges(int(percent/100*paymentRowCount), time.Millisecond)
 		p.benchmarkScans(b, fmt.Sprintf("patches=%v%%", percent), p.segments)
 		p.resolve(p.lastTS - 1)
 		time.Sleep(time.Second)
 		p.benchmarkScans(b, fmt.Sprintf("overlay=%v%%", percent), p.segments)
 	}
+}
+
+// BenchmarkSmallRegions measures the fixed cost of a region of about 400 rows.
+func BenchmarkSmallRegions(b *testing.B) {
+	const sampledRowsPerRegion = 400 / sampleInterval
+	p := loadPayments(b)
+	var sampledKeys []keys.Key
+	for _, row := range p.rows {
+		sampledKeys = append(sampledKeys, rowcodec.New(p.table).AppendKey(nil, row))
+	}
+	slices.SortFunc(sampledKeys, bytes.Compare)
+	for regionKeys := range slices.Chunk(sampledKeys, sampledRowsPerRegion) {
+		p.splitAt(regionKeys[0])
+	}
+	p.buildSegments()
+	time.Sleep(time.Second)
+	b.Logf("%d regions; %.1f bytes/row", len(p.replicas), p.getMetric("base_bytes")/paymentRowCount)
+	p.benchmarkScans(b, "unchanged", p.segments)
+	p.commitChanges(paymentRowCount/100, time.Millisecond)
+	p.resolve(p.lastTS - 1)
+	time.Sleep(time.Second)
+	p.benchmarkScans(b, "overlay=1%", p.segments)
 }
 
 // BenchmarkMaintenance measures the background work that one change causes.
@@ -169,9 +195,7 @@ func BenchmarkMaintenance(b *testing.B) {
 	p := loadPayments(b)
 	p.buildSegments()
 	for b.Loop() {
-		p.lastTS = p.lastTS.Add(2 * time.Second)
-		require.True(b, p.prewrite(p.lastTS-1, p.generateChanges(changeCount)))
-		p.commitTimestamps[p.lastTS-1] = p.lastTS
+		p.commitChanges(changeCount, 2*time.Second)
 		p.resolve(p.lastTS - 1)
 		time.Sleep(300 * time.Millisecond)
 	}

@@ -46,6 +46,10 @@ type fixture struct {
 	lastID           uint64
 }
 
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
 type replica struct {
 	descriptor *protocol.RegionDescriptor
 	machine    replication.RegionMachine
@@ -55,6 +59,7 @@ func newFixture(t testing.TB, config segment.Config) *fixture {
 	config.FS, config.Directory, config.Logger = vfs.NewMem(), segmentDirectory, slog.New(slog.DiscardHandler)
 	db, err := pebble.Open("rows", &pebble.Options{
 		FS: config.FS, Comparer: mvcc.NewComparer(), FormatMajorVersion: pebble.FormatNewest,
+		Logger: quietLogger{pebble.DefaultLogger},
 	})
 	require.NoError(t, err)
 	f := &fixture{TB: t, config: config, db: db, commitTimestamps: map[protocol.Timestamp]protocol.Timestamp{}}
@@ -118,6 +123,22 @@ func (f *fixture) applyCommand(r *replica, command *protocol.Command) (status mv
 		return err
 	})
 	return status
+}
+
+func (f *fixture) splitAt(key keys.Key) {
+	i := slices.IndexFunc(f.replicas, func(r *replica) bool { return r.descriptor.Span().ContainsKey(key) })
+	left, span := f.replicas[i], f.replicas[i].descriptor.Span()
+	if bytes.Equal(key, span.Start) {
+		return
+	}
+	f.applyBatch(left, func(batch *replication.ApplyBatch) error {
+		left.descriptor = f.newDescriptor(keys.Span{Start: span.Start, End: key})
+		right := f.newDescriptor(keys.Span{Start: key, End: span.End})
+		machines, err := left.machine.Split(batch, []*protocol.RegionDescriptor{left.descriptor, right})
+		require.NoError(f, err)
+		f.replicas = slices.Insert(f.replicas, i+1, &replica{right, machines[0]})
+		return nil
+	})
 }
 
 // prewrite locks the keys of mutations, and reports whether every region agreed.
