@@ -2,6 +2,8 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
+	"io"
 
 	"tessel/internal/keys"
 )
@@ -15,6 +17,19 @@ func (e *Engine) MeasureSpan(span keys.Span) (sizeBytes int64, err error) {
 		return nil
 	})
 	return sizeBytes, err
+}
+
+// FindFirstKey returns the first key of span that has a version, or nil.
+func (e *Engine) FindFirstKey(span keys.Span) (first keys.Key, err error) {
+	err = visitRecords(e.db, versionKeyspace, span, func(storageKey, _ []byte) error {
+		key, _ := decodeStorageKey(storageKey)
+		first = bytes.Clone(key)
+		return io.EOF
+	})
+	if errors.Is(err, io.EOF) {
+		return first, nil
+	}
+	return nil, err
 }
 
 // Piece is a part of a span, which ends where the next piece starts.

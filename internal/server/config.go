@@ -1,11 +1,16 @@
 package server
 
 import (
+	"cmp"
+	"fmt"
 	"log/slog"
+	"net"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tessel/internal/protocol"
 	"tessel/internal/transport"
 )
 
@@ -38,6 +43,7 @@ type Config struct {
 	// Zone names the node's failure domain. The replicas of a region are spread over zones.
 	Zone string
 	// MemoryLimit is the memory that the node should stay within, in bytes. It sizes caches and budgets.
+	// The default is half of the machine's memory.
 	MemoryLimit int64
 
 	// RegionSize is the size in bytes above which regions split. Only meta nodes use it.
@@ -61,4 +67,66 @@ type Config struct {
 	Network transport.Network
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+}
+
+// complete fills in the defaults for a node of role, and checks the values.
+func (c *Config) complete(role protocol.NodeRole) error {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Network == nil {
+		c.Network = transport.TCP{}
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, findDefaultMemoryLimit())
+	c.RegionSize = cmp.Or(c.RegionSize, DefaultRegionSize)
+	c.Retention = cmp.Or(c.Retention, DefaultRetention)
+	c.StoreDownTime = cmp.Or(c.StoreDownTime, DefaultStoreDownTime)
+	join := DefaultMetaListen
+	switch role {
+	case protocol.NodeRole_NODE_ROLE_META:
+		c.Listen = cmp.Or(c.Listen, DefaultMetaListen)
+		join = cmp.Or(c.Advertise, c.Listen)
+	case protocol.NodeRole_NODE_ROLE_STORE:
+		c.Listen = cmp.Or(c.Listen, DefaultStoreListen)
+	case protocol.NodeRole_NODE_ROLE_GATEWAY:
+		c.Listen = cmp.Or(c.SQLListen, DefaultSQLListen)
+	}
+	if c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join))); len(c.Join) == 0 {
+		c.Join = []string{join}
+	}
+	return c.check(role)
+}
+
+func (c *Config) check(role protocol.NodeRole) error {
+	advertise := cmp.Or(c.Advertise, c.Listen)
+	for _, address := range append([]string{c.Listen, advertise}, c.Join...) {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("expected an address of the form host:port: %w", err)
+		}
+	}
+	isGateway := role == protocol.NodeRole_NODE_ROLE_GATEWAY
+	switch {
+	case !isGateway && c.DataDir == "":
+		return fmt.Errorf("a %s node needs a data directory", role.Label())
+	case !isGateway && isWildcard(advertise):
+		return fmt.Errorf("other nodes cannot connect to %s: set the address to advertise", advertise)
+	case role == protocol.NodeRole_NODE_ROLE_META && !slices.Contains(c.Join, advertise):
+		return fmt.Errorf("the addresses to join, %v, must include this meta node's advertised address %s", c.Join, advertise)
+	case c.MemoryLimit < MinMemoryLimit:
+		return fmt.Errorf("the memory limit is %d bytes, but must be at least %d", c.MemoryLimit, MinMemoryLimit)
+	case c.RegionSize < MinRegionSize:
+		return fmt.Errorf("the region size is %d bytes, but must be at least %d", c.RegionSize, MinRegionSize)
+	case c.Retention < MinRetention:
+		return fmt.Errorf("the retention is %s, but must be at least %s", c.Retention, MinRetention)
+	case c.StoreDownTime < 0 || c.InitialStoreCount < 0:
+		return fmt.Errorf("the store down time %s and the initial store count %d must not be negative", c.StoreDownTime, c.InitialStoreCount)
+	}
+	return nil
+}
+
+// isWildcard reports whether address stands for all interfaces.
+func isWildcard(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "" || net.ParseIP(host).IsUnspecified()
 }

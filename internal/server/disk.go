@@ -1,0 +1,102 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/membership"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+// The entries of a data directory.
+const (
+	engineDirectory  = "engine"
+	segmentDirectory = "segments"
+	// discardedPrefix and a node ID name the engine directory that this node had under that ID.
+	discardedPrefix = "discarded-"
+)
+
+const discardedCheckInterval = 5 * time.Second
+
+// runNodeWithDisk is runNode for a role with an engine. If the disk turns out to be old, it sets
+// the engine aside and starts again as a new node.
+func runNodeWithDisk(ctx context.Context, config Config, role protocol.NodeRole, start func(context.Context, *node) error) error {
+	for {
+		var ended *node
+		err := runNode(ctx, config, role, func(ctx context.Context, running *node) error {
+			ended = running
+			return start(ctx, running)
+		})
+		if !errors.Is(err, membership.ErrOldDisk) {
+			return err
+		}
+		if err := ended.discardEngine(); err != nil {
+			return fmt.Errorf("discard the old data: %w", err)
+		}
+	}
+}
+
+func (n *node) getPath(name string) string { return n.config.FS.PathJoin(n.config.DataDir, name) }
+
+// openEngine opens the engine, and the identity in it. comparer may be nil.
+func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebble.Comparer) (*replication.Engine, *membership.Member, error) {
+	n.limitHeap(cacheBytes)
+	engine, err := replication.OpenEngine(replication.EngineConfig{
+		FS: n.config.FS, Directory: n.getPath(engineDirectory), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	n.cleanups = append(n.cleanups, engine.Close)
+	member, err := membership.Open(n.description, engine.DB, n.meta, n.config.Logger)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)
+	}
+	n.tasks.Go(func() error { return n.deleteDiscardedEngines(ctx) })
+	return engine, member, nil
+}
+
+func (n *node) discardEngine() error {
+	fs := n.config.FS
+	path := n.getPath(discardedPrefix + strconv.FormatUint(n.description.NodeId, 10))
+	n.config.Logger.Warn("the data directory is old: rejoining as a new node", "old_data", path)
+	if err := fs.RemoveAll(path); err != nil {
+		return err
+	}
+	return fs.Rename(n.getPath(engineDirectory), path)
+}
+
+// deleteDiscardedEngines deletes each discarded engine once its node has no replicas. Until then it
+// may hold the most recent copy of a region that has lost its other replicas.
+func (n *node) deleteDiscardedEngines(ctx context.Context) error {
+	names, err := n.config.FS.List(n.config.DataDir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		id, err := strconv.ParseUint(strings.TrimPrefix(name, discardedPrefix), 10, 64)
+		if err != nil || !strings.HasPrefix(name, discardedPrefix) {
+			continue
+		}
+		for isNeeded := true; isNeeded; {
+			if !timeutil.Sleep(ctx, discardedCheckInterval) {
+				return nil
+			}
+			status, err := n.meta.GetClusterStatus(ctx)
+			isNeeded = err != nil || slices.ContainsFunc(status.Nodes, func(listed *protocol.NodeStatus) bool { return listed.Node.NodeId == id })
+		}
+		if err := n.config.FS.RemoveAll(n.getPath(name)); err != nil {
+			return fmt.Errorf("delete the discarded data: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,33 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"tessel/internal/membership"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// RunGateway runs a gateway until ctx ends or the node fails. Connections wait until it has joined the cluster.
+func RunGateway(ctx context.Context, config Config) error {
+	return runNode(ctx, config, protocol.NodeRole_NODE_ROLE_GATEWAY, startGateway)
+}
+
+func startGateway(ctx context.Context, node *node) error {
+	config := node.config
+	node.limitHeap(0)
+	router := routing.NewRouter(node.meta, node.client)
+	node.addCleanup(router.Close)
+	router.StartWatch()
+	member, err := membership.Open(node.description, nil, node.meta, config.Logger)
+	if err != nil {
+		return err
+	}
+	if _, err := member.Join(ctx); err != nil {
+		return err
+	}
+	node.tasks.Go(func() error { return member.Run(ctx, nil) })
+	config.Logger.Info("gateway is ready", "address", node.description.Address)
+	return errors.New("package gateway is not linked yet")
+}

@@ -1,0 +1,72 @@
+package server
+
+import (
+	"context"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/segment"
+	"tessel/internal/store"
+	"tessel/internal/store/agent"
+)
+
+// The shares of a store's memory limit. The rest is for Raft, locks, queries and the garbage collector.
+const (
+	engineCachePercent = 25
+	segmentPercent     = 35
+)
+
+// RunStore runs a store until ctx ends or the node fails.
+func RunStore(ctx context.Context, config Config) error {
+	return runNodeWithDisk(ctx, config, protocol.NodeRole_NODE_ROLE_STORE, startStore)
+}
+
+func startStore(ctx context.Context, node *node) error {
+	config := node.config
+	engine, member, err := node.openEngine(ctx, config.MemoryLimit/100*engineCachePercent, mvcc.NewComparer())
+	if err != nil {
+		return err
+	}
+	// Until the replicas are open, calls fail at once and go to other stores.
+	server := node.serveTransport(ctx)
+	joined, err := member.Join(ctx)
+	if err != nil {
+		return err
+	}
+	router := routing.NewRouter(node.meta, node.client)
+	node.addCleanup(router.Close)
+	segments := segment.NewStore(segment.Config{
+		FS:          config.FS,
+		Directory:   node.getPath(segmentDirectory),
+		MemoryLimit: config.MemoryLimit / 100 * segmentPercent,
+		Logger:      config.Logger,
+		Registerer:  node.registry,
+	})
+	regions, err := store.Open(store.Config{
+		NodeID:     node.description.ID(),
+		Address:    node.description.Address,
+		Engine:     engine,
+		Server:     server,
+		Client:     node.client,
+		Meta:       node.meta,
+		Router:     router,
+		Observer:   segments,
+		Registerer: node.registry,
+		Logger:     config.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	node.addCleanup(regions.Close)
+	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
+	storeAgent, err := agent.Start(agent.Config{
+		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
+	}, joined)
+	if err != nil {
+		return err
+	}
+	node.addCleanup(storeAgent.Close)
+	config.Logger.Info("store is ready", "node_id", node.description.NodeId, "address", node.description.Address)
+	return member.Run(ctx, storeAgent.HandleHeartbeat)
+}

@@ -1,0 +1,120 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/transport"
+)
+
+// Config configures Start.
+type Config struct {
+	Host   *replication.Host
+	Rows   *mvcc.Engine
+	Meta   *metaclient.Client
+	Server *transport.Server
+	// IsDiskStalled answers pings.
+	IsDiskStalled func() bool
+	Logger        *slog.Logger
+}
+
+// Agent is the consumer of its host's changes.
+type Agent struct {
+	Config
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	regionSizeBytes atomic.Int64
+	// reports and splits hold the regions to report, and to check for a split.
+	reports, splits *regionQueue
+	// unsplittableSizes maps a protocol.RegionID to the size at which the region had no split key.
+	unsplittableSizes sync.Map
+
+	// fingerprint is the sum of the fingerprints of the local replicas, of which there are replicaCount.
+	fingerprint  atomic.Uint64
+	replicaCount atomic.Int64
+	// lastMatchTime is when fingerprint last equaled meta's, or an audit was last requested. Only
+	// HandleHeartbeat uses it.
+	lastMatchTime time.Time
+	auditRequests chan struct{}
+}
+
+// Start starts the agent of a store that has joined the cluster with the response joined.
+func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
+	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: make(chan struct{}, 1)}
+	if err := agent.HandleHeartbeat(joined); err != nil {
+		return nil, err
+	}
+	protocol.ExecuteStep.Handle(config.Server, agent.executeStep)
+	protocol.PingStore.Handle(config.Server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+		return &protocol.PingStoreResponse{IsDiskStalled: config.IsDiskStalled()}, nil
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	agent.cancel = cancel
+	agent.goroutines.Go(func() { agent.followChanges(ctx) })
+	agent.goroutines.Go(func() { agent.sendReports(ctx) })
+	agent.goroutines.Go(func() { agent.runAudits(ctx) })
+	for range splitWorkerCount {
+		agent.goroutines.Go(func() { agent.runSplits(ctx) })
+	}
+	return agent, nil
+}
+
+// Close stops the agent. The caller has closed Config.Server.
+func (a *Agent) Close() {
+	a.cancel()
+	a.goroutines.Wait()
+}
+
+// HandleHeartbeat acts on a heartbeat response. Calls must not be concurrent.
+func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
+	a.regionSizeBytes.Store(int64(response.RegionSizeBytes))
+	a.compareFingerprint(response.ReplicaFingerprint)
+	if first := response.BootstrapRegion; first != nil && a.Host.GetReplica(first.ID()) == nil {
+		return a.Host.Bootstrap(first)
+	}
+	return nil
+}
+
+func (a *Agent) followChanges(ctx context.Context) {
+	fingerprints := map[protocol.RegionID]uint64{}
+	for {
+		select {
+		case <-a.Host.Changes():
+		case <-ctx.Done():
+			return
+		}
+		for _, change := range a.Host.TakeChanges() {
+			id := change.Region.ID()
+			a.fingerprint.Add(-fingerprints[id])
+			delete(fingerprints, id)
+			// The change may be that of a handle which a snapshot has replaced.
+			if replica := a.Host.GetReplica(id); replica != nil {
+				fingerprints[id] = replica.Region().Fingerprint()
+				a.fingerprint.Add(fingerprints[id])
+			} else {
+				a.unsplittableSizes.Delete(id)
+			}
+			if change.IsLeader {
+				a.reports.add(id)
+				a.splits.add(id)
+			}
+		}
+		a.replicaCount.Store(int64(len(fingerprints)))
+	}
+}
+
+// findLeaderStatus returns the status of the region if this store leads it.
+func (a *Agent) findLeaderStatus(id protocol.RegionID) (status replication.Status, isLeader bool) {
+	if replica := a.Host.GetReplica(id); replica != nil {
+		status = replica.Status()
+	}
+	return status, status.IsLeader && !status.IsRemoved
+}

@@ -1,0 +1,143 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const (
+	splitWorkerCount = 4
+	splitRetryDelay  = 100 * time.Millisecond
+	// maxPieceCount bounds the regions that one split by size creates.
+	maxPieceCount = 512
+	// middleResolution is the number of pieces among whose boundaries a middle key is chosen.
+	middleResolution = 32
+)
+
+var errTooFewRows = errors.New("the region has fewer than two rows")
+
+func (a *Agent) runSplits(ctx context.Context) {
+	for ctx.Err() == nil {
+		ids := a.splits.take(ctx, 1)
+		if len(ids) == 0 {
+			continue
+		}
+		err := a.splitIfNeeded(ctx, ids[0])
+		if _, isRejected := errors.AsType[*replication.RejectionError](err); err != nil {
+			if !isRejected && ctx.Err() == nil {
+				a.Logger.Warn("could not split a region", "region_id", ids[0], "error", err)
+			}
+			timeutil.Sleep(ctx, splitRetryDelay)
+		}
+		a.splits.release(ids, err != nil)
+	}
+}
+
+// splitIfNeeded cuts a region that is too large into pieces of half the region size, all at once,
+// however far a bulk load has taken it past the limit. It also separates the rows of different tables.
+func (a *Agent) splitIfNeeded(ctx context.Context, id protocol.RegionID) error {
+	status, isLeader := a.findLeaderStatus(id)
+	if !isLeader {
+		return nil
+	}
+	span, sizeBytes, limitBytes := status.Region.Span(), status.Attributes.SizeBytes, a.regionSizeBytes.Load()
+	if known, ok := a.unsplittableSizes.Load(id); ok {
+		// One row's versions cannot be split. Each scan waits for the region to grow by a half.
+		limitBytes = max(limitBytes, known.(int64)*3/2)
+	}
+	if sizeBytes <= limitBytes {
+		return a.splitOffLaterTable(ctx, status.Region)
+	}
+	pieces, err := a.Rows.CutSpan(span, max(a.regionSizeBytes.Load()/2, sizeBytes/maxPieceCount))
+	if err != nil {
+		return err
+	}
+	if len(pieces) == 1 {
+		a.unsplittableSizes.Store(id, sizeBytes)
+		return nil
+	}
+	a.unsplittableSizes.Delete(id)
+	return a.splitRegion(ctx, status.Region, pieces[1:])
+}
+
+// splitOffLaterTable splits the region at the first table with rows after the one that it starts in.
+func (a *Agent) splitOffLaterTable(ctx context.Context, region *protocol.RegionDescriptor) error {
+	later := keys.Span{Start: keys.TableSpan(keys.DecodeTableID(region.StartKey)).End, End: region.EndKey}
+	if later.IsEmpty() {
+		return nil
+	}
+	key, err := a.Rows.FindFirstKey(later)
+	if err != nil || key == nil {
+		return err
+	}
+	pieces, err := a.measurePieces(region.Span(), []keys.Key{keys.TablePrefix(keys.DecodeTableID(key))})
+	if err != nil {
+		return err
+	}
+	return a.splitRegion(ctx, region, pieces)
+}
+
+// splitRegion makes a new region of each of the ascending pieces.
+func (a *Agent) splitRegion(ctx context.Context, region *protocol.RegionDescriptor, pieces []mvcc.Piece) error {
+	allocated, err := metaclient.Call(ctx, a.Meta, protocol.AllocateRegionIDs, &protocol.AllocateRegionIDsRequest{Count: uint32(len(pieces))})
+	if err != nil {
+		return err
+	}
+	points := make([]replication.SplitPoint, len(pieces))
+	for i, piece := range pieces {
+		// With only sizes of 0, the host would divide the parent's size evenly.
+		points[i] = replication.SplitPoint{
+			Key: piece.StartKey, RegionID: protocol.RegionID(allocated.FirstRegionId + uint64(i)), SizeBytes: max(piece.SizeBytes, 1),
+		}
+	}
+	parts, err := a.Host.Split(ctx, region.ID(), protocol.Epoch(region.Epoch), points)
+	for _, part := range parts {
+		a.reports.add(part.ID())
+	}
+	return err
+}
+
+// measurePieces returns the pieces of span that start at the ascending splitKeys.
+func (a *Agent) measurePieces(span keys.Span, splitKeys []keys.Key) ([]mvcc.Piece, error) {
+	pieces := make([]mvcc.Piece, len(splitKeys))
+	for i := len(splitKeys) - 1; i >= 0; i-- {
+		sizeBytes, err := a.Rows.MeasureSpan(keys.Span{Start: splitKeys[i], End: span.End})
+		if err != nil {
+			return nil, err
+		}
+		pieces[i], span.End = mvcc.Piece{StartKey: splitKeys[i], SizeBytes: sizeBytes}, splitKeys[i]
+	}
+	return pieces, nil
+}
+
+// findRightHalf returns the piece of the region that starts at the row nearest to its middle.
+func (a *Agent) findRightHalf(status replication.Status) (mvcc.Piece, error) {
+	span := status.Region.Span()
+	pieces, err := a.Rows.CutSpan(span, max(status.Attributes.SizeBytes/middleResolution, 1))
+	if err == nil && len(pieces) == 1 {
+		pieces, err = a.Rows.CutSpan(span, 1) // One row holds nearly all the bytes.
+	}
+	if err != nil {
+		return mvcc.Piece{}, err
+	}
+	if len(pieces) == 1 {
+		return mvcc.Piece{}, errTooFewRows
+	}
+	var totalBytes int64
+	for _, piece := range pieces {
+		totalBytes += piece.SizeBytes
+	}
+	index, leftBytes := 1, pieces[0].SizeBytes
+	for ; index < len(pieces)-1 && 2*leftBytes+pieces[index].SizeBytes < totalBytes; index++ {
+		leftBytes += pieces[index].SizeBytes
+	}
+	return mvcc.Piece{StartKey: pieces[index].StartKey, SizeBytes: totalBytes - leftBytes}, nil
+}

@@ -1,0 +1,232 @@
+// Package testcluster runs a whole cluster in the test's process, on an in-memory network and file
+// systems. It works inside a testing/synctest bubble, on virtual time, and outside of one:
+//
+//	synctest.Test(t, func(t *testing.T) {
+//		cluster := testcluster.Start(t, testcluster.Options{GatewayCount: 1})
+//		connection := cluster.Connect("gateway-1")
+//		cluster.Crash("store-2")
+//		...
+//	})
+//
+// Nodes are named meta-1, store-1, gateway-1 and so on, and each name is also the node's host on
+// Cluster.Network. Setting the environment variable TESSEL_TEST_LOG shows the nodes' info logs.
+package testcluster
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/server"
+	"tessel/internal/transport/memnet"
+)
+
+const (
+	nodePort = ":7000"
+	// waitTimeout bounds WaitUntil.
+	waitTimeout = 2 * time.Minute
+)
+
+// Options configures Start. Zero values select the defaults of server.Config, unless stated.
+type Options struct {
+	// MetaCount and StoreCount default to 3.
+	MetaCount, StoreCount int
+	GatewayCount          int
+	// ZoneCount, if not 0, assigns the stores to that many zones in turn.
+	ZoneCount     int
+	RegionSize    int64
+	Retention     time.Duration
+	StoreDownTime time.Duration
+	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
+	WrapFS func(name string, fs vfs.FS) vfs.FS
+}
+
+type node struct {
+	run    func(context.Context, server.Config) error
+	config server.Config
+	disk   *vfs.MemFS
+	// network belongs to the current or the last run.
+	network *nodeNetwork
+	// stop is nil while the node does not run.
+	stop func()
+}
+
+// Cluster is a running cluster, which the test's cleanup stops. Its methods may be called
+// concurrently, but those that take a node's name not for the same node.
+type Cluster struct {
+	// Network injects partitions and delays.
+	Network *memnet.Network
+	// Client is a client on the host "client".
+	*Client
+
+	t             testing.TB
+	options       Options
+	logger        *slog.Logger
+	metaAddresses []string
+
+	mutex sync.Mutex
+	nodes map[string]*node
+	names map[string][]string
+}
+
+// Start starts the nodes, and returns when the first region has a leader.
+func Start(t testing.TB, options Options) *Cluster {
+	t.Helper()
+	options.MetaCount, options.StoreCount = cmp.Or(options.MetaCount, 3), cmp.Or(options.StoreCount, 3)
+	level := slog.LevelWarn
+	if os.Getenv("TESSEL_TEST_LOG") != "" {
+		level = slog.LevelInfo
+	}
+	cluster := &Cluster{
+		Network: memnet.New(), t: t, options: options, nodes: map[string]*node{}, names: map[string][]string{},
+		logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level})),
+	}
+	t.Cleanup(cluster.stopAll)
+	for i := range options.MetaCount {
+		cluster.metaAddresses = append(cluster.metaAddresses, fmt.Sprintf("meta-%d%s", i+1, nodePort))
+	}
+	for range options.MetaCount {
+		cluster.addNode("meta", server.RunMeta)
+	}
+	for range options.StoreCount {
+		cluster.AddStore()
+	}
+	for range options.GatewayCount {
+		cluster.addNode("gateway", server.RunGateway)
+	}
+	cluster.Client = cluster.NewClient("client")
+	cluster.WaitUntil("the first region has a leader", func() bool {
+		regions := cluster.ListRegions()
+		return len(regions) > 0 && regions[0].Leader != 0
+	})
+	return cluster
+}
+
+// AddStore starts one more store, and returns its name.
+func (c *Cluster) AddStore() string { return c.addNode("store", server.RunStore) }
+
+func (c *Cluster) addNode(role string, run func(context.Context, server.Config) error) string {
+	c.mutex.Lock()
+	index := len(c.names[role])
+	name := fmt.Sprintf("%s-%d", role, index+1)
+	added := &node{run: run, disk: vfs.NewCrashableMem(), config: server.Config{
+		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
+		MemoryLimit: 256 << 20, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
+		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount,
+		Logger: c.logger.With("node", name),
+	}}
+	if c.options.ZoneCount > 0 {
+		added.config.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1)
+	}
+	c.nodes[name], c.names[role] = added, append(c.names[role], name)
+	c.mutex.Unlock()
+	c.Restart(name)
+	return name
+}
+
+// ListNames returns the names of the nodes of role: "meta", "store" or "gateway".
+func (c *Cluster) ListNames(role string) []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return append([]string(nil), c.names[role]...)
+}
+
+// ListOtherHosts returns the hosts of all nodes except name, and "client".
+func (c *Cluster) ListOtherHosts(name string) []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	hosts := []string{"client"}
+	for other := range c.nodes {
+		if other != name {
+			hosts = append(hosts, other)
+		}
+	}
+	return hosts
+}
+
+func (c *Cluster) getNode(name string) *node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	require.Contains(c.t, c.nodes, name)
+	return c.nodes[name]
+}
+
+// Restart starts the node on its current disk, after it has stopped it if it runs. It does not wait for it.
+func (c *Cluster) Restart(name string) {
+	c.Stop(name)
+	started := c.getNode(name)
+	config := started.config
+	started.network = &nodeNetwork{Network: c.Network.Host(name)}
+	config.Network = started.network
+	if config.FS = started.disk; c.options.WrapFS != nil {
+		config.FS = c.options.WrapFS(name, config.FS)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	hasEnded := make(chan struct{})
+	started.stop = func() {
+		cancel()
+		<-hasEnded
+	}
+	go func() {
+		defer close(hasEnded)
+		if err := started.run(ctx, config); err != nil {
+			c.t.Errorf("%s failed: %v", name, err)
+		}
+	}()
+}
+
+// Stop shuts the node down, if it runs.
+func (c *Cluster) Stop(name string) {
+	if stopped := c.getNode(name); stopped.stop != nil {
+		stopped.stop()
+		stopped.stop = nil
+	}
+}
+
+// Crash stops the node as a power loss would, except that its connections are reset: it sends
+// nothing more, and loses the writes that it has not synced.
+func (c *Cluster) Crash(name string) {
+	// The node must not acknowledge a write that the copy lacks.
+	c.getNode(name).network.disconnect()
+	c.Network.Reset(name)
+	c.ReplaceDisk(name, c.CopyDisk(name))
+}
+
+// Isolate cuts the node off from the other nodes and from the host "client", until Network.Heal.
+// To them it looks paused, or without power.
+func (c *Cluster) Isolate(name string) { c.Network.Partition([]string{name}, c.ListOtherHosts(name)) }
+
+// CopyDisk returns a copy of what the node has synced.
+func (c *Cluster) CopyDisk(name string) *vfs.MemFS {
+	return c.getNode(name).disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+// ReplaceDisk stops the node and gives it disk: the result of CopyDisk, or nil for an empty one.
+func (c *Cluster) ReplaceDisk(name string, disk *vfs.MemFS) {
+	c.Stop(name)
+	c.getNode(name).disk = cmp.Or(disk, vfs.NewCrashableMem())
+}
+
+// WaitUntil polls isMet, and fails the test if it does not become true in time.
+func (c *Cluster) WaitUntil(description string, isMet func() bool) {
+	c.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !isMet(); time.Sleep(20 * time.Millisecond) {
+		require.Truef(c.t, time.Now().Before(deadline), "timed out after %s waiting until %s", waitTimeout, description)
+	}
+}
+
+func (c *Cluster) stopAll() {
+	for _, role := range []string{"gateway", "store", "meta"} {
+		for _, name := range c.ListNames(role) {
+			c.Stop(name)
+		}
+	}
+}
