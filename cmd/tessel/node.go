@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"tessel/internal/server"
+)
+
+// newNodeCommand returns the command that runs one node of a role, with the flags that all roles share.
+func newNodeCommand(role, description string, config *server.Config, run func(context.Context, server.Config) error) *cobra.Command {
+	var level slog.Level
+	command := newCommand(role, description, func(command *cobra.Command, _ []string) error {
+		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		return run(command.Context(), *config)
+	})
+	flags := command.Flags()
+	flags.StringVar(&config.Name, "name", "", "name in tessel.nodes (default: the role and address)")
+	flags.StringVar(&config.Advertise, "advertise", "", "host:port at which others reach --listen (default: --listen)")
+	flags.StringSliceVar(&config.Join, "join", nil, "advertised addresses of all meta nodes, separated by commas")
+	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a region are spread over zones")
+	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "memory that the node stays within (default: a share of the machine's)")
+	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /metrics and /debug/pprof (default: not served)")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	return command
+}
+
+func newMetaCommand() *cobra.Command {
+	config := &server.Config{}
+	command := newNodeCommand("meta", "Run a meta node: timestamps, routing and placement", config, server.RunMeta)
+	addDataDirFlag(command, &config.DataDir, "directory of the node's state")
+	addStorageFlags(command, &config.RegionSize, &config.Retention)
+	flags := command.Flags()
+	flags.StringVar(&config.Listen, "listen", server.DefaultMetaListen, "host:port on which to serve other nodes")
+	flags.DurationVar(&config.StoreDownTime, "store-down-time", server.DefaultStoreDownTime, "how long a store is down before its replicas are replaced")
+	flags.IntVar(&config.InitialStoreCount, "initial-stores", 0, "number of stores that a new cluster waits for")
+	return command
+}
+
+func newStoreCommand() *cobra.Command {
+	config := &server.Config{}
+	command := newNodeCommand("store", "Run a store: region replicas and query fragments", config, server.RunStore)
+	addDataDirFlag(command, &config.DataDir, "directory of the node's state")
+	command.Flags().StringVar(&config.Listen, "listen", server.DefaultStoreListen, "host:port on which to serve other nodes")
+	return command
+}
+
+func newGatewayCommand() *cobra.Command {
+	config := &server.Config{}
+	command := newNodeCommand("gateway", "Run a gateway: the PostgreSQL protocol, planning and coordination", config, server.RunGateway)
+	command.Flags().StringVar(&config.DataDir, "data-dir", "", "directory for temporary files; a gateway has no lasting state")
+	command.Flags().StringVar(&config.SQLListen, "listen", server.DefaultSQLListen, "host:port on which to serve the PostgreSQL protocol")
+	return command
+}
