@@ -95,8 +95,8 @@ func (s *Segment) loadAllColumns() (columns []loadedColumn, err error) {
 
 func (s *Segment) loadColumn(ordinal int) (loaded loadedColumn, isFromFile bool, err error) {
 	c := &s.columns[ordinal]
-	if data := c.data.Load(); data != nil {
-		return loadedColumn{c, *data}, false, nil
+	if resident, isResident := c.getResident(); isResident {
+		return resident, false, nil
 	}
 	data, err := s.readColumn(ordinal)
 	return loadedColumn{c, data}, true, err
@@ -110,7 +110,7 @@ func (s *Segment) admitColumn(loaded loadedColumn) {
 	}
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
-	if !s.cache.isReleased.Load() && loaded.column.data.CompareAndSwap(nil, &loaded.data) {
+	if !s.cache.isReleased.Load() && loaded.column.data.CompareAndSwap(nil, &loaded.data[0]) {
 		store.baseBytes.Add(int64(loaded.size))
 	}
 }

@@ -53,11 +53,19 @@ type column struct {
 	// dictionary is set for encodingDictionary.
 	dictionary *dictionary
 
-	// data is nil while the column is only in the segment's file.
-	data atomic.Pointer[[]byte]
+	// data points to size bytes. It is nil while the column is only in the segment's file.
+	data atomic.Pointer[byte]
 	size int
 	// checksum is set before data first becomes nil.
 	checksum uint32
+}
+
+// getResident returns the column with its data, if that is in memory.
+func (c *column) getResident() (loaded loadedColumn, isResident bool) {
+	if data := c.data.Load(); data != nil {
+		return loadedColumn{c, unsafe.Slice(data, c.size)}, true
+	}
+	return loadedColumn{}, false
 }
 
 // loadedColumn is a column with its data, which eviction cannot take away.

@@ -44,7 +44,7 @@ func (e *columnEncoder) encode(c *column, values *vector.Vector, shared *sharedD
 	data := make([]byte, len(e.data)+kernel.Padding)
 	copy(data, e.data)
 	c.size = len(data)
-	c.data.Store(&data)
+	c.data.Store(&data[0])
 }
 
 // convertValues chooses the encoding of c and returns either integers or texts.

@@ -33,7 +33,8 @@ func (s *Segment) writeFile() (path string, err error) {
 	var buffer []byte
 	for i := 0; i < len(s.columns) && err == nil; i++ {
 		// vfs.File.Write may modify its argument, which readers are using.
-		buffer = append(buffer[:0], *s.columns[i].data.Load()...)
+		resident, _ := s.columns[i].getResident()
+		buffer = append(buffer[:0], resident.data...)
 		s.columns[i].checksum = computeChecksum(buffer)
 		_, err = file.Write(buffer)
 	}

@@ -55,7 +55,10 @@ func (e *overlayEntry) isLiveAt(ts protocol.Timestamp) bool {
 // catchUp extends the overlay to versions, a prefix of the log of finder's segment.
 // The caller holds the mutex.
 func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
-	if o.decoder == nil && len(versions) > 0 {
+	if len(o.entries) >= len(versions) {
+		return o.err
+	}
+	if o.decoder == nil {
 		o.initialize(finder.segment)
 	}
 	for o.err == nil && len(o.entries) < len(versions) {

@@ -72,10 +72,12 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 }
 
 func (r *Reader) findBaseRows(s *Segment, span keys.Span, patches []mvcc.Patch) (err error) {
-	if r.startRow, _, err = r.finder.findRow(span.Start); err != nil {
-		return err
+	if r.startRow = 0; !bytes.Equal(span.Start, s.span.Start) {
+		if r.startRow, _, err = r.finder.findRow(span.Start); err != nil {
+			return err
+		}
 	}
-	if r.endRow = s.rowCount; bytes.Compare(span.End, s.span.End) < 0 {
+	if r.endRow = s.rowCount; !bytes.Equal(span.End, s.span.End) {
 		if r.endRow, _, err = r.finder.findRow(span.End); err != nil {
 			return err
 		}

@@ -62,8 +62,8 @@ func (s *Segment) finishBase() {
 	for row := 0; row < s.rowCount; row += blockSize {
 		key := keys.TablePrefix(s.table.definition.ID)
 		for _, ordinal := range s.table.definition.PrimaryKey {
-			c := &s.columns[ordinal]
-			key = rowcodec.AppendKeyDatum(key, c.valueType, loadedColumn{c, *c.data.Load()}.getDatum(row))
+			c, _ := s.columns[ordinal].getResident()
+			key = rowcodec.AppendKeyDatum(key, c.valueType, c.getDatum(row))
 		}
 		s.firstKeys = append(s.firstKeys, key)
 	}

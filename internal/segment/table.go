@@ -65,7 +65,7 @@ func (t *Table) searchLocked(key keys.Key) int {
 // visitPartsLocked cuts span at the bounds of the segments. A gap has a nil segment.
 func (t *Table) visitPartsLocked(span keys.Span, visit func(part keys.Span, s *Segment)) {
 	for _, s := range t.segments[t.searchLocked(span.Start):] {
-		part := s.span.Intersect(span)
+		part := s.span.Intersect(span) // Equal bounds are the segment's, so later comparisons read no key.
 		if part.IsEmpty() {
 			break
 		}
