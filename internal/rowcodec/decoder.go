@@ -107,7 +107,7 @@ func (d *Decoder) appendValueColumns(value []byte) (isValid bool) {
 		case !reader.seek(output.column.ID):
 			values.AppendDatum(output.column.MissingValue)
 		case reader.kind == fieldInt && output.class == types.ClassInt,
-			reader.kind == fieldFixedPoint && len(values.Ints) > 0 && reader.scale == int(values.Scale):
+			reader.kind == fieldFixedPoint && len(values.Ints) > 0 && reader.scale == values.Scale:
 			appendInt(values, reader.getInt())
 		case reader.kind == fieldString && output.class == types.ClassString:
 			d.appendString(values, reader.getBytes())
