@@ -1,0 +1,331 @@
+package mvcc_test
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// listHistoryKeys returns sorted keys of which several are prefixes of others, or end like a timestamp suffix.
+func listHistoryKeys() []string {
+	return []string{"a", "a\x00", "a\x00\xff\xff\xff\xff\xff\xff\xff\xf0\x09", "a\xff", "b"}
+}
+
+type historyTransaction struct {
+	mvcc.Transaction
+	mutations  []mvcc.Mutation
+	amounts    map[string]int64
+	lockedKeys map[string]bool
+	// oracleCommitTS is 0 until all keys are locked, and commitTS until the transaction has committed.
+	oracleCommitTS, commitTS timestamp
+}
+
+// checkedPrewrite has passed the leader's check and may enter the log at any later time, repeatedly.
+type checkedPrewrite struct {
+	transaction *historyTransaction
+	mutations   []mvcc.Mutation
+	command     *protocol.Command
+	region      *protocol.RegionDescriptor
+}
+
+// versionRecorder is an observer that keeps every reported version.
+type versionRecorder map[string]map[timestamp][]byte
+
+func (r versionRecorder) ObserveVersions(versions []mvcc.Version) {
+	for _, version := range versions {
+		key := string(version.Key)
+		if r[key] == nil {
+			r[key] = map[timestamp][]byte{}
+		}
+		if r[key][version.CommitTS] = nil; !version.IsDeleted {
+			r[key][version.CommitTS] = slices.Clone(version.Value)
+		}
+	}
+}
+
+func (versionRecorder) InvalidateSpan(keys.Span) {}
+
+// history runs random transactions on two replicas and compares their reads with the list of commits.
+// The leader trusts its own prewrite checks; the follower restarts, so it must often repeat them.
+type history struct {
+	leader, follower *testStore
+	observed         versionRecorder
+	clock, safePoint timestamp
+	transactions     []*historyTransaction
+	prewrites        []checkedPrewrite
+}
+
+func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command) []mvcc.Result {
+	results := h.leader.applyAll(key, commands...)
+	for i, command := range commands {
+		require.Equal(t, results[i].Status, h.follower.apply(key, command).Status)
+	}
+	return results
+}
+
+func (h *history) drawTransaction(t *rapid.T) *historyTransaction {
+	if len(h.transactions) == 0 {
+		h.begin(t)
+	}
+	return rapid.SampledFrom(h.transactions[max(len(h.transactions)-4, 0):]).Draw(t, "transaction")
+}
+
+func (h *history) begin(t *rapid.T) {
+	h.clock++
+	transaction := &historyTransaction{amounts: map[string]int64{}, lockedKeys: map[string]bool{}}
+	rowKeys := rapid.SliceOfNDistinct(rapid.SampledFrom(listHistoryKeys()), 1, 3, rapid.ID).Draw(t, "keys")
+	transaction.Transaction = mvcc.Transaction{StartTS: h.clock, PrimaryKey: keys.Key(rowKeys[0])}
+	slices.Sort(rowKeys)
+	rows := h.getExpectedRows(h.clock)
+	for _, key := range rowKeys {
+		amount := rapid.Int64Range(-100, 100).Draw(t, "amount")
+		mutation := mvcc.Mutation{Key: keys.Key(key), Value: h.leader.codec.EncodeRow(amount)}
+		_, hasRow := rows[key]
+		switch choice := rapid.IntRange(0, 9).Draw(t, "kind"); {
+		case choice == 9:
+			mutation.Kind, mutation.Value = mvcc.KindDelete, nil
+		case choice == 8 || !hasRow && choice < 4:
+			mutation.MustNotExist = true
+		case choice == 7 || hasRow && choice < 6:
+			mutation.Kind, mutation.Value = mvcc.KindIncrement, h.leader.codec.EncodeDeltas(amount)
+		}
+		transaction.mutations, transaction.amounts[key] = append(transaction.mutations, mutation), amount
+	}
+	h.transactions = append(h.transactions, transaction)
+}
+
+func (h *history) checkPrewrites(t *rapid.T) {
+	transaction := h.drawTransaction(t)
+	for _, region := range h.leader.regions {
+		mutations := slices.DeleteFunc(slices.Clone(transaction.mutations), func(mutation mvcc.Mutation) bool {
+			return !region.descriptor.Span().ContainsKey(mutation.Key)
+		})
+		if len(mutations) == 0 {
+			continue
+		}
+		command := newPrewrite(transaction.Transaction, mutations...)
+		_, err := h.leader.engine.CheckPrewrite(region.descriptor.ID(), command.GetPrewrite())
+		require.NoError(t, err)
+		h.prewrites = append(h.prewrites, checkedPrewrite{transaction, mutations, command, region.descriptor})
+		if rapid.IntRange(0, 3).Draw(t, "delay") < 3 {
+			h.applyPrewrite(t, h.prewrites[len(h.prewrites)-1])
+		}
+	}
+}
+
+func (h *history) applyPrewrite(t *rapid.T, prewrite checkedPrewrite) {
+	key := prewrite.mutations[0].Key
+	if h.leader.findRegion(key).descriptor == prewrite.region && h.apply(t, key, prewrite.command)[0].Status == mvcc.StatusOK {
+		for _, mutation := range prewrite.mutations {
+			prewrite.transaction.lockedKeys[string(mutation.Key)] = true
+		}
+	}
+}
+
+func (h *history) commit(t *rapid.T) {
+	transaction := h.drawTransaction(t)
+	if len(transaction.lockedKeys) < len(transaction.mutations) {
+		return
+	}
+	if transaction.oracleCommitTS == 0 {
+		h.clock++
+		transaction.oracleCommitTS = h.clock
+	}
+	// A reader may have pushed the commit, which is how two transactions come to share a commit_ts.
+	commitTS := rapid.SampledFrom([]timestamp{transaction.oracleCommitTS, h.clock + 1}).Draw(t, "commit_ts")
+	result := h.apply(t, transaction.PrimaryKey, newCommit(transaction.Transaction, max(commitTS, h.safePoint+1)))[0]
+	if transaction.commitTS == 0 && result.Status == mvcc.StatusCommitted {
+		h.requireIsolation(t, transaction, result.CommitTS)
+		transaction.commitTS = result.CommitTS
+	}
+}
+
+// requireIsolation checks the first-committer-wins rule and the preconditions of a commit's mutations.
+func (h *history) requireIsolation(t *rapid.T, transaction *historyTransaction, commitTS timestamp) {
+	rows := h.getExpectedRows(commitTS)
+	for _, mutation := range transaction.mutations {
+		_, hasRow := rows[string(mutation.Key)]
+		require.False(t, mutation.MustNotExist && hasRow)
+		if mutation.Kind == mvcc.KindIncrement {
+			require.True(t, hasRow)
+			continue
+		}
+		for _, other := range h.transactions {
+			_, isWritten := other.amounts[string(mutation.Key)]
+			require.False(t, isWritten && other.commitTS > transaction.StartTS)
+		}
+	}
+}
+
+func (h *history) rollBack(t *rapid.T) {
+	transaction := h.drawTransaction(t)
+	result := h.apply(t, transaction.PrimaryKey, newRollback(transaction.Transaction, 0))[0]
+	if result.Status != mvcc.StatusBelowSafePoint {
+		require.Equal(t, transaction.commitTS, result.CommitTS)
+	}
+}
+
+// resolve resolves, in one region and in one batch, a random subset of the decided transactions.
+func (h *history) resolve(t *rapid.T) {
+	var resolutions []*protocol.Resolution
+	for _, holder := range h.listHolders(h.clock) {
+		if outcome := h.leader.readOutcome(holder); outcome.Status != mvcc.StatusPending && rapid.Bool().Draw(t, "is_resolved") {
+			resolutions = append(resolutions, newResolution(holder, outcome.CommitTS))
+		}
+	}
+	cut := rapid.IntRange(0, len(resolutions)).Draw(t, "cut")
+	h.apply(t, drawHistoryKey(t), newResolve(resolutions[:cut]...), newResolve(resolutions[cut:]...))
+}
+
+func drawHistoryKey(t *rapid.T) keys.Key {
+	return keys.Key(rapid.SampledFrom(listHistoryKeys()).Draw(t, "key"))
+}
+
+func (h *history) listHolders(maxStartTS timestamp) (holders []mvcc.Transaction) {
+	snapshot := h.leader.takeSnapshot(maxStartTS, keys.FullSpan())
+	for i := range snapshot.Views {
+		snapshot.Views[i].VisitLockHolders(func(holder mvcc.Transaction) { holders = append(holders, holder) })
+	}
+	require.NoError(h.leader.t, snapshot.Close())
+	return holders
+}
+
+func (h *history) reshape(t *rapid.T) {
+	key := drawHistoryKey(t)
+	index := h.leader.findRegionIndex(key)
+	for _, store := range []*testStore{h.leader, h.follower} {
+		if string(store.regions[index].descriptor.GetStartKey()) == string(key) {
+			store.merge(index - 1)
+		} else {
+			store.split(key)
+		}
+	}
+}
+
+func (h *history) collectGarbage(t *rapid.T) {
+	collection := mvcc.Collection{OutcomeHorizon: h.safePoint, SafePoint: max(h.safePoint, h.clock-min(h.clock, 8))}
+	for _, holder := range h.listHolders(collection.SafePoint) {
+		outcome := h.apply(t, holder.PrimaryKey, newRollback(holder, 0))[0]
+		for _, region := range h.leader.regions {
+			h.apply(t, region.descriptor.GetStartKey(), newResolve(newResolution(holder, outcome.CommitTS)))
+		}
+	}
+	for _, region := range h.leader.regions {
+		h.apply(t, region.descriptor.GetStartKey(), h.leader.listGarbage(region.descriptor.GetStartKey(), collection)...)
+	}
+	h.safePoint = collection.SafePoint
+}
+
+func (h *history) getExpectedRows(readTS timestamp) map[string]int64 {
+	rows := map[string]int64{}
+	type change struct {
+		mvcc.Mutation
+		commitTS timestamp
+		amount   int64
+	}
+	var changes []change
+	for _, transaction := range h.transactions {
+		for _, mutation := range transaction.mutations {
+			if transaction.commitTS != 0 && transaction.commitTS <= readTS {
+				changes = append(changes, change{mutation, transaction.commitTS, transaction.amounts[string(mutation.Key)]})
+			}
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.commitTS, b.commitTS), cmp.Compare(a.Kind, b.Kind)) })
+	for _, change := range changes {
+		switch key := string(change.Key); change.Kind {
+		case mvcc.KindPut:
+			rows[key] = change.amount
+		case mvcc.KindDelete:
+			delete(rows, key)
+		case mvcc.KindIncrement:
+			rows[key] += change.amount
+		}
+	}
+	return rows
+}
+
+func (h *history) listExpectedRows(readTS timestamp, span keys.Span) (rows []testRow) {
+	counters := h.getExpectedRows(readTS)
+	for _, key := range slices.Sorted(maps.Keys(counters)) {
+		if span.ContainsKey(keys.Key(key)) {
+			rows = append(rows, testRow{key: key, counter: counters[key]})
+		}
+	}
+	return rows
+}
+
+func (h *history) checkReads(t *rapid.T) {
+	readTS := timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(h.clock)+1).Draw(t, "read_ts"))
+	key := drawHistoryKey(t)
+	for _, span := range []keys.Span{keys.FullSpan(), keys.PointSpan(key), {Start: keys.Next(key), End: keys.Max}} {
+		expected := h.listExpectedRows(readTS, span)
+		require.Equal(t, expected, h.leader.readSnapshot(h.leader.takeSnapshot(readTS, span), false))
+		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), true))
+	}
+}
+
+// checkFinalState resolves all locks, and then checks the observed versions and the regions' sizes.
+func (h *history) checkFinalState(t *rapid.T) {
+	lastTS := h.clock + 1
+	h.clock += 10
+	h.collectGarbage(t)
+	require.Zero(t, h.leader.countLocks()+h.follower.countLocks())
+	for readTS := range lastTS + 1 {
+		observedRows := map[string]int64{}
+		for key, versions := range h.observed {
+			for ts := readTS; ts > 0; ts-- {
+				if value, isObserved := versions[ts]; isObserved {
+					if value != nil {
+						observedRows[key] = h.leader.codec.DecodeRow(value)
+					}
+					break
+				}
+			}
+		}
+		require.Equal(t, h.getExpectedRows(readTS), observedRows, "read_ts %d", readTS)
+	}
+	pieces, err := h.follower.engine.CutSpan(keys.FullSpan(), 1)
+	require.NoError(t, err)
+	require.LessOrEqual(t, len(pieces), len(h.getExpectedRows(lastTS))+1, "GC left versions of deleted rows")
+}
+
+func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		h := &history{observed: versionRecorder{}}
+		h.leader, h.follower = newTestStore(t, h.observed), newTestStore(t, nil)
+		defer h.leader.close()
+		defer h.follower.close()
+		runTransaction := func(t *rapid.T) {
+			h.begin(t)
+			h.checkPrewrites(t)
+			h.commit(t)
+		}
+		actions := []func(*rapid.T){
+			runTransaction, h.checkPrewrites, h.commit, h.resolve, runTransaction, h.checkPrewrites, h.commit, h.resolve,
+			h.checkReads, h.rollBack, h.reshape, h.collectGarbage,
+			func(t *rapid.T) {
+				if len(h.prewrites) > 0 {
+					h.applyPrewrite(t, rapid.SampledFrom(h.prewrites).Draw(t, "prewrite"))
+				}
+			},
+			func(t *rapid.T) {
+				h.follower.restart()
+				require.NoError(t, h.follower.db.Flush())
+			},
+		}
+		for range 120 {
+			rapid.SampledFrom(actions).Draw(t, "action")(t)
+			h.checkReads(t)
+		}
+		h.checkFinalState(t)
+	})
+}
