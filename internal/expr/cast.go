@@ -136,7 +136,7 @@ func convertValue(environment *Environment, source, target types.Type, value typ
 		return types.MapElements(value, func(element types.Datum) (types.Datum, error) {
 			return convertValue(environment, source.Element(), target.Element(), element)
 		})
-	case source == types.Bool && isTextual(target):
+	case source == types.Bool && isTextual(target) && target != types.Name:
 		return types.NewString(strconv.FormatBool(value.Bool())), nil
 	case isTextual(source) || (isJSON(source) && isJSON(target)):
 		return parseValue(environment, target, value.Text())
@@ -226,6 +226,13 @@ func convertNumber(source, target types.Type, value types.Datum) (types.Datum, e
 func convertToInt(source, target types.Type, value types.Datum) (types.Datum, error) {
 	integer, ok := value.Int(), true
 	switch source.Class() {
+	case types.ClassInt:
+		// An object ID and a 32-bit integer convert by reinterpreting the bits.
+		if isObjectID(target) && source != types.Int8 {
+			integer = int64(uint32(integer))
+		} else if isObjectID(source) && target == types.Int4 {
+			integer = int64(int32(integer))
+		}
 	case types.ClassFloat:
 		rounded := math.RoundToEven(value.Float())
 		integer, ok = int64(rounded), rounded >= math.MinInt64 && rounded < -math.MinInt64

@@ -86,6 +86,10 @@ func (c compiler) compile(e *Expr) node {
 		return &dictionaryNode{column: columnNode{index: columns[0]}, subtree: c.compile(e)}
 	}
 	switch e.Kind {
+	case KindCast:
+		if isRelabeling(e.Arguments[0].Type, e.Type) {
+			return &relabelNode{resultType: e.Type, operand: c.compile(e.Arguments[0])}
+		}
 	case KindAnd, KindOr:
 		return &connectiveNode{splitter: splitter{columns: columns}, isOr: e.Kind == KindOr, operands: c.compileAll(e.Arguments)}
 	case KindCase:
@@ -93,6 +97,7 @@ func (c compiler) compile(e *Expr) node {
 	case KindCoalesce:
 		return &coalesceNode{splitter: splitter{columns: columns}, resultType: e.Type, operands: c.compileAll(e.Arguments)}
 	}
+	e = fuseFloorOfQuotient(e)
 	if set, ok := buildValueSet(e, c.environment); ok {
 		return &membershipNode{operand: c.compile(e.Arguments[0]), set: set}
 	}
@@ -162,6 +167,23 @@ func (n *constantNode) evaluate(in input) (*vector.Vector, error) {
 	}
 	n.result.Length = in.length()
 	return n.result, nil
+}
+
+// relabelNode is a cast that changes only the type of a vector.
+type relabelNode struct {
+	resultType types.Type
+	operand    node
+	view       vector.Vector
+}
+
+func (n *relabelNode) evaluate(in input) (*vector.Vector, error) {
+	values, err := n.operand.evaluate(in)
+	if err != nil {
+		return nil, err
+	}
+	n.view = *values
+	n.view.Type = n.resultType
+	return &n.view, nil
 }
 
 // callNode computes the kinds of Call.apply.

@@ -75,7 +75,7 @@ func formatCall(name string, arguments []string) string {
 	case name == "array":
 		return "ARRAY[" + strings.Join(arguments, ", ") + "]"
 	case name == "subscript":
-		return "(" + arguments[0] + ")[" + arguments[1] + "]"
+		return "(" + arguments[0] + ")[" + strings.Join(arguments[1:], ":") + "]"
 	case name == "" || !isOperatorName(name):
 		return name + "(" + strings.Join(arguments, ", ") + ")"
 	case len(arguments) == 1:

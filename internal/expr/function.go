@@ -71,6 +71,7 @@ type Call struct {
 	// regular expression from its pattern.
 	cachedKey   string
 	cachedValue any
+	zoneCache   *zoneCache
 }
 
 // getCached returns build(key), and reuses the result while key stays the same.

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"tessel/internal/sqlerror"
@@ -47,7 +48,8 @@ func (r *registry) defineDateTime() {
 	r.defineDateTimeConstructors()
 	r.defineDateTimeFields()
 
-	r.define("timezone(text, timestamptz) timestamp; timezone(interval, timestamptz) timestamp", convertZone(types.ToLocal))
+	r.define("timezone(text, timestamptz) timestamp", convertZone(types.ToLocal), withKernel(localizeVector))
+	r.define("timezone(interval, timestamptz) timestamp", convertZone(types.ToLocal))
 	r.define("timezone(text, timestamp) timestamptz; timezone(interval, timestamp) timestamptz", convertZone(types.FromLocal))
 	r.define(forTypes("age($, $) interval", timestampTypes), func(call *Call, arguments []datum) (datum, error) {
 		return computeAge(arguments[0].Int(), arguments[1].Int(), getZone(call, call.Expr.Arguments[0].Type))
@@ -220,11 +222,15 @@ func makeTimestamp(call *Call, arguments []datum) (datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	zone, err := getOptionalZone(call, arguments, 6)
+	local, err := types.MakeTimestamp(date.Int(), timeOfDay.Int())
 	if err != nil {
 		return types.Null, err
 	}
-	local, err := types.MakeTimestamp(date.Int(), timeOfDay.Int())
+	if name := getOptional(arguments, 6, types.Null).Text(); strings.IndexAny(name, "+-") == 0 {
+		// As in a literal, and unlike in AT TIME ZONE, a bare offset is positive east of Greenwich.
+		return types.ParseText(types.TimestampTZ, types.FormatText(types.Timestamp, types.NewInt(local), nil)+" "+name, nil)
+	}
+	zone, err := getOptionalZone(call, arguments, 6)
 	return types.NewInt(types.FromLocal(local, zone)), err
 }
 

@@ -20,7 +20,7 @@ const (
 
 func (r *registry) defineDateTimeFields() {
 	r.define(forTypes("date_trunc(text, $) $", timestampTypes), truncateTimestamp, withKernel(truncateVector))
-	r.define("date_trunc(text, timestamptz, text) timestamptz", truncateTimestamp)
+	r.define("date_trunc(text, timestamptz, text) timestamptz", truncateTimestamp, withKernel(truncateVector))
 	r.define("date_trunc(text, interval) interval", truncateInterval)
 	r.define(forTypes("date_bin(interval, $, $) $", timestampTypes), binTimestamp, withKernel(binVector))
 	const extractDeclarations = "extract(text, $) numeric; date_part(text, $) float8"
@@ -36,11 +36,6 @@ func newUnsupportedUnitError(name string, t types.Type) error {
 	return sqlerror.New(sqlerror.FeatureNotSupported, "unit %q not supported for type %s", name, t.WithoutModifier())
 }
 
-// getFixedLength returns the microseconds of a unit up to a week.
-func getFixedLength(length types.Interval) int64 {
-	return int64(length.Days)*types.MicrosecondsPerDay + length.Microseconds
-}
-
 func truncateTimestamp(call *Call, arguments []datum) (datum, error) {
 	unit, ok := types.LookupUnit(arguments[0].Text())
 	if !ok {
@@ -51,9 +46,13 @@ func truncateTimestamp(call *Call, arguments []datum) (datum, error) {
 	if err != nil || types.IsInfiniteTimestamp(timestamp) {
 		return arguments[1], err
 	}
+	return truncateInZone(timestamp, unit, zone)
+}
+
+func truncateInZone(timestamp int64, unit types.Unit, zone *time.Location) (datum, error) {
 	local := types.ToLocal(timestamp, zone)
-	if unit <= types.UnitWeek {
-		_, excess := types.FloorDivide(local-firstMonday, getFixedLength(unit.Length()))
+	if length := unit.Length(); unit <= types.UnitWeek {
+		_, excess := types.FloorDivide(local-firstMonday, int64(length.Days)*types.MicrosecondsPerDay+length.Microseconds)
 		if unit < types.UnitDay {
 			// The result keeps the offset of the input, which matters in a repeated hour.
 			return checkTimestamp(timestamp - excess)
@@ -64,7 +63,7 @@ func truncateTimestamp(call *Call, arguments []datum) (datum, error) {
 	// Centuries and millennia start in the year 1, and decades in the year 0.
 	firstYear := toInt(unit > types.UnitDecade)
 	_, excess := types.FloorDivide((int64(year)-firstYear)*types.MonthsPerYear+int64(month-1), int64(unit.Length().Months))
-	local, err = types.MakeTimestamp(types.MakeDate(year, month-time.Month(excess), 1), 0)
+	local, err := types.MakeTimestamp(types.MakeDate(year, month-time.Month(excess), 1), 0)
 	return types.NewInt(types.FromLocal(local, zone)), err
 }
 

@@ -82,7 +82,8 @@ func (f *calendarFields) getNumber(keyword string) (value, width int) {
 	case "MM":
 		return f.month, 2
 	case "DD":
-		return f.day, 2
+		// The sign of a negative interval counts toward the width of this field only.
+		return f.day, 2 - int(toInt(f.day < 0))
 	}
 	return 0, 0
 }

@@ -42,6 +42,7 @@ func (r *registry) defineJSON() {
 	r.define("||(jsonb, jsonb) jsonb", liftJSONPair(concatenateJSON))
 	r.define("?(jsonb, text) bool; ?| ?&(jsonb, _text) bool", testJSONKeys)
 	r.define("-(jsonb, text) jsonb; -(jsonb, _text) jsonb", deleteJSONKeys)
+	r.define("-(jsonb, int4) jsonb", deleteJSONElement)
 }
 
 // iterateJSONMembers yields the undecoded keys and values of a valid document. The
@@ -135,6 +136,10 @@ func extractJSON(call *Call, arguments []datum) (datum, error) {
 	case function.Arguments[1].IsArray:
 		document = findJSONPath(document, arguments[1].Elements())
 	case function.Arguments[1] == types.Int4:
+		if function.Arguments[0] == types.JSONB && !strings.ContainsAny(document[:1], "[{") {
+			// jsonb treats a scalar as an array of one element.
+			document = "[" + document + "]"
+		}
 		document = findJSONIndex(document, int(arguments[1].Int()))
 	default:
 		document = findJSONKey(document, arguments[1].Text())
@@ -251,6 +256,22 @@ func deleteJSONKeys(call *Call, arguments []datum) (datum, error) {
 	}
 }
 
+func deleteJSONElement(_ *Call, arguments []datum) (datum, error) {
+	document, err := types.DecodeJSON(arguments[0].Text())
+	array, isArray := document.([]any)
+	if !isArray {
+		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot delete by index from a JSON %s", getJSONType(arguments[0].Text()))
+	}
+	index := int(arguments[1].Int())
+	if index < 0 {
+		index += len(array)
+	}
+	if index >= 0 && index < len(array) {
+		array = slices.Delete(array, index, index+1)
+	}
+	return types.NewJSONB(array), err
+}
+
 // encodeJSON returns the JSON text for an SQL value.
 func encodeJSON(call *Call, t types.Type, value datum) string {
 	switch {
@@ -272,8 +293,8 @@ func encodeJSON(call *Call, t types.Type, value datum) string {
 	if isDated(t) && t.Kind != types.KindDate && getInfinitySign(t, value) == 0 {
 		// JSON uses ISO 8601 with a T, and always shows the minutes of the offset.
 		text = strings.Replace(text, " ", "T", 1)
-		if t.Kind == types.KindTimestampTZ && strings.LastIndexAny(text, "+-") == len(text)-len("+00") {
-			text += ":00"
+		if end := len(strings.TrimSuffix(text, " BC")); t.Kind == types.KindTimestampTZ && strings.LastIndexAny(text, "+-") == end-len("+00") {
+			text = text[:end] + ":00" + text[end:]
 		}
 	}
 	return types.NewJSONB(text).Text()

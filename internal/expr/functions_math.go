@@ -27,21 +27,18 @@ func (r *registry) defineMath() {
 	r.define("random() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(rand.Float64()), nil }, volatile)
 }
 
-func liftRounding(rounding types.Rounding) implementation {
-	return func(_ *Call, arguments []datum) (datum, error) {
+func (r *registry) defineRoundingMode(names, optionalScale string, rounding types.Rounding, roundFloat func(float64) float64) {
+	r.define(names+"(float8) float8", liftFloat(roundFloat), withKernel(newFloatKernel(roundFloat)))
+	r.define(names+"(numeric"+optionalScale+") numeric", func(_ *Call, arguments []datum) (datum, error) {
 		return checkNumeric(arguments[0].Numeric().Rescale(int(getOptional(arguments, 1, types.NewInt(0)).Int()), rounding), nil)
-	}
+	}, withKernel(newRoundingKernel(rounding)))
 }
 
 func (r *registry) defineRounding() {
-	r.define("round(numeric, int4?) numeric", liftRounding(types.RoundHalfAway))
-	r.define("trunc(numeric, int4?) numeric", liftRounding(types.RoundTowardZero))
-	r.define("floor(numeric) numeric", liftRounding(types.RoundFloor))
-	r.define("ceil ceiling(numeric) numeric", liftRounding(types.RoundCeiling))
-	r.define("round(float8) float8", liftFloat(math.RoundToEven))
-	r.define("trunc(float8) float8", liftFloat(math.Trunc))
-	r.define("floor(float8) float8", liftFloat(math.Floor))
-	r.define("ceil ceiling(float8) float8", liftFloat(math.Ceil))
+	r.defineRoundingMode("round", ", int4?", types.RoundHalfAway, math.RoundToEven)
+	r.defineRoundingMode("trunc", ", int4?", types.RoundTowardZero, math.Trunc)
+	r.defineRoundingMode("floor", "", types.RoundFloor, math.Floor)
+	r.defineRoundingMode("ceil ceiling", "", types.RoundCeiling, math.Ceil)
 	r.define("sign(float8) float8", liftFloat(func(value float64) float64 { return float64(toInt(value > 0) - toInt(value < 0)) }))
 	r.define("sign(numeric) numeric", liftNumeric(func(value types.Numeric) types.Numeric {
 		if value.IsNaN() {
@@ -88,9 +85,27 @@ func liftPartialFloat(compute func(float64) float64, newError func() error) impl
 	}
 }
 
+// math.Log on amd64, which math.Pow also uses, is wrong below smallestNormal.
+// Such a number is first multiplied by subnormalFactor.
+const smallestNormal, subnormalFactor = 0x1p-1022, 0x1p64
+
+func computeLn(value float64) float64 {
+	if value < smallestNormal {
+		return math.Log(value*subnormalFactor) - math.Log(subnormalFactor)
+	}
+	return math.Log(value)
+}
+
+func computeFloatPower(base, exponent float64) float64 {
+	if base > 0 && base < smallestNormal && math.Abs(exponent) < 2 {
+		return math.Pow(base*subnormalFactor, exponent) / math.Pow(subnormalFactor, exponent)
+	}
+	return math.Pow(base, exponent)
+}
+
 // computeLog10 is exact for powers of ten, which math.Log10 is not.
 func computeLog10(value float64) float64 {
-	result := math.Log10(value)
+	result := computeLn(value) * math.Log10E
 	if rounded := math.Round(result); math.Pow10(int(rounded)) == value {
 		return rounded
 	}
@@ -101,7 +116,7 @@ func (r *registry) defineFloatMath() {
 	const radiansPerDegree = math.Pi / 180
 	r.define("sqrt |/(float8) float8", liftPartialFloat(math.Sqrt, newSquareRootError))
 	r.define("cbrt ||/(float8) float8", liftFloat(math.Cbrt))
-	r.define("ln(float8) float8", liftPartialFloat(math.Log, newLogarithmError))
+	r.define("ln(float8) float8", liftPartialFloat(computeLn, newLogarithmError))
 	r.define("log log10(float8) float8", liftPartialFloat(computeLog10, newLogarithmError))
 	for name, compute := range map[string]func(float64) float64{
 		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
@@ -122,7 +137,7 @@ func (r *registry) defineFloatMath() {
 			return types.Null, newPowerError()
 		}
 		hasInfinity := math.IsInf(base, 0) || math.IsInf(exponent, 0)
-		return checkFloat(types.Float8, math.Pow(base, exponent), hasInfinity, hasInfinity || base == 0)
+		return checkFloat(types.Float8, computeFloatPower(base, exponent), hasInfinity, hasInfinity || base == 0)
 	})
 }
 
@@ -143,7 +158,12 @@ func findBucket(call *Call, arguments []datum) (datum, error) {
 	case types.Compare(high, value) != direction:
 		return checkInt(types.Int4, count+1, true)
 	case isFloat:
-		return types.NewInt(min(int64(float64(count)*(value.Float()-low.Float())/(high.Float()-low.Float()))+1, count)), nil
+		distance, width := value.Float()-low.Float(), high.Float()-low.Float()
+		position := float64(count) * distance / width
+		if math.IsInf(position, 0) {
+			position = float64(count) * (distance / width)
+		}
+		return types.NewInt(min(int64(position)+1, count)), nil
 	}
 	distance := value.Numeric().Subtract(low.Numeric()).Multiply(types.NumericFromInt(count))
 	quotient, err := distance.DivideToScale(high.Numeric().Subtract(low.Numeric()), 0, types.RoundFloor)

@@ -76,7 +76,7 @@ func formatNumber(call *Call, arguments []datum) (datum, error) {
 // layOutDigits returns one character per digit position: a space for an omitted zero.
 func (t *numberTemplate) layOutDigits(value types.Numeric) []byte {
 	integer, fraction, _ := strings.Cut(value.Abs().String(), ".")
-	if integer == "0" && t.hasPoint && (t.integerDigits == 0 || !t.isCompact || t.lastZero >= t.integerDigits || value.Sign() != 0) {
+	if integer == "0" && t.hasPoint && t.integerDigits > 0 && (!t.isCompact || t.lastZero >= t.integerDigits || value.Sign() != 0) {
 		integer = ""
 	}
 	if len(integer) > t.integerDigits {

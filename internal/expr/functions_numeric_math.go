@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -46,7 +47,7 @@ func computeDecimal(operation func(*apd.Context, *apd.Decimal, *apd.Decimal) (ap
 		return types.NumericFromFixed(0, scale), nil
 	}
 	if exponent > maxResultExponent {
-		return types.Numeric{}, types.NewNumericOverflowError()
+		return types.Numeric{}, sqlerror.New(sqlerror.NumericValueOutOfRange, "result has more than %d digits", maxResultExponent)
 	}
 	var result apd.Decimal
 	if _, err := operation(apd.BaseContext.WithPrecision(uint32(exponent+scale+guardDigits)), &result, toDecimal(operand)); err != nil {

@@ -83,6 +83,9 @@ func (r *registry) defineStrings() {
 		if character := rune(arguments[0].Int()); character > 0 && utf8.ValidRune(character) {
 			return types.NewString(string(character)), nil
 		}
+		if arguments[0].Int() < 0 {
+			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "character number must be positive")
+		}
 		return types.Null, sqlerror.New(sqlerror.ProgramLimitExceeded, "requested character %d is not valid", arguments[0].Int())
 	})
 	r.define("lower(text) text", liftString(toLower))

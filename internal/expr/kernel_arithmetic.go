@@ -216,7 +216,7 @@ func computeFloats(call *Call, arguments []*vector.Vector, result *vector.Vector
 	return true
 }
 
-// castVector converts between numbers, and from timestamps in UTC to dates.
+// castVector converts between numbers, and from timestamps to dates.
 func castVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	source, target := arguments[0], result.Type
 	sourceType := call.Expr.Arguments[0].Type
@@ -235,11 +235,8 @@ func castVector(call *Call, arguments []*vector.Vector, result *vector.Vector) b
 		}
 		return true
 	case isDated(sourceType) && sourceType.Kind != types.KindDate && target == types.Date:
-		offset, ok := getUniformOffset(source, getZone(call, sourceType))
-		return ok && mapInts(source, result, func(value int64) (int64, bool) {
-			date, _ := types.FloorDivide(value+offset, types.MicrosecondsPerDay)
-			return date, true
-		})
+		return convertToLocal(getZoneCache(call, getZone(call, sourceType)), source, result) &&
+			mapInts(result, result, func(local int64) (int64, bool) { return types.TimestampToDate(local), true })
 	}
 	return false
 }

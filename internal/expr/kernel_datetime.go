@@ -2,52 +2,129 @@ package expr
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
-// getUniformOffset returns the one offset that zone has at all timestamps of a
-// flat vector and at the start of their weeks. ok is false if there is none, or
-// if a timestamp is infinite or near the limits, so kernels need no range checks.
-func getUniformOffset(timestamps *vector.Vector, zone *time.Location) (offset int64, ok bool) {
-	const margin = 9 * types.MicrosecondsPerDay
-	first, last := int64(math.MaxInt64), int64(math.MinInt64)
-	for i, timestamp := range timestamps.Ints {
-		if timestamps.Nulls == nil || !timestamps.Nulls[i] {
-			first, last = min(first, timestamp), max(last, timestamp)
-		}
-	}
-	if timestamps.IsConstant || first > last || first < types.MinTimestamp+margin || last > types.MaxTimestamp-margin {
-		return 0, false
-	}
-	_, end := types.TimestampToTime(first - margin).In(zone).ZoneBounds()
-	return types.GetZoneOffset(first, zone), end.IsZero() || types.TimestampToTime(last+margin).Before(end)
+// zonePeriod is the timestamps [start, start+length) during which a zone has one offset.
+type zonePeriod struct {
+	start  int64
+	length uint64
+	offset int64
 }
 
-// binTimestamps rounds down to origin plus a multiple of stride. It reuses the
-// previous bin, because neighboring rows tend to be close in time.
-func binTimestamps(timestamps, result *vector.Vector, stride, origin int64) bool {
-	start := origin
-	return mapInts(timestamps, result, func(timestamp int64) (int64, bool) {
-		if uint64(timestamp-start) >= uint64(stride) {
-			_, remainder := types.FloorDivide(timestamp-origin, stride)
-			start = timestamp - remainder
-		}
-		return start, true
-	})
+func (p zonePeriod) contains(timestamp int64) bool { return uint64(timestamp-p.start) < p.length }
+
+// zoneCache finds the offsets of a zone without searching its transitions for every row.
+type zoneCache struct {
+	zone    *time.Location
+	current zonePeriod
+	periods []zonePeriod
 }
 
-// truncateVector implements date_trunc for units up to a week.
-func truncateVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
-	unit, ok := types.LookupUnit(arguments[0].Strings[0])
-	if !ok || !arguments[0].IsConstant || unit > types.UnitWeek {
+// getZoneCache returns the cache that call keeps for zone.
+func getZoneCache(call *Call, zone *time.Location) *zoneCache {
+	if call.zoneCache == nil || call.zoneCache.zone != zone {
+		call.zoneCache = &zoneCache{zone: zone}
+	}
+	return call.zoneCache
+}
+
+// seek makes current the period of timestamp. It returns false if timestamp is
+// infinite or near the limits, so that kernels need no other range checks.
+func (c *zoneCache) seek(timestamp int64) bool {
+	return c.current.contains(timestamp) || c.load(timestamp)
+}
+
+func (c *zoneCache) load(timestamp int64) bool {
+	const (
+		margin         = 30 * types.MicrosecondsPerDay
+		maxPeriodCount = 32
+	)
+	for _, period := range c.periods {
+		if period.contains(timestamp) {
+			c.current = period
+			return true
+		}
+	}
+	start, end := int64(types.MinTimestamp+margin), int64(types.MaxTimestamp-margin)
+	if timestamp < start || timestamp >= end {
 		return false
 	}
-	offset, ok := getUniformOffset(arguments[1], getZone(call, result.Type))
-	return ok && binTimestamps(arguments[1], result, getFixedLength(unit.Length()), firstMonday-offset)
+	first, last := types.TimestampToTime(timestamp).In(c.zone).ZoneBounds()
+	if !first.IsZero() && first.After(types.TimestampToTime(start)) {
+		start = types.TimestampFromTime(first)
+	}
+	if !last.IsZero() && last.Before(types.TimestampToTime(end)) {
+		end = types.TimestampFromTime(last)
+	}
+	c.current = zonePeriod{start: start, length: uint64(end - start), offset: types.GetZoneOffset(timestamp, c.zone)}
+	c.periods = append(c.periods[:len(c.periods)%maxPeriodCount], c.current)
+	return true
+}
+
+// binner finds the start of the bin of a value. It reuses the previous bin,
+// because neighboring rows tend to be close in time.
+type binner struct{ start, stride int64 }
+
+func (b *binner) find(value int64) int64 {
+	if uint64(value-b.start) >= uint64(b.stride) {
+		_, excess := types.FloorDivide(value-b.start, b.stride)
+		b.start = value - excess
+	}
+	return b.start
+}
+
+// getConstantZone is getOptionalZone for vectors. ok is false for a name that varies or is invalid.
+func getConstantZone(call *Call, arguments []*vector.Vector, index int) (zone *time.Location, ok bool) {
+	if index >= len(arguments) {
+		return getZone(call, call.Expr.Type), true
+	}
+	zone, err := getCached(call, arguments[index].Strings[0], types.LoadTimeZone)
+	return zone, err == nil && arguments[index].IsConstant
+}
+
+func truncateVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	unit, isUnitValid := types.LookupUnit(arguments[0].Strings[0])
+	zone, isZoneValid := getConstantZone(call, arguments, 2)
+	if !isUnitValid || !isZoneValid || !arguments[0].IsConstant || arguments[1].IsConstant {
+		return false
+	}
+	offsets, results := getZoneCache(call, zone), result.Ints
+	if unit < types.UnitDay {
+		bins := binner{stride: unit.Length().Microseconds}
+		for i, timestamp := range arguments[1].Ints {
+			// Half the range keeps the distance between two bins from overflowing.
+			if !offsets.seek(timestamp) || timestamp > math.MaxInt64/2 {
+				return false
+			}
+			results[i] = bins.find(timestamp+offsets.current.offset) - offsets.current.offset
+		}
+		return true
+	}
+	// The result depends only on the local date, so a direct-mapped table remembers it.
+	var memo [512]struct {
+		date, result int64
+		isSet        bool
+	}
+	for i, timestamp := range arguments[1].Ints {
+		if !offsets.seek(timestamp) {
+			return false
+		}
+		date, _ := types.FloorDivide(timestamp+offsets.current.offset, types.MicrosecondsPerDay)
+		entry := &memo[uint64(date)%uint64(len(memo))]
+		if !entry.isSet || entry.date != date {
+			truncated, err := truncateInZone(timestamp, unit, zone)
+			if err != nil {
+				return false
+			}
+			entry.date, entry.result, entry.isSet = date, truncated.Int(), true
+		}
+		results[i] = entry.result
+	}
+	return true
 }
 
 func binVector(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
@@ -58,8 +135,22 @@ func binVector(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool 
 	if err != nil || !arguments[0].IsConstant || !arguments[2].IsConstant || max(stride, origin, ^origin) > limit {
 		return false
 	}
-	return binTimestamps(arguments[1], result, stride, origin) && !slices.ContainsFunc(arguments[1].Ints, func(timestamp int64) bool {
-		return timestamp < types.MinTimestamp+stride || timestamp > limit
+	bins := binner{start: origin, stride: stride}
+	return mapInts(arguments[1], result, func(timestamp int64) (int64, bool) {
+		return bins.find(timestamp), timestamp >= types.MinTimestamp+stride && timestamp <= limit
+	})
+}
+
+// localizeVector implements timestamptz AT TIME ZONE name.
+func localizeVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	zone, ok := getConstantZone(call, arguments, 0)
+	return ok && convertToLocal(getZoneCache(call, zone), arguments[1], result)
+}
+
+func convertToLocal(offsets *zoneCache, timestamps, result *vector.Vector) bool {
+	return mapInts(timestamps, result, func(timestamp int64) (int64, bool) {
+		ok := offsets.seek(timestamp)
+		return timestamp + offsets.current.offset, ok
 	})
 }
 
@@ -67,27 +158,22 @@ func binVector(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool 
 func extractVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	source := call.Expr.Arguments[1].Type
 	selected, err := lookupField(arguments[0].Strings[0], source)
-	if err != nil || !arguments[0].IsConstant {
+	if err != nil || !arguments[0].IsConstant || arguments[1].IsConstant {
 		return false
 	}
-	zone := getZone(call, source)
-	if selected.isEpoch {
-		zone = time.UTC
+	offsets, isNumeric := getZoneCache(call, getZone(call, source)), result.Type.Kind == types.KindNumeric
+	if isNumeric {
+		result.Scale = selected.scale
 	}
-	offset, ok := getUniformOffset(arguments[1], zone)
-	if !ok {
-		return false
-	}
-	result.Scale = selected.scale * int(toInt(result.Type.Kind == types.KindNumeric))
 	for i, timestamp := range arguments[1].Ints {
-		if result.Nulls != nil && result.Nulls[i] {
-			continue
+		if !offsets.seek(timestamp) {
+			return false
 		}
-		value, ok := selected.read(timestamp, offset)
+		value, ok := selected.read(timestamp, offsets.current.offset)
 		if !ok {
 			return false
 		}
-		if result.Type.Kind == types.KindNumeric {
+		if isNumeric {
 			result.Ints[i] = value
 		} else {
 			result.Floats[i] = types.NumericFromFixed(value, selected.scale).Float()

@@ -63,6 +63,8 @@ func matchSignature(signature Signature, inputs []types.Type) (candidate, bool) 
 	for i, input := range inputs {
 		switch declared := match.declared[i]; {
 		case declared == Any || isUnknown(input):
+		case declared == AnyElement && signature.Result != AnyArray && !slices.Contains(signature.Arguments, AnyArray):
+			elements = append(elements, input)
 		case isPolymorphic(declared):
 			if declared.IsArray != input.IsArray {
 				return match, false

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"strings"
 
 	"tessel/internal/sqlerror"
 )
@@ -80,6 +81,8 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 		return NewInterval(Interval{Microseconds: r.readInt(8), Days: int32(r.readInt(4)), Months: int32(r.readInt(4))}), nil
 	case KindUUID:
 		return NewString(string(r.readBytes(uuidLength))), nil
+	case KindInternalChar:
+		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), nil)
 	case KindJSONB:
 		if r.readInt(1) != jsonbBinaryVersion {
 			r.isInvalid = true

@@ -37,6 +37,9 @@ func MultiplyInts(a, b int64) (product int64, ok bool) {
 	return int64(low), signedHigh == int64(low)>>63
 }
 
+// getAbsolute returns |value|, which is also correct for math.MinInt64.
+func getAbsolute(value int64) uint64 { return uint64((value ^ value>>63) - value>>63) }
+
 // FloorDivide returns the quotient rounded toward negative infinity and the
 // remainder in [0, divisor). divisor must be positive.
 func FloorDivide(dividend, divisor int64) (quotient, remainder int64) {

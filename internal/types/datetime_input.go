@@ -16,6 +16,8 @@ const maxFieldDigits = 9
 // Ambiguous numeric dates are month, day, year. ISO input does not allocate.
 type dateTimeParser struct {
 	rest string
+	// isTimeOnly makes a lone number HHMMSS instead of YYMMDD.
+	isTimeOnly bool
 	// numbers[:numberCount] are the numeric date fields in input order.
 	numbers     [3]string
 	numberCount int
@@ -38,7 +40,7 @@ type dateTimeParser struct {
 
 // parseDateTime parses a value of type date, time, timestamp or timestamptz.
 func parseDateTime(t Type, text string, zone *time.Location) (int64, error) {
-	parser := dateTimeParser{rest: trimSpace(text)}
+	parser := dateTimeParser{rest: trimSpace(text), isTimeOnly: t.Kind == KindTime}
 	if special, ok := parseSpecialTimestamp(parser.rest); ok && t.Kind != KindTime {
 		if t.Kind == KindDate {
 			return TimestampToDate(special), nil
@@ -134,11 +136,11 @@ func (p *dateTimeParser) parseNumber() bool {
 	}
 	p.rest = rest
 	switch length := len(digits); {
-	case p.hasDate() && !p.hasTime && (length == 4 || length == 6):
+	case (p.hasDate() || (p.isTimeOnly && rest == "")) && !p.hasTime && (length == 4 || length == 6):
 		p.hasTime, p.hour, p.minute, p.second = true, parseDigits(digits[:2]), parseDigits(digits[2:4]), parseDigits(digits[4:])
 		p.microsecond, p.rest = cutFraction(p.rest)
 		return true
-	case p.hasDate() || length > maxFieldDigits:
+	case p.hasDate() || p.numberCount == len(p.numbers) || length > maxFieldDigits:
 		return false
 	case p.numberCount == 0 && p.month == 0 && (length == 6 || length == 8) && !strings.HasPrefix(rest, "-"):
 		p.numbers, p.numberCount = [3]string{digits[:length-4], digits[length-4 : length-2], digits[length-2:]}, 3
@@ -217,9 +219,9 @@ func (p *dateTimeParser) parseOffset() bool {
 	return true
 }
 
-// isNameOrAbbreviation reports whether word is name or its first three letters.
+// isNameOrAbbreviation reports whether word is at least the first three letters of name.
 func isNameOrAbbreviation(word, name string) bool {
-	return strings.EqualFold(word, name) || strings.EqualFold(word, name[:3])
+	return len(word) >= 3 && len(word) <= len(name) && strings.EqualFold(word, name[:len(word)])
 }
 
 func (p *dateTimeParser) parseWord() bool {

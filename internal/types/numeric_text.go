@@ -14,11 +14,7 @@ func (n Numeric) appendDigits(buffer []byte) []byte {
 	if n.magnitude != "" {
 		return append(buffer, new(big.Int).SetBytes(viewBytes(n.magnitude)).String()...)
 	}
-	absolute := uint64(n.coefficient)
-	if n.coefficient < 0 {
-		absolute = -absolute
-	}
-	return strconv.AppendUint(buffer, absolute, 10)
+	return strconv.AppendUint(buffer, getAbsolute(n.coefficient), 10)
 }
 
 // Append appends n in PostgreSQL's text format.

@@ -1,0 +1,292 @@
+package expr
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/pgtest"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+func TestAgainstPostgreSQL(t *testing.T) {
+	server := pgtest.Start(t)
+	for _, zone := range []string{"UTC", "America/New_York"} {
+		for name, test := range map[string]func(*testing.T, reference){
+			"functions": checkFunctions, "casts": checkCasts, "trees": checkTrees,
+		} {
+			t.Run(name+" in "+zone, func(t *testing.T) {
+				t.Parallel()
+				test(t, newReference(t, server, zone))
+			})
+		}
+	}
+	t.Run("resolution", func(t *testing.T) { checkResolution(t, newReference(t, server, "UTC")) })
+	t.Run("templates", func(t *testing.T) { checkTemplateParsing(t, newReference(t, server, "America/New_York")) })
+}
+
+// argumentSamples names the sample sets of the arguments that need specific values.
+var argumentSamples = map[string]string{
+	"date_trunc/0": "unit", "date_trunc/2": "zone", "extract/0": "unit unit field", "date_part/0": "unit unit field",
+	"timezone/0 text": "zone", "timezone/0 interval": "offset", "make_timestamptz/6": "zone",
+	"~~/1": "like", "~~*/1": "like", "!~~/1": "like", "!~~*/1": "like", "like_escape/0": "like", "like_escape/1": "escape",
+	"~/1": "regexp", "~*/1": "regexp", "!~/1": "regexp", "!~*/1": "regexp", "substring/1 text": "regexp",
+	"regexp_like/1": "regexp", "regexp_like/2": "flags", "regexp_match/1": "regexp", "regexp_match/2": "flags", "regexp_count/1": "regexp",
+	"regexp_split_to_array/1": "regexp", "regexp_split_to_array/2": "flags",
+	"regexp_replace/1": "regexp", "regexp_replace/2": "replacement", "regexp_replace/3": "replacement_flags",
+	"similar_to_escape/0": "similar", "similar_to_escape/1": "escape",
+	"encode/1": "encoding", "decode/0": "encoded", "decode/1": "encoding", "parse_ident/0": "qualified_name", "format/0": "template",
+	"repeat/1": "count", "lpad/1": "count", "rpad/1": "count", "round/1": "count", "trunc/1": "count", "right/1": "count",
+	"subscript/1": "count", "subscript/2": "count",
+}
+
+func getSampleSets(function *Function, index int) string {
+	key := fmt.Sprintf("%s/%d", function.Name, index)
+	switch first := function.Arguments[0]; {
+	case key == "to_char/1" && isNumber(first):
+		return "number_template"
+	case key == "to_char/1" && first == types.TimestampTZ:
+		return "date_template date_template zone_template"
+	case key == "to_char/1":
+		return "date_template"
+	case strings.HasPrefix(key, "make_") && function.Arguments[index] == types.Int4:
+		return "count"
+	}
+	return argumentSamples[key] + argumentSamples[key+" "+function.Arguments[min(index, len(function.Arguments)-1)].CatalogName()]
+}
+
+func formatParameter(index int) string { return fmt.Sprintf("$%d", index+1) }
+
+// formatForReference prints e with its columns as parameters, and without the
+// function names that are keywords in PostgreSQL's grammar.
+func formatForReference(e *Expr) string {
+	return strings.NewReplacer("extract(", "pg_catalog.extract(", "position(", "pg_catalog.position(", "array_position(", "array_position(").
+		Replace(e.Format(formatParameter))
+}
+
+func newColumns(rowTypes ...types.Type) []*Expr {
+	columns := make([]*Expr, len(rowTypes))
+	for i, columnType := range rowTypes {
+		columns[i] = NewColumn(i, columnType)
+	}
+	return columns
+}
+
+func drawArgumentTypes(s sampler, function *Function) []types.Type {
+	declared := function.Arguments
+	if last := len(declared) - 1; function.IsVariadic {
+		declared = slices.Concat(declared[:last], slices.Repeat(declared[last:], 1+s.IntN(3)))
+	}
+	bound := candidate{element: pick(s, types.Int4, types.Text, types.NumericType)}
+	rowTypes := make([]types.Type, len(declared))
+	for i := range declared {
+		for rowTypes[i] = bound.bind(declared[i]); isPolymorphic(rowTypes[i]); {
+			if choice := pick(s, s.listTypes()...); declared[i] == Any || !choice.IsArray && choice.Kind != types.KindInternalChar {
+				rowTypes[i] = choice
+			}
+		}
+	}
+	return rowTypes
+}
+
+// approximateFunctions use Go's math package, whose last digits differ from the C library's.
+var approximateFunctions = strings.Fields("sin cos tan asin acos atan atan2 exp ln log log10 cbrt ||/ ^ pow power date_part")
+
+// isDocumentedDifference reports the differences that docs/sql-types.md lists.
+func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome) bool {
+	if actual.Code == sqlerror.FeatureNotSupported {
+		// Infinity is not a numeric, so to_char cannot format it either.
+		return strings.Contains(expected.Text, "Infinity") || expected.Code != "" ||
+			(e.Kind == KindCall && e.Function.Name == "to_char" && math.IsInf(row[0].Float(), 0))
+	}
+	if e.Kind != KindCall {
+		return false
+	}
+	name := e.Function.Name
+	if e.Type == types.Float8 && slices.Contains(approximateFunctions, name) {
+		a, _ := strconv.ParseFloat(expected.Text, 64)
+		b, _ := strconv.ParseFloat(actual.Text, 64)
+		return a != 0 && math.Abs(a-b) <= 1e-13*math.Abs(a)
+	}
+	hasInfinity := slices.ContainsFunc(row, func(value types.Datum) bool { return types.IsInfiniteTimestamp(value.Int()) })
+	switch name {
+	case "age", "date_trunc", "timezone":
+		return hasInfinity && actual.Code != ""
+	case "make_interval":
+		return len(row) == 7 && actual.Code == sqlerror.DatetimeFieldOverflow && !(math.Abs(row[6].Float()) < 1e13)
+	case "^", "pow", "power":
+		return len(expected.Text) > maxResultExponent && actual.Code == sqlerror.NumericValueOutOfRange
+	case "to_char":
+		// PostgreSQL drops the fraction digits beyond the precision of a float, and those of NaN.
+		return (e.Arguments[0].Type.Class() == types.ClassFloat && !(math.Abs(row[0].Float()) < 1000)) ||
+			(e.Arguments[0].Type == types.NumericType && row[0].Numeric().IsNaN())
+	case "width_bucket":
+		// PostgreSQL 15 rounds the quotient, or overflows, if the magnitudes differ widely.
+		return len(row) == 4 && slices.ContainsFunc(row[:3], func(value types.Datum) bool {
+			number, _ := convertNumber(e.Arguments[0].Type, types.NumericType, value)
+			return max(number.Numeric().Exponent(), number.Numeric().Scale()) > 15
+		})
+	}
+	return false
+}
+
+// checkExpression compares e on one row with PostgreSQL.
+func checkExpression(t *testing.T, r reference, e *Expr, rowTypes []types.Type, row []types.Datum) {
+	value, err := e.Evaluate(r.environment, row)
+	actual := describeValue(e.Type, value, err, r.environment)
+	expected := r.evaluate(t, formatForReference(e), rowTypes, row)
+	if actual != expected && !isDocumentedDifference(e, row, expected, actual) {
+		bound := e.Format(func(i int) string { return formatConstant(rowTypes[i], row[i]) })
+		t.Errorf("%s: expected %v, actual %v", bound, expected, actual)
+	}
+}
+
+func listFunctionKeys() []string { return slices.Sorted(maps.Keys(builtins.byKey)) }
+
+// checkFunctions calls every overload of every deterministic built-in function.
+func checkFunctions(t *testing.T, r reference) {
+	s := newSampler(t)
+	for _, key := range listFunctionKeys() {
+		function := builtins.byKey[key]
+		usesClock := len(function.Arguments) == 0 && function.Result.Category() == types.CategoryDateTime ||
+			function.Name == "age" && len(function.Arguments) == 1
+		// checkTemplateParsing covers to_date and to_timestamp, whose arguments must correspond.
+		parsesTemplate := isDated(function.Result) && slices.Equal(function.Arguments, []types.Type{types.Text, types.Text})
+		if function.Volatility == Volatile || usesClock || parsesTemplate {
+			continue
+		}
+		var rows [][]types.Datum
+		var e *Expr
+		var rowTypes []types.Type
+		for i := range *caseCount {
+			if i%10 == 0 {
+				rowTypes, rows = drawArgumentTypes(s, function), nil
+				var err error
+				e, err = new(Resolver).Call(function.Name, newColumns(rowTypes...)...)
+				require.NoError(t, err)
+			}
+			row := make([]types.Datum, len(rowTypes))
+			for column := range row {
+				row[column] = s.draw(t, rowTypes[column], getSampleSets(function, column))
+			}
+			rows = append(rows, row)
+			checkExpression(t, r, wrapSimilarPattern(t, e), rowTypes, row)
+			checkVectorized(t, s, r.environment, e, rowTypes, rows[s.IntN(len(rows)):])
+		}
+	}
+}
+
+// wrapSimilarPattern applies the result of similar_to_escape, whose exact text is internal.
+func wrapSimilarPattern(t *testing.T, e *Expr) *Expr {
+	if e.Function.Name != "similar_to_escape" {
+		return e
+	}
+	match, err := new(Resolver).Operator("~", NewConstant(types.NewString("abc"), types.Text), e)
+	require.NoError(t, err)
+	return match
+}
+
+func checkCasts(t *testing.T, r reference) {
+	s := newSampler(t)
+	targets := s.listTypes()
+	for _, modified := range []struct {
+		base      types.Type
+		modifiers []int32
+	}{{types.NumericType, []int32{5, 2}}, {types.NumericType, []int32{30, 4}}, {types.Varchar, []int32{2}}, {types.Char, []int32{4}},
+		{types.TimestampTZ, []int32{0}}, {types.IntervalType, []int32{1}}, {types.Varchar.Array(), []int32{1}}} {
+		target, err := modified.base.WithModifiers(modified.modifiers...)
+		require.NoError(t, err)
+		targets = append(targets, target)
+	}
+	for _, source := range s.listTypes() {
+		for _, target := range targets {
+			rowTypes := []types.Type{source}
+			e, err := new(Resolver).Coerce(NewColumn(0, source), target, Explicit)
+			if err != nil {
+				// The conversions between "char" and integer are not implemented.
+				if source.Kind != types.KindInternalChar && target.Kind != types.KindInternalChar {
+					expected := r.evaluate(t, "$1::"+target.String(), rowTypes, []types.Datum{{}})
+					require.Equal(t, expected.Code, sqlerror.GetCode(err), "%s to %s", source, target)
+				}
+				continue
+			}
+			for i := 0; i < *caseCount/2 && target != types.Char; i++ {
+				rows := [][]types.Datum{{s.draw(t, source, "")}, {s.draw(t, source, "")}}
+				checkExpression(t, r, e, rowTypes, rows[0])
+				checkVectorized(t, s, r.environment, e, rowTypes, rows)
+			}
+		}
+	}
+}
+
+// checkResolution compares the result types and inferred parameter types of
+// operators and functions on every pair of types, including unknown.
+func checkResolution(t *testing.T, r reference) {
+	operandTypes := []types.Type{
+		types.Unknown, types.Bool, types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.NumericType, types.Text, types.Varchar,
+		types.Date, types.Timestamp, types.TimestampTZ, types.IntervalType, types.UUID, types.JSONB, types.Int4.Array(),
+	}
+	for _, name := range strings.Fields("+ - * / % ^ || = < ~~ ->> round power date_trunc to_char greatest age") {
+		for _, left := range operandTypes {
+			for _, right := range operandTypes {
+				resolver := Resolver{ParameterTypes: []types.Type{left, right}}
+				var actual outcome
+				if e, err := resolver.Operator(name, resolver.Parameter(0), resolver.Parameter(1)); err != nil {
+					actual.Code = sqlerror.GetCode(err)
+				} else {
+					actual = outcome{TypeOID: e.Type.OID(), Text: fmt.Sprint([]uint32{resolver.ParameterTypes[0].OID(), resolver.ParameterTypes[1].OID()})}
+				}
+				var expected outcome
+				description, err := r.connection.Prepare(t.Context(), "", "SELECT "+formatCall(name, []string{"$1", "$2"}), []uint32{left.OID(), right.OID()})
+				if err != nil {
+					expected = describeError(t, err)
+				} else {
+					expected = outcome{TypeOID: description.Fields[0].DataTypeOID, Text: fmt.Sprint(description.ParamOIDs)}
+				}
+				if expected != actual && (expected.Code == "" || actual.Code == "") {
+					t.Errorf("%s(%s, %s): expected %v, actual %v", name, left, right, expected, actual)
+				}
+			}
+		}
+	}
+}
+
+func checkTemplateParsing(t *testing.T, r reference) {
+	rowTypes := []types.Type{types.Text, types.Text}
+	for text, template := range map[string]string{
+		"2024-02-29": "YYYY-MM-DD", "20240310": "YYYYMMDD", "5 Dec 99": "DD Mon YY", "March  7, 2021": "Month DD, YYYY",
+		"2024/3/1": "YYYY-MM-DD", "2024-03": "YYYY-MM-DD", "2023-02-29": "YYYY-MM-DD", "2024-xx": "YYYY-MM", "2024 060": "YYYY DDD",
+		"2024-11-03 01:30:15.25": "YYYY-MM-DD HH24:MI:SS.MS", "2024-01-02T12:05 am": `YYYY-MM-DD"T"HH12:MI AM`,
+		"2024-01-02 03:04 -05:30": "YYYY-MM-DD HH24:MI TZH:TZM", "2024-01-02 25": "YYYY-MM-DD HH24", "Tue 2 jan 2024 3 PM": "Dy DD Mon YYYY HH PM",
+	} {
+		for _, name := range []string{"to_date", "to_timestamp"} {
+			e, err := new(Resolver).Call(name, newColumns(rowTypes...)...)
+			require.NoError(t, err)
+			checkExpression(t, r, e, rowTypes, []types.Datum{types.NewString(text), types.NewString(template)})
+		}
+	}
+}
+
+// checkTrees compares random nested expressions. PostgreSQL evaluates guarded
+// subexpressions of parameters while it plans, so its errors are not compared.
+func checkTrees(t *testing.T, r reference) {
+	generator := treeGenerator{t: t, sampler: newSampler(t)}
+	comparedCount := 0
+	for range 50 * *caseCount {
+		e, row := generator.drawTree(pick(generator.sampler, treeTypes...), 3), generator.drawRows(1)[0]
+		if r.evaluate(t, formatForReference(e), treeTypes, row).Code == "" {
+			if _, err := e.Evaluate(r.environment, row); err == nil {
+				checkExpression(t, r, e, treeTypes, row)
+				comparedCount++
+			}
+		}
+	}
+	require.Greater(t, comparedCount, 25**caseCount)
+}
