@@ -81,15 +81,30 @@ func (e *Expr) evaluateConnective(environment *Environment, row []types.Datum) (
 func (e *Expr) evaluateCase(environment *Environment, row []types.Datum) (types.Datum, error) {
 	branches := e.Arguments
 	for ; len(branches) > 1; branches = branches[2:] {
-		condition, err := branches[0].Evaluate(environment, row)
+		isTrue, err := branches[0].isTrue(environment, row)
 		if err != nil {
 			return types.Null, err
 		}
-		if condition.Bool() {
+		if isTrue {
 			return branches[1].Evaluate(environment, row)
 		}
 	}
 	return branches[0].Evaluate(environment, row)
+}
+
+// isTrue evaluates a condition as Evaluator.Select does: a NULL conjunct also
+// guards the conjuncts after it.
+func (e *Expr) isTrue(environment *Environment, row []types.Datum) (bool, error) {
+	if e.Kind != KindAnd {
+		value, err := e.Evaluate(environment, row)
+		return value.Bool(), err
+	}
+	for _, conjunct := range e.Arguments {
+		if isTrue, err := conjunct.isTrue(environment, row); err != nil || !isTrue {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // isStrict reports whether the node e is NULL whenever one of its arguments is.

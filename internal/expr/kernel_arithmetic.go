@@ -52,7 +52,7 @@ func alignInts(arguments []*vector.Vector, scratch []int64) (a, b operand[int64]
 	if left.Storage() != vector.StorageInts || right.Storage() != vector.StorageInts {
 		return a, b, 0, false
 	}
-	a, b, ok = newOperand(left, left.Ints), newOperand(right, right.Ints), true
+	a, b = newOperand(left, left.Ints), newOperand(right, right.Ints)
 	if left.Scale == right.Scale {
 		return a, b, left.Scale, true
 	}

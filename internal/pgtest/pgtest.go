@@ -64,9 +64,10 @@ func Start(t testing.TB) *Server {
 	postgres.Stderr = log
 	require.NoError(t, postgres.Start())
 	require.NoError(t, log.Close())
-	exited := make(chan error, 1)
+	exited := make(chan struct{})
 	go func() {
-		exited <- postgres.Wait()
+		// The log explains an early exit better than the status does.
+		_ = postgres.Wait()
 		close(exited)
 	}()
 	t.Cleanup(func() {
@@ -92,7 +93,7 @@ func (s *Server) Connect(t testing.TB) *pgx.Conn {
 	return connection
 }
 
-func (s *Server) waitUntilReady(ctx context.Context, exited <-chan error) error {
+func (s *Server) waitUntilReady(ctx context.Context, exited <-chan struct{}) error {
 	ctx, cancel := context.WithTimeout(ctx, startupTimeout)
 	defer cancel()
 	for {
@@ -101,8 +102,8 @@ func (s *Server) waitUntilReady(ctx context.Context, exited <-chan error) error 
 			return connection.Close(ctx)
 		}
 		select {
-		case exitErr := <-exited:
-			return fmt.Errorf("the server exited: %w", exitErr)
+		case <-exited:
+			return fmt.Errorf("the server exited: %w", err)
 		case <-ctx.Done():
 			return err
 		case <-time.After(pollInterval):

@@ -156,7 +156,7 @@ func (p *dateTimeParser) parseNumber() bool {
 
 // cutColonFields consumes up to three numbers that are separated by colons.
 func cutColonFields(text string) (fields [3]int64, count int, rest string) {
-	for rest = text; ; text = rest[1:] {
+	for ; ; text = rest[1:] {
 		var digits string
 		if digits, rest = cutDigits(text); digits == "" || len(digits) > MaxFixedScale {
 			return fields, 0, rest
