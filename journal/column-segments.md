@@ -1,0 +1,90 @@
+# Column segments and their overlay
+
+## Problem
+
+Scanning Pebble and decoding rows gives 3 million rows/s per core. The goal is 100 million or more, on tables in which
+random keys change all the time, so every segment is always out of date.
+
+All figures here are from `go test ./internal/scan -run '^$' -bench .`: one core of a shared 32-core AMD EPYC with AVX-512,
+1,048,576 rows of 11 columns, a filter that passes half of the rows, two output columns, no operator behind the scan.
+Identical runs differed by up to 30%.
+
+## Where changes go
+
+| Changed rows (a third each: inserts, updates, deletes) | A: sorted rows, merged by each scan | B: decoded once, with validity intervals |
+| --- | --- | --- |
+| 0 | 2,342 M rows/s | 2,342 |
+| 0.1% | 247 | 1,665 |
+| 1% | 50 | 1,513 |
+| 10% | 10 | 289 |
+
+**A** keeps changed rows as sorted keys and values. Each scan finds each key in the base, masks that row and decodes the new
+one: 1 to 4 µs per change per scan, mostly cache misses in the search. It is the obvious design, and it loses the whole gain at
+1%. It remains in the product as the path for patches (locks that committed and a transaction's own writes), of which there
+are few; the benchmark's `patches` cases measure it. Its figures exclude the sort, so they flatter it.
+
+**B** (chosen) does that work once, in the background. An entry holds the base row that it overrides, the row of its decoded
+copy and the interval `[commit_ts, next commit_ts)`. A scan at T tests the intervals and gathers the live rows: about 25 ns per
+change. The apply loop only appends the bytes to a log.
+
+**C**, not built: materialize the overlay at each reader's T and let later readers extend it. It needs no intervals, but two
+scans that overtake each other need two copies, and a reader with an older T needs the raw log after all.
+
+## When to rebuild
+
+A rebuild re-encodes the whole segment, so the threshold trades background work (cost per row / threshold) against scan work
+(25 ns x threshold / 2 per row). At 1/32, a scan pays about 0.4 ns per row on average, and a change costs 4 µs of rebuilding and
+1.8 µs of indexing.
+
+| Change | Rebuild, ns per row |
+| --- | --- |
+| Decode to strings, merge, hash the strings into dictionaries again | 323 |
+| Carry dictionary codes over, stop counting distinct values after 1,024 nearly unique rows, reuse one column's buffers | 188 |
+| For comparison, a build from Pebble | 830 to 900 |
+
+Those three were measured together; the profile attributed 150 ns of the 323 to hashing.
+
+A rebuild that merged everything would make the new segment too new for scans that are already running, and each of them
+would fall back to Pebble at 300 times the cost. So a rebuild merges only versions older than the oldest recent read, plus
+one second.
+
+## A base without a barrier
+
+The first plan was to build a segment from a snapshot read at S, with a read barrier and lock resolution, and to drop later
+arrivals at or below S. That makes the builder a cluster client that can stall on any unavailable region. It is unnecessary: a
+reader already turns committed locks into patches. So the base copies whatever is applied, and a late version simply enters the
+overlay, whatever its timestamp.
+
+Two hazards appeared while reasoning about this, before any test ran:
+
+- A late increment reports an old version and then the newer versions that it rewrote. A rebuild that cut the log between them
+  would put the newer one in the base and let the older one override it forever. The cut is therefore taken between reports.
+- A reader takes its view, garbage collection removes a deletion, and a segment is built before the reader lists segments.
+  The segment's S does not reflect that deletion. A segment therefore serves only views that were taken after its source view.
+
+## Segments do not survive a restart
+
+A stored segment needs its overlay back after a crash. Finding the versions above S costs a full Pebble scan once compaction
+has mixed them in, about 300 ns per row against 850 for building anew. Logging the overlay instead adds a write per change, and
+an ordering rule against garbage collection and Raft snapshots that must hold at every crash point. Neither is worth a factor of
+three, once per restart. Files only extend memory: they are written at the first eviction, never synced, and deleted at start.
+The cost is that a restarted store scans from Pebble until it has rebuilt, at about 1.2 million rows/s on each of up to 4 cores.
+
+## Encodings
+
+Every column is bit-packed offsets from a block minimum, so there is one kernel family, and any row can be read in constant time.
+That lets the overlay search the key columns directly; stored keys would have added about 10 bytes to the 43 per row.
+
+Run-length encoding was left out. A sorted key column already packs to a few bits, or to none, per block, and runs would
+make the search slower.
+
+| M rows/s, 20 bits / 42 bits | Range filter | Unpack, half selected |
+| --- | --- | --- |
+| Portable Go | 250 / 250 | 500 / 490 |
+| AVX2 | 1,560 / 1,980 | 1,680 / 1,820 |
+| AVX-512 | 10,100 / 5,100 | 3,760 / 3,550 |
+
+Low-cardinality text uses one append-only dictionary per table column, not one per segment. Operators cache work per dictionary,
+and with regions of 400 rows a 40-entry dictionary would be hashed again for every 400 rows.
+
+A region of 400 rows costs about 2.5 µs, nearly all of it cache misses on the segment's metadata and first bytes.
