@@ -3,7 +3,7 @@
 ## Problem
 
 One expression language has two very different users. Scans need a few nanoseconds per row. Point writes evaluate a tree once,
-100,000 times a second, and cannot pay for compilation. About 500 overloads must give PostgreSQL's results on both paths.
+100,000 times a second, and cannot pay for compilation. About 390 overloads must give PostgreSQL's results on both paths.
 
 ## Decision
 
