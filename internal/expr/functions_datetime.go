@@ -11,10 +11,10 @@ import (
 
 const timestampTypes = "timestamp timestamptz"
 
-// getZone returns the zone in whose calendar a value of type t is interpreted.
-func getZone(call *Call, t types.Type) *time.Location {
+// GetZone returns the zone in whose calendar a value of type t is interpreted.
+func (e *Environment) GetZone(t types.Type) *time.Location {
 	if t.Kind == types.KindTimestampTZ {
-		return call.Environment.getLocation()
+		return e.getLocation()
 	}
 	return time.UTC
 }
@@ -52,7 +52,7 @@ func (r *registry) defineDateTime() {
 	r.define("timezone(interval, timestamptz) timestamp", convertZone(types.ToLocal))
 	r.define("timezone(text, timestamp) timestamptz; timezone(interval, timestamp) timestamptz", convertZone(types.FromLocal))
 	r.define(forTypes("age($, $) interval", timestampTypes), func(call *Call, arguments []datum) (datum, error) {
-		return computeAge(arguments[0].Int(), arguments[1].Int(), getZone(call, call.Expr.Arguments[0].Type))
+		return computeAge(arguments[0].Int(), arguments[1].Int(), call.Environment.GetZone(call.Expr.Arguments[0].Type))
 	})
 	r.define(forTypes("age($) interval", timestampTypes), func(call *Call, arguments []datum) (datum, error) {
 		source := call.Expr.Arguments[0].Type.WithoutModifier()
@@ -60,7 +60,7 @@ func (r *registry) defineDateTime() {
 		if err != nil {
 			return types.Null, err
 		}
-		return computeAge(midnight.Int(), arguments[0].Int(), getZone(call, source))
+		return computeAge(midnight.Int(), arguments[0].Int(), call.Environment.GetZone(source))
 	})
 	r.define(forTypes("isfinite($) bool", "date interval "+timestampTypes), func(call *Call, arguments []datum) (datum, error) {
 		return types.NewBool(getInfinitySign(call.Expr.Arguments[0].Type, arguments[0]) == 0), nil
@@ -96,7 +96,7 @@ func addDays(date, days int64) (datum, error) {
 }
 
 func addToTimestamp(call *Call, arguments []datum) (datum, error) {
-	return wrapInt(types.AddInterval(arguments[0].Int(), arguments[1].Interval(), getZone(call, call.Expr.Type)))
+	return wrapInt(types.AddInterval(arguments[0].Int(), arguments[1].Interval(), call.Environment.GetZone(call.Expr.Type)))
 }
 
 func addToDate(_ *Call, arguments []datum) (datum, error) {
@@ -239,7 +239,7 @@ func getOptionalZone(call *Call, arguments []datum, index int) (*time.Location, 
 	if index < len(arguments) {
 		return getCached(call, arguments[index].Text(), types.LoadTimeZone)
 	}
-	return getZone(call, call.Expr.Type), nil
+	return call.Environment.GetZone(call.Expr.Type), nil
 }
 
 // convertSeconds rounds seconds to microseconds. ok is false if they do not fit.

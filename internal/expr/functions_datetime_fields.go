@@ -244,7 +244,7 @@ func extractField(call *Call, arguments []datum) (datum, error) {
 		}
 		return convertNumber(types.Float8, call.Expr.Type, types.NewFloat(math.Inf(sign)))
 	}
-	number, err := selected.extract(source, value, getZone(call, source))
+	number, err := selected.extract(source, value, call.Environment.GetZone(source))
 	if isFloat {
 		return types.NewFloat(number.Float()), err
 	}

@@ -44,7 +44,7 @@ func splitForFormatting(call *Call, value datum) calendarFields {
 			day: int(interval.Days), microseconds: interval.Microseconds,
 		}
 	}
-	zone := getZone(call, source)
+	zone := call.Environment.GetZone(source)
 	local := types.TimestampToTime(value.Int()).In(zone)
 	_, microseconds := types.FloorDivide(types.ToLocal(value.Int(), zone), types.MicrosecondsPerDay)
 	year := countPeriods(local.Year(), 1)

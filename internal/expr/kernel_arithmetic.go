@@ -235,7 +235,7 @@ func castVector(call *Call, arguments []*vector.Vector, result *vector.Vector) b
 		}
 		return true
 	case isDated(sourceType) && sourceType.Kind != types.KindDate && target == types.Date:
-		return convertToLocal(getZoneCache(call, getZone(call, sourceType)), source, result) &&
+		return convertToLocal(getZoneCache(call, call.Environment.GetZone(sourceType)), source, result) &&
 			mapInts(result, result, func(local int64) (int64, bool) { return types.TimestampToDate(local), true })
 	}
 	return false

@@ -80,7 +80,7 @@ func (b *binner) find(value int64) int64 {
 // getConstantZone is getOptionalZone for vectors. ok is false for a name that varies or is invalid.
 func getConstantZone(call *Call, arguments []*vector.Vector, index int) (zone *time.Location, ok bool) {
 	if index >= len(arguments) {
-		return getZone(call, call.Expr.Type), true
+		return call.Environment.GetZone(call.Expr.Type), true
 	}
 	zone, err := getCached(call, arguments[index].Strings[0], types.LoadTimeZone)
 	return zone, err == nil && arguments[index].IsConstant
@@ -161,7 +161,7 @@ func extractVector(call *Call, arguments []*vector.Vector, result *vector.Vector
 	if err != nil || !arguments[0].IsConstant || arguments[1].IsConstant {
 		return false
 	}
-	offsets, isNumeric := getZoneCache(call, getZone(call, source)), result.Type.Kind == types.KindNumeric
+	offsets, isNumeric := getZoneCache(call, call.Environment.GetZone(source)), result.Type.Kind == types.KindNumeric
 	if isNumeric {
 		result.Scale = selected.scale
 	}

@@ -47,18 +47,26 @@ func NewAggregate(input *Node, aggregate Aggregate) *Node {
 // aggregates partially on the stores if it can.
 func NewDistributedAggregate(fragment *Node, aggregate Aggregate) *Node {
 	partial, final, canSplit := aggregate.Split()
-	if !canSplit || !partial.isSerializable() {
-		return NewAggregate(NewGather(fragment), aggregate)
+	if node := NewAggregate(fragment, partial); canSplit && node.IsSerializable() {
+		return NewAggregate(NewGather(node), final)
 	}
-	return NewAggregate(NewGather(NewAggregate(fragment, partial)), final)
+	return NewAggregate(NewGather(fragment), aggregate)
 }
 
-func (a *Aggregate) isSerializable() bool {
+// ListInputs returns the arguments of c followed by its sort keys.
+func (c *AggregateCall) ListInputs() []*expr.Expr {
+	return slices.Concat(c.Arguments, ListSortExpressions(c.OrderBy))
+}
+
+// ListExpressions returns every expression of a.
+func (a *Aggregate) ListExpressions() []*expr.Expr {
 	expressions := slices.Clone(a.GroupBy)
 	for _, call := range a.Calls {
-		expressions = append(append(expressions, call.Filter), call.Arguments...)
+		if expressions = append(expressions, call.ListInputs()...); call.Filter != nil {
+			expressions = append(expressions, call.Filter)
+		}
 	}
-	return !slices.ContainsFunc(expressions, func(e *expr.Expr) bool { return !e.IsSerializable() })
+	return expressions
 }
 
 // Split returns a partial aggregate for any part of the input, and the aggregate
@@ -139,16 +147,18 @@ func (a *Aggregate) addCall(call AggregateCall) *expr.Expr {
 // listStates returns the partial calls of c, and the function that merges their
 // results. It returns no calls if c cannot be computed in parts.
 func (c AggregateCall) listStates() (states []AggregateCall, merge AggregateFunction) {
+	sum, count, spread := c, c, c
+	sum.Function, spread.Function = Sum, Spread
+	count.Function, count.Type = Count, types.Int8
 	switch c.Function {
 	case Count, MergeCount:
 		return []AggregateCall{c}, MergeCount
 	case Sum, Min, Max, BoolAnd, BoolOr, BitAnd, BitOr, AnyValue:
 		return []AggregateCall{c}, c.Function
 	case Avg:
-		sum, count := c, c
-		sum.Function = Sum
-		count.Function, count.Type = Count, types.Int8
 		return []AggregateCall{sum, count}, MergeAvg
+	case VarPop, VarSamp, StddevPop, StddevSamp, Spread:
+		return []AggregateCall{spread, sum, count}, c.Function
 	default:
 		return nil, ""
 	}

@@ -38,6 +38,10 @@ const (
 	// its first argument by the sum of its second. SQL cannot call them.
 	MergeCount AggregateFunction = "merge_count"
 	MergeAvg   AggregateFunction = "merge_avg"
+	// Spread is the partial state of the variances: the sum of squares of exact
+	// numbers, or the sum of squared deviations of floats. With the three arguments
+	// (spread, sum, count), it and the variances merge partial states.
+	Spread AggregateFunction = "spread"
 )
 
 func lookupAggregate(name string) AggregateFunction {

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"tessel/internal/expr"
 	"tessel/internal/types"
 )
@@ -116,6 +118,27 @@ type SortKey struct {
 	NullsFirst bool `cbor:"3,keyasint,omitempty"`
 }
 
+// Compare orders two values of the key.
+func (k SortKey) Compare(a, b types.Datum) int {
+	isReversed := k.IsDescending
+	if a.IsNull() || b.IsNull() {
+		isReversed = k.NullsFirst
+	}
+	if isReversed {
+		a, b = b, a
+	}
+	return types.Compare(a, b)
+}
+
+// ListSortExpressions returns the expression of each key.
+func ListSortExpressions(keys []SortKey) []*expr.Expr {
+	expressions := make([]*expr.Expr, len(keys))
+	for i, key := range keys {
+		expressions[i] = key.Expr
+	}
+	return expressions
+}
+
 // Limit is LIMIT Count OFFSET Offset. Each is a row-independent bigint
 // expression; nil or NULL omits the clause.
 type Limit struct {
@@ -191,4 +214,17 @@ func NewRecursiveUnion(workTableIndex int, isAll bool, initial, step *Node) *Nod
 // NewWorkTable reads the work table of the enclosing RecursiveUnion numbered index.
 func NewWorkTable(index int, columnTypes []types.Type) *Node {
 	return &Node{Kind: KindWorkTable, Types: columnTypes, Index: index}
+}
+
+// IsSerializable reports whether no expression of n itself calls a function of the
+// session. Only then may n run on a store, or on several goroutines.
+func (n *Node) IsSerializable() bool {
+	expressions := append(slices.Concat(n.Expressions, ListSortExpressions(n.SortKeys)), n.Filter)
+	if n.Join != nil {
+		expressions = slices.Concat(expressions, n.Join.LeftKeys, []*expr.Expr{n.Join.Condition, n.Join.MarkCondition})
+	}
+	if n.Aggregate != nil {
+		expressions = append(expressions, n.Aggregate.ListExpressions()...)
+	}
+	return !slices.ContainsFunc(expressions, func(e *expr.Expr) bool { return !e.IsSerializable() })
 }

@@ -105,3 +105,34 @@ func (v *Vector) AppendDatum(value types.Datum) {
 	v.Resize(v.Length + 1)
 	v.Set(v.Length-1, value)
 }
+
+// SelectNotNull returns the rows that are not NULL, in the capacity of buffer if
+// it is sufficient.
+func (v *Vector) SelectNotNull(buffer []uint32) []uint32 {
+	rows, count := ResizeSlice(buffer, v.Length), 0
+	for row := range rows {
+		rows[count] = uint32(row)
+		if !v.IsNull(row) {
+			count++
+		}
+	}
+	return rows[:count]
+}
+
+// ListDatums returns the value of every row.
+func (v *Vector) ListDatums() []types.Datum {
+	values := make([]types.Datum, v.Length)
+	for row := range values {
+		values[row] = v.Get(row)
+	}
+	return values
+}
+
+// ListRows returns the row indexes 0 to count-1, in the capacity of buffer if it is sufficient.
+func ListRows(buffer []uint32, count int) []uint32 {
+	rows := ResizeSlice(buffer, count)
+	for row := range rows {
+		rows[row] = uint32(row)
+	}
+	return rows
+}

@@ -1,0 +1,146 @@
+package aggregate
+
+import (
+	"math"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"tessel/internal/exec/rowsort"
+	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// collector retains every row, for the aggregates that depend on their order.
+type collector struct {
+	withoutInts
+	call *plan.AggregateCall
+	// inputs holds the arguments and then the sort keys of all groups.
+	inputs *vector.Batch
+	// groupRows holds the rows of inputs that belong to each group.
+	groupRows  [][]uint32
+	memorySize int64
+}
+
+func newCollector(call *plan.AggregateCall) accumulator {
+	return &collector{call: call, inputs: vector.NewBatch(plan.ListTypes(call.ListInputs()))}
+}
+
+func (a *collector) resize(groupCount int) {
+	a.groupRows = extend(a.groupRows, groupCount, nil)
+	if groupCount == 0 {
+		a.inputs.Reset()
+		a.memorySize = 0
+	}
+}
+
+func (a *collector) add(groups []uint32, inputs []*vector.Vector, _ []int64) error {
+	for row, group := range groups {
+		a.groupRows[group] = append(a.groupRows[group], uint32(a.inputs.RowCount+row))
+	}
+	added := vector.Batch{Columns: inputs, RowCount: len(groups)}
+	a.inputs.Append(&added)
+	a.memorySize += added.MemorySize() + 4*int64(len(groups))
+	return nil
+}
+
+func (a *collector) getMemorySize() int64 {
+	return a.memorySize + int64(unsafe.Sizeof([]uint32(nil)))*int64(cap(a.groupRows))
+}
+
+func (a *collector) getResult(group int, _ int64) (types.Datum, error) {
+	rows, argumentCount := slices.Clone(a.groupRows[group]), len(a.call.Arguments)
+	arguments := a.inputs.Columns[:argumentCount]
+	if len(a.call.OrderBy) > 0 {
+		rowsort.SortRows(rows, a.inputs.Columns[argumentCount:], a.call.OrderBy)
+	} else if a.call.IsDistinct {
+		// PostgreSQL removes duplicates by sorting, and applications rely on that order.
+		rowsort.SortRows(rows, arguments, make([]plan.SortKey, argumentCount))
+	}
+	var values vector.Vector
+	values.Gather(arguments[argumentCount-1], rows)
+	switch a.call.Function {
+	case plan.StringAgg:
+		return concatenate(arguments[0], &values, rows), nil
+	case plan.ArrayAgg:
+		return types.NewArray(values.ListDatums()), nil
+	case plan.Mode:
+		return findMode(&values), nil
+	}
+	fraction := arguments[0].Get(int(rows[0]))
+	if !arguments[0].Type.IsArray || fraction.IsNull() {
+		return a.findPercentile(&values, fraction)
+	}
+	results := fraction.Elements()
+	for i := range results {
+		var err error
+		if results[i], err = a.findPercentile(&values, results[i]); err != nil {
+			return types.Null, err
+		}
+	}
+	return types.NewArray(results), nil
+}
+
+// concatenate joins the given rows of texts. delimiters has one value per element of rows.
+func concatenate(texts, delimiters *vector.Vector, rows []uint32) types.Datum {
+	var result strings.Builder
+	for i, row := range rows {
+		if i > 0 {
+			result.WriteString(delimiters.Get(i).Text())
+		}
+		result.WriteString(texts.Strings[row])
+	}
+	return types.NewString(result.String())
+}
+
+// findMode returns the first of the most frequent values of a sorted vector.
+func findMode(values *vector.Vector) (mode types.Datum) {
+	runStart, longestRunLength := 0, 0
+	for row := range values.Length {
+		if types.Compare(values.Get(row), values.Get(runStart)) != 0 {
+			runStart = row
+		}
+		if runLength := row + 1 - runStart; runLength > longestRunLength {
+			mode, longestRunLength = values.Get(runStart), runLength
+		}
+	}
+	return mode
+}
+
+func (a *collector) findPercentile(values *vector.Vector, fractionDatum types.Datum) (types.Datum, error) {
+	fraction := fractionDatum.Float()
+	switch {
+	case fractionDatum.IsNull():
+		return types.Null, nil
+	case math.IsNaN(fraction) || fraction < 0 || fraction > 1:
+		return types.Null, sqlerror.New(sqlerror.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction)
+	case a.call.Function == plan.PercentileDisc:
+		return values.Get(max(int(math.Ceil(fraction*float64(values.Length)))-1, 0)), nil
+	}
+	row, weight := math.Modf(fraction * float64(values.Length-1))
+	low := values.Get(int(row))
+	if weight == 0 {
+		return low, nil
+	}
+	high := values.Get(int(row) + 1)
+	if values.Type.Class() == types.ClassFloat {
+		return types.NewFloat(low.Float() + weight*(high.Float()-low.Float())), nil
+	}
+	interpolated, err := interpolateIntervals(low.Interval(), high.Interval(), weight)
+	return types.NewInterval(interpolated), err
+}
+
+func interpolateIntervals(low, high types.Interval, weight float64) (result types.Interval, err error) {
+	if result, err = low.Negate(); err != nil {
+		return result, err
+	}
+	if result, err = high.Add(result); err != nil {
+		return result, err
+	}
+	if result, err = result.Multiply(weight); err != nil {
+		return result, err
+	}
+	return low.Add(result)
+}

@@ -1,0 +1,146 @@
+package aggregate
+
+import (
+	"tessel/internal/exec/keytable"
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/vector"
+)
+
+// Table holds the groups of one aggregate.
+type Table struct {
+	keyEvaluators expr.Evaluators
+	keys          *keytable.Table
+	isGlobal      bool
+	// rowCounts has the number of input rows of each group.
+	rowCounts []int64
+	calls     []call
+	// zeroGroups holds the group IDs of an aggregate without keys.
+	zeroGroups []uint32
+	output     *vector.Batch
+}
+
+// NewTable returns a table that has seen no row.
+func NewTable(aggregate *plan.Aggregate, environment *expr.Environment) *Table {
+	t := &Table{
+		keyEvaluators: expr.CompileAll(aggregate.GroupBy, environment),
+		keys:          keytable.New(plan.ListTypes(aggregate.GroupBy)),
+		isGlobal:      len(aggregate.GroupBy) == 0,
+		calls:         make([]call, len(aggregate.Calls)),
+		output:        vector.NewBatch(aggregate.ListTypes()),
+	}
+	for i := range t.calls {
+		t.calls[i].initialize(&aggregate.Calls[i], environment)
+	}
+	t.resize()
+	return t
+}
+
+// Reset removes every group and retains the allocated memory.
+func (t *Table) Reset() {
+	t.keys.Reset()
+	t.rowCounts = t.rowCounts[:0]
+	for i := range t.calls {
+		t.calls[i].reset()
+	}
+	t.resize()
+}
+
+// GroupCount returns the number of output rows, which is 1 without grouping keys.
+func (t *Table) GroupCount() int {
+	if t.isGlobal {
+		return 1
+	}
+	return t.keys.Count()
+}
+
+// ReadKeys replaces the vectors of result with the keys of every group.
+func (t *Table) ReadKeys(result []*vector.Vector) { t.keys.ReadKeys(result, 0, t.keys.Count()) }
+
+// MemorySize estimates the bytes in use.
+func (t *Table) MemorySize() int64 {
+	size := t.keys.MemorySize() + 8*int64(cap(t.rowCounts))
+	for i := range t.calls {
+		size += t.calls[i].getMemorySize()
+	}
+	return size
+}
+
+func (t *Table) resize() {
+	groupCount := t.GroupCount()
+	t.rowCounts = extend(t.rowCounts, groupCount, 0)
+	for i := range t.calls {
+		t.calls[i].resize(groupCount)
+	}
+}
+
+// extend resizes values, and sets the added elements to initial.
+func extend[T any](values []T, length int, initial T) []T {
+	oldLength := len(values)
+	values = vector.ResizeSlice(values, length)
+	for i := oldLength; i < length; i++ {
+		values[i] = initial
+	}
+	return values
+}
+
+// Add aggregates the rows of batch, which is not empty.
+func (t *Table) Add(batch *vector.Batch) error {
+	groups, err := t.assignGroups(batch)
+	if err != nil {
+		return err
+	}
+	for i := range t.calls {
+		if err := t.calls[i].add(batch, groups, t.rowCounts); err != nil {
+			return err
+		}
+	}
+	countRows(t.rowCounts, groups)
+	return nil
+}
+
+func (t *Table) assignGroups(batch *vector.Batch) ([]uint32, error) {
+	if t.isGlobal {
+		t.zeroGroups = vector.ResizeSlice(t.zeroGroups, batch.RowCount)
+		return t.zeroGroups, nil
+	}
+	keys, err := t.keyEvaluators.Evaluate(batch)
+	if err != nil {
+		return nil, err
+	}
+	groups := t.keys.Insert(keys, batch.RowCount)
+	if t.keys.Count() > len(t.rowCounts) {
+		t.resize()
+	}
+	return groups, nil
+}
+
+func countRows(counts []int64, groups []uint32) {
+	if len(counts) == 1 {
+		counts[0] += int64(len(groups))
+		return
+	}
+	for _, group := range groups {
+		counts[group]++
+	}
+}
+
+// Emit passes one row per group to consume. The table may receive more rows afterwards.
+func (t *Table) Emit(consume func(*vector.Batch) error) error {
+	keyCount := len(t.output.Columns) - len(t.calls)
+	for start := 0; start < t.GroupCount(); start += vector.BatchSize {
+		end := min(start+vector.BatchSize, t.GroupCount())
+		t.output.Reset()
+		t.output.RowCount = end - start
+		t.keys.ReadKeys(t.output.Columns, start, end)
+		for i := range t.calls {
+			if err := t.calls[i].readResults(t.output.Columns[keyCount+i], start, end, t.rowCounts); err != nil {
+				return err
+			}
+		}
+		if err := consume(t.output); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package aggregate
+
+import (
+	"math"
+	"unsafe"
+
+	"tessel/internal/plan"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// moments summarizes a set of numbers. See plan.Spread.
+type moments struct {
+	spread, sum types.Datum
+	count       int64
+}
+
+// variance computes the variances, the standard deviations and their partial state.
+type variance struct {
+	withoutInts
+	function plan.AggregateFunction
+	isFloat  bool
+	states   []moments
+}
+
+func newVariance(call *plan.AggregateCall) accumulator {
+	return &variance{function: call.Function, isFloat: call.Type.Class() == types.ClassFloat}
+}
+
+func (a *variance) resize(groupCount int) { a.states = extend(a.states, groupCount, moments{}) }
+
+func (a *variance) add(groups []uint32, inputs []*vector.Vector, _ []int64) error {
+	for row, group := range groups {
+		added := a.readMoments(inputs, row)
+		switch state := &a.states[group]; {
+		case state.count == 0:
+			*state = added
+		case a.isFloat:
+			state.mergeFloats(added)
+		default:
+			state.spread = types.NewNumeric(state.spread.Numeric().Add(added.spread.Numeric()))
+			state.sum = types.NewNumeric(state.sum.Numeric().Add(added.sum.Numeric()))
+			state.count += added.count
+		}
+	}
+	return nil
+}
+
+// readMoments returns the moments of one value, or a partial state.
+func (a *variance) readMoments(inputs []*vector.Vector, row int) moments {
+	value := inputs[0].Get(row)
+	switch {
+	case len(inputs) == 3:
+		return moments{spread: value, sum: inputs[1].Get(row), count: inputs[2].Ints[row]}
+	case a.isFloat:
+		// The product is NaN for an infinite value, as the result must be.
+		return moments{spread: types.NewFloat(math.Abs(0 * value.Float())), sum: value, count: 1}
+	case inputs[0].Type.IsInteger():
+		value = types.NewNumeric(types.NumericFromInt(value.Int()))
+	}
+	return moments{spread: types.NewNumeric(value.Numeric().Multiply(value.Numeric())), sum: value, count: 1}
+}
+
+// mergeFloats applies the pairwise update of Chan, Golub and LeVeque, which avoids
+// the cancellation of subtracting large squares.
+func (m *moments) mergeFloats(other moments) {
+	count, otherCount := float64(m.count), float64(other.count)
+	difference := m.sum.Float()*otherCount - other.sum.Float()*count
+	correction := difference * difference / (count * otherCount * (count + otherCount))
+	m.spread = types.NewFloat(m.spread.Float() + other.spread.Float() + correction)
+	m.sum = types.NewFloat(m.sum.Float() + other.sum.Float())
+	m.count += other.count
+}
+
+func (a *variance) getResult(group int, _ int64) (types.Datum, error) {
+	state := a.states[group]
+	divisor := state.count
+	if a.function == plan.VarSamp || a.function == plan.StddevSamp {
+		divisor--
+	}
+	isRoot := a.function == plan.StddevPop || a.function == plan.StddevSamp
+	switch {
+	case a.function == plan.Spread:
+		return state.spread, nil
+	case divisor == 0:
+		return types.Null, nil
+	case a.isFloat && isRoot:
+		return types.NewFloat(math.Sqrt(state.spread.Float() / float64(divisor))), nil
+	case a.isFloat:
+		return types.NewFloat(state.spread.Float() / float64(divisor)), nil
+	}
+	count, sum := types.NumericFromInt(state.count), state.sum.Numeric()
+	numerator := count.Multiply(state.spread.Numeric()).Subtract(sum.Multiply(sum))
+	if numerator.Sign() <= 0 && !numerator.IsNaN() {
+		return types.NewNumeric(types.Numeric{}), nil
+	}
+	result, err := numerator.Divide(count.Multiply(types.NumericFromInt(divisor)))
+	if isRoot && !result.IsNaN() {
+		result = result.SquareRoot(result.Scale())
+	}
+	return types.NewNumeric(result), err
+}
+
+func (a *variance) getMemorySize() int64 {
+	return int64(unsafe.Sizeof(moments{})) * int64(cap(a.states))
+}

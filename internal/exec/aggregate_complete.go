@@ -1,0 +1,196 @@
+package exec
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/exec/aggregate"
+	"tessel/internal/exec/keytable"
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/vector"
+)
+
+const (
+	// maxResidentGroupCount is the number of groups from which further keys are partitioned.
+	maxResidentGroupCount = 1 << 13
+	// residentFilterBitCount makes about 1% of the further keys resident by accident.
+	residentFilterBitCount = 1 << 20
+)
+
+// residentFilter is a Bloom filter with one hash function.
+type residentFilter [residentFilterBitCount / 64]uint64
+
+func (f *residentFilter) add(hash uint64) { f[hash/64%uint64(len(f))] |= 1 << (hash % 64) }
+
+func (f *residentFilter) contains(hash uint64) bool {
+	return f[hash/64%uint64(len(f))]&(1<<(hash%64)) != 0
+}
+
+// completeAggregation is a hybrid hash aggregate. It starts with one resident table,
+// which is all that an aggregate with few groups needs. When that table is large,
+// a filter of its keys is fixed. Rows that pass the filter still go to the resident
+// table; the others are partitioned by hash, and each partition is aggregated on
+// its own at the end. The destination depends only on the key, so no group is in
+// two tables and no state is ever merged.
+type completeAggregation struct {
+	execution *execution
+	node      *plan.Node
+	// canPartition is false if keys cannot be evaluated twice or on other goroutines.
+	canPartition bool
+
+	mutex sync.Mutex
+	// resident and memory are guarded by mutex.
+	resident *aggregate.Table
+	memory   reservation
+	// filter is nil until partitioning starts, and then immutable.
+	filter     atomic.Pointer[residentFilter]
+	partitions partitionSet
+	routers    []*rowRouter
+}
+
+func (x *execution) runAggregate(node *plan.Node, out consumer) error {
+	isSerializable := node.IsSerializable()
+	a := &completeAggregation{
+		execution: x, node: node,
+		canPartition: isSerializable && !slices.ContainsFunc(node.Aggregate.GroupBy, (*expr.Expr).IsVolatile),
+		resident:     aggregate.NewTable(node.Aggregate, x.environment), memory: x.budget.newReservation("aggregate"),
+		partitions: partitionSet{memory: x.budget.newReservation("partitioned aggregate input")},
+	}
+	defer a.memory.release()
+	defer a.partitions.release()
+	if err := x.run(node.Inputs[0], consumer{newSink: a.newSink, isConcurrent: isSerializable}); err != nil {
+		return err
+	}
+	if err := a.resident.Emit(out.newSink()); err != nil || a.filter.Load() == nil {
+		return err
+	}
+	a.resident = nil
+	a.memory.release()
+	return a.aggregatePartitions(out)
+}
+
+// rowRouter sends the rows of one sink to the resident table or to the partitions.
+type rowRouter struct {
+	aggregation *completeAggregation
+	// The remaining fields are set once partitioning has started.
+	writer                        *partitionWriter
+	keys                          expr.Evaluators
+	hashes                        []uint64
+	residentRows, partitionedRows []uint32
+	residentBatch                 *vector.Batch
+}
+
+func (a *completeAggregation) newSink() sink {
+	router := &rowRouter{aggregation: a}
+	a.routers = append(a.routers, router)
+	return router.add
+}
+
+func (r *rowRouter) add(batch *vector.Batch) error {
+	a := r.aggregation
+	if a.filter.Load() == nil {
+		if isAdded, err := a.addUnlessPartitioned(batch); isAdded {
+			return err
+		}
+	}
+	if r.writer == nil {
+		inputTypes := a.node.Inputs[0].Types
+		r.writer, r.residentBatch = a.partitions.newWriter(inputTypes), vector.NewBatch(inputTypes)
+		r.keys = expr.CompileAll(a.node.Aggregate.GroupBy, a.execution.environment)
+	}
+	keys, err := r.keys.Evaluate(batch)
+	if err != nil {
+		return err
+	}
+	r.hashes = vector.ResizeSlice(r.hashes, batch.RowCount)
+	keytable.HashKeys(r.hashes, keys)
+	r.selectRows(a.filter.Load())
+	if err := r.writer.add(batch, r.partitionedRows, r.hashes); err != nil {
+		return err
+	}
+	return emitSelected(batch, r.residentRows, r.residentBatch, func(batch *vector.Batch) error {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		return addWithinBudget(a.resident, &a.memory, batch)
+	})
+}
+
+func (r *rowRouter) selectRows(filter *residentFilter) {
+	resident, partitioned := r.residentRows[:0], r.partitionedRows[:0]
+	for row, hash := range r.hashes {
+		if filter.contains(hash) {
+			resident = append(resident, uint32(row))
+		} else {
+			partitioned = append(partitioned, uint32(row))
+		}
+	}
+	r.residentRows, r.partitionedRows = resident, partitioned
+}
+
+func addWithinBudget(table *aggregate.Table, memory *reservation, batch *vector.Batch) error {
+	if err := table.Add(batch); err != nil {
+		return err
+	}
+	return memory.resize(table.MemorySize())
+}
+
+// addUnlessPartitioned adds all of batch to the resident table if there is no filter yet.
+func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded bool, err error) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.filter.Load() == nil && a.canPartition && a.resident.GroupCount() >= maxResidentGroupCount {
+		a.filter.Store(a.buildFilter())
+	}
+	if a.filter.Load() != nil {
+		return false, nil
+	}
+	return true, addWithinBudget(a.resident, &a.memory, batch)
+}
+
+func (a *completeAggregation) buildFilter() *residentFilter {
+	keys := vector.NewBatch(plan.ListTypes(a.node.Aggregate.GroupBy))
+	a.resident.ReadKeys(keys.Columns)
+	hashes := make([]uint64, a.resident.GroupCount())
+	keytable.HashKeys(hashes, keys.Columns)
+	filter := new(residentFilter)
+	for _, hash := range hashes {
+		filter.add(hash)
+	}
+	return filter
+}
+
+func (a *completeAggregation) aggregatePartitions(out consumer) error {
+	x := a.execution
+	err := x.runTasks(len(a.routers), discardingConsumer(), func(sink) func(int) error {
+		return func(index int) error { return a.routers[index].writer.flush() }
+	})
+	if err != nil {
+		return err
+	}
+	a.routers = nil
+	var reservations []*reservation
+	defer func() {
+		for _, memory := range reservations {
+			memory.release()
+		}
+	}()
+	return x.runTasks(partitionCount, out, func(next sink) func(int) error {
+		table, memory := aggregate.NewTable(a.node.Aggregate, x.environment), x.budget.newReservation("aggregate partition")
+		reservations = append(reservations, &memory)
+		readChunk := x.newChunkReader(a.node.Inputs[0], func(batch *vector.Batch) error { return addWithinBudget(table, &memory, batch) })
+		return func(partition int) error {
+			defer table.Reset()
+			if err := a.partitions.drain(partition, readChunk); err != nil {
+				return err
+			}
+			return table.Emit(next)
+		}
+	})
+}
+
+// discardingConsumer is the consumer of tasks that have no output.
+func discardingConsumer() consumer {
+	return consumer{newSink: func() sink { return nil }, isConcurrent: true}
+}

@@ -1,0 +1,184 @@
+// Package exectest is an in-memory database for tests of plans. It runs real
+// fragments, and varies from a seed everything that must not affect a result: the
+// boundaries of pages, morsels and batches, their order, and the vector layouts.
+package exectest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"tessel/internal/exec"
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/plan"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const maxWorkerCount = 3
+
+// Database implements exec.TableReader and exec.VirtualTableReader. It is not safe
+// for concurrent use.
+type Database struct {
+	// VirtualTables holds rows by "schema.table".
+	VirtualTables map[string][][]types.Datum
+
+	rows   btree.Map[string, []byte]
+	random *rand.Rand
+}
+
+// NewDatabase returns an empty database.
+func NewDatabase(seed uint64) *Database {
+	return &Database{VirtualTables: map[string][][]types.Datum{}, random: rand.New(rand.NewPCG(seed, 0))}
+}
+
+// Put inserts or replaces rows, each with one datum per column of table.
+func (d *Database) Put(table *schema.Table, rows ...[]types.Datum) {
+	codec := rowcodec.New(table)
+	for _, row := range rows {
+		d.rows.Set(string(codec.AppendKey(nil, row)), codec.AppendValue(nil, row))
+	}
+}
+
+// Delete removes the row with the primary key of row.
+func (d *Database) Delete(table *schema.Table, row []types.Datum) {
+	d.rows.Delete(string(rowcodec.New(table).AppendKey(nil, row)))
+}
+
+// Query runs a plan with the readers of d, and returns its rows. options.Environment may be nil.
+func (d *Database) Query(ctx context.Context, root *plan.Node, options exec.Options) (rows [][]types.Datum, err error) {
+	options.Tables, options.VirtualTables = d, d
+	if options.Environment == nil {
+		options.Environment = &expr.Environment{}
+	}
+	err = exec.Run(ctx, root, options, func(batch *vector.Batch) error {
+		for row := range batch.RowCount {
+			rows = append(rows, batch.GetRow(row, nil))
+		}
+		return nil
+	})
+	return rows, err
+}
+
+// ReadVirtualTable implements exec.VirtualTableReader.
+func (d *Database) ReadVirtualTable(_ context.Context, schemaName, tableName string) ([][]types.Datum, error) {
+	rows, isPresent := d.VirtualTables[schemaName+"."+tableName]
+	if !isPresent {
+		return nil, fmt.Errorf("virtual table %s.%s does not exist", schemaName, tableName)
+	}
+	return rows, nil
+}
+
+// Get implements exec.TableReader.
+func (d *Database) Get(_ context.Context, rowKeys []keys.Key) ([][]byte, error) {
+	values := make([][]byte, len(rowKeys))
+	for i, key := range rowKeys {
+		values[i], _ = d.rows.Get(string(key))
+	}
+	return values, nil
+}
+
+type storedRow struct{ key, value []byte }
+
+// Gather implements exec.TableReader.
+func (d *Database) Gather(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) error {
+	var rows []storedRow
+	for _, span := range request.Spans {
+		d.rows.Ascend(string(span.Start), func(key string, value []byte) bool {
+			isInSpan := bytes.Compare([]byte(key), span.End) < 0
+			if isInSpan {
+				rows = append(rows, storedRow{[]byte(key), value})
+			}
+			return isInSpan
+		})
+	}
+	if request.IsReverse {
+		slices.Reverse(rows)
+	}
+	for _, pageRows := range d.splitRows(rows, len(rows), request.IsOrdered) {
+		page, err := d.runFragment(ctx, request, pageRows)
+		if err != nil {
+			return err
+		}
+		if err := deliver(page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitRows cuts rows into at least one part of up to maxLength rows. Parts may be empty.
+func (d *Database) splitRows(rows []storedRow, maxLength int, isOrdered bool) (parts [][]storedRow) {
+	for len(rows) > 0 || len(parts) == 0 {
+		length := min(d.random.IntN(maxLength+1), len(rows))
+		parts, rows = append(parts, rows[:length]), rows[length:]
+	}
+	if !isOrdered {
+		d.random.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+	}
+	return parts
+}
+
+func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest, rows []storedRow) ([]byte, error) {
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, 0)
+	if err != nil {
+		return nil, err
+	}
+	workers := []*exec.Worker{fragment.NewWorker()}
+	for !request.IsOrdered && len(workers) < maxWorkerCount && d.random.IntN(2) == 0 {
+		workers = append(workers, fragment.NewWorker())
+	}
+	for _, batchRows := range d.splitRows(rows, min(len(rows), vector.BatchSize), request.IsOrdered) {
+		if fragment.IsSatisfied() {
+			break
+		}
+		batch, err := d.scanRows(fragment, batchRows)
+		if err != nil {
+			return nil, err
+		}
+		if err := workers[d.random.IntN(len(workers))].Push(batch); err != nil {
+			return nil, err
+		}
+	}
+	for _, worker := range workers {
+		if err := worker.Finish(); err != nil {
+			return nil, err
+		}
+	}
+	return fragment.Finish()
+}
+
+// scanRows returns the output of the fragment's scan for rows.
+func (d *Database) scanRows(fragment *exec.Fragment, rows []storedRow) (*vector.Batch, error) {
+	scan := fragment.Scan()
+	decoder := rowcodec.New(scan.Table).NewDecoder(scan.Table.ListOrdinals())
+	for _, row := range rows {
+		if err := decoder.AppendRow(row.key, row.value); err != nil {
+			return nil, err
+		}
+	}
+	decoded, selected := decoder.Finish(), vector.ListRows(nil, len(rows))
+	if scan.Filter != nil {
+		var err error
+		if selected, err = expr.Compile(scan.Filter, fragment.Environment()).Select(decoded, nil); err != nil {
+			return nil, err
+		}
+	}
+	batch := &vector.Batch{RowCount: len(selected)}
+	for _, ordinal := range scan.Columns {
+		column := decoded.Columns[ordinal]
+		output := &vector.Vector{Type: column.Type, Length: len(selected), Codes: selected, Dictionary: column}
+		if d.random.IntN(2) == 0 {
+			output = output.Flatten(new(vector.Vector))
+		}
+		batch.Columns = append(batch.Columns, output)
+	}
+	return batch, nil
+}

@@ -1,0 +1,186 @@
+package exec
+
+import (
+	"context"
+	"errors"
+	"runtime/debug"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// sink receives batches that are not empty, on one goroutine at a time.
+type sink func(*vector.Batch) error
+
+// consumer is the destination of an operator's output.
+type consumer struct {
+	// newSink is called by one goroutine at a time.
+	newSink func() sink
+	// isConcurrent lets several sinks run at once, which gives up the row order.
+	// Otherwise the sinks run only on the goroutine that runs the operator.
+	isConcurrent bool
+}
+
+func newSerialConsumer(receive sink) consumer {
+	return consumer{newSink: func() sink { return receive }}
+}
+
+// stage creates one instance of a streaming operator.
+type stage func(next sink) sink
+
+// prepend returns the consumer that applies the stage of node before c.
+func (c consumer) prepend(node *plan.Node, newInstance stage) consumer {
+	return consumer{
+		newSink:      func() sink { return newInstance(c.newSink()) },
+		isConcurrent: c.isConcurrent && node.IsSerializable(),
+	}
+}
+
+// execution is the scope in which a subtree runs. An operator that sets parameters
+// or a work table runs its input in a modified copy.
+type execution struct {
+	ctx           context.Context
+	environment   *expr.Environment
+	budget        *budget
+	tables        TableReader
+	virtualTables VirtualTableReader
+	statistics    *Statistics
+	workTables    map[int]*vector.Batch
+	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
+	broadcasts [][]byte
+}
+
+// run passes the whole output of node to out.
+func (x *execution) run(node *plan.Node, out consumer) error {
+	if err := x.checkCanceled(); err != nil {
+		return err
+	}
+	out, stopTimer := x.statistics.observe(node, out)
+	defer stopTimer()
+	switch node.Kind {
+	case plan.KindGet, plan.KindGather:
+		return x.runTableRead(node, out)
+	case plan.KindBroadcast:
+		return x.newChunkReader(node, out.newSink())(x.broadcasts[node.Index])
+	case plan.KindWorkTable:
+		return x.emitAll(x.workTables[node.Index], out.newSink())
+	case plan.KindValues:
+		return x.runValues(node, out)
+	case plan.KindVirtualScan:
+		return x.runVirtualScan(node, out)
+	case plan.KindTableFunction:
+		return x.runTableFunction(node, out)
+	case plan.KindFilter:
+		return x.run(node.Inputs[0], out.prepend(node, x.newFilterStage(node)))
+	case plan.KindProject:
+		return x.run(node.Inputs[0], out.prepend(node, x.newProjectStage(node)))
+	case plan.KindLimit:
+		return x.runLimit(node, out)
+	case plan.KindAggregate:
+		return x.runAggregate(node, out)
+	case plan.KindJoin:
+		return x.runJoin(node, out)
+	case plan.KindApply:
+		return x.runApply(node, out)
+	case plan.KindInitPlan:
+		return x.runInitPlan(node, out)
+	case plan.KindSort:
+		return x.runSort(node, out)
+	case plan.KindWindow:
+		return x.runWindow(node, out)
+	case plan.KindDistinct:
+		return x.runDistinct(node, out)
+	case plan.KindUnionAll:
+		return x.runUnionAll(node, out)
+	case plan.KindSetOperation:
+		return x.runSetOperation(node, out)
+	case plan.KindRecursiveUnion:
+		return x.runRecursiveUnion(node, out)
+	default:
+		return sqlerror.New(sqlerror.InternalError, "plan node of kind %d cannot run at a gateway", node.Kind)
+	}
+}
+
+func (x *execution) checkCanceled() error {
+	if x.ctx.Err() == nil {
+		return nil
+	}
+	return context.Cause(x.ctx)
+}
+
+// withParameters returns a scope in which the parameters from firstIndex on are values.
+func (x *execution) withParameters(firstIndex int, values ...types.Datum) *execution {
+	scope, environment := *x, *x.environment
+	environment.Parameters = make([]types.Datum, max(len(x.environment.Parameters), firstIndex+len(values)))
+	copy(environment.Parameters, x.environment.Parameters)
+	copy(environment.Parameters[firstIndex:], values)
+	scope.environment = &environment
+	return &scope
+}
+
+// evaluateAll returns the values of row-independent expressions.
+func (x *execution) evaluateAll(expressions []*expr.Expr) (values []types.Datum, err error) {
+	values = make([]types.Datum, len(expressions))
+	for i, expression := range expressions {
+		if values[i], err = expression.Evaluate(x.environment, nil); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// emitAll passes rows, of any length, to next in batches.
+func (x *execution) emitAll(rows *vector.Batch, next sink) error {
+	for start := 0; start < rows.RowCount; start += vector.BatchSize {
+		if err := x.checkCanceled(); err != nil {
+			return err
+		}
+		if err := next(rows.Slice(start, min(start+vector.BatchSize, rows.RowCount))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// emitRows passes the given rows of source to next in batches, using scratch.
+func (x *execution) emitRows(source *vector.Batch, rows []uint32, scratch *vector.Batch, next sink) error {
+	for len(rows) > 0 {
+		if err := x.checkCanceled(); err != nil {
+			return err
+		}
+		count := min(len(rows), vector.BatchSize)
+		scratch.Gather(source, rows[:count])
+		if err := next(scratch); err != nil {
+			return err
+		}
+		rows = rows[count:]
+	}
+	return nil
+}
+
+// runUntil passes the output of node to receive until that reports isDone.
+func (x *execution) runUntil(node *plan.Node, receive func(*vector.Batch) (isDone bool, err error)) error {
+	// The value is unique to this call, so it passes through any limit below node.
+	errDone := errors.New("no more rows are needed")
+	err := x.run(node, newSerialConsumer(func(batch *vector.Batch) error {
+		isDone, err := receive(batch)
+		if isDone && err == nil {
+			return errDone
+		}
+		return err
+	}))
+	if errors.Is(err, errDone) {
+		return nil
+	}
+	return err
+}
+
+// recoverAsError is deferred to confine a defect to its query.
+func recoverAsError(err *error) {
+	if cause := recover(); cause != nil {
+		*err = sqlerror.New(sqlerror.InternalError, "query execution failed: %v", cause).WithDetail("%s", debug.Stack())
+	}
+}

@@ -1,0 +1,241 @@
+package exec
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/vector"
+)
+
+// Fragment is one execution of a plan fragment on a store. The store scans, and
+// pushes the batches into one Worker per core:
+//
+//	worker := fragment.NewWorker()   // on each goroutine
+//	err = worker.Push(batch)         // for each batch of its morsels
+//	err = worker.Finish()
+//
+//	page, err := fragment.Finish()   // after every worker has finished
+//
+// The page is the result for exactly the rows that were pushed. It holds the output
+// of the workers in the order of their creation, so one worker retains key order.
+type Fragment struct {
+	execution *execution
+	// nodes holds the root and its first inputs. The last is the scan.
+	nodes []*plan.Node
+	// stages has the streaming operator of each node, or nil for the scan and for a
+	// root that collects its input.
+	stages []stage
+	// rowCounts is nil, or has the output rows of each node.
+	rowCounts []atomic.Int64
+
+	// At most one of aggregation, topN and limit is set, as the root requires.
+	aggregation *partialAggregation
+	topN        *topN
+	limit       *sharedLimit
+
+	outputSize atomic.Int64
+	mutex      sync.Mutex
+	// outputs is guarded by mutex.
+	outputs []*fragmentOutput
+}
+
+// PrepareFragment decodes GatherRequest.Fragment and builds its hash tables.
+// A memoryLimit of 0 means DefaultMemoryLimit.
+func PrepareFragment(ctx context.Context, encoded []byte, memoryLimit int64) (_ *Fragment, err error) {
+	defer recoverAsError(&err)
+	var message fragmentMessage
+	if err := message.decode(encoded); err != nil {
+		return nil, err
+	}
+	root, err := plan.DecodeFragment(message.Plan)
+	if err != nil {
+		return nil, err
+	}
+	f := &Fragment{
+		execution: &execution{ctx: ctx, environment: message.Environment, budget: newBudget(memoryLimit), broadcasts: message.Broadcasts},
+		nodes:     []*plan.Node{root},
+	}
+	for node := root; node.Scan == nil; node = node.Inputs[0] {
+		f.nodes = append(f.nodes, node.Inputs[0])
+	}
+	if message.CountsRows {
+		f.rowCounts = make([]atomic.Int64, len(f.nodes))
+	}
+	f.stages = make([]stage, len(f.nodes))
+	for i := range f.nodes {
+		if err := f.prepareNode(i); err != nil {
+			return nil, err
+		}
+	}
+	return f, f.Scan().Table.Validate()
+}
+
+func (f *Fragment) prepareNode(index int) (err error) {
+	x, node, isRoot := f.execution, f.nodes[index], index == 0
+	switch {
+	case node.Kind == plan.KindScan:
+	case node.Kind == plan.KindFilter:
+		f.stages[index] = x.newFilterStage(node)
+	case node.Kind == plan.KindProject:
+		f.stages[index] = x.newProjectStage(node)
+	case node.Kind == plan.KindJoin && node.Join.Kind.CanBroadcast():
+		table := x.newJoinTable(node)
+		f.stages[index], err = table.newProbeStage, table.load()
+	case node.Kind == plan.KindAggregate && isRoot:
+		f.aggregation = &partialAggregation{execution: x, aggregate: node.Aggregate}
+	case node.Kind == plan.KindSort && isRoot:
+		f.topN, err = x.newTopN(node)
+	case node.Kind == plan.KindLimit && isRoot:
+		f.limit = &sharedLimit{}
+		f.limit.selected, err = x.evaluateLimit(node.Limit)
+		f.stages[index] = f.limit.newStage
+	default:
+		err = sqlerror.New(sqlerror.InternalError, "plan node of kind %d cannot run at depth %d of a fragment", node.Kind, index)
+	}
+	return err
+}
+
+// Scan returns the scan whose batches the workers expect. It has no Ranges.
+func (f *Fragment) Scan() *plan.Scan { return f.nodes[len(f.nodes)-1].Scan }
+
+// Environment returns the environment of the scan's filter.
+func (f *Fragment) Environment() *expr.Environment { return f.execution.environment }
+
+// RowLimit returns the number of output rows that satisfies the fragment, or 0 if
+// it needs all of its input.
+func (f *Fragment) RowLimit() int64 {
+	if f.limit == nil || f.limit.selected.end == noLimit {
+		return 0
+	}
+	return f.limit.selected.end
+}
+
+// IsSatisfied reports whether more input cannot change the result.
+func (f *Fragment) IsSatisfied() bool {
+	return f.limit != nil && f.limit.rowCount.Load() >= f.limit.selected.end
+}
+
+// OutputSize returns the bytes that the page has so far. A store that stops
+// scanning at some size bounds its memory and the size of its response.
+func (f *Fragment) OutputSize() int64 { return f.outputSize.Load() }
+
+// sharedLimit is a Limit over the input of all workers.
+type sharedLimit struct {
+	selected rowRange
+	rowCount atomic.Int64
+}
+
+func (l *sharedLimit) newStage(next sink) sink {
+	return func(batch *vector.Batch) error {
+		return l.selected.emit(batch, l.rowCount.Add(int64(batch.RowCount))-int64(batch.RowCount), next)
+	}
+}
+
+// fragmentOutput holds the chunks that one goroutine contributes to the page.
+type fragmentOutput struct {
+	fragment *Fragment
+	memory   reservation
+	chunks   [][]byte
+	scratch  []byte
+}
+
+// newOutput returns a sink for the output of the root.
+func (f *Fragment) newOutput() sink {
+	output := &fragmentOutput{fragment: f, memory: f.execution.budget.newReservation("fragment result")}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.outputs = append(f.outputs, output)
+	return f.countRows(0, output.add)
+}
+
+func (o *fragmentOutput) add(batch *vector.Batch) error {
+	o.scratch = appendChunk(o.scratch[:0], batch)
+	o.chunks = append(o.chunks, slices.Clone(o.scratch))
+	o.fragment.outputSize.Add(int64(len(o.scratch)))
+	return o.memory.grow(int64(len(o.scratch)))
+}
+
+func (f *Fragment) countRows(nodeIndex int, next sink) sink {
+	if f.rowCounts == nil {
+		return next
+	}
+	return countRows(&f.rowCounts[nodeIndex], next)
+}
+
+// Worker runs a fragment on one goroutine.
+type Worker struct {
+	execution *execution
+	first     sink
+	// aggregator is nil unless the root is an aggregate.
+	aggregator *partialAggregator
+}
+
+// NewWorker returns a worker, which must be finished before the fragment is. It is
+// safe for concurrent use.
+func (f *Fragment) NewWorker() *Worker {
+	worker := &Worker{execution: f.execution}
+	switch {
+	case f.aggregation != nil:
+		worker.aggregator = f.aggregation.newAggregator(f.newOutput())
+		worker.first = worker.aggregator.add
+	case f.topN != nil:
+		worker.first = f.topN.newSink()
+	default:
+		worker.first = f.newOutput()
+	}
+	for i, newInstance := range f.stages {
+		if i > 0 {
+			worker.first = f.countRows(i, worker.first)
+		}
+		if newInstance != nil {
+			worker.first = newInstance(worker.first)
+		}
+	}
+	return worker
+}
+
+// Push processes one batch of the scan, and does not retain it.
+func (w *Worker) Push(batch *vector.Batch) (err error) {
+	defer recoverAsError(&err)
+	if err := w.execution.checkCanceled(); err != nil || batch.RowCount == 0 {
+		return err
+	}
+	return w.first(batch)
+}
+
+// Finish ends the worker's input.
+func (w *Worker) Finish() (err error) {
+	defer recoverAsError(&err)
+	if w.aggregator == nil {
+		return nil
+	}
+	return w.aggregator.finish()
+}
+
+// Finish returns the page for TableReader.Gather to deliver.
+func (f *Fragment) Finish() (page []byte, err error) {
+	defer recoverAsError(&err)
+	if f.aggregation != nil {
+		err = f.aggregation.emit(f.newOutput())
+	} else if f.topN != nil {
+		err = f.topN.emit(f.newOutput())
+	}
+	if err != nil {
+		return nil, err
+	}
+	rowCounts := make([]int64, len(f.rowCounts))
+	for i := range rowCounts {
+		rowCounts[i] = f.rowCounts[i].Load()
+	}
+	parts := [][]byte{appendPageHeader(nil, rowCounts)}
+	for _, output := range f.outputs {
+		parts = append(parts, output.chunks...)
+	}
+	return bytes.Join(parts, nil), nil
+}

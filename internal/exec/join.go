@@ -1,0 +1,132 @@
+package exec
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/plan"
+	"tessel/internal/rowcodec"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+func (x *execution) runJoin(node *plan.Node, out consumer) error {
+	if node.Join.LookupKeyCount > 0 {
+		return x.runLookupJoin(node, out.newSink())
+	}
+	table := x.newJoinTable(node)
+	defer table.release()
+	if err := table.load(); err != nil {
+		return err
+	}
+	kind := node.Join.Kind
+	if table.rowCount == 0 && (kind == plan.InnerJoin || kind == plan.SemiJoin || kind == plan.RightJoin) {
+		return nil
+	}
+	probers := out.prepend(node, table.newProbeStage)
+	probers.isConcurrent = probers.isConcurrent && table.isMatched == nil
+	if err := x.run(node.Inputs[0], probers); err != nil || table.isMatched == nil {
+		return err
+	}
+	return table.emitUnmatched(out.newSink())
+}
+
+// joinOnce joins batch with the right rows that fill passes to its consumer.
+func (x *execution) joinOnce(node *plan.Node, batch *vector.Batch, next sink, fill func(consumer) error) error {
+	table := x.newJoinTable(node)
+	defer table.release()
+	if err := fill(table.buffer.asConsumer()); err != nil {
+		return err
+	}
+	if err := table.build(); err != nil {
+		return err
+	}
+	return table.newProbeStage(next)(batch)
+}
+
+func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
+	right := node.Inputs[1]
+	codec := rowcodec.New(right.FindScan().Table)
+	evaluators := expr.CompileAll(node.Join.LeftKeys[:node.Join.LookupKeyCount], x.environment)
+	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
+		columns, err := evaluators.Evaluate(batch)
+		if err != nil {
+			return err
+		}
+		spans := listPrefixSpans(codec, &vector.Batch{Columns: columns, RowCount: batch.RowCount})
+		return x.joinOnce(node, batch, next, func(out consumer) error {
+			out, stopTimer := x.statistics.observe(right, out)
+			defer stopTimer()
+			return x.readSpans(right, spans, out)
+		})
+	}))
+}
+
+// listPrefixSpans returns the span of each row of prefixes that has no NULL.
+func listPrefixSpans(codec *rowcodec.Codec, prefixes *vector.Batch) (spans []keys.Span) {
+	var values []types.Datum
+	for row := range prefixes.RowCount {
+		if values = prefixes.GetRow(row, values); !slices.ContainsFunc(values, types.Datum.IsNull) {
+			spans = append(spans, keys.PrefixSpan(codec.AppendKeyPrefix(nil, values)))
+		}
+	}
+	return spans
+}
+
+func (x *execution) runApply(node *plan.Node, out consumer) error {
+	next, evaluators := out.newSink(), expr.CompileAll(node.Expressions, x.environment)
+	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
+		columns, err := evaluators.Evaluate(batch)
+		arguments := vector.Batch{Columns: columns}
+		for row := 0; row < batch.RowCount && err == nil; row++ {
+			scope := x.withParameters(node.Index, arguments.GetRow(row, nil)...)
+			err = scope.joinOnce(node, batch.Slice(row, row+1), next, func(out consumer) error {
+				return scope.runApplyInput(node, out)
+			})
+		}
+		return err
+	}))
+}
+
+// runApplyInput runs the right input of an Apply for as long as it can affect the result.
+func (x *execution) runApplyInput(node *plan.Node, out consumer) error {
+	join := node.Join
+	if join.Kind.HasRightColumns() || len(join.LeftKeys) > 0 || join.Condition != nil || join.MarkCondition != nil {
+		return x.run(node.Inputs[1], out)
+	}
+	return x.runUntil(node.Inputs[1], func(batch *vector.Batch) (bool, error) {
+		return true, out.newSink()(batch.Slice(0, 1))
+	})
+}
+
+func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
+	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
+	if err != nil {
+		return err
+	}
+	return x.withParameters(node.Index, value).run(node.Inputs[0], out)
+}
+
+func (x *execution) evaluateSubquery(subquery *plan.Node, kind plan.InitPlanKind) (types.Datum, error) {
+	buffer := x.newRowBuffer(subquery, "result of a subquery")
+	defer buffer.release()
+	err := x.runUntil(subquery, func(batch *vector.Batch) (bool, error) {
+		if kind == plan.InitPlanScalar && buffer.rows.RowCount+batch.RowCount > 1 {
+			return true, newCardinalityError()
+		}
+		return kind == plan.InitPlanExists, buffer.add(batch)
+	})
+	switch rows := buffer.rows; {
+	case err != nil:
+		return types.Null, err
+	case kind == plan.InitPlanExists:
+		return types.NewBool(rows.RowCount > 0), nil
+	case kind == plan.InitPlanArray:
+		return types.NewArray(rows.Columns[0].ListDatums()), nil
+	case rows.RowCount == 0:
+		return types.Null, nil
+	default:
+		return rows.Columns[0].Get(0), nil
+	}
+}

@@ -1,0 +1,134 @@
+package exec
+
+import (
+	"slices"
+
+	"tessel/internal/exec/keytable"
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const (
+	// A string column of the right input is dictionary-encoded if it has between
+	// minEncodedRowCount and maxEncodedRowCount rows, and minRowsPerEntry per value.
+	minEncodedRowCount = 64
+	maxEncodedRowCount = 1 << 17
+	minRowsPerEntry    = 4
+)
+
+// joinTable indexes the right input of a join. It is immutable once built, except
+// for isMatched, and must be released.
+type joinTable struct {
+	execution *execution
+	node      *plan.Node
+	buffer    *rowBuffer
+	// rowCount is the number of right rows. Each of columns has one more row, of
+	// NULLs, if the join returns left rows without a match.
+	rowCount int
+	columns  vector.Batch
+
+	keys       *keytable.Table
+	hasNullKey bool
+	// offsets is nil if the keys are unique; an ID is then also a row. Otherwise the
+	// rows of an ID are rowsByKey[offsets[id]:offsets[id+1]].
+	offsets, rowsByKey []uint32
+	// isMatched is nil unless the join returns right rows without a match.
+	isMatched []bool
+}
+
+func (x *execution) newJoinTable(node *plan.Node) *joinTable {
+	return &joinTable{execution: x, node: node, buffer: x.newRowBuffer(node.Inputs[1], "hash table of a join")}
+}
+
+func (t *joinTable) release() { t.buffer.release() }
+
+// load runs the right input and builds the table.
+func (t *joinTable) load() error {
+	if err := t.execution.run(t.node.Inputs[1], t.buffer.asConsumer()); err != nil {
+		return err
+	}
+	return t.build()
+}
+
+func retainsUnmatchedLeft(kind plan.JoinKind) bool {
+	return kind == plan.LeftJoin || kind == plan.FullJoin || kind == plan.SingleJoin
+}
+
+// build indexes the rows in buffer.
+func (t *joinTable) build() error {
+	join, rows := t.node.Join, t.buffer.rows
+	t.rowCount, t.keys = rows.RowCount, keytable.New(plan.ListTypes(join.RightKeys))
+	evaluators := expr.CompileAll(join.RightKeys, t.execution.environment)
+	ids := make([]uint32, 0, t.rowCount)
+	rowsSize := t.buffer.size
+	err := t.execution.emitAll(rows, func(batch *vector.Batch) error {
+		keys, err := evaluators.Evaluate(batch)
+		if err != nil {
+			return err
+		}
+		ids = append(ids, t.keys.Insert(keys, batch.RowCount)...)
+		for _, key := range keys {
+			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
+		}
+		return t.buffer.resize(rowsSize + t.keys.MemorySize())
+	})
+	if err != nil {
+		return err
+	}
+	if t.keys.Count() < t.rowCount {
+		t.offsets = make([]uint32, t.keys.Count()+1)
+		t.rowsByKey = sortByBucket(nil, t.offsets, ids)
+	}
+	if !join.Kind.CanBroadcast() {
+		t.isMatched = make([]bool, t.rowCount+1)
+	}
+	if retainsUnmatchedLeft(join.Kind) {
+		rows.AppendRow(make([]types.Datum, len(rows.Columns)))
+	}
+	t.columns = vector.Batch{Columns: slices.Clone(rows.Columns), RowCount: rows.RowCount}
+	for i, column := range t.columns.Columns {
+		t.columns.Columns[i] = encodeIfRepetitive(column)
+	}
+	return nil
+}
+
+// encodeIfRepetitive returns column with a dictionary if it has few distinct strings.
+// The output of the join then carries codes, which are cheap to copy and to group.
+func encodeIfRepetitive(column *vector.Vector) *vector.Vector {
+	if column.Type.Class() != types.ClassString || column.Length < minEncodedRowCount || column.Length > maxEncodedRowCount {
+		return column
+	}
+	distinct := keytable.New([]types.Type{column.Type})
+	codes := make([]uint32, 0, column.Length)
+	for start := 0; start < column.Length; start += vector.BatchSize {
+		part := column.Slice(start, min(start+vector.BatchSize, column.Length))
+		codes = append(codes, distinct.Insert([]*vector.Vector{&part}, part.Length)...)
+		if distinct.Count()*minRowsPerEntry > column.Length {
+			return column
+		}
+	}
+	dictionary := vector.New(column.Type)
+	distinct.ReadKeys([]*vector.Vector{dictionary}, 0, distinct.Count())
+	return &vector.Vector{Type: column.Type, Length: column.Length, Codes: codes, Dictionary: dictionary}
+}
+
+// emitUnmatched outputs the right rows without a match, after the whole left input.
+func (t *joinTable) emitUnmatched(next sink) error {
+	var rows []uint32
+	for row, isMatched := range t.isMatched[:t.rowCount] {
+		if !isMatched {
+			rows = append(rows, uint32(row))
+		}
+	}
+	left, right := vector.NewBatch(t.node.Inputs[0].Types), vector.NewBatch(t.node.Inputs[1].Types)
+	output := vector.Batch{Columns: slices.Concat(left.Columns, right.Columns)}
+	return t.execution.emitRows(&t.columns, rows, right, func(*vector.Batch) error {
+		for _, column := range left.Columns {
+			column.SetConstant(types.Null, right.RowCount)
+		}
+		output.RowCount = right.RowCount
+		return next(&output)
+	})
+}

@@ -1,0 +1,197 @@
+package keytable
+
+import (
+	"math"
+	"math/bits"
+	"strings"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const (
+	// absentWord is the word of a string or datum that the table has never seen.
+	absentWord = -1
+	// internedEntrySize estimates the bytes of a map entry, without its text.
+	internedEntrySize = 64
+)
+
+// column holds one component of every key of a Table.
+type column struct {
+	valueType types.Type
+	// words has the word of each ID.
+	words vector.Vector
+	// values has the value of each ID, for the types whose equal values may differ
+	// in representation (1.0 and 1.00).
+	values vector.Vector
+
+	stringWords map[string]int64
+	// strings is the inverse of stringWords.
+	strings      []string
+	datumWords   map[types.Datum]int64
+	internedSize int64
+
+	// A word is packed as (word - base) << shift, modulo 2^64. That offset must be
+	// below nullOffset(), which stands for NULL. bitCount is 0 before the first word.
+	base            int64
+	bitCount, shift int
+}
+
+func (c *column) reset() {
+	c.words.Reset(types.Int8)
+	c.values.Reset(c.valueType)
+	clear(c.stringWords)
+	clear(c.datumWords)
+	c.strings, c.internedSize, c.base, c.bitCount = c.strings[:0], 0, 0, 0
+}
+
+func (c *column) nullOffset() uint64 { return 1<<c.bitCount - 1 }
+
+func (c *column) retainsValues() bool {
+	return c.valueType.Class() == types.ClassNumeric || c.valueType.Class() == types.ClassDatum
+}
+
+// convertToWords returns the words of the flat vector source, which are source
+// itself for integers and otherwise in scratch. It modifies c only if shouldIntern.
+func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern bool) *vector.Vector {
+	class := c.valueType.Class()
+	if class == types.ClassInt {
+		return source
+	}
+	scratch.Reset(types.Int8)
+	scratch.Resize(source.Length)
+	if source.Nulls != nil {
+		copy(scratch.EnsureNulls(), source.Nulls)
+	}
+	for row := range scratch.Ints {
+		switch {
+		case source.Nulls != nil && source.Nulls[row]:
+		case class == types.ClassString:
+			scratch.Ints[row] = c.getStringWord(source.Strings[row], shouldIntern)
+		case class == types.ClassFloat:
+			scratch.Ints[row] = getFloatWord(source.Floats[row])
+		default:
+			scratch.Ints[row] = c.getDatumWord(source.Get(row).Normalize(), shouldIntern)
+		}
+	}
+	return scratch
+}
+
+func getFloatWord(value float64) int64 {
+	return int64(math.Float64bits(types.NewFloat(value).Normalize().Float()))
+}
+
+func (c *column) getStringWord(value string, shouldIntern bool) int64 {
+	if word, isPresent := c.stringWords[value]; isPresent {
+		return word
+	}
+	if !shouldIntern {
+		return absentWord
+	}
+	if c.stringWords == nil {
+		c.stringWords = map[string]int64{}
+	}
+	// The clone releases the larger allocation that value may be a part of.
+	value = strings.Clone(value)
+	word := int64(len(c.strings))
+	c.stringWords[value], c.strings = word, append(c.strings, value)
+	c.internedSize += internedEntrySize + int64(len(value))
+	return word
+}
+
+func (c *column) getDatumWord(value types.Datum, shouldIntern bool) int64 {
+	if word, isPresent := c.datumWords[value]; isPresent {
+		return word
+	}
+	if !shouldIntern {
+		return absentWord
+	}
+	if c.datumWords == nil {
+		c.datumWords = map[types.Datum]int64{}
+	}
+	word := int64(len(c.datumWords))
+	c.datumWords[value] = word
+	c.internedSize += internedEntrySize + 2*int64(value.MemorySize())
+	return word
+}
+
+// readValues replaces result with the values of IDs [start, end).
+func (c *column) readValues(result *vector.Vector, start, end int) {
+	result.Reset(c.valueType)
+	switch {
+	case c.retainsValues():
+		result.AppendRange(&c.values, start, end)
+		return
+	case c.valueType.Class() == types.ClassInt:
+		result.AppendRange(&c.words, start, end)
+		return
+	}
+	result.Resize(end - start)
+	for row, word := range c.words.Ints[start:end] {
+		switch {
+		case c.words.IsNull(start + row):
+			result.SetNull(row)
+		case c.valueType.Class() == types.ClassFloat:
+			result.Floats[row] = math.Float64frombits(uint64(word))
+		default:
+			result.Strings[row] = c.strings[word]
+		}
+	}
+}
+
+// findBounds returns the range of the words that are not NULL. minimum exceeds
+// maximum if there are none.
+func findBounds(words *vector.Vector) (minimum, maximum int64) {
+	if words.Nulls == nil && len(words.Ints) > 0 {
+		return vector.FindBounds(words.Ints)
+	}
+	minimum, maximum = math.MaxInt64, math.MinInt64
+	for i, word := range words.Ints {
+		if !words.Nulls[i] {
+			minimum, maximum = min(minimum, word), max(maximum, word)
+		}
+	}
+	return minimum, maximum
+}
+
+// extendRange makes the packed range contain words. It adds at least one bit, on
+// the side of the new words, which bounds the number of rebuilds.
+func (c *column) extendRange(words *vector.Vector) {
+	minimum, maximum := findBounds(words)
+	if minimum > maximum {
+		return
+	}
+	low, high := uint64(minimum-c.base), uint64(maximum-c.base)
+	if low <= high && high < c.nullOffset() {
+		return
+	}
+	storedMinimum, storedMaximum := findBounds(&c.words)
+	isDescending := storedMinimum <= storedMaximum && minimum < storedMinimum
+	minimum, maximum = min(minimum, storedMinimum), max(maximum, storedMaximum)
+	// The span is capped so that adding the offset of NULL cannot overflow.
+	span := min(uint64(maximum-minimum), math.MaxUint64-1)
+	c.base, c.bitCount = minimum, max(bits.Len64(span+1), c.bitCount+1)
+	if isDescending {
+		c.base = maximum - int64(c.nullOffset()-1)
+	}
+}
+
+// pack merges the packed offset of each flat word into packed, or outOfRange if it
+// has none. It returns the bitwise OR of what it merged.
+func (c *column) pack(packed []uint64, words *vector.Vector) (union uint64) {
+	base, nullOffset, shift := c.base, c.nullOffset(), uint(c.shift)&63
+	nulls := words.Nulls
+	for i, word := range words.Ints[:len(packed)] {
+		offset := uint64(word - base)
+		part := offset << shift
+		if offset >= nullOffset {
+			part = outOfRange
+		}
+		if nulls != nil && nulls[i] {
+			part = nullOffset << shift
+		}
+		packed[i] |= part
+		union |= part
+	}
+	return union
+}

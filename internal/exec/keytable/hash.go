@@ -1,0 +1,62 @@
+package keytable
+
+import (
+	"math/bits"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// nullWord is the word that NULL contributes to a hash.
+const nullWord = 0x2545F4914F6CDD1D
+
+// mixWord returns hash extended by word.
+func mixWord(hash uint64, word int64) uint64 {
+	high, low := bits.Mul64(hash^uint64(word)^0xA0761D6478BD642F, 0xE7037ED1A0B428DB)
+	return high ^ low
+}
+
+// hashWords extends each hash by one word.
+func hashWords(hashes []uint64, words *vector.Vector) {
+	if words.Dictionary == nil && words.Nulls == nil {
+		for row, word := range words.Ints[:len(hashes)] {
+			hashes[row] = mixWord(hashes[row], word)
+		}
+		return
+	}
+	for row := range hashes {
+		word, _ := getWord(words, row)
+		hashes[row] = mixWord(hashes[row], word)
+	}
+}
+
+// HashKeys fills hashes with one hash per row of keys. Equal keys have equal hashes
+// in any layout and in any process, so the hashes can partition rows.
+func HashKeys(hashes []uint64, keys []*vector.Vector) {
+	clear(hashes)
+	var encoded []byte
+	for _, key := range keys {
+		class := key.Type.Class()
+		if class == types.ClassInt && !key.IsConstant {
+			hashWords(hashes, key)
+			continue
+		}
+		for row := range hashes {
+			var word int64
+			switch value := key.Get(row); {
+			case value.IsNull():
+				word = nullWord
+			case class == types.ClassInt:
+				word = value.Int()
+			case class == types.ClassString:
+				word = int64(xxhash.Sum64String(value.Text()))
+			default:
+				encoded = types.AppendDatum(encoded[:0], value.Normalize())
+				word = int64(xxhash.Sum64(encoded))
+			}
+			hashes[row] = mixWord(hashes[row], word)
+		}
+	}
+}

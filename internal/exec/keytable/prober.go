@@ -1,0 +1,167 @@
+package keytable
+
+import (
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// smallDictionaryLength is the size up to which a dictionary is converted at first
+// sight. A larger one is converted once as many rows as entries have used it.
+const smallDictionaryLength = 256
+
+// columnReader converts the values of one key column to words.
+type columnReader struct {
+	// words holds the words of the current batch, flat or with dictionaryWords.
+	words *vector.Vector
+
+	flattened, converted, encoded vector.Vector
+	// dictionary is the latest dictionary, and rowCount the rows seen with it.
+	dictionary *vector.Vector
+	rowCount   int
+	// dictionaryWords is nil until dictionary is converted.
+	dictionaryWords     *vector.Vector
+	convertedDictionary vector.Vector
+	// packedEntries has the packed bits of each entry, and entryUnion their OR. They
+	// are valid if layoutVersion equals that of the table.
+	packedEntries []uint64
+	entryUnion    uint64
+	layoutVersion int
+}
+
+func (r *columnReader) read(c *column, source *vector.Vector, shouldIntern bool) {
+	if dictionary := source.Dictionary; dictionary != nil {
+		if dictionary != r.dictionary {
+			r.dictionary, r.rowCount, r.dictionaryWords, r.layoutVersion = dictionary, 0, nil, 0
+		}
+		r.rowCount += source.Length
+		if r.dictionaryWords == nil && dictionary.Length <= max(r.rowCount, smallDictionaryLength) {
+			r.dictionaryWords = c.convertToWords(dictionary, &r.convertedDictionary, shouldIntern)
+		}
+		if r.dictionaryWords != nil {
+			r.encoded.Type, r.encoded.Length = types.Int8, source.Length
+			r.encoded.Codes, r.encoded.Dictionary = source.Codes, r.dictionaryWords
+			r.words = &r.encoded
+			return
+		}
+	}
+	r.words = c.convertToWords(source.Flatten(&r.flattened), &r.converted, shouldIntern)
+}
+
+// packEntries returns the packed bits of each entry of the current dictionary.
+func (r *columnReader) packEntries(c *column, layoutVersion int) []uint64 {
+	if r.layoutVersion != layoutVersion {
+		r.packedEntries = vector.ResizeSlice(r.packedEntries, r.dictionaryWords.Length)
+		clear(r.packedEntries)
+		r.entryUnion, r.layoutVersion = c.pack(r.packedEntries, r.dictionaryWords), layoutVersion
+	}
+	return r.packedEntries
+}
+
+// Prober looks up keys in a Table. Any number of probers may run concurrently,
+// but they are invalid once the table is modified.
+type Prober struct {
+	table   *Table
+	readers []columnReader
+	packed  []uint64
+	ids     []uint32
+}
+
+// NewProber returns a prober for one goroutine.
+func (t *Table) NewProber() *Prober {
+	return &Prober{table: t, readers: make([]columnReader, len(t.columns))}
+}
+
+func (p *Prober) read(keys []*vector.Vector, rowCount int, shouldIntern bool) {
+	for i := range p.readers {
+		p.readers[i].read(&p.table.columns[i], keys[i], shouldIntern)
+	}
+	p.packed, p.ids = vector.ResizeSlice(p.packed, rowCount), vector.ResizeSlice(p.ids, rowCount)
+}
+
+// pack fills packed for the current batch, and reports whether every word is in range.
+func (p *Prober) pack() (isInRange bool) {
+	t, packed := p.table, p.packed
+	clear(packed)
+	var union uint64
+	for i := range p.readers {
+		r, c := &p.readers[i], &t.columns[i]
+		switch {
+		case t.isWide:
+			hashWords(packed, r.words)
+		case r.words.Dictionary == nil:
+			union |= c.pack(packed, r.words)
+		default:
+			mergeEntries(packed, r.words.Codes, r.packEntries(c, t.layoutVersion))
+			union |= r.entryUnion
+		}
+	}
+	return union&outOfRange == 0
+}
+
+func mergeEntries(packed []uint64, codes []uint32, entries []uint64) {
+	for row, code := range codes[:len(packed)] {
+		packed[row] |= entries[code]
+	}
+}
+
+// Find returns the ID of each of the rowCount keys, or NotFound. The result is
+// valid until the next call.
+func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
+	p.read(keys, rowCount, false)
+	p.pack()
+	if p.table.isDirect {
+		findDirect(p.ids, p.packed, p.table.direct)
+	} else {
+		p.findHashed()
+	}
+	return p.ids
+}
+
+func findDirect(ids []uint32, packed []uint64, direct []uint32) {
+	last := uint64(len(direct) - 1)
+	for row, key := range packed[:len(ids)] {
+		ids[row] = direct[min(key, last)] - 1
+	}
+}
+
+func (p *Prober) findHashed() {
+	t, ids := p.table, p.ids
+	slots, shift, isWide := t.slots, t.getHashShift(), t.isWide
+	for row, key := range p.packed[:len(ids)] {
+		for index := getHomeIndex(key, shift); ; index = (index + 1) & (len(slots) - 1) {
+			if s := slots[index]; s.reference == 0 || s.key == key && (!isWide || p.isEqual(row, s.reference-1)) {
+				ids[row] = s.reference - 1
+				break
+			}
+		}
+	}
+}
+
+// isEqual reports whether row of the current batch has the key with the given ID.
+// During an Insert, that key may be an earlier row of the batch.
+func (p *Prober) isEqual(row int, id uint32) bool {
+	t := p.table
+	for i := range p.readers {
+		words := p.readers[i].words
+		other, otherRow := &t.columns[i].words, int(id)
+		if otherRow >= t.count {
+			other, otherRow = words, int(t.newRows[otherRow-t.count])
+		}
+		word, isNull := getWord(words, row)
+		if otherWord, isOtherNull := getWord(other, otherRow); word != otherWord || isNull != isOtherNull {
+			return false
+		}
+	}
+	return true
+}
+
+// getWord returns the word of row, which is nullWord for NULL.
+func getWord(words *vector.Vector, row int) (word int64, isNull bool) {
+	if words.Dictionary != nil {
+		words, row = words.Dictionary, int(words.Codes[row])
+	}
+	if words.Nulls != nil && words.Nulls[row] {
+		return nullWord, true
+	}
+	return words.Ints[row], false
+}

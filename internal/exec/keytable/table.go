@@ -1,0 +1,229 @@
+package keytable
+
+import (
+	"math"
+	"math/bits"
+	"unsafe"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// NotFound is the ID of a key that is not in the table.
+const NotFound = math.MaxUint32
+
+const (
+	// outOfRange marks a packed key with a word outside its column's range.
+	outOfRange    = 1 << maxPackedBits
+	maxPackedBits = 63
+	// A direct index may have minDirectLength entries, or directEntriesPerKey for
+	// each key, which is about the memory of the hashed index.
+	minDirectLength     = 1 << 14
+	directEntriesPerKey = 16
+)
+
+// slot is an entry of the hashed index.
+type slot struct {
+	key uint64
+	// reference is the ID plus 1, or 0 if the slot is empty.
+	reference uint32
+}
+
+// Table maps keys to IDs 0, 1, 2, ... in the order of their first insertion.
+type Table struct {
+	columns []column
+	count   int
+	// layoutVersion is positive, and changes whenever keys may pack differently.
+	layoutVersion    int
+	isDirect, isWide bool
+	// direct holds a reference for each packed key, and then one entry that stays 0.
+	direct []uint32
+	// slots has a power of two length, and is at most half full.
+	slots []slot
+
+	inserter *Prober
+	newRows  []uint32
+}
+
+// New returns an empty table. Without key types, all rows have the same key.
+func New(keyTypes []types.Type) *Table {
+	t := &Table{columns: make([]column, len(keyTypes))}
+	for i, keyType := range keyTypes {
+		t.columns[i].valueType = keyType
+	}
+	t.inserter = t.NewProber()
+	t.Reset()
+	return t
+}
+
+// Reset removes every key and retains the allocated memory.
+func (t *Table) Reset() {
+	for i := range t.columns {
+		t.columns[i].reset()
+		t.inserter.readers[i].dictionary = nil
+	}
+	t.count = 0
+	t.rebuild(0)
+}
+
+// Count returns the number of keys.
+func (t *Table) Count() int { return t.count }
+
+// NewRows returns the rows of the latest Insert that added a key, in ID order.
+func (t *Table) NewRows() []uint32 { return t.newRows }
+
+// ReadKeys replaces each vector of result with one column of the keys [start, end).
+func (t *Table) ReadKeys(result []*vector.Vector, start, end int) {
+	for i := range t.columns {
+		t.columns[i].readValues(result[i], start, end)
+	}
+}
+
+// MemorySize estimates the bytes in use, in constant time.
+func (t *Table) MemorySize() int64 {
+	size := int64(4*cap(t.direct) + int(unsafe.Sizeof(slot{}))*cap(t.slots))
+	for i := range t.columns {
+		size += t.columns[i].words.MemorySize() + t.columns[i].internedSize
+	}
+	return size
+}
+
+// Insert adds the rowCount keys that are absent, and returns the ID of each. The
+// result is valid until the next call.
+func (t *Table) Insert(keys []*vector.Vector, rowCount int) []uint32 {
+	p := t.inserter
+	p.read(keys, rowCount, true)
+	if !p.pack() {
+		for i := range t.columns {
+			t.columns[i].extendRange(p.readers[i].words.Values())
+		}
+		t.rebuild(rowCount)
+		p.pack()
+	} else if !t.isDirect && 2*(t.count+rowCount) > len(t.slots) {
+		t.rebuild(rowCount)
+	}
+	t.newRows = t.newRows[:0]
+	if t.isDirect {
+		t.insertDirect(p.ids, p.packed)
+	} else {
+		t.insertHashed(p.ids, p.packed)
+	}
+	if len(t.newRows) > 0 {
+		t.storeNewKeys(keys)
+	}
+	return p.ids
+}
+
+func (t *Table) storeNewKeys(keys []*vector.Vector) {
+	for i := range t.columns {
+		c := &t.columns[i]
+		c.words.AppendRows(t.inserter.readers[i].words, t.newRows)
+		if c.retainsValues() {
+			c.values.AppendRows(keys[i], t.newRows)
+		}
+	}
+	t.count += len(t.newRows)
+}
+
+// addKey assigns the next ID to row, and returns its reference.
+func (t *Table) addKey(row int) uint32 {
+	t.newRows = append(t.newRows, uint32(row))
+	return uint32(t.count + len(t.newRows))
+}
+
+func (t *Table) insertDirect(ids []uint32, packed []uint64) {
+	direct := t.direct
+	for row, key := range packed[:len(ids)] {
+		reference := direct[key]
+		if reference == 0 {
+			reference = t.addKey(row)
+			direct[key] = reference
+		}
+		ids[row] = reference - 1
+	}
+}
+
+func (t *Table) insertHashed(ids []uint32, packed []uint64) {
+	slots, shift, isWide := t.slots, t.getHashShift(), t.isWide
+	for row, key := range packed[:len(ids)] {
+		for index := getHomeIndex(key, shift); ; index = (index + 1) & (len(slots) - 1) {
+			s := &slots[index]
+			if s.reference == 0 {
+				s.key, s.reference = key, t.addKey(row)
+			} else if s.key != key || isWide && !t.inserter.isEqual(row, s.reference-1) {
+				continue
+			}
+			ids[row] = s.reference - 1
+			break
+		}
+	}
+}
+
+func (t *Table) getHashShift() uint { return uint(64 - bits.TrailingZeros(uint(len(t.slots)))) }
+
+// getHomeIndex is Fibonacci hashing, which spreads consecutive keys evenly.
+func getHomeIndex(key uint64, shift uint) int { return int(key * 0x9E3779B97F4A7C15 >> (shift & 63)) }
+
+// rebuild selects the index for the current ranges, with capacity for addedCount
+// more keys, and fills it.
+func (t *Table) rebuild(addedCount int) {
+	bitCount := 0
+	for i := range t.columns {
+		t.columns[i].shift = bitCount
+		bitCount += t.columns[i].bitCount
+	}
+	t.layoutVersion++
+	capacity := t.count + addedCount
+	t.isWide = bitCount > maxPackedBits
+	t.isDirect = !t.isWide && uint64(1)<<bitCount <= uint64(max(minDirectLength, directEntriesPerKey*capacity))
+	if t.isDirect {
+		t.direct = resizeAndClear(t.direct, 1<<bitCount+1)
+	} else {
+		t.slots = resizeAndClear(t.slots, 1<<bits.Len(uint(2*capacity)))
+	}
+	packed := make([]uint64, min(t.count, vector.BatchSize))
+	for start := 0; start < t.count; start += len(packed) {
+		packed = packed[:min(len(packed), t.count-start)]
+		t.packStored(packed, start)
+		t.indexStored(packed, start)
+	}
+}
+
+func resizeAndClear[T any](values []T, length int) []T {
+	if length > cap(values) {
+		return make([]T, length)
+	}
+	values = values[:length]
+	clear(values)
+	return values
+}
+
+// packStored fills packed with the keys whose IDs start at start.
+func (t *Table) packStored(packed []uint64, start int) {
+	clear(packed)
+	for i := range t.columns {
+		words := t.columns[i].words.Slice(start, start+len(packed))
+		if t.isWide {
+			hashWords(packed, &words)
+		} else {
+			t.columns[i].pack(packed, &words)
+		}
+	}
+}
+
+// indexStored indexes distinct keys whose IDs start at start.
+func (t *Table) indexStored(packed []uint64, start int) {
+	slots, shift := t.slots, t.getHashShift()
+	for i, key := range packed {
+		reference := uint32(start + i + 1)
+		if t.isDirect {
+			t.direct[key] = reference
+			continue
+		}
+		index := getHomeIndex(key, shift)
+		for slots[index].reference != 0 {
+			index = (index + 1) & (len(slots) - 1)
+		}
+		slots[index] = slot{key: key, reference: reference}
+	}
+}

@@ -1,0 +1,124 @@
+package keytable
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// generator returns keys from ranges that move and grow, so that a table changes its index.
+type generator struct {
+	random   *rand.Rand
+	keyTypes []types.Type
+	center   int64
+	bitCount int
+	// dictionaries holds the latest dictionary of each column.
+	dictionaries [3]*vector.Vector
+}
+
+func (g *generator) newValues(valueType types.Type, length int) *vector.Vector {
+	values, hasNulls := vector.New(valueType), g.random.IntN(3) == 0
+	for range length {
+		number := g.center + int64(g.random.Uint64()>>(64-g.bitCount))
+		switch {
+		case hasNulls && g.random.IntN(4) == 0:
+			values.AppendDatum(types.Null)
+		case valueType == types.Int8:
+			values.AppendDatum(types.NewInt(number))
+		case valueType == types.Text:
+			values.AppendDatum(types.NewString(fmt.Sprint(number)))
+		case valueType == types.Float8:
+			values.AppendDatum(types.NewFloat([]float64{0, math.Copysign(0, -1), math.NaN(), float64(number)}[g.random.IntN(4)]))
+		default:
+			values.AppendDatum(types.NewNumeric(types.NumericFromInt(number).Round(g.random.IntN(2))))
+		}
+	}
+	return values
+}
+
+func (g *generator) newBatch() *vector.Batch {
+	g.center += g.random.Int64N(21) - 10
+	if g.random.IntN(8) == 0 {
+		g.bitCount = min(2*g.bitCount, 64)
+	}
+	batch := &vector.Batch{RowCount: 1 + g.random.IntN(60)}
+	for i, keyType := range g.keyTypes {
+		column := g.newValues(keyType, batch.RowCount)
+		if layout := g.random.IntN(8); layout == 0 {
+			column.SetConstant(column.Get(0), batch.RowCount)
+		} else if layout < 5 {
+			if layout == 1 || g.dictionaries[i] == nil {
+				g.dictionaries[i] = g.newValues(keyType, []int{3, smallDictionaryLength + 1}[g.random.IntN(2)])
+			}
+			column = &vector.Vector{Type: keyType, Length: batch.RowCount, Dictionary: g.dictionaries[i]}
+			for range batch.RowCount {
+				column.Codes = append(column.Codes, g.random.Uint32N(uint32(column.Dictionary.Length)))
+			}
+		}
+		batch.Columns = append(batch.Columns, column)
+	}
+	return batch
+}
+
+type normalizedKey [3]types.Datum
+
+func normalizeRow(batch *vector.Batch, row int) (key normalizedKey) {
+	for i, column := range batch.Columns {
+		key[i] = column.Get(row).Normalize()
+	}
+	return key
+}
+
+func TestTableAgreesWithAMap(t *testing.T) {
+	indexCounts := map[[2]bool]int{}
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		g := generator{random: random, center: []int64{0, math.MaxInt64 - 20}[seed%2], bitCount: 2}
+		for range 1 + random.IntN(3) {
+			g.keyTypes = append(g.keyTypes, []types.Type{types.Int8, types.Int8, types.Text, types.Float8, types.NumericType}[random.IntN(5)])
+		}
+		table, ids, hashes := New(g.keyTypes), map[normalizedKey]uint32{}, map[normalizedKey]uint64{}
+		for step := range 30 {
+			if step == 20 {
+				table.Reset()
+				clear(ids)
+			}
+			batch := g.newBatch()
+			found, inserted, newRows := []uint32{}, []uint32{}, []uint32{}
+			for row := range batch.RowCount {
+				id, isPresent := ids[normalizeRow(batch, row)]
+				if !isPresent {
+					id = NotFound
+				}
+				found = append(found, id)
+			}
+			require.Equal(t, found, table.NewProber().Find(batch.Columns, batch.RowCount), "seed %d", seed)
+
+			batchHashes := make([]uint64, batch.RowCount)
+			HashKeys(batchHashes, batch.Columns)
+			for row := range batch.RowCount {
+				key := normalizeRow(batch, row)
+				if _, isPresent := ids[key]; !isPresent {
+					ids[key], hashes[key], newRows = uint32(len(ids)), batchHashes[row], append(newRows, uint32(row))
+				}
+				inserted = append(inserted, ids[key])
+				require.True(t, hashes[key] == batchHashes[row], "seed %d", seed)
+			}
+			require.Equal(t, inserted, table.Insert(batch.Columns, batch.RowCount), "seed %d", seed)
+			require.Equal(t, newRows, append([]uint32{}, table.NewRows()...), "seed %d", seed)
+			indexCounts[[2]bool{table.isDirect, table.isWide}]++
+		}
+		stored := vector.NewBatch(g.keyTypes)
+		table.ReadKeys(stored.Columns, 0, table.Count())
+		for id := range len(ids) {
+			require.True(t, ids[normalizeRow(stored, id)] == uint32(id), "seed %d", seed)
+		}
+	}
+	require.Len(t, indexCounts, 3, "expected the direct, hashed and wide indexes")
+}

@@ -1,0 +1,101 @@
+package exec
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/plan"
+	"tessel/internal/schema"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// TableReader reads stored tables at the statement's read timestamp. One query
+// never calls it concurrently, but may call it again from within deliver.
+type TableReader interface {
+	// Gather runs a fragment over every key of request.Spans exactly once, and passes
+	// each result of Fragment.Finish to deliver, on the calling goroutine. deliver
+	// retains page. If deliver fails, Gather stops and returns that error.
+	Gather(ctx context.Context, request *GatherRequest, deliver func(page []byte) error) error
+	// Get returns the value of each key, or nil if it has none.
+	Get(ctx context.Context, rowKeys []keys.Key) ([][]byte, error)
+}
+
+// GatherRequest is one execution of a Gather node.
+type GatherRequest struct {
+	Table *schema.Table
+	// Spans is sorted, disjoint and not empty.
+	Spans []keys.Span
+	// Fragment is the argument of PrepareFragment.
+	Fragment []byte
+	// IsOrdered requires pages in key order, which is descending if IsReverse.
+	IsOrdered, IsReverse bool
+	// RowLimit, if positive, is the number of rows after which the query stops reading.
+	RowLimit int64
+	// Annotate adds a line to the node in EXPLAIN ANALYZE, and is nil otherwise.
+	Annotate func(line string)
+}
+
+// VirtualTableReader computes the rows of virtual tables.
+type VirtualTableReader interface {
+	// ReadVirtualTable returns every row, with one datum per column of the table.
+	ReadVirtualTable(ctx context.Context, schemaName, tableName string) ([][]types.Datum, error)
+}
+
+// Options holds the inputs of one execution of a plan.
+type Options struct {
+	// Environment is never modified.
+	Environment   *expr.Environment
+	Tables        TableReader
+	VirtualTables VirtualTableReader
+	// MemoryLimit is the budget in bytes. 0 means DefaultMemoryLimit.
+	MemoryLimit int64
+	// Statistics is nil, or receives the figures of EXPLAIN ANALYZE.
+	Statistics *Statistics
+}
+
+// Run executes the plan and passes each batch of the result to emit, on the calling
+// goroutine. Batches are not empty. If ctx ends, Run returns its cause.
+func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vector.Batch) error) (err error) {
+	defer recoverAsError(&err)
+	x := &execution{
+		ctx: ctx, environment: options.Environment, budget: newBudget(options.MemoryLimit),
+		tables: options.Tables, virtualTables: options.VirtualTables, statistics: options.Statistics,
+	}
+	return x.run(root, newSerialConsumer(emit))
+}
+
+// Cursor is an execution that advances on demand. It must be closed.
+type Cursor struct {
+	next func() (*vector.Batch, bool)
+	stop func()
+	err  error
+}
+
+var errCursorClosed = errors.New("cursor is closed")
+
+// Open returns a cursor over the result of the plan. Execution starts at the first Next.
+func Open(ctx context.Context, root *plan.Node, options Options) *Cursor {
+	cursor := &Cursor{}
+	cursor.next, cursor.stop = iter.Pull(func(yield func(*vector.Batch) bool) {
+		cursor.err = Run(ctx, root, options, func(batch *vector.Batch) error {
+			if !yield(batch) {
+				return errCursorClosed
+			}
+			return nil
+		})
+	})
+	return cursor
+}
+
+// Next returns the next batch, which is valid until the next call, or nil at the end.
+func (c *Cursor) Next() (*vector.Batch, error) {
+	batch, _ := c.next()
+	return batch, c.err
+}
+
+// Close stops the execution and waits for its goroutines. It may be called repeatedly.
+func (c *Cursor) Close() { c.stop() }

@@ -1,0 +1,125 @@
+package exec
+
+import (
+	"maps"
+
+	"tessel/internal/exec/keytable"
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/vector"
+)
+
+// newDistinctSink returns a sink that passes to next the first row of each key.
+// Its rows have the types of node.
+func (x *execution) newDistinctSink(node *plan.Node, keys []*expr.Expr, memory *reservation, next sink) sink {
+	evaluators, seen, output := expr.CompileAll(keys, x.environment), keytable.New(plan.ListTypes(keys)), vector.NewBatch(node.Types)
+	return func(batch *vector.Batch) error {
+		values, err := evaluators.Evaluate(batch)
+		if err != nil {
+			return err
+		}
+		seen.Insert(values, batch.RowCount)
+		if err := memory.resize(seen.MemorySize()); err != nil {
+			return err
+		}
+		return emitSelected(batch, seen.NewRows(), output, next)
+	}
+}
+
+func (x *execution) runDistinct(node *plan.Node, out consumer) error {
+	memory := x.budget.newReservation("hash table of DISTINCT")
+	defer memory.release()
+	return x.run(node.Inputs[0], newSerialConsumer(x.newDistinctSink(node, node.Expressions, &memory, out.newSink())))
+}
+
+func (x *execution) runUnionAll(node *plan.Node, out consumer) error {
+	for _, input := range node.Inputs {
+		if err := x.run(input, out); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// rowCounter counts the occurrences of each distinct row.
+type rowCounter struct {
+	rows   *keytable.Table
+	counts []int64
+	memory reservation
+}
+
+// getIDs returns the index in counts of each row of batch.
+func (c *rowCounter) getIDs(batch *vector.Batch) ([]uint32, error) {
+	ids := c.rows.Insert(batch.Columns, batch.RowCount)
+	c.counts = append(c.counts, make([]int64, len(c.rows.NewRows()))...)
+	return ids, c.memory.resize(c.rows.MemorySize() + 8*int64(cap(c.counts)))
+}
+
+// runSetOperation counts the right rows. Each left row then consumes one occurrence.
+func (x *execution) runSetOperation(node *plan.Node, out consumer) error {
+	counter := rowCounter{rows: keytable.New(node.Types), memory: x.budget.newReservation("hash table of a set operation")}
+	defer counter.memory.release()
+	err := x.run(node.Inputs[1], newSerialConsumer(func(batch *vector.Batch) error {
+		ids, err := counter.getIDs(batch)
+		for _, id := range ids {
+			counter.counts[id]++
+		}
+		return err
+	}))
+	if err != nil {
+		return err
+	}
+	next, output, isIntersect := out.newSink(), vector.NewBatch(node.Types), node.SetOperation == plan.Intersect
+	var selected []uint32
+	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
+		ids, err := counter.getIDs(batch)
+		if err != nil {
+			return err
+		}
+		selected = selected[:0]
+		for row, id := range ids {
+			count := &counter.counts[id]
+			if *count > 0 == isIntersect {
+				selected = append(selected, uint32(row))
+			}
+			// Without ALL, the new count rejects every later duplicate.
+			switch {
+			case node.IsAll:
+				*count--
+			case isIntersect:
+				*count = 0
+			default:
+				*count = 1
+			}
+		}
+		return emitSelected(batch, selected, output, next)
+	}))
+}
+
+func (x *execution) runRecursiveUnion(node *plan.Node, out consumer) error {
+	distinctMemory, workMemory := x.budget.newReservation("hash table of UNION"), x.budget.newReservation("work table")
+	defer distinctMemory.release()
+	defer workMemory.release()
+	added, next := x.newRowBuffer(node, "result of a recursive step"), out.newSink()
+	defer added.release()
+	receive := func(batch *vector.Batch) error {
+		if err := added.add(batch); err != nil {
+			return err
+		}
+		return next(batch)
+	}
+	if !node.IsAll {
+		receive = x.newDistinctSink(node, node.ListColumns(), &distinctMemory, receive)
+	}
+	scope := *x
+	scope.workTables = map[int]*vector.Batch{}
+	maps.Copy(scope.workTables, x.workTables)
+	err := x.run(node.Inputs[0], newSerialConsumer(receive))
+	for err == nil && added.rows.RowCount > 0 {
+		workMemory.release()
+		workMemory.size, added.size = added.size, 0
+		scope.workTables[node.Index], added.rows = added.rows, vector.NewBatch(node.Types)
+		err = scope.run(node.Inputs[1], newSerialConsumer(receive))
+	}
+	return err
+}

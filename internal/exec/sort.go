@@ -1,0 +1,202 @@
+package exec
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/exec/rowsort"
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const (
+	// sortEntrySize is the memory per row that sorting takes.
+	sortEntrySize = 36
+	// minSurplusRowCount is how many rows beyond its limit a top-N collects at least
+	// before it discards some.
+	minSurplusRowCount = 64
+)
+
+// topN sorts rows and retains the first selected.end of them, which may be all.
+//
+// Whenever it has twice that many rows, it discards the surplus and publishes the
+// keys of the last retained row as a threshold. The sinks, which share one topN,
+// drop rows that are not before the threshold without taking the mutex.
+type topN struct {
+	execution *execution
+	keys      []plan.SortKey
+	selected  rowRange
+	// layout has the input columns, and then the keys that are not among them.
+	layout     *plan.Node
+	keyColumns []int
+
+	mutex sync.Mutex
+	// buffer is guarded by mutex.
+	buffer    *rowBuffer
+	threshold atomic.Pointer[[]types.Datum]
+}
+
+// newSorter returns a topN that retains all rows of input, with additional columns.
+func (x *execution) newSorter(input *plan.Node, keys []plan.SortKey) *topN {
+	t := &topN{execution: x, keys: keys, selected: rowRange{end: noLimit}}
+	columns := input.ListColumns()
+	for _, key := range keys {
+		index := key.Expr.Index
+		if key.Expr.Kind != expr.KindColumn {
+			index, columns = len(columns), append(columns, key.Expr)
+		}
+		t.keyColumns = append(t.keyColumns, index)
+	}
+	t.layout = plan.NewProject(input, columns)
+	t.buffer = x.newRowBuffer(t.layout, "sort")
+	return t
+}
+
+func (x *execution) newTopN(node *plan.Node) (t *topN, err error) {
+	t = x.newSorter(node.Inputs[0], node.SortKeys)
+	t.selected, err = x.evaluateLimit(node.Limit)
+	return t, err
+}
+
+func (x *execution) runSort(node *plan.Node, out consumer) error {
+	t, err := x.newTopN(node)
+	if err != nil || t.selected.start == t.selected.end {
+		return err
+	}
+	defer t.buffer.release()
+	if err := t.load(); err != nil {
+		return err
+	}
+	return t.emit(out.newSink())
+}
+
+// load runs the input.
+func (t *topN) load() error {
+	return t.execution.run(t.layout.Inputs[0], consumer{newSink: t.newSink, isConcurrent: t.layout.IsSerializable()})
+}
+
+func (t *topN) newSink() sink {
+	var candidates []uint32
+	var scratch *vector.Batch
+	add := func(batch *vector.Batch) error {
+		threshold := t.threshold.Load()
+		if threshold == nil {
+			return t.add(batch)
+		}
+		if scratch == nil {
+			scratch = vector.NewBatch(t.layout.Types)
+		}
+		candidates = t.selectCandidates(candidates[:0], batch, *threshold)
+		return emitSelected(batch, candidates, scratch, t.add)
+	}
+	if len(t.layout.Types) == len(t.layout.Inputs[0].Types) {
+		return add
+	}
+	return t.execution.newProjectStage(t.layout)(add)
+}
+
+// selectCandidates appends to rows the rows of batch that sort before threshold.
+func (t *topN) selectCandidates(rows []uint32, batch *vector.Batch, threshold []types.Datum) []uint32 {
+	first := batch.Columns[t.keyColumns[0]]
+	if bound, isComparable := convertToWord(threshold[0], first); isComparable {
+		rows = appendRowsUpTo(rows, first.Ints, bound, t.keys[0].IsDescending)
+	} else {
+		rows = vector.ListRows(rows, batch.RowCount)
+	}
+	return slices.DeleteFunc(rows, func(row uint32) bool {
+		for i, key := range t.keys {
+			if order := key.Compare(batch.Columns[t.keyColumns[i]].Get(int(row)), threshold[i]); order != 0 {
+				return order > 0
+			}
+		}
+		return true
+	})
+}
+
+// convertToWord returns value in the representation of column.Ints, if that slice
+// alone holds the values of column.
+func convertToWord(value types.Datum, column *vector.Vector) (word int64, ok bool) {
+	switch {
+	case value.IsNull() || !column.IsFlat() || column.Nulls != nil || column.Storage() != vector.StorageInts:
+		return 0, false
+	case column.Type.Class() == types.ClassNumeric:
+		return value.Numeric().ToFixed(column.Scale)
+	}
+	return value.Int(), true
+}
+
+// appendRowsUpTo appends the indexes of the values that do not sort after bound.
+func appendRowsUpTo(rows []uint32, values []int64, bound int64, isDescending bool) []uint32 {
+	var inversion int64
+	if isDescending {
+		inversion = -1
+	}
+	bound ^= inversion
+	for row, value := range values {
+		if value^inversion <= bound {
+			rows = append(rows, uint32(row))
+		}
+	}
+	return rows
+}
+
+func (t *topN) add(batch *vector.Batch) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.selected.end == 0 {
+		return nil
+	}
+	if err := t.buffer.add(batch); err != nil {
+		return err
+	}
+	if int64(t.buffer.rows.RowCount)-t.selected.end < max(t.selected.end, minSurplusRowCount) {
+		return nil
+	}
+	return t.discardSurplus()
+}
+
+func (t *topN) discardSurplus() error {
+	order, err := t.sortRows()
+	if err != nil {
+		return err
+	}
+	retained := vector.NewBatch(t.layout.Types)
+	retained.AppendRows(t.buffer.rows, order[:t.selected.end])
+	t.buffer.rows = retained
+	last := vector.Batch{Columns: t.listKeyColumns(retained)}
+	threshold := last.GetRow(retained.RowCount-1, nil)
+	t.threshold.Store(&threshold)
+	return t.buffer.resize(retained.MemorySize())
+}
+
+func (t *topN) listKeyColumns(rows *vector.Batch) []*vector.Vector {
+	columns := make([]*vector.Vector, len(t.keyColumns))
+	for i, index := range t.keyColumns {
+		columns[i] = rows.Columns[index]
+	}
+	return columns
+}
+
+// sortRows returns the buffered rows in order.
+func (t *topN) sortRows() ([]uint32, error) {
+	rows := t.buffer.rows
+	if err := t.buffer.grow(sortEntrySize * int64(rows.RowCount)); err != nil {
+		return nil, err
+	}
+	order := vector.ListRows(nil, rows.RowCount)
+	rowsort.SortRows(order, t.listKeyColumns(rows), t.keys)
+	return order, nil
+}
+
+// emit outputs the selected rows after the whole input.
+func (t *topN) emit(next sink) error {
+	order, err := t.sortRows()
+	if err != nil {
+		return err
+	}
+	start, end := t.selected.intersect(0, len(order))
+	return t.execution.emitRows(t.buffer.rows, order[start:end], vector.NewBatch(t.layout.Inputs[0].Types), next)
+}

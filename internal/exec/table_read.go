@@ -1,0 +1,172 @@
+package exec
+
+import (
+	"bytes"
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/plan"
+	"tessel/internal/rowcodec"
+	"tessel/internal/vector"
+)
+
+// minParallelByteCount is the size of the pages of one Gather from which decoding
+// and the operators above it are worth several goroutines.
+const minParallelByteCount = 256 << 10
+
+// chunkQueueLength bounds the chunks that wait for a goroutine.
+const chunkQueueLength = 64
+
+func (x *execution) runTableRead(node *plan.Node, out consumer) error {
+	spans, err := x.evaluateRanges(node.FindScan())
+	if err != nil {
+		return err
+	}
+	return x.readSpans(node, spans, out)
+}
+
+// readSpans runs a Get or a Gather over spans, which have the form of evaluateRanges.
+func (x *execution) readSpans(node *plan.Node, spans []keys.Span, out consumer) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	if node.Kind == plan.KindGet {
+		return x.runGet(node, spans, out.newSink())
+	}
+	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
+		return nil
+	}
+	return x.runGather(node, spans, out)
+}
+
+func (x *execution) runGet(node *plan.Node, spans []keys.Span, next sink) error {
+	scan := node.Scan
+	rowKeys := make([]keys.Key, len(spans))
+	for i, span := range spans {
+		rowKeys[i] = span.Start
+	}
+	slices.SortFunc(rowKeys, bytes.Compare)
+	if rowKeys = slices.CompactFunc(rowKeys, bytes.Equal); scan.IsReverse {
+		slices.Reverse(rowKeys)
+	}
+	decoder, next := x.newRowDecoder(node, next)
+	for chunk := range slices.Chunk(rowKeys, vector.BatchSize) {
+		values, err := x.tables.Get(x.ctx, chunk)
+		if err != nil {
+			return err
+		}
+		decoder.Reset()
+		for i, value := range values {
+			if value == nil {
+				continue
+			}
+			if err := decoder.AppendRow(chunk[i], value); err != nil {
+				return err
+			}
+		}
+		if err := x.emitAll(decoder.Finish(), next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// newRowDecoder returns the decoder of a Get, and the sink that filters its batches.
+func (x *execution) newRowDecoder(node *plan.Node, next sink) (*rowcodec.Decoder, sink) {
+	scan := node.Scan
+	codec := rowcodec.New(scan.Table)
+	if scan.Filter == nil {
+		return codec.NewDecoder(scan.Columns), next
+	}
+	ordinals := slices.Concat(scan.Columns, scan.Filter.Columns())
+	filter := scan.Filter.MapColumns(func(ordinal int) int { return slices.Index(ordinals, ordinal) })
+	predicate, output := expr.Compile(filter, x.environment), vector.NewBatch(node.Types)
+	return codec.NewDecoder(ordinals), func(batch *vector.Batch) error {
+		rows, err := predicate.Select(batch, nil)
+		if err != nil {
+			return err
+		}
+		return emitSelected(&vector.Batch{Columns: batch.Columns[:len(scan.Columns)], RowCount: batch.RowCount}, rows, output, next)
+	}
+}
+
+func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) error {
+	memory := x.budget.newReservation("broadcast input")
+	defer memory.release()
+	request, err := x.newGatherRequest(node, &memory)
+	if err != nil {
+		return err
+	}
+	request.Spans = spans
+	newChunkReader := func() func([]byte) error { return x.newChunkReader(node, out.newSink()) }
+	readChunk := newChunkReader()
+	var pool *workerPool[[]byte]
+	byteCount := 0
+	err = func() (err error) {
+		// The pool must end even if a sink on this goroutine panics.
+		defer recoverAsError(&err)
+		return x.tables.Gather(x.ctx, request, func(page []byte) error {
+			byteCount += len(page)
+			if pool == nil && byteCount >= minParallelByteCount && out.isConcurrent && !request.IsOrdered {
+				pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
+				readChunk = pool.submit
+			}
+			return x.readPage(node.Inputs[0], page, readChunk)
+		})
+	}()
+	if pool != nil {
+		return getFirstError(pool.wait(), err)
+	}
+	return err
+}
+
+// newChunkReader returns a function that passes encoded batches of node's types to next.
+func (x *execution) newChunkReader(node *plan.Node, next sink) func(chunk []byte) error {
+	batch := vector.NewBatch(node.Types)
+	return func(chunk []byte) (err error) {
+		for len(chunk) > 0 && err == nil {
+			if chunk, err = batch.Decode(chunk); err == nil {
+				err = x.emitAll(batch, next)
+			}
+		}
+		return err
+	}
+}
+
+// newGatherRequest runs the broadcast inputs of node, and returns a request without spans.
+func (x *execution) newGatherRequest(node *plan.Node, memory *reservation) (*GatherRequest, error) {
+	scan, root := node.FindScan(), node.Inputs[0]
+	request := &GatherRequest{Table: scan.Table, IsOrdered: scan.IsOrdered || scan.IsReverse, IsReverse: scan.IsReverse}
+	if root.Kind == plan.KindLimit {
+		selected, err := x.evaluateLimit(root.Limit)
+		if err != nil {
+			return nil, err
+		}
+		if selected.end != noLimit {
+			request.RowLimit = selected.end
+		}
+	}
+	if x.statistics != nil {
+		request.Annotate = func(line string) { x.statistics.addNote(node, line) }
+	}
+	message := fragmentMessage{Version: wireVersion, Environment: x.environment, CountsRows: x.statistics != nil}
+	for _, input := range node.Inputs[1:] {
+		var encoded []byte
+		err := x.run(input, newSerialConsumer(func(batch *vector.Batch) error {
+			oldLength := len(encoded)
+			encoded = batch.AppendEncoded(encoded)
+			// The message holds a second copy.
+			return memory.grow(2 * int64(len(encoded)-oldLength))
+		}))
+		if err != nil {
+			return nil, err
+		}
+		message.Broadcasts = append(message.Broadcasts, encoded)
+	}
+	var err error
+	if message.Plan, err = node.EncodeFragment(); err == nil {
+		request.Fragment, err = message.encode()
+	}
+	return request, err
+}

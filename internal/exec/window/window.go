@@ -1,0 +1,219 @@
+// Package window computes window functions over one sorted partition at a time.
+//
+// An aggregate reuses its state while the frame's start stays and its end does not
+// retreat, so running totals take linear time. Any other frame is aggregated anew,
+// in time proportional to its length.
+package window
+
+import (
+	"context"
+
+	"tessel/internal/exec/aggregate"
+	"tessel/internal/exec/rowsort"
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// Evaluator computes the calls of one window, on one goroutine.
+type Evaluator struct {
+	ctx       context.Context
+	calls     []call
+	partition partition
+}
+
+// partition is the rows that the calls are computed over.
+type partition struct {
+	rows *vector.Batch
+	// orderColumns has the values of orderBy.
+	orderColumns []*vector.Vector
+	orderBy      []plan.SortKey
+	// Peer group i, the rows with equal sort keys, is [groupStarts[i], groupStarts[i+1]).
+	groupStarts []int
+}
+
+type call struct {
+	*plan.WindowCall
+	start, end bound
+	arguments  expr.Evaluators
+	values     []*vector.Vector
+	// state is nil for a window function. It has aggregated the rows [stateStart,
+	// stateEnd), which gave stateResult.
+	state                *aggregate.Table
+	stateStart, stateEnd int
+	stateResult          types.Datum
+}
+
+// NewEvaluator fails if the offset of a frame is invalid.
+func NewEvaluator(ctx context.Context, window *plan.Window, environment *expr.Environment) (*Evaluator, error) {
+	e := &Evaluator{ctx: ctx, calls: make([]call, len(window.Calls)), partition: partition{orderBy: window.OrderBy}}
+	for i := range e.calls {
+		c := &e.calls[i]
+		c.WindowCall = &window.Calls[i]
+		if c.WindowFunction == "" {
+			c.state = aggregate.NewTable(&plan.Aggregate{Calls: []plan.AggregateCall{c.AggregateCall}}, environment)
+		} else {
+			c.arguments = expr.CompileAll(c.Arguments, environment)
+		}
+		if err := c.start.initialize(c.Frame.Unit, c.Frame.Start, false, environment); err != nil {
+			return nil, err
+		}
+		if err := c.end.initialize(c.Frame.Unit, c.Frame.End, true, environment); err != nil {
+			return nil, err
+		}
+	}
+	return e, nil
+}
+
+// AppendResults appends to results[i] the result of call i for each of rows, a
+// whole partition in order. orderColumns has the values of the window's OrderBy.
+func (e *Evaluator) AppendResults(results []*vector.Vector, rows *vector.Batch, orderColumns []*vector.Vector) error {
+	p := &e.partition
+	p.rows, p.orderColumns, p.groupStarts = rows, orderColumns, p.groupStarts[:0]
+	for row := range rows.RowCount {
+		if row == 0 || rowsort.CompareRows(orderColumns, p.orderBy, row-1, row) != 0 {
+			p.groupStarts = append(p.groupStarts, row)
+		}
+	}
+	p.groupStarts = append(p.groupStarts, rows.RowCount)
+	for i := range e.calls {
+		if err := e.appendCallResults(results[i], &e.calls[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
+	p := &e.partition
+	if err := c.loadPartition(p); err != nil {
+		return err
+	}
+	for row, group := 0, 0; row < p.rows.RowCount; row++ {
+		if e.ctx.Err() != nil {
+			return context.Cause(e.ctx)
+		}
+		if row == p.groupStarts[group+1] {
+			group++
+		}
+		result, err := c.compute(p, row, group)
+		if err != nil {
+			return err
+		}
+		results.AppendDatum(result)
+	}
+	return nil
+}
+
+func (c *call) loadPartition(p *partition) (err error) {
+	c.stateStart = -1
+	if c.values, err = c.arguments.Evaluate(p.rows); err != nil {
+		return err
+	}
+	if err := c.start.loadPartition(p); err != nil {
+		return err
+	}
+	return c.end.loadPartition(p)
+}
+
+// compute returns the result for row, which is in the peer group numbered group.
+func (c *call) compute(p *partition, row, group int) (types.Datum, error) {
+	rowCount := p.rows.RowCount
+	switch c.WindowFunction {
+	case plan.RowNumber:
+		return types.NewInt(int64(row + 1)), nil
+	case plan.Rank:
+		return types.NewInt(int64(p.groupStarts[group] + 1)), nil
+	case plan.DenseRank:
+		return types.NewInt(int64(group + 1)), nil
+	case plan.PercentRank:
+		return types.NewFloat(float64(p.groupStarts[group]) / float64(max(rowCount-1, 1))), nil
+	case plan.CumeDist:
+		return types.NewFloat(float64(p.groupStarts[group+1]) / float64(rowCount)), nil
+	case plan.Ntile:
+		return computeTile(c.values[0].Get(0), row, rowCount)
+	case plan.Lag:
+		return c.getNeighbor(row, -1), nil
+	case plan.Lead:
+		return c.getNeighbor(row, 1), nil
+	}
+	start := c.start.locate(p, row, group)
+	end := max(start, c.end.locate(p, row, group))
+	if c.state != nil {
+		return c.aggregateFrame(p, start, end)
+	}
+	return c.getFrameValue(row, start, end)
+}
+
+// computeTile divides the rows into buckets whose sizes differ by at most one, the larger first.
+func computeTile(bucketCount types.Datum, row, rowCount int) (types.Datum, error) {
+	if bucketCount.IsNull() {
+		return types.Null, nil
+	}
+	if bucketCount.Int() <= 0 {
+		return types.Null, sqlerror.New(sqlerror.InvalidArgumentForNtile, "argument of ntile must be greater than zero")
+	}
+	size, largerCount := rowCount/int(bucketCount.Int()), rowCount%int(bucketCount.Int())
+	if row < largerCount*(size+1) {
+		return types.NewInt(int64(row/(size+1) + 1)), nil
+	}
+	return types.NewInt(int64((row-largerCount)/size + 1)), nil
+}
+
+func (c *call) getNeighbor(row, direction int) types.Datum {
+	distance := types.NewInt(1)
+	if len(c.values) > 1 {
+		distance = c.values[1].Get(row)
+	}
+	switch neighbor := row + direction*int(distance.Int()); {
+	case distance.IsNull():
+		return types.Null
+	case neighbor >= 0 && neighbor < c.values[0].Length:
+		return c.values[0].Get(neighbor)
+	case len(c.values) > 2:
+		return c.values[2].Get(row)
+	}
+	return types.Null
+}
+
+// getFrameValue computes first_value, last_value and nth_value over the rows [start, end).
+func (c *call) getFrameValue(row, start, end int) (types.Datum, error) {
+	index := start
+	if c.WindowFunction == plan.LastValue {
+		index = end - 1
+	} else if c.WindowFunction == plan.NthValue {
+		position := c.values[1].Get(row)
+		if !position.IsNull() && position.Int() <= 0 {
+			return types.Null, sqlerror.New(sqlerror.InvalidArgumentForNthValue, "argument of nth_value must be greater than zero")
+		}
+		index = start + int(position.Int()) - 1
+	}
+	if index < start || index >= end {
+		return types.Null, nil
+	}
+	return c.values[0].Get(index), nil
+}
+
+func (c *call) aggregateFrame(p *partition, start, end int) (types.Datum, error) {
+	if start == c.stateStart && end == c.stateEnd {
+		return c.stateResult, nil
+	}
+	if start != c.stateStart || end < c.stateEnd {
+		c.state.Reset()
+		c.stateStart, c.stateEnd = start, start
+	}
+	for c.stateEnd < end {
+		added := p.rows.Slice(c.stateEnd, min(end, c.stateEnd+vector.BatchSize))
+		if err := c.state.Add(added); err != nil {
+			return types.Null, err
+		}
+		c.stateEnd += added.RowCount
+	}
+	err := c.state.Emit(func(result *vector.Batch) error {
+		c.stateResult = result.Columns[0].Get(0)
+		return nil
+	})
+	return c.stateResult, err
+}
