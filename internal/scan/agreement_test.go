@@ -257,6 +257,9 @@ func (h *history) generatePredicate() *expr.Expr {
 // startScan takes views now, and reads them while the history continues.
 func (h *history) startScan() {
 	options := Options{Table: h.table, Environment: &expr.Environment{}}
+	if h.random.IntN(3) == 0 {
+		options.IsOrdered, options.IsReverse = true, h.random.IntN(2) == 0
+	}
 	for range h.random.IntN(5) {
 		options.Columns = append(options.Columns, h.random.IntN(len(h.table.Columns)))
 	}

@@ -231,7 +231,7 @@ func runScan(options Options, views []regionView, getBound func() (Bound, bool),
 	return scanner.Statistics, errors.Join(err, scanner.Close())
 }
 
-// readRows returns the encoded rows of a scan, sorted.
+// readRows returns the encoded rows of a scan, sorted unless the scan is ordered.
 func readRows(options Options, views []regionView) (rows []string, statistics Statistics, err error) {
 	statistics, err = runScan(options, views, nil, func(batch *vector.Batch) (bool, error) {
 		for row := range batch.RowCount {
@@ -243,7 +243,9 @@ func readRows(options Options, views []regionView) (rows []string, statistics St
 		}
 		return false, nil
 	})
-	slices.Sort(rows)
+	if !options.IsOrdered {
+		slices.Sort(rows)
+	}
 	return rows, statistics, err
 }
 

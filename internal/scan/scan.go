@@ -26,6 +26,9 @@ import (
 	"tessel/internal/segment"
 )
 
+// maxShortRowCount is the length below which an ordered scan reads the row store.
+const maxShortRowCount = 1024
+
 // Options describes what a scan reads.
 type Options struct {
 	// Table must be valid.
@@ -40,9 +43,9 @@ type Options struct {
 	// descending if IsReverse is set. IsReverse implies IsOrdered.
 	IsOrdered, IsReverse bool
 	// RowCountHint, if positive, is the number of rows after which the consumer
-	// expects to stop. It only sets the size of the first batches.
+	// expects to stop. It affects only speed.
 	RowCountHint int
-	// Segments, if not nil, serves unordered scans wherever it has a segment.
+	// Segments, if not nil, serves the scan wherever it has a segment.
 	Segments *segment.Store
 }
 
@@ -67,7 +70,10 @@ func New(options Options) *Scan {
 		}
 		return slices.Index(s.ordinals, ordinal)
 	})
-	if options.Segments != nil && !options.IsOrdered && !options.IsReverse && options.Table.ID >= keys.FirstUserTableID {
+	s.options.IsOrdered = options.IsOrdered || options.IsReverse
+	// One seek in the row store costs less than decoding and ordering a block.
+	isShort := s.options.IsOrdered && options.Filter == nil && options.RowCountHint > 0 && options.RowCountHint < maxShortRowCount
+	if options.Segments != nil && !isShort && options.Table.ID >= keys.FirstUserTableID {
 		s.segments = options.Segments.OpenTable(options.Table)
 	}
 	return s
@@ -88,13 +94,16 @@ type Morsel struct {
 // must lie within the table. patches override the stored rows, and may include
 // keys outside the span.
 func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.Patch) []Morsel {
-	appendMorsel := func(span keys.Span, source *segment.Segment) {
-		morsels = append(morsels, Morsel{Span: span, view: view, patches: mvcc.SelectPatches(patches, span), segment: source})
+	whole := Morsel{Span: view.Span, view: view, patches: mvcc.SelectPatches(patches, view.Span)}
+	if s.segments == nil || s.options.IsOrdered {
+		return append(morsels, whole)
 	}
-	if s.segments == nil {
-		appendMorsel(view.Span, nil)
-	} else {
-		s.segments.VisitSegments(view, appendMorsel)
-	}
+	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {
+		morsels = append(morsels, whole.selectPart(span, source))
+	})
 	return morsels
+}
+
+func (m *Morsel) selectPart(span keys.Span, source *segment.Segment) Morsel {
+	return Morsel{Span: span, view: m.view, patches: mvcc.SelectPatches(m.patches, span), segment: source}
 }

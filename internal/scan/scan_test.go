@@ -76,15 +76,21 @@ func listRange(start, end int64) (values []int64) {
 
 func TestStoppedScanResumesExactly(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
-		for _, isReverse := range []bool{false, true} {
-			c.options.IsOrdered, c.options.IsReverse, c.options.RowCountHint = true, isReverse, 700
+		c.writeRange(loadTS+10, 4090, 4100, 0)
+		for _, test := range []struct {
+			isReverse bool
+			// A hint selects the row store.
+			rowCountHint, maxRowCount int
+		}{{false, 700, 700}, {true, 700, 700}, {false, 0, vector.BatchSize}, {true, 0, vector.BatchSize}} {
+			isReverse := test.isReverse
+			c.options.IsOrdered, c.options.IsReverse, c.options.RowCountHint = true, isReverse, test.rowCountHint
 			tableScan := New(c.options)
 			scanner := tableScan.NewScanner()
 			morsel := tableScan.AppendMorsels(nil, c.takeTableViews(c.options.Table, laterTS)[0].view, nil)[0]
 			var values []int64
 			for !morsel.Span.IsEmpty() {
 				covered, err := scanner.Run(t.Context(), &morsel, func(batch *vector.Batch) (bool, error) {
-					require.LessOrEqual(t, batch.RowCount, 700)
+					require.LessOrEqual(t, batch.RowCount, test.maxRowCount)
 					values = append(values, batch.Columns[0].Ints...)
 					return true, nil
 				})
@@ -96,6 +102,7 @@ func TestStoppedScanResumesExactly(t *testing.T) {
 				}
 			}
 			require.NoError(t, scanner.Close())
+			require.Equal(t, test.rowCountHint == 0, scanner.Statistics.RowStoreRowCount == 0)
 			if isReverse {
 				slices.Reverse(values)
 			}

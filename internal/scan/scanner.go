@@ -47,6 +47,8 @@ type Scanner struct {
 	unfiltered vector.Batch
 	// blocks is nil until the first segment.
 	blocks *blockScanner
+	// merger is nil until the first ordered block.
+	merger *blockMerger
 }
 
 // NewScanner returns a scanner, which must be closed before the views that it has read.
@@ -61,10 +63,13 @@ func (s *Scan) NewScanner() *Scanner {
 
 // Run delivers the rows of morsel that pass the filter, and returns the span that
 // it has covered. That is morsel.Span unless consume stopped it; then it may be a
-// non-empty prefix of that span, or a suffix in a reverse scan. A morsel that reads
-// a segment is short and always runs to its end.
+// non-empty prefix of that span, or a suffix in a reverse scan. An unordered morsel
+// that reads a segment is short and always runs to its end.
 func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (covered keys.Span, err error) {
-	if morsel.segment != nil && ctx.Err() == nil && s.openSegment(morsel) {
+	if s.scan.segments != nil && s.scan.options.IsOrdered {
+		return s.runOrdered(ctx, morsel, consume)
+	}
+	if s.openSegment(ctx, morsel) {
 		return morsel.Span, s.runSegment(morsel, consume)
 	}
 	return s.runRowStore(ctx, morsel, consume)

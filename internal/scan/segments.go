@@ -1,12 +1,17 @@
 package scan
 
 import (
+	"context"
+
 	"tessel/internal/expr"
 	"tessel/internal/segment"
 	"tessel/internal/vector"
 )
 
-func (s *Scanner) openSegment(morsel *Morsel) (isReadable bool) {
+func (s *Scanner) openSegment(ctx context.Context, morsel *Morsel) (isReadable bool) {
+	if morsel.segment == nil || ctx.Err() != nil {
+		return false
+	}
 	if s.blocks == nil {
 		s.blocks = s.scan.newBlockScanner()
 	}
@@ -17,8 +22,7 @@ func (s *Scanner) openSegment(morsel *Morsel) (isReadable bool) {
 func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	reader := s.blocks.reader
 	for reader.NextBlock() {
-		s.Statistics.SegmentRowCount += int64(reader.CountSelected())
-		batch, err := s.blocks.readBlock(s.GetBound)
+		batch, err := s.readBlock()
 		if err == nil && batch != nil {
 			_, err = consume(batch)
 		}
@@ -29,6 +33,19 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 	if err := s.deliverSegmentRows(reader.GetOverlayRows(), consume); err != nil || len(morsel.patches) == 0 {
 		return err
 	}
+	if err := s.decodePatches(morsel); err != nil {
+		return err
+	}
+	return s.deliverSegmentRows(s.decoder.Finish(), consume)
+}
+
+func (s *Scanner) readBlock() (*vector.Batch, error) {
+	s.Statistics.SegmentRowCount += int64(s.blocks.reader.CountSelected())
+	return s.blocks.readBlock(s.GetBound)
+}
+
+// decodePatches replaces the decoder's rows with the patches that are not deletions.
+func (s *Scanner) decodePatches(morsel *Morsel) error {
 	s.decoder.Reset()
 	for _, patch := range morsel.patches {
 		if !patch.IsDeleted {
@@ -37,7 +54,7 @@ func (s *Scanner) runSegment(morsel *Morsel, consume Consumer) error {
 			}
 		}
 	}
-	return s.deliverSegmentRows(s.decoder.Finish(), consume)
+	return nil
 }
 
 func (s *Scanner) deliverSegmentRows(batch *vector.Batch, consume Consumer) error {

@@ -20,7 +20,7 @@ type encoding uint8
 const (
 	// encodingInteger packs integers or fixed-point coefficients.
 	encodingInteger encoding = iota
-	// encodingFloat packs the bits of floats.
+	// encodingFloat packs the results of encodeFloat.
 	encodingFloat
 	// encodingDictionary packs codes. NULL is an entry of the dictionary.
 	encodingDictionary
@@ -106,11 +106,22 @@ func (c loadedColumn) getDatum(segmentRow int) types.Datum {
 	case c.encoding == encodingDictionary:
 		return c.dictionary.getValues().Get(int(value))
 	case c.encoding == encodingFloat:
-		return types.NewFloat(math.Float64frombits(uint64(value)))
+		return types.NewFloat(decodeFloat(value))
 	case c.valueType.Class() == types.ClassNumeric:
 		return types.NewNumeric(types.NumericFromFixed(value, c.scale))
 	}
 	return types.NewInt(value)
+}
+
+// encodeFloat returns an integer that orders as value does, except that -0 precedes
+// 0 and a NaN with the sign bit set precedes every number.
+func encodeFloat(value float64) int64 {
+	bits := int64(math.Float64bits(value))
+	return bits ^ bits>>63&math.MaxInt64
+}
+
+func decodeFloat(encoded int64) float64 {
+	return math.Float64frombits(uint64(encoded ^ encoded>>63&math.MaxInt64))
 }
 
 func decodeDatum(data []byte) types.Datum {
@@ -138,7 +149,7 @@ func (d *blockDecoder) decode(c loadedColumn, b *block, selection kernel.Selecti
 		d.ints = c.getPacked(b).UnpackInts(d.ints, selection, b.minimum)
 		output.Resize(len(d.ints))
 		for i, bits := range d.ints {
-			output.Floats[i] = math.Float64frombits(uint64(bits))
+			output.Floats[i] = decodeFloat(bits)
 		}
 	case encodingDictionary:
 		output.Codes = c.getPacked(b).UnpackCodes(output.Codes, selection, uint32(b.minimum))

@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"math"
 	"slices"
 	"strings"
 
@@ -57,7 +56,7 @@ func (e *columnEncoder) convertValues(c *column, values *vector.Vector, shared *
 	case vector.StorageFloats:
 		c.encoding = encodingFloat
 		for i, value := range values.Floats {
-			e.integers[i] = int64(math.Float64bits(value))
+			e.integers[i] = encodeFloat(value)
 		}
 		return e.integers, nil
 	case vector.StorageStrings:

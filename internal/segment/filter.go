@@ -14,22 +14,15 @@ import (
 // evaluate that. operand must have the column's storage class.
 func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
 	c := r.columns[column]
-	if c.encoding != encodingInteger || operand.IsNull() {
+	low, high, isComparable := c.encodeOperand(&c.blocks[r.blockIndex], operand)
+	if !isComparable {
 		return false
-	}
-	value := operand.Int()
-	if c.valueType.Class() == types.ClassNumeric {
-		var isExact bool
-		if value, isExact = operand.Numeric().ToFixed(c.scale); !isExact {
-			return false
-		}
 	}
 	// <, > and <> are the complements of >=, <= and =.
 	isComplement := comparison&expr.Equal == 0
 	if isComplement {
 		comparison = comparison.Negate()
 	}
-	low, high := value, value
 	if comparison&expr.Less != 0 {
 		low = math.MinInt64
 	}
@@ -38,6 +31,24 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 	}
 	r.filterRange(c, low, high, isComplement)
 	return r.FilterNull(column, false)
+}
+
+// encodeOperand returns the range of packed integers that equal operand in one block.
+func (c *column) encodeOperand(b *block, operand types.Datum) (low, high int64, isComparable bool) {
+	switch {
+	case operand.IsNull():
+		return 0, 0, false
+	case c.encoding == encodingFloat:
+		value := operand.Float()
+		if low, high = encodeFloat(value), encodeFloat(value); value == 0 {
+			low, high = encodeFloat(math.Copysign(0, -1)), encodeFloat(0)
+		}
+		return low, high, !math.IsNaN(value) && b.minimum >= encodeFloat(math.Inf(-1))
+	case c.encoding == encodingInteger && c.valueType.Class() == types.ClassNumeric:
+		coefficient, isExact := operand.Numeric().ToFixed(c.scale)
+		return coefficient, coefficient, isExact
+	}
+	return operand.Int(), operand.Int(), c.encoding == encodingInteger
 }
 
 // filterRange reads the block's data only if its bounds do not decide for all rows.

@@ -36,7 +36,11 @@ type Reader struct {
 	overlayRows *vector.Batch
 	// isPatched is empty, or has an element for each overlay entry.
 	isPatched []bool
-	rows      []uint32
+	// liveEntries has the overlay entry of each row of overlayRows.
+	liveEntries []uint32
+	// patchPositions has an element for each patch that is not a deletion.
+	patchPositions []Position
+	rows           []uint32
 
 	// The current block, and its rows that are visible and have passed the filters.
 	blockIndex int
@@ -82,6 +86,7 @@ func (r *Reader) findBaseRows(s *Segment, span keys.Span, patches []mvcc.Patch) 
 			return err
 		}
 	}
+	r.patchPositions = r.patchPositions[:0]
 	for _, patch := range patches {
 		row, isFound, err := r.finder.findRow(patch.Key)
 		if err != nil {
@@ -89,6 +94,9 @@ func (r *Reader) findBaseRows(s *Segment, span keys.Span, patches []mvcc.Patch) 
 		}
 		if isFound {
 			r.overrideRow(row)
+		}
+		if !patch.IsDeleted {
+			r.patchPositions = append(r.patchPositions, Position{row, patch.Key})
 		}
 	}
 	return nil
@@ -103,7 +111,8 @@ func (r *Reader) overrideRow(row int) {
 }
 
 func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timestamp, patches []mvcc.Patch) error {
-	r.overlayRows.RowCount = 0
+	r.overlayRows.Reset()
+	r.liveEntries = r.liveEntries[:0]
 	o, versions := &s.overlay, s.log.getVersions()
 	if len(versions) == 0 {
 		return nil
@@ -129,7 +138,7 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 		isInterior := isWholeSegment || (baseRow > r.startRow && baseRow < r.endRow)
 		if entry.isLiveAt(readTS) && (len(r.isPatched) == 0 || !r.isPatched[i]) &&
 			(isInterior || span.ContainsKey(o.versions[i].Key)) {
-			r.rows = append(r.rows, uint32(entry.decodedRow))
+			r.rows, r.liveEntries = append(r.rows, uint32(entry.decodedRow)), append(r.liveEntries, uint32(i))
 		}
 	}
 	for i, ordinal := range r.ordinals {

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"bytes"
-	"cmp"
 	"slices"
 
 	"tessel/internal/mvcc"
@@ -144,10 +142,7 @@ func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, e
 		}
 	}
 	slices.SortFunc(liveEntries, func(a, b int) int {
-		if order := cmp.Compare(o.entries[a].baseRow, o.entries[b].baseRow); order != 0 {
-			return order
-		}
-		return bytes.Compare(versions[a].Key, versions[b].Key)
+		return o.getPosition(a).Compare(o.getPosition(b))
 	})
 
 	baseRows, decodedRows := retained.ListRows(nil), make([]uint32, len(liveEntries))

@@ -82,6 +82,9 @@ func (r Random) NextDatum(valueType types.Type) types.Datum {
 		return types.NewInt(r.Int64N(200) - 100)
 	case types.KindFloat8:
 		choices := []float64{0, math.Copysign(0, -1), math.NaN(), math.Inf(1), math.Inf(-1), r.NormFloat64(), float64(r.nextInt())}
+		if r.IntN(500) == 0 {
+			return types.NewFloat(math.Copysign(math.NaN(), -1))
+		}
 		return types.NewFloat(choices[r.IntN(len(choices))])
 	case types.KindNumeric:
 		return types.NewNumeric(r.nextNumeric(valueType))
