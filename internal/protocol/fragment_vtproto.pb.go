@@ -27,7 +27,6 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.ReadTs = m.ReadTs
 	r.ReplicaRead = m.ReplicaRead
 	r.MemoryLimit = m.MemoryLimit
-	r.RowCountHint = m.RowCountHint
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -186,11 +185,6 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.RowCountHint != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RowCountHint))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.MemoryLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimit))
@@ -530,9 +524,6 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.MemoryLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryLimit))
 	}
-	if m.RowCountHint != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RowCountHint))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -825,25 +816,6 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MemoryLimit |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RowCountHint", wireType)
-			}
-			m.RowCountHint = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RowCountHint |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/segment"
 	"tessel/internal/store"
 	"tessel/internal/store/agent"
+	"tessel/internal/store/fragment"
 )
 
 // The shares of a store's memory limit. The rest is for Raft, locks, queries and the garbage collector.
@@ -60,6 +61,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
+	fragment.Register(server, regions)
 	storeAgent, err := agent.Start(agent.Config{
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
 	}, joined)

@@ -1,0 +1,121 @@
+package distributor
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"tessel/internal/exec"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
+)
+
+// gather is one execution of a fragment over a set of spans.
+type gather struct {
+	*Reader
+	request    *exec.GatherRequest
+	patches    []mvcc.Patch
+	statistics statistics
+
+	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
+	pages chan page
+
+	mutex   sync.Mutex
+	pending pendingSpans
+	// advanced, if not nil, is closed when pending shrinks.
+	advanced chan struct{}
+}
+
+// page is the fragment's result for the covered spans.
+type page struct {
+	rows    []byte
+	covered []keys.Span
+}
+
+// run sends the pages of all spans to g.pages.
+func (g *gather) run(ctx context.Context) error {
+	if g.request.IsOrdered {
+		return g.runOrdered(ctx)
+	}
+	return g.Router.DispatchSpans(ctx, g.Transaction.ReplicaRead, g.request.Spans, g.readUnordered)
+}
+
+// readUnordered reads the pages of one store's batch. It returns the spans to route again.
+func (g *gather) readUnordered(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+	return g.readPages(ctx, batch.Store, batch.Spans)
+}
+
+// readPages requests pages until the store has covered spans or rejected a part of them. It returns
+// the spans that are not covered.
+func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []keys.Span) ([]keys.Span, error) {
+	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
+		response, err := routing.Call(ctx, store, protocol.StoreRunFragment, g.newRequest(remaining.Spans()))
+		isRejected := err != nil || len(response.GetRejection().GetSpans()) > 0
+		g.statistics.record(store.ID, response.GetStatistics(), isRejected)
+		if err != nil {
+			return remaining.Spans(), err
+		}
+		if failure := response.Error; failure != nil {
+			return nil, &sqlerror.Error{Code: sqlerror.Code(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
+		}
+		covered := keys.NewSpanSet(protocol.KeySpans(response.Covered)...)
+		if !remaining.ContainsSet(covered) || covered.IsEmpty() && !isRejected {
+			return nil, fmt.Errorf("store %d covered %v in response to a request for %v", store.ID, covered.Spans(), remaining.Spans())
+		}
+		if err := g.submitPage(ctx, response.Page, covered.Spans()); err != nil {
+			return nil, err
+		}
+		if remaining = remaining.Subtract(covered); isRejected {
+			g.Router.UpdateRoutes(response.Rejection.Routes)
+			return remaining.Spans(), nil
+		}
+	}
+	return nil, nil
+}
+
+func (g *gather) newRequest(spans []keys.Span) *protocol.FragmentRequest {
+	request := &protocol.FragmentRequest{
+		ReadTs:      uint64(g.Transaction.ReadTS()),
+		ReplicaRead: g.Transaction.ReplicaRead,
+		Spans:       protocol.NewSpans(spans),
+		Fragment:    g.request.Fragment,
+		MemoryLimit: g.MemoryLimit,
+	}
+	for _, span := range spans {
+		for _, patch := range mvcc.SelectPatches(g.patches, span) {
+			request.Patches = append(request.Patches, &protocol.RowPatch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted})
+		}
+	}
+	return request
+}
+
+// submitPage passes the result for the sorted spans of covered to the consumer.
+func (g *gather) submitPage(ctx context.Context, rows []byte, covered []keys.Span) error {
+	if len(covered) == 0 {
+		return nil
+	}
+	if g.request.IsOrdered {
+		if err := g.waitForPrecedingPages(ctx, getBounds(covered)); err != nil {
+			return err
+		}
+	}
+	select {
+	case g.pages <- page{rows: rows, covered: covered}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (g *gather) markCovered(covered []keys.Span) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.advanced != nil {
+		close(g.advanced)
+		g.advanced = nil
+	}
+	return g.pending.remove(covered)
+}

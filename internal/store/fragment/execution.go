@@ -1,0 +1,135 @@
+package fragment
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/exec"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/scan"
+	"tessel/internal/vector"
+)
+
+const (
+	// pageSize is the size of the output, in bytes, at which a page ends.
+	pageSize = 4 << 20
+	// minBytesPerWorker is the amount of stored data that justifies setting up another worker.
+	minBytesPerWorker = 2 << 20
+)
+
+// execution runs the morsels of one request.
+type execution struct {
+	slots     chan struct{}
+	fragment  *exec.Fragment
+	scan      *scan.Scan
+	isOrdered bool
+	// morsels is in scan order if isOrdered.
+	morsels []scan.Morsel
+	// sizeBytes is the stored size of the regions that morsels lie in.
+	sizeBytes       int64
+	nextMorselIndex atomic.Int64
+
+	mutex      sync.Mutex
+	covered    []keys.Span
+	statistics scan.Statistics
+}
+
+func (e *execution) addView(view *mvcc.View, patches []mvcc.Patch) {
+	e.morsels = e.scan.AppendMorsels(e.morsels, view, patches)
+	e.sizeBytes += view.RegionSizeBytes
+}
+
+// run processes morsels until none is left or the page is complete.
+func (e *execution) run(ctx context.Context) error {
+	workerCount := min(cap(e.slots), len(e.morsels), int(e.sizeBytes/minBytesPerWorker))
+	if e.isOrdered || workerCount <= 1 {
+		return e.runWorker(ctx)
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	for range workerCount {
+		workers.Go(func() error { return e.runWorker(ctx) })
+	}
+	return workers.Wait()
+}
+
+func (e *execution) isPageComplete() bool {
+	return e.fragment.IsSatisfied() || e.fragment.OutputSize() >= pageSize
+}
+
+func (e *execution) runWorker(ctx context.Context) (err error) {
+	defer recoverError(&err)
+	var w *worker
+	for !e.isPageComplete() && err == nil && e.nextMorselIndex.Load() < int64(len(e.morsels)) {
+		err = e.withSlot(ctx, func() error {
+			index := e.nextMorselIndex.Add(1) - 1
+			if index >= int64(len(e.morsels)) {
+				return nil
+			}
+			if w == nil {
+				w = &worker{execution: e, scanner: e.scan.NewScanner(), pipeline: e.fragment.NewWorker()}
+			}
+			return w.runMorsel(ctx, &e.morsels[index])
+		})
+	}
+	if w != nil {
+		err = errors.Join(err, w.finish(err == nil))
+	}
+	return err
+}
+
+// withSlot calls run while it holds a slot. The first morsel needs none, so that look-ups do not queue behind scans.
+func (e *execution) withSlot(ctx context.Context, run func() error) error {
+	if e.nextMorselIndex.Load() > 0 {
+		select {
+		case e.slots <- struct{}{}:
+			defer func() { <-e.slots }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return run()
+}
+
+// worker is the state of one goroutine of an execution.
+type worker struct {
+	execution *execution
+	scanner   *scan.Scanner
+	pipeline  *exec.Worker
+	covered   []keys.Span
+}
+
+func (w *worker) runMorsel(ctx context.Context, morsel *scan.Morsel) error {
+	covered, err := w.scanner.Run(ctx, morsel, func(batch *vector.Batch) (shouldStop bool, err error) {
+		err = w.pipeline.Push(batch)
+		return w.execution.isPageComplete(), err
+	})
+	w.covered = append(w.covered, covered)
+	return err
+}
+
+func (w *worker) finish(hasSucceeded bool) (err error) {
+	if hasSucceeded {
+		err = w.pipeline.Finish()
+	}
+	e := w.execution
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.covered = append(e.covered, w.covered...)
+	e.statistics.RowStoreRowCount += w.scanner.Statistics.RowStoreRowCount
+	e.statistics.SegmentRowCount += w.scanner.Statistics.SegmentRowCount
+	return errors.Join(err, w.scanner.Close())
+}
+
+// recoverError turns a panic into an error, so that a defect in an operator fails one query, not the store.
+func recoverError(err *error) {
+	if value := recover(); value != nil {
+		*err = fmt.Errorf("panic in a query fragment: %v\n%s", value, debug.Stack())
+	}
+}

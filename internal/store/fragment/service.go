@@ -1,0 +1,131 @@
+// Package fragment runs query fragments on a store.
+//
+// A request passes the read barrier for its spans, cuts the resulting views into morsels, and runs
+// them on several workers. The response is one page, with exactly the spans whose rows are in it. The
+// store keeps nothing between pages, so the gateway may ask any replica for the next one.
+package fragment
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"slices"
+
+	"tessel/internal/exec"
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/scan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/store"
+	"tessel/internal/transport"
+	"tessel/internal/txn"
+)
+
+// Service serves protocol.StoreRunFragment.
+type Service struct {
+	store *store.Store
+	// slots is a semaphore for running a morsel. Its queue is first in, first out, so concurrent
+	// requests share the cores, and it is smaller than the core count, so that writes find an idle core.
+	slots chan struct{}
+}
+
+// Register serves fragments from the store's replicas on server.
+func Register(server *transport.Server, rows *store.Store) {
+	coreCount := runtime.GOMAXPROCS(0)
+	service := &Service{store: rows, slots: make(chan struct{}, coreCount-coreCount/4)}
+	protocol.StoreRunFragment.Handle(server, service.handleRequest)
+}
+
+func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
+	response, err := s.runFragment(ctx, request)
+	if err == nil {
+		return response, nil
+	}
+	if ctx.Err() != nil {
+		// If the store is closing, the gateway must send the spans elsewhere. Otherwise it has stopped waiting.
+		return &protocol.FragmentResponse{Rejection: &protocol.ReadRejection{Spans: request.Spans}}, nil
+	}
+	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
+		err = sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
+	}
+	failure := sqlerror.From(err)
+	return &protocol.FragmentResponse{
+		Error: &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint},
+	}, nil
+}
+
+func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
+	defer recoverError(&err)
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, request.MemoryLimit)
+	if err != nil {
+		return nil, err
+	}
+	spans := protocol.KeySpans(request.Spans)
+	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: spans, ReplicaRead: request.ReplicaRead})
+	if err != nil {
+		return nil, err
+	}
+	defer result.Close()
+
+	description := fragment.Scan()
+	e := &execution{slots: s.slots, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
+		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
+		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()),
+	})}
+	views := result.Views
+	if description.IsOrdered {
+		views = selectLeadingViews(views, protocol.KeySpans(result.Rejection.GetSpans()), description.IsReverse)
+	}
+	ownWrites := make([]mvcc.Patch, len(request.Patches))
+	for i, patch := range request.Patches {
+		ownWrites[i] = mvcc.Patch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted}
+	}
+	for _, view := range views {
+		e.addView(view.View, mvcc.MergePatches(view.Patches, mvcc.SelectPatches(ownWrites, view.View.Span)))
+	}
+	if err := e.run(ctx); err != nil {
+		return nil, err
+	}
+
+	response := &protocol.FragmentResponse{Rejection: result.Rejection, Statistics: &protocol.FragmentStatistics{
+		LockCount: int64(result.LockCount), BarrierWaitNanoseconds: int64(result.BarrierWait),
+		SegmentRowCount: e.statistics.SegmentRowCount, RowStoreRowCount: e.statistics.RowStoreRowCount,
+	}}
+	covered := keys.NewSpanSet(e.covered...)
+	if fragment.IsSatisfied() {
+		// The rows that the LIMIT cuts off cannot be part of the query's result.
+		covered, response.Rejection = keys.NewSpanSet(spans...), nil
+	}
+	response.Covered = protocol.NewSpans(covered.Spans())
+	response.Statistics.RegionCount = countFinishedRegions(views, covered)
+	response.Page, err = fragment.Finish()
+	return response, err
+}
+
+// selectLeadingViews returns, in scan order, the views that no rejected span precedes in that order.
+func selectLeadingViews(views []store.ReadView, rejected []keys.Span, isReverse bool) []store.ReadView {
+	compareSpans := keys.CompareStarts
+	if isReverse {
+		compareSpans = func(a, b keys.Span) int { return keys.CompareStarts(b, a) }
+	}
+	views = slices.SortedFunc(slices.Values(views), func(a, b store.ReadView) int { return compareSpans(a.View.Span, b.View.Span) })
+	if len(rejected) == 0 {
+		return views
+	}
+	firstRejected := slices.MinFunc(rejected, compareSpans)
+	return slices.DeleteFunc(views, func(view store.ReadView) bool { return compareSpans(view.View.Span, firstRejected) > 0 })
+}
+
+// countFinishedRegions counts the regions of the sorted views that are covered. A region that takes
+// several pages counts in the last one.
+func countFinishedRegions(views []store.ReadView, covered keys.SpanSet) (count int64) {
+	var lastRegionID protocol.RegionID
+	for _, view := range views {
+		if view.View.RegionID != lastRegionID && covered.Contains(view.View.Span) {
+			lastRegionID = view.View.RegionID
+			count++
+		}
+	}
+	return count
+}
