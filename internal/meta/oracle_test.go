@@ -1,0 +1,47 @@
+package meta
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+)
+
+func TestH02OracleStartsAboveLimitWithClockSetBack(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	previousLimit := protocol.NewTimestamp(now.Add(time.Hour))
+	oracle := newOracle(previousLimit, now)
+	_, err := oracle.allocate(1, now)
+	require.ErrorIs(t, err, errReservationExhausted)
+
+	last := previousLimit - 1
+	for range 40 {
+		oracle.raiseLimit(oracle.planLimit(now))
+		first, err := oracle.allocate(10, now)
+		require.NoError(t, err)
+		require.Greater(t, first, last)
+		last, now = first+9, now.Add(reservationInterval)
+	}
+	// Locks must go on expiring, and the wall clock must catch up.
+	require.InDelta(t, 8.5, last.Sub(previousLimit).Seconds(), 0.5)
+}
+
+func TestOracleStaysBelowLimitWhileReservationIsLate(t *testing.T) {
+	now := time.Unix(1e9, 0)
+	oracle := newOracle(0, now)
+	limit := oracle.planLimit(now)
+	oracle.raiseLimit(limit)
+	const count = 1 << 20
+	issuedCount := 0
+	for {
+		first, err := oracle.allocate(count, now.Add(time.Minute))
+		if err != nil {
+			break
+		}
+		require.LessOrEqual(t, first+count, limit)
+		issuedCount += count
+	}
+	require.Greater(t, issuedCount, 20_000_000)
+}

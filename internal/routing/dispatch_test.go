@@ -1,0 +1,180 @@
+package routing_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient/metamock"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+const (
+	anyReplica = protocol.ReplicaRead_REPLICA_READ_ANY
+	storeCount = 3
+)
+
+// startRouter returns a router that knows routes, and stores 1 to 3, which answer pings. Meta's
+// routing table holds only metaRoutes.
+func startRouter(t testing.TB, routes []*protocol.RegionRoute, metaRoutes ...*protocol.RegionRoute) (*routing.Router, *metamock.Mock) {
+	mock, directory := metamock.Start(t), &protocol.WatchNodesResponse{Version: 1}
+	for id := uint64(1); id <= storeCount; id++ {
+		host := fmt.Sprint("store-", id)
+		directory.Nodes = append(directory.Nodes, &protocol.Node{NodeId: id, Address: host + ":1", IsLive: true})
+		protocol.PingStore.Handle(mock.StartServer(t, host), func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+			return &protocol.PingStoreResponse{}, nil
+		})
+	}
+	protocol.WatchNodes.Handle(mock.Server, func(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
+		if request.KnownVersion > 0 {
+			<-ctx.Done()
+		}
+		return directory, ctx.Err()
+	})
+	protocol.ListRegions.Handle(mock.Server, func(context.Context, *protocol.ListRegionsRequest) (*protocol.ListRegionsResponse, error) {
+		response := &protocol.ListRegionsResponse{}
+		for _, route := range metaRoutes {
+			response.Regions = append(response.Regions, &protocol.RegionStatus{Route: route})
+		}
+		return response, nil
+	})
+	for mock.Client.FindStore(1) == nil {
+		time.Sleep(time.Millisecond)
+	}
+	router := routing.NewRouter(mock.Client, mock.Transport)
+	t.Cleanup(router.Close)
+	router.UpdateRoutes(routes)
+	return router, mock
+}
+
+func newLedRoute(id, epoch uint64, span keys.Span, leader uint64) *protocol.RegionRoute {
+	return withLeader(newRoute(id, epoch, span, 1, 2, 3), leader, epoch)
+}
+
+func TestH37H40SpansAreCoveredOnceAcrossMergeAndGap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cached := []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1), newLedRoute(2, 2, newSpan(3, 6), 2)}
+		router, _ := startRouter(t, cached, newLedRoute(3, 2, newSpan(6, 9), 3))
+		var mutex sync.Mutex
+		var accepted []keys.Span
+		require.NoError(t, router.DispatchSpans(t.Context(), anyReplica, []keys.Span{newSpan(1, 8)},
+			func(_ context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+				if batch.Store.ID == 2 {
+					router.UpdateRoutes([]*protocol.RegionRoute{newLedRoute(1, 3, newSpan(0, 6), 1)})
+					return batch.Spans, nil
+				}
+				mutex.Lock()
+				defer mutex.Unlock()
+				accepted = append(accepted, batch.Spans...)
+				return nil, nil
+			}))
+		require.ElementsMatch(t, []keys.Span{newSpan(1, 3), newSpan(3, 6), newSpan(6, 8)}, accepted)
+	})
+}
+
+func TestH40GapIsAnErrorThatNamesItsRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1)})
+		accept := func(context.Context, routing.SpanBatch) ([]keys.Span, error) { return nil, nil }
+		err := router.DispatchSpans(t.Context(), anyReplica, []keys.Span{newSpan(0, 9)}, accept)
+		require.ErrorContains(t, err, newSpan(3, 9).String())
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		err = router.DispatchSpans(ctx, anyReplica, []keys.Span{newSpan(0, 9)}, accept)
+		require.ErrorContains(t, err, newSpan(3, 9).String())
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestKeysLeaveSilentStoreAndReturnToIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, mock := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1), newLedRoute(2, 2, newSpan(5, 9), 2)})
+		dispatch := func() map[byte]protocol.NodeID {
+			var mutex sync.Mutex
+			storeIDs := map[byte]protocol.NodeID{}
+			require.NoError(t, routing.DispatchKeys(t.Context(), router, anyReplica, []keys.Key{{1}, {7}, {2}}, slices.Clip,
+				func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+					if _, err := routing.Call(ctx, batch.Store, protocol.PingStore, &protocol.PingStoreRequest{}); err != nil {
+						return nil, err
+					}
+					mutex.Lock()
+					defer mutex.Unlock()
+					for _, key := range batch.ListItems() {
+						storeIDs[key[0]] = batch.Store.ID
+					}
+					return nil, nil
+				}))
+			return storeIDs
+		}
+		atLeaders := map[byte]protocol.NodeID{1: 1, 2: 1, 7: 2}
+		require.Equal(t, atLeaders, dispatch())
+
+		mock.Network.Partition([]string{"client"}, []string{"store-1"})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for range 2 {
+			require.NotEqual(t, atLeaders[1], dispatch()[1])
+		}
+		require.NoError(t, ctx.Err(), "the calls waited for the transport's own timeout")
+
+		mock.Network.Heal()
+		time.Sleep(time.Second)
+		require.Equal(t, atLeaders, dispatch())
+	})
+}
+
+func TestOtherErrorEndsDispatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1), newLedRoute(2, 2, newSpan(5, 9), 2)})
+		failure := errors.New("failure")
+		require.Equal(t, failure, router.DispatchSpans(t.Context(), anyReplica, []keys.Span{newSpan(0, 9)},
+			func(_ context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+				if batch.Store.ID == 1 {
+					return batch.Spans, nil
+				}
+				return nil, failure
+			}))
+	})
+}
+
+func TestRetriesReachEveryVoter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, _ := startRouter(t, nil)
+		region := routing.NewRegion(newLedRoute(1, 1, newSpan(0, 9), 1))
+		for replicaRead, expected := range map[protocol.ReplicaRead][]protocol.NodeID{
+			anyReplica:                                 {1, 2, 3},
+			protocol.ReplicaRead_REPLICA_READ_LEADER:   {1, 2, 3},
+			protocol.ReplicaRead_REPLICA_READ_FOLLOWER: {2, 3},
+		} {
+			var chosen []protocol.NodeID
+			for attempt := range 6 {
+				chosen = append(chosen, router.ChooseStore(region, replicaRead, attempt).ID)
+			}
+			slices.Sort(chosen)
+			require.Equal(t, expected, slices.Compact(chosen))
+		}
+	})
+}
+
+func BenchmarkGroup30000Of150000Regions(b *testing.B) {
+	getKey := func(index int) keys.Key { return keys.TablePrefix(keys.TableID(index)) }
+	var routes []*protocol.RegionRoute
+	for i := range 150_000 {
+		routes = append(routes, newLedRoute(uint64(i+1), 1, keys.Span{Start: getKey(i), End: getKey(i + 1)}, uint64(i%storeCount+1)))
+	}
+	router, _ := startRouter(b, routes)
+	b.ReportAllocs()
+	for b.Loop() {
+		router.GroupSpans([]keys.Span{{Start: getKey(60_000), End: getKey(90_000)}}, anyReplica, 0)
+	}
+}
