@@ -70,12 +70,10 @@ func Open(node *protocol.Node, db *pebble.DB, meta *metaclient.Client, logger *s
 	}
 	switch identity := member.identity; {
 	case !exists:
-		member.identity = &protocol.NodeIdentity{FormatVersion: formatVersion, Role: node.Role, NodeId: GenerateID()}
+		member.identity = &protocol.NodeIdentity{FormatVersion: formatVersion, NodeId: GenerateID()}
 		err = member.syncIdentity()
 	case identity.FormatVersion != formatVersion:
 		err = fmt.Errorf("the data directory has format version %d, and this binary reads version %d", identity.FormatVersion, formatVersion)
-	case identity.Role != node.Role:
-		err = fmt.Errorf("the data directory belongs to a %s node, not to a %s node", identity.Role.Label(), node.Role.Label())
 	}
 	node.NodeId = member.identity.NodeId
 	return member, err

@@ -25,12 +25,11 @@ const (
 type NodeIdentity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the data directory's format.
-	FormatVersion uint32   `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	Role          NodeRole `protobuf:"varint,2,opt,name=role,proto3,enum=tessel.NodeRole" json:"role,omitempty"`
-	NodeId        uint64   `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// 0 until the node has joined a cluster.
-	ClusterId     uint64 `protobuf:"varint,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	DiskCounter   uint64 `protobuf:"varint,5,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
+	ClusterId     uint64 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	DiskCounter   uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -70,13 +69,6 @@ func (x *NodeIdentity) GetFormatVersion() uint32 {
 		return x.FormatVersion
 	}
 	return 0
-}
-
-func (x *NodeIdentity) GetRole() NodeRole {
-	if x != nil {
-		return x.Role
-	}
-	return NodeRole_NODE_ROLE_STORE
 }
 
 func (x *NodeIdentity) GetNodeId() uint64 {
@@ -757,14 +749,13 @@ var File_meta_state_proto protoreflect.FileDescriptor
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10meta_state.proto\x12\x06tessel\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\xb6\x01\n" +
+	"meta.proto\"\x90\x01\n" +
 	"\fNodeIdentity\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12$\n" +
-	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x17\n" +
-	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\x04R\tclusterId\x12!\n" +
-	"\fdisk_counter\x18\x05 \x01(\x04R\vdiskCounter\"\x8e\x02\n" +
+	"cluster_id\x18\x03 \x01(\x04R\tclusterId\x12!\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\"\x8e\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -839,34 +830,32 @@ var file_meta_state_proto_goTypes = []any{
 	(*UpdateNodesCommand)(nil),   // 6: tessel.UpdateNodesCommand
 	(*MetaCommand)(nil),          // 7: tessel.MetaCommand
 	nil,                          // 8: tessel.UpdateNodesCommand.CopysetsEntry
-	(NodeRole)(0),                // 9: tessel.NodeRole
-	(*RegionChangeCounts)(nil),   // 10: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 11: tessel.DropSpanRequest
-	(*Span)(nil),                 // 12: tessel.Span
-	(*Node)(nil),                 // 13: tessel.Node
-	(*RegionStatus)(nil),         // 14: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 15: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 16: tessel.RegionDescriptor
+	(*RegionChangeCounts)(nil),   // 9: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 10: tessel.DropSpanRequest
+	(*Span)(nil),                 // 11: tessel.Span
+	(*Node)(nil),                 // 12: tessel.Node
+	(*RegionStatus)(nil),         // 13: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 14: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 15: tessel.RegionDescriptor
 }
 var file_meta_state_proto_depIdxs = []int32{
-	9,  // 0: tessel.NodeIdentity.role:type_name -> tessel.NodeRole
-	10, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	11, // 2: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	12, // 3: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	13, // 4: tessel.NodeRecord.node:type_name -> tessel.Node
-	14, // 5: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	14, // 6: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	8,  // 7: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	15, // 8: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	6,  // 9: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	16, // 10: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	5,  // 11: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	11, // 12: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	9,  // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	10, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	11, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	12, // 3: tessel.NodeRecord.node:type_name -> tessel.Node
+	13, // 4: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	13, // 5: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	8,  // 6: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	14, // 7: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	6,  // 8: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	15, // 9: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	5,  // 10: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	10, // 11: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,18 +48,25 @@ func (b KeyBatch[Item]) ListItems() []Item {
 // store that ChooseStore returns. The batches and the gaps, which have no route, cover spans exactly.
 func (r *Router) GroupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead, attempt int) (batches []SpanBatch, gaps []keys.Span) {
 	table := r.Snapshot()
-	batchIndexes := map[*Store]int{}
+	batchIndexes := map[protocol.NodeID]int{}
+	// A leader that has been chosen for one region is the choice for all regions that it leads.
+	leaderIndexes := map[protocol.NodeID]int{}
 	for _, span := range spans {
 		for piece, region := range table.Cut(span) {
 			if region == nil {
 				gaps = append(gaps, piece)
 				continue
 			}
-			store := r.ChooseStore(region, replicaRead, attempt)
-			index, ok := batchIndexes[store]
+			index, ok := leaderIndexes[region.Leader]
 			if !ok {
-				index, batchIndexes[store] = len(batches), len(batches)
-				batches = append(batches, SpanBatch{Store: store})
+				store := r.ChooseStore(region, replicaRead, attempt)
+				if index, ok = batchIndexes[store.ID]; !ok {
+					index, batchIndexes[store.ID] = len(batches), len(batches)
+					batches = append(batches, SpanBatch{Store: store})
+				}
+				if attempt == 0 && replicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER && store.ID == region.Leader && store.isHealthy() {
+					leaderIndexes[store.ID] = index
+				}
 			}
 			batches[index].addPiece(piece, region)
 		}
@@ -73,9 +81,12 @@ func (b *SpanBatch) addPiece(piece keys.Span, region *Region) {
 	}
 	if last := len(b.Spans) - 1; last >= 0 && bytes.Equal(b.Spans[last].End, piece.Start) {
 		b.Spans[last].End = piece.End
-	} else {
-		b.Spans = append(b.Spans, piece)
+		return
 	}
+	if len(b.Spans) == cap(b.Spans) {
+		b.Spans = slices.Grow(b.Spans, len(b.Spans)) // append alone would copy a long slice five times over.
+	}
+	b.Spans = append(b.Spans, piece)
 }
 
 // groupKeys groups items by region and by store, and returns apart those that have no route.

@@ -17,9 +17,8 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// The entries of a data directory.
+// The entries of a data directory, besides the engine's directory, which is named after the node's role.
 const (
-	engineDirectory  = "engine"
 	segmentDirectory = "segments"
 	// discardedPrefix and a node ID name the engine directory that this node had under that ID.
 	discardedPrefix = "discarded-"
@@ -49,9 +48,14 @@ func (n *node) getPath(name string) string { return n.config.FS.PathJoin(n.confi
 
 // openEngine opens the engine, and the identity in it. comparer may be nil.
 func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebble.Comparer) (*replication.Engine, *membership.Member, error) {
+	for _, role := range []protocol.NodeRole{protocol.NodeRole_NODE_ROLE_META, protocol.NodeRole_NODE_ROLE_STORE} {
+		if _, err := n.config.FS.Stat(n.getPath(role.Label())); err == nil && role != n.description.Role {
+			return nil, nil, fmt.Errorf("the data directory %s belongs to a %s node", n.config.DataDir, role.Label())
+		}
+	}
 	n.limitHeap(cacheBytes)
 	engine, err := replication.OpenEngine(replication.EngineConfig{
-		FS: n.config.FS, Directory: n.getPath(engineDirectory), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
+		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -72,7 +76,7 @@ func (n *node) discardEngine() error {
 	if err := fs.RemoveAll(path); err != nil {
 		return err
 	}
-	return fs.Rename(n.getPath(engineDirectory), path)
+	return fs.Rename(n.getPath(n.description.Role.Label()), path)
 }
 
 // deleteDiscardedEngines deletes each discarded engine once its node has no replicas. Until then it
