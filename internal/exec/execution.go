@@ -20,7 +20,7 @@ type consumer struct {
 	// newSink is called by one goroutine at a time.
 	newSink func() sink
 	// isConcurrent lets several sinks run at once, which gives up the row order.
-	// Otherwise the sinks run only on the goroutine that runs the operator.
+	// Otherwise they run one at a time.
 	isConcurrent bool
 }
 

@@ -17,7 +17,7 @@ import (
 // never calls it concurrently, but may call it again from within deliver.
 type TableReader interface {
 	// Gather runs a fragment over every key of request.Spans exactly once, and passes
-	// each result of Fragment.Finish to deliver, on the calling goroutine. deliver
+	// each result of Fragment.Finish to deliver, one call at a time. deliver
 	// retains page. If deliver fails, Gather stops and returns that error.
 	Gather(ctx context.Context, request *GatherRequest, deliver func(page []byte) error) error
 	// Get returns the value of each key, or nil if it has none.
@@ -57,8 +57,8 @@ type Options struct {
 	Statistics *Statistics
 }
 
-// Run executes the plan and passes each batch of the result to emit, on the calling
-// goroutine. Batches are not empty. If ctx ends, Run returns its cause.
+// Run executes the plan and passes each batch of the result to emit, one call at a
+// time. Batches are not empty. If ctx ends, Run returns its cause.
 func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vector.Batch) error) (err error) {
 	defer recoverAsError(&err)
 	x := &execution{

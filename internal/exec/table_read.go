@@ -103,18 +103,15 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 	readChunk := newChunkReader()
 	var pool *workerPool[[]byte]
 	byteCount := 0
-	err = func() (err error) {
-		// The pool must end even if a sink on this goroutine panics.
+	err = x.tables.Gather(x.ctx, request, func(page []byte) (err error) {
 		defer recoverAsError(&err)
-		return x.tables.Gather(x.ctx, request, func(page []byte) error {
-			byteCount += len(page)
-			if pool == nil && byteCount >= minParallelByteCount && out.isConcurrent && !request.IsOrdered {
-				pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
-				readChunk = pool.submit
-			}
-			return x.readPage(node.Inputs[0], page, readChunk)
-		})
-	}()
+		byteCount += len(page)
+		if pool == nil && byteCount >= minParallelByteCount && out.isConcurrent && !request.IsOrdered {
+			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
+			readChunk = pool.submit
+		}
+		return x.readPage(node.Inputs[0], page, readChunk)
+	})
 	if pool != nil {
 		return getFirstError(pool.wait(), err)
 	}
