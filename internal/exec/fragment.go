@@ -125,6 +125,40 @@ func (f *Fragment) IsSatisfied() bool {
 // scanning at some size bounds its memory and the size of its response.
 func (f *Fragment) OutputSize() int64 { return f.outputSize.Load() }
 
+// GetBound returns a condition that a scanned row must meet to enter the fragment's
+// top-N. The scan may omit other rows. It is safe for concurrent use.
+func (f *Fragment) GetBound() (bound plan.Bound, isPresent bool) {
+	if f.topN == nil {
+		return bound, false
+	}
+	threshold, key := f.topN.threshold.Load(), f.topN.keys[0]
+	if threshold == nil {
+		return bound, false
+	}
+	bound.Value, bound.Comparison = (*threshold)[0], expr.LessOrEqual
+	if key.IsDescending {
+		bound.Comparison = expr.GreaterOrEqual
+	}
+	bound.Column, isPresent = findScanColumn(f.nodes[1], key.Expr)
+	return bound, isPresent && !bound.Value.IsNull()
+}
+
+// findScanColumn returns the column of the fragment's scan that e, an expression over
+// the output of node, copies.
+func findScanColumn(node *plan.Node, e *expr.Expr) (column int, isFound bool) {
+	for ; e.Kind == expr.KindColumn; node = node.Inputs[0] {
+		switch {
+		case node.Kind == plan.KindScan:
+			return e.Index, true
+		case node.Kind == plan.KindProject:
+			e = node.Expressions[e.Index]
+		case e.Index >= len(node.Inputs[0].Types): // A join has added the column.
+			return 0, false
+		}
+	}
+	return 0, false
+}
+
 // sharedLimit is a Limit over the input of all workers.
 type sharedLimit struct {
 	selected rowRange

@@ -35,6 +35,15 @@ type KeyRange struct {
 	IsLowInclusive, IsHighInclusive bool
 }
 
+// Bound describes the rows of a scan that can still affect the result, as a top-N
+// knows them: those in which "column Comparison Value" is true or the column is NULL.
+type Bound struct {
+	// Column is an index into Scan.Columns.
+	Column     int
+	Comparison expr.Comparison
+	Value      types.Datum
+}
+
 // NewScan returns the leaf of a fragment. It must be below a Gather.
 func NewScan(scan Scan) *Node {
 	return &Node{Kind: KindScan, Types: scan.Table.ListTypes(scan.Columns), Scan: &scan}

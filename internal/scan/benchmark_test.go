@@ -117,18 +117,19 @@ func (p *payments) buildSegments() {
 	}
 }
 
+func (p *payments) newLowerBound(ordinal int, value int64) *expr.Expr {
+	columnType := p.table.Columns[ordinal].Type
+	return expr.NewCompare(expr.GreaterOrEqual, expr.NewColumn(ordinal, columnType), expr.NewConstant(types.NewInt(value), columnType))
+}
+
 func (p *payments) listScans() map[string]Options {
 	newOptions := func(columns []int, filters ...*expr.Expr) Options {
 		return Options{Table: p.table, Columns: columns, Filter: expr.NewAnd(filters...), Environment: &expr.Environment{}}
 	}
-	isAtLeast := func(ordinal int, value int64) *expr.Expr {
-		columnType := p.table.Columns[ordinal].Type
-		return expr.NewCompare(expr.GreaterOrEqual, expr.NewColumn(ordinal, columnType), expr.NewConstant(types.NewInt(value), columnType))
-	}
 	return map[string]Options{
-		"recent": newOptions([]int{currencyColumn, amountColumn}, isAtLeast(timeColumn, paymentPeriod/2)),
+		"recent": newOptions([]int{currencyColumn, amountColumn}, p.newLowerBound(timeColumn, paymentPeriod/2)),
 		"risky": newOptions([]int{channelColumn, countryColumn, amountColumn, riskColumn},
-			isAtLeast(riskColumn, 40), isAtLeast(amountColumn, 3000)),
+			p.newLowerBound(riskColumn, 40), p.newLowerBound(amountColumn, 3000)),
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/plan"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/rowcodec"
@@ -216,7 +217,7 @@ func (f *fixture) takeTableViews(table *schema.Table, readTS protocol.Timestamp)
 }
 
 // runScan runs every morsel of views on one scanner.
-func runScan(options Options, views []regionView, getBound func() (Bound, bool), consume Consumer) (Statistics, error) {
+func runScan(options Options, views []regionView, getBound func() (plan.Bound, bool), consume Consumer) (Statistics, error) {
 	tableScan := New(options)
 	var morsels []Morsel
 	for _, v := range views {

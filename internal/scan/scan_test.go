@@ -14,6 +14,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/plan"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
@@ -57,7 +58,7 @@ func (c counters) writeRange(commitTS protocol.Timestamp, start, end, offset int
 	c.writeRows(c.options.Table, commitTS, rows)
 }
 
-func (c counters) readValues(readTS protocol.Timestamp, getBound func() (Bound, bool)) (values []int64, statistics Statistics) {
+func (c counters) readValues(readTS protocol.Timestamp, getBound func() (plan.Bound, bool)) (values []int64, statistics Statistics) {
 	statistics, err := runScan(c.options, c.takeTableViews(c.options.Table, readTS), getBound, func(batch *vector.Batch) (bool, error) {
 		values = append(values, batch.Columns[0].Ints...)
 		return false, nil
@@ -126,8 +127,8 @@ func TestCanceledScanFailsH41(t *testing.T) {
 
 func TestBoundOmitsOnlyFailingRows(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
-		values, _ := c.readValues(laterTS, func() (Bound, bool) {
-			return Bound{Comparison: expr.GreaterOrEqual, Value: types.NewInt(9000)}, true
+		values, _ := c.readValues(laterTS, func() (plan.Bound, bool) {
+			return plan.Bound{Comparison: expr.GreaterOrEqual, Value: types.NewInt(9000)}, true
 		})
 		require.Equal(t, listRange(9000, counterRowCount), values)
 	})

@@ -6,8 +6,8 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
-	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -21,21 +21,12 @@ type Statistics struct {
 	SegmentRowCount  int64
 }
 
-// Bound describes the rows that a consumer still needs, as a top-N operator knows
-// them: those in which "column Comparison Value" is true or the column is NULL.
-type Bound struct {
-	// Column is an index into Options.Columns.
-	Column     int
-	Comparison expr.Comparison
-	Value      types.Datum
-}
-
 // Scanner runs the morsels of one Scan, one at a time.
 type Scanner struct {
 	Statistics Statistics
 	// GetBound, if not nil, is called before each block of a segment. The scanner
 	// may omit the rows that fail the bound that it returns.
-	GetBound func() (bound Bound, isPresent bool)
+	GetBound func() (bound plan.Bound, isPresent bool)
 
 	scan     *Scan
 	iterator mvcc.Iterator

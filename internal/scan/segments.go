@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tessel/internal/expr"
+	"tessel/internal/plan"
 	"tessel/internal/segment"
 	"tessel/internal/vector"
 )
@@ -91,7 +92,7 @@ func (s *Scan) newBlockScanner() *blockScanner {
 }
 
 // readBlock returns the rows of the reader's block that pass the filter, or nil if none does.
-func (b *blockScanner) readBlock(getBound func() (Bound, bool)) (*vector.Batch, error) {
+func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Batch, error) {
 	if getBound != nil {
 		if bound, isPresent := getBound(); isPresent && !b.reader.HasNulls(bound.Column) {
 			b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)

@@ -143,6 +143,9 @@ func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest,
 		if err != nil {
 			return nil, err
 		}
+		if bound, isPresent := fragment.GetBound(); isPresent {
+			batch = applyBound(batch, bound)
+		}
 		if err := workers[d.random.IntN(len(workers))].Push(batch); err != nil {
 			return nil, err
 		}
@@ -153,6 +156,17 @@ func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest,
 		}
 	}
 	return fragment.Finish()
+}
+
+// applyBound returns batch without any of the rows that a scan may omit.
+func applyBound(batch *vector.Batch, bound plan.Bound) *vector.Batch {
+	rows := slices.DeleteFunc(vector.ListRows(nil, batch.RowCount), func(row uint32) bool {
+		value := batch.Columns[bound.Column].Get(int(row))
+		return !value.IsNull() && !bound.Comparison.Holds(types.Compare(value, bound.Value))
+	})
+	retained := batch.Clone()
+	retained.Gather(batch, rows)
+	return retained
 }
 
 // scanRows returns the output of the fragment's scan for rows.
