@@ -187,3 +187,16 @@ func (t *Transaction) Savepoint() Savepoint { return Savepoint{buffer: t.buffer.
 
 // RollbackTo undoes the writes since savepoint, which stays valid.
 func (t *Transaction) RollbackTo(savepoint Savepoint) { t.buffer = savepoint.buffer.clone() }
+
+// Freeze returns a read-only view of the snapshot and the writes so far, in constant time. It may be
+// read concurrently with any method of t, until t finishes. It needs no Close, and counts as a read.
+func (t *Transaction) Freeze() *Transaction {
+	t.MarkRead()
+	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.startTS}, buffer: t.buffer.clone()}
+}
+
+// MarkRead records that the caller depends on the snapshot, for example on a result of Peek.
+func (t *Transaction) MarkRead() { t.hasRead.Store(true) }
+
+// HasRead reports whether the transaction has read in the sense of Increment.
+func (t *Transaction) HasRead() bool { return t.hasRead.Load() }
