@@ -95,9 +95,10 @@ func (l *leader) acknowledge(ctx context.Context, command *protocol.MetaCommand)
 	return &protocol.MetaAck{}, err
 }
 
-// logFailure logs the error, if any, of a periodic task that will run again.
+// logFailure logs the error, if any, of a periodic task that will run again. A leader without a
+// quorum has all its proposals rejected, which is no news.
 func (l *leader) logFailure(task string, err error) {
-	if err != nil && l.ctx.Err() == nil {
+	if _, isRejected := errors.AsType[*replication.RejectionError](err); err != nil && !isRejected && l.ctx.Err() == nil {
 		l.config.Logger.Warn("meta leader could not "+task, "error", err)
 	}
 }

@@ -139,8 +139,7 @@ func (l *leader) runRegistry() {
 			}
 		})
 		if update.SizeVT() > 0 {
-			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateNodes{UpdateNodes: update}})
-			l.logFailure("update the node registry", err)
+			l.logFailure("update the node registry", l.updateNodes(update))
 		}
 		if len(initialStores) > 0 {
 			l.config.Logger.Info("creating the first region", "replica_count", len(initialStores))
@@ -148,6 +147,20 @@ func (l *leader) runRegistry() {
 			l.logFailure("create the first region", err)
 		}
 	}
+}
+
+func (l *leader) updateNodes(update *protocol.UpdateNodesCommand) error {
+	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateNodes{UpdateNodes: update}}); err != nil {
+		return err
+	}
+	for message, ids := range map[string][]uint64{"node has stopped sending heartbeats": update.SilentNodeIds, "node is down": update.DownNodeIds} {
+		for _, id := range ids {
+			var node *protocol.Node
+			l.state.inspect(func() { node = l.state.nodes[protocol.NodeID(id)].GetNode() })
+			l.config.Logger.Warn(message, "node_id", id, "name", node.GetName())
+		}
+	}
+	return nil
 }
 
 // findExpiredNodes also updates census. The state is locked.
@@ -163,10 +176,8 @@ func (l *leader) findExpiredNodes(census *storeCensus) *protocol.UpdateNodesComm
 		}
 		switch {
 		case node.IsLive && silence > livenessTimeout:
-			l.config.Logger.Warn("node has stopped sending heartbeats", "name", node.Name)
 			update.SilentNodeIds = append(update.SilentNodeIds, uint64(id))
 		case !node.IsLive && !record.IsDown && silence > downTime:
-			l.config.Logger.Warn("node is down", "name", node.Name)
 			update.DownNodeIds = append(update.DownNodeIds, uint64(id))
 		case node.IsLive && node.Role == protocol.NodeRole_NODE_ROLE_STORE:
 			if census.liveCount++; record.Copyset == 0 {

@@ -67,7 +67,7 @@ func TestTransactionsCommitUnderSplitsMergesAndMoves(t *testing.T) {
 			})
 		}
 		changers.Wait()
-		t.Log(time.Now(), bank.stop())
+		bank.stop()
 		counts := getStatus(t, cluster).ChangeCounts
 		require.Greater(t, min(counts.SplitCount, counts.MergeCount, counts.MoveCount), uint64(10))
 		require.EqualValues(t, 1+counts.SplitCount-counts.MergeCount, len(cluster.ListRegions()))
