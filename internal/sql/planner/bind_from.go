@@ -1,0 +1,185 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/schema"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+const (
+	// Row counts for relations without an estimate.
+	defaultTableRowCount   = 10_000
+	defaultVirtualRowCount = 100
+	maxViewDepth           = 64
+)
+
+// source is a bound FROM item. Every value in its namespace is an output of node.
+type source struct {
+	node *logical.Node
+	namespace
+}
+
+// bindFrom joins items to initial, which may be the zero source. outer is the
+// scope of the enclosing query.
+func (b *binder) bindFrom(outer *scope, initial source, items []*pg.Node) source {
+	from := initial
+	for _, item := range items {
+		next := b.bindFromItem(outer, from.namespace, item)
+		if from.node != nil {
+			next.node = logical.NewJoin(plan.InnerJoin, from.node, next.node)
+		}
+		from = source{next.node, from.merge(next.namespace)}
+	}
+	if from.node == nil {
+		from.node = logical.NewSingleRow()
+	}
+	return from
+}
+
+// bindFromItem binds one FROM item. A lateral item also sees the names in preceding.
+func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) source {
+	enclosing := b.current
+	b.current = item
+	lateral := &scope{parent: outer, namespace: preceding}
+	var bound source
+	switch n := item.Node.(type) {
+	case *pg.Node_RangeVar:
+		bound = b.bindRangeVar(outer, n.RangeVar)
+	case *pg.Node_JoinExpr:
+		bound = b.bindJoin(outer, preceding, n.JoinExpr)
+	case *pg.Node_RangeSubselect:
+		if n.RangeSubselect.Lateral {
+			outer = lateral
+		}
+		bound = b.newSource(b.bindSelect(outer, n.RangeSubselect.Subquery.GetSelectStmt()), rangeEntry{}, n.RangeSubselect.Alias)
+	case *pg.Node_RangeFunction:
+		bound = b.bindRangeFunction(lateral.enterClause("functions in FROM", subqueries), n.RangeFunction)
+	case *pg.Node_RangeTableSample:
+		panic(newUnsupported("TABLESAMPLE"))
+	default:
+		panic(newUnsupportedNode(item))
+	}
+	b.current = enclosing
+	return bound
+}
+
+// newSource makes query a FROM item with the names of entry and alias.
+func (b *binder) newSource(query relation, entry rangeEntry, alias *pg.Alias) source {
+	query = b.projectRelation(query)
+	entry.columns = query.columns
+	return source{query.node, newNamespace(entry, alias)}
+}
+
+func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
+	if table := outer.findCommonTable(name); table != nil {
+		return b.newSource(b.bindCommonTableReference(table), rangeEntry{name: name.Relname}, name.Alias)
+	}
+	found := b.lookupRelation(name)
+	if found.ViewQuery != "" {
+		return b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias)
+	}
+	return b.bindTable(found, name.Alias)
+}
+
+func (b *binder) lookupRelation(name *pg.RangeVar) *Relation {
+	rejectIf(name.Catalogname != "", "a reference with a database name")
+	found := must(b.catalog.LookupRelation(name.Schemaname, name.Relname))
+	if found == nil {
+		qualified := name.Relname
+		if name.Schemaname != "" {
+			qualified = name.Schemaname + "." + qualified
+		}
+		fail(sqlerror.UndefinedTable, "relation %q does not exist", qualified)
+	}
+	if !slices.ContainsFunc(b.dependencies, found.hasSameName) {
+		b.dependencies = append(b.dependencies, found)
+	}
+	return found
+}
+
+func (r *Relation) hasSameName(other *Relation) bool {
+	return r.Schema == other.Schema && r.Name == other.Name
+}
+
+// bindTable returns the scan of a stored or virtual table.
+func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
+	scan := logical.Scan{Table: found.Table, RowCount: defaultTableRowCount}
+	if found.Table == nil {
+		scan = logical.Scan{Table: &schema.Table{Name: found.Name}, VirtualSchema: found.Schema, RowCount: defaultVirtualRowCount}
+		for _, column := range found.Columns {
+			scan.Table.AddColumn(schema.Column{Name: column.Name, Type: column.Type})
+		}
+	}
+	if found.RowCount > 0 {
+		scan.RowCount = found.RowCount
+	}
+	columns := mapSlice(scan.Table.Columns, func(column schema.Column) namedValue {
+		return namedValue{column.Name, b.columns.NewColumn(column.Type), column.IsHidden}
+	})
+	entry := rangeEntry{schemaName: found.Schema, name: found.Name, columns: columns, table: found.Table}
+	return source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)}
+}
+
+func (b *binder) bindView(view *Relation) relation {
+	if slices.ContainsFunc(b.expandingViews, view.hasSameName) {
+		fail(sqlerror.InvalidObjectDefinition, "infinite recursion detected in view %q", view.Name)
+	}
+	if len(b.expandingViews) == maxViewDepth {
+		fail(sqlerror.StatementTooComplex, "views are nested more than %d levels deep", maxViewDepth)
+	}
+	statements := must(parser.Parse(view.ViewQuery))
+	if len(statements) != 1 || statements[0].Node.GetSelectStmt() == nil {
+		fail(sqlerror.InvalidObjectDefinition, "definition of view %q is not one SELECT statement", view.Name)
+	}
+	b.expandingViews = append(b.expandingViews, view)
+	query := bindStored(b, func() relation { return b.bindCopy(nil, statements[0].Node.GetSelectStmt()) })
+	b.expandingViews = b.expandingViews[:len(b.expandingViews)-1]
+	query.columns = renameColumns(view.Name, query.columns, mapSlice(view.Columns, func(column Column) string { return column.Name }))
+	return query
+}
+
+// bindCopy binds one of possibly many uses of the query of a view or WITH item.
+func (b *binder) bindCopy(outer *scope, statement *pg.SelectStmt) relation {
+	columnCount := b.columns.CountColumns()
+	query := b.bindSelect(outer, statement)
+	b.chargeExpansion(query.node.Size + b.columns.CountColumns() - columnCount)
+	return query
+}
+
+func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
+	rejectIf(item.IsRowsfrom, "ROWS FROM")
+	rejectIf(len(item.Coldeflist) > 0, "a column definition list")
+	node := item.Functions[0].GetList().Items[0]
+	name, _ := deriveName(node)
+	var query relation
+	if call := node.GetFuncCall(); call != nil && plan.IsTableFunction(getBuiltinName(call.Funcname)) {
+		query.node = b.bindTableFunction(s, call, item.Ordinality)
+		query.columns = mapSlice(query.node.Defined, func(column *expr.Expr) namedValue { return namedValue{value: column} })
+		if arguments := b.attachDeferred(logical.NewSingleRow(), query.node.Used); arguments.Size > 1 {
+			query.node = logical.NewJoin(plan.InnerJoin, arguments, query.node)
+		}
+	} else {
+		query = relation{node: logical.NewSingleRow(), columns: []namedValue{{value: b.bindTyped(s, node)}}}
+		if item.Ordinality {
+			query.columns = append(query.columns, namedValue{value: newBigint(1)})
+		}
+	}
+	query.columns[0].name = name
+	if item.Alias != nil {
+		query.columns[0].name = item.Alias.Aliasname
+	}
+	if item.Ordinality {
+		query.columns[1].name = "ordinality"
+	}
+	return b.newSource(query, rangeEntry{name: name}, item.Alias)
+}
+
+func newBigint(value int64) *expr.Expr { return expr.NewConstant(types.NewInt(value), types.Int8) }

@@ -1,0 +1,97 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
+	rejectIf(call.FuncVariadic, "VARIADIC")
+	name := getBuiltinName(call.Funcname)
+	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
+		fail(sqlerror.UndefinedFunction, "function %s() does not exist", name)
+	}
+	if name == string(plan.Count) && len(call.Args) == 0 && !call.AggStar {
+		fail(sqlerror.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
+	}
+	switch {
+	case call.Over != nil:
+		return b.bindWindowCall(s, name, call)
+	case plan.IsAggregate(name):
+		return b.bindAggregate(s, name, call)
+	case plan.IsWindowFunction(name):
+		rejectIf(call.AggWithinGroup, "the hypothetical-set aggregate "+name)
+		fail(sqlerror.WrongObjectType, "window function %s requires an OVER clause", name)
+	case plan.IsTableFunction(name):
+		return b.bindSetFunction(s, call)
+	}
+	result := must(b.resolver.Call(name, b.bindExpressions(s, call.Args)...))
+	requireScalarSyntax(name, call)
+	return result
+}
+
+// requireScalarSyntax rejects the parts of a call that only an aggregate may have.
+func requireScalarSyntax(name string, call *pg.FuncCall) {
+	if call.AggStar || call.AggDistinct || call.AggFilter != nil || len(call.AggOrder) > 0 || call.Over != nil {
+		fail(sqlerror.WrongObjectType, "*, DISTINCT, ORDER BY, FILTER or OVER specified, but %s is not an aggregate function", name)
+	}
+}
+
+func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.Expr {
+	inner := s.enterClause("the arguments of an aggregate function", s.clause.allows&subqueries)
+	arguments := b.bindExpressions(inner, node.Args)
+	orderBy := b.bindSortKeys(node.AggOrder, func(key *pg.Node) *expr.Expr { return b.bindTyped(inner, key) })
+	if node.AggWithinGroup != plan.AggregateFunction(name).IsOrderedSet() {
+		fail(sqlerror.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregates and not allowed for others, such as in this call of %s", name)
+	}
+	if node.AggWithinGroup {
+		arguments = append(arguments, listSortExpressions(orderBy)...)
+	}
+	if node.AggDistinct {
+		requireComparable(arguments...)
+		for _, key := range orderBy {
+			if !slices.ContainsFunc(arguments, key.Expr.Equal) {
+				fail(sqlerror.InvalidColumnReference, "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list")
+			}
+		}
+	}
+	call := must(plan.ResolveAggregate(b.resolver, name, arguments))
+	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
+	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
+	return b.addAggregate(s, call)
+}
+
+// bindTableFunction binds a call of a set-returning function to a node without inputs.
+func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bool) *logical.Node {
+	name := getBuiltinName(call.Funcname)
+	rejectIf(call.FuncVariadic, "VARIADIC")
+	rejectIf(name == string(plan.Unnest) && len(call.Args) > 1, "unnest with several arguments")
+	requireScalarSyntax(name, call)
+	overload := must(plan.ResolveTableFunction(b.resolver, name, b.bindExpressions(s, call.Args)))
+	columns := []*expr.Expr{b.columns.NewColumn(overload.Result)}
+	if hasOrdinality {
+		columns = append(columns, b.columns.NewColumn(types.Int8))
+	}
+	return logical.New(logical.TableFunction{Function: plan.TableFunction(name), Arguments: overload.Arguments}, columns)
+}
+
+// bindSetFunction binds a set-returning function in a select list, which is
+// joined laterally to the rows of the query.
+func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *expr.Expr {
+	rejectIf(!s.allows(setFunctions), "a set-returning function in "+s.clause.name)
+	node := b.bindTableFunction(s.enterClause("the arguments of another", s.clause.allows&^setFunctions), call, false)
+	if s.query.setFunction == nil {
+		s.query.setFunction = node
+	}
+	first, current := s.query.setFunction.Operator.(logical.TableFunction), node.Operator.(logical.TableFunction)
+	rejectIf(first.Function != current.Function || !slices.EqualFunc(first.Arguments, current.Arguments, (*expr.Expr).Equal),
+		"more than one set-returning function in a select list")
+	return s.query.setFunction.Defined[0]
+}

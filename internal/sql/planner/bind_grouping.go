@@ -1,0 +1,269 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Limits of PostgreSQL.
+const (
+	maxGroupingSetCount      = 4096
+	maxGroupingArgumentCount = 31
+)
+
+// grouping collects the GROUP BY clause and the aggregate calls of one SELECT.
+type grouping struct {
+	isGrouped bool
+	// groupKeys holds the distinct grouping expressions, and keyColumns their columns.
+	groupKeys, keyColumns []*expr.Expr
+	// groupingSets has one element without ROLLUP, CUBE or GROUPING SETS.
+	groupingSets []groupingSet
+	// callColumns holds the result column of each of calls.
+	calls       []plan.AggregateCall
+	callColumns []*expr.Expr
+	// maskColumns holds the result column of each GROUPING(maskArguments[i]...).
+	maskArguments [][]*expr.Expr
+	maskColumns   []*expr.Expr
+}
+
+// groupingSet holds ascending indexes into grouping.groupKeys.
+type groupingSet []int
+
+// crossSets returns the union of each of left with each of right.
+func crossSets(left, right []groupingSet) []groupingSet {
+	if len(left)*len(right) > maxGroupingSetCount {
+		fail(sqlerror.StatementTooComplex, "too many grouping sets present (maximum %d)", maxGroupingSetCount)
+	}
+	var product []groupingSet
+	for _, leftSet := range left {
+		for _, rightSet := range right {
+			product = append(product, slices.Compact(slices.Sorted(slices.Values(slices.Concat(leftSet, rightSet)))))
+		}
+	}
+	return product
+}
+
+func (b *binder) bindGroupBy(s *scope, outputs []namedValue, statement *pg.SelectStmt) {
+	state := s.query
+	state.isGrouped = state.isGrouped || len(statement.GroupClause) > 0
+	state.groupingSets = b.bindGroupingList(s, outputs, statement.GroupClause)
+	if statement.GroupDistinct {
+		slices.SortFunc(state.groupingSets, slices.Compare)
+		state.groupingSets = slices.CompactFunc(state.groupingSets, slices.Equal)
+	}
+}
+
+func (b *binder) bindGroupingList(s *scope, outputs []namedValue, items []*pg.Node) []groupingSet {
+	sets := []groupingSet{nil}
+	for _, item := range items {
+		sets = crossSets(sets, b.bindGroupingItem(s, outputs, item))
+	}
+	return sets
+}
+
+func (b *binder) bindGroupingItem(s *scope, outputs []namedValue, item *pg.Node) []groupingSet {
+	if row := item.GetRowExpr(); row != nil {
+		return b.bindGroupingList(s, outputs, row.Args)
+	}
+	construct := item.GetGroupingSet()
+	if construct == nil {
+		return []groupingSet{{b.bindGroupKey(s, outputs, item)}}
+	}
+	sets := []groupingSet{nil}
+	if construct.Kind == pg.GroupingSetKind_GROUPING_SET_SETS {
+		sets = nil
+	}
+	for _, element := range construct.Content {
+		elementSets := b.bindGroupingItem(s, outputs, element)
+		switch construct.Kind {
+		case pg.GroupingSetKind_GROUPING_SET_ROLLUP:
+			sets = append(crossSets(sets[:1], elementSets), sets...)
+		case pg.GroupingSetKind_GROUPING_SET_CUBE:
+			sets = crossSets(sets, append(elementSets, nil))
+		default:
+			sets = append(sets, elementSets...)
+		}
+	}
+	return sets
+}
+
+// bindGroupKey returns the index of a grouping expression. Unlike in ORDER BY, an
+// input column takes precedence over an output column of the same name.
+func (b *binder) bindGroupKey(s *scope, outputs []namedValue, item *pg.Node) int {
+	state := s.query
+	if findColumn(s.columns, getBareName(item)) != nil {
+		outputs = nil
+	}
+	key := b.bindOutputReference(s, outputs, item)
+	switch used := b.collectInputColumns(key); {
+	case used.Intersects(logical.CollectColumns(slices.Concat(state.callColumns, state.maskColumns)...)):
+		fail(sqlerror.GroupingError, "aggregate functions are not allowed in GROUP BY")
+	case slices.ContainsFunc(state.windows, func(w window) bool { return used.Intersects(logical.CollectColumns(w.columns...)) }):
+		fail(sqlerror.WindowingError, "window functions are not allowed in GROUP BY")
+	default:
+		rejectIf(state.setFunction != nil && used.Intersects(state.setFunction.Outputs), "a set-returning function in GROUP BY")
+	}
+	if index := slices.IndexFunc(state.groupKeys, key.Equal); index >= 0 {
+		return index
+	}
+	state.groupKeys = append(state.groupKeys, key)
+	return len(state.groupKeys) - 1
+}
+
+// findAggregatingQuery returns the query that an aggregate over inputs belongs to:
+// the innermost one that supplies any of them.
+func (b *binder) findAggregatingQuery(s *scope, construct string, inputs []*expr.Expr) *queryState {
+	used, owner := b.collectInputColumns(inputs...), s
+	for enclosing := s; enclosing != nil; enclosing = enclosing.parent {
+		if enclosing.query != nil && enclosing.query.from.node.Outputs.Intersects(used) {
+			owner = enclosing
+			break
+		}
+	}
+	if !owner.allows(aggregates) {
+		fail(sqlerror.GroupingError, "%s are not allowed in %s", construct, owner.clause.name)
+	}
+	if used.Intersects(logical.CollectColumns(owner.query.callColumns...)) {
+		fail(sqlerror.GroupingError, "aggregate function calls cannot be nested")
+	}
+	owner.query.isGrouped = true
+	return owner.query
+}
+
+// addAggregate returns the result column of call.
+func (b *binder) addAggregate(s *scope, call plan.AggregateCall) *expr.Expr {
+	inputs := slices.Concat(call.Arguments, listSortExpressions(call.OrderBy), []*expr.Expr{call.Filter})
+	state := b.findAggregatingQuery(s, "aggregate functions", inputs)
+	index := slices.IndexFunc(state.calls, func(other plan.AggregateCall) bool { return isSameCall(call, other) })
+	if index < 0 || slices.ContainsFunc(inputs, (*expr.Expr).IsVolatile) {
+		index = len(state.calls)
+		state.calls, state.callColumns = append(state.calls, call), append(state.callColumns, b.columns.NewColumn(call.Type))
+	}
+	return state.callColumns[index]
+}
+
+func isSameCall(a, b plan.AggregateCall) bool {
+	return a.Function == b.Function && a.IsDistinct == b.IsDistinct && a.Filter.Equal(b.Filter) &&
+		slices.EqualFunc(a.Arguments, b.Arguments, (*expr.Expr).Equal) && slices.EqualFunc(a.OrderBy, b.OrderBy, isSameSortKey)
+}
+
+func isSameSortKey(a, b plan.SortKey) bool {
+	return a.IsDescending == b.IsDescending && a.NullsFirst == b.NullsFirst && a.Expr.Equal(b.Expr)
+}
+
+func (b *binder) bindGroupingFunction(s *scope, node *pg.GroupingFunc) *expr.Expr {
+	rejectIf(len(node.Args) > maxGroupingArgumentCount, "GROUPING with more than 31 arguments")
+	arguments := b.bindExpressions(s, node.Args)
+	state := b.findAggregatingQuery(s, "grouping operations", arguments)
+	index := slices.IndexFunc(state.maskArguments, func(other []*expr.Expr) bool { return slices.EqualFunc(arguments, other, (*expr.Expr).Equal) })
+	if index < 0 {
+		index = len(state.maskColumns)
+		state.maskArguments, state.maskColumns = append(state.maskArguments, arguments), append(state.maskColumns, b.columns.NewColumn(types.Int4))
+	}
+	return state.maskColumns[index]
+}
+
+func (b *binder) projectGroupKeys(state *queryState, input *logical.Node) *logical.Node {
+	input, state.keyColumns = b.project(input, state.groupKeys)
+	return input
+}
+
+// rewriteOverGroups rewrites e, an expression over the FROM clause and the
+// aggregates, to one over the grouping keys and the aggregates.
+func (b *binder) rewriteOverGroups(state *queryState, e *expr.Expr) *expr.Expr {
+	return e.Rewrite(func(node *expr.Expr) *expr.Expr {
+		if index := slices.IndexFunc(state.groupKeys, node.Equal); index >= 0 && node.Kind != expr.KindConstant {
+			return state.keyColumns[index]
+		}
+		if node.Kind != expr.KindColumn {
+			return nil
+		}
+		definition, isDeferred := b.deferred[node.Index]
+		if !isDeferred {
+			state.requireGrouped(node)
+			return node
+		}
+		definition.value = b.rewriteOverGroups(state, definition.value)
+		b.deferred[node.Index] = definition
+		if definition.subquery != nil {
+			for id := range definition.subquery.Outer.All() {
+				state.requireGrouped(b.columns.GetColumn(id))
+			}
+		}
+		return node
+	})
+}
+
+// requireGrouped fails if column comes from the FROM clause and can vary within a
+// group. A column of a table whose primary key is grouped becomes a key itself.
+func (q *queryState) requireGrouped(column *expr.Expr) {
+	if !q.from.node.Outputs.Contains(column.Index) || logical.FindColumn(q.keyColumns, column.Index) >= 0 {
+		return
+	}
+	name := ""
+	for _, entry := range append([]*rangeEntry{{columns: q.from.columns}}, q.from.entries...) {
+		index := logical.FindColumn(listValues(entry.columns), column.Index)
+		if index < 0 {
+			continue
+		}
+		if name = entry.columns[index].name; entry.name != "" {
+			name = entry.name + "." + name
+		}
+		if entry.table != nil && !slices.ContainsFunc(entry.table.PrimaryKey, func(ordinal int) bool { return !q.isInEverySet(entry.columns[ordinal].value) }) {
+			q.groupingSets = crossSets(q.groupingSets, []groupingSet{{len(q.groupKeys)}})
+			q.groupKeys, q.keyColumns = append(q.groupKeys, column), append(q.keyColumns, column)
+			return
+		}
+	}
+	fail(sqlerror.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", name)
+}
+
+func (g *grouping) isInEverySet(key *expr.Expr) bool {
+	index := slices.IndexFunc(g.groupKeys, key.Equal)
+	return !slices.ContainsFunc(g.groupingSets, func(set groupingSet) bool { return !slices.Contains(set, index) })
+}
+
+// addGrouping aggregates input. Several grouping sets become a union of one
+// aggregate for each, all of which the stores compute partially.
+func (b *binder) addGrouping(state *queryState, input *logical.Node) *logical.Node {
+	union := logical.SetOperation{Kind: logical.Union, IsAll: true}
+	var branches []*logical.Node
+	for _, set := range state.groupingSets {
+		aggregate := logical.Aggregate{Calls: state.calls}
+		keys := mapSlice(state.keyColumns, func(column *expr.Expr) *expr.Expr { return newNull(column.Type) })
+		for _, index := range set {
+			keys[index], aggregate.GroupBy = state.keyColumns[index], append(aggregate.GroupBy, state.keyColumns[index])
+		}
+		masks := mapSlice(state.maskArguments, func(arguments []*expr.Expr) *expr.Expr { return state.computeMask(set, arguments) })
+		branch := b.addNode(aggregate, state.callColumns, input)
+		if len(state.groupingSets) == 1 {
+			return logical.NewProject(branch, state.maskColumns, masks)
+		}
+		b.chargeExpansion(branch.Size)
+		branches, union.InputColumns = append(branches, branch), append(union.InputColumns, slices.Concat(keys, state.callColumns, masks))
+	}
+	rejectIf(input.IsVolatile, "a volatile function below several grouping sets")
+	return logical.New(union, slices.Concat(state.keyColumns, state.callColumns, state.maskColumns), branches...)
+}
+
+// computeMask returns the value of GROUPING(arguments) for the rows of set.
+func (g *grouping) computeMask(set groupingSet, arguments []*expr.Expr) *expr.Expr {
+	var mask int64
+	for _, argument := range arguments {
+		index := slices.IndexFunc(g.groupKeys, argument.Equal)
+		if index < 0 {
+			fail(sqlerror.GroupingError, "arguments to GROUPING must be grouping expressions of the associated query level")
+		}
+		if mask <<= 1; !slices.Contains(set, index) {
+			mask |= 1
+		}
+	}
+	return newInteger(mask)
+}

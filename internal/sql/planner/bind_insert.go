@@ -1,0 +1,149 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/schema"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+)
+
+func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
+	rejectIf(statement.Override == pg.OverridingKind_OVERRIDING_USER_VALUE, "OVERRIDING USER VALUE")
+	outer := b.bindWith(nil, statement.WithClause)
+	target := b.bindWriteTarget(statement.Relation)
+	table := target.relation.Table
+	result := boundStatement{Statement: Statement{Write: &Write{Kind: Insert, Table: table, Checks: b.bindChecks(table)}}}
+	ordinals := listInsertColumns(table, statement.Cols)
+	getOrdinals := func(valueCount int) []int {
+		if valueCount > len(ordinals) {
+			fail(sqlerror.SyntaxError, "INSERT has more expressions than target columns")
+		}
+		if valueCount < len(statement.Cols) {
+			fail(sqlerror.SyntaxError, "INSERT has more target columns than expressions")
+		}
+		return ordinals[:valueCount]
+	}
+
+	switch query := statement.SelectStmt.GetSelectStmt(); {
+	case query == nil:
+		result.Write.Rows = b.completeRows(table, nil, [][]*expr.Expr{nil})
+	case isPlainValues(query):
+		ordinals = getOrdinals(len(query.ValuesLists[0].GetList().Items))
+		s := &scope{parent: outer, clause: clause{"VALUES", subqueries}}
+		rows := b.completeRows(table, ordinals, bindRows(query.ValuesLists, func(i int, node *pg.Node) *expr.Expr {
+			return b.bindColumnValue(s, node, table.Columns[ordinals[i]])
+		}))
+		if logical.CollectColumns(slices.Concat(rows...)...).IsEmpty() {
+			result.Write.Rows = rows
+		} else {
+			result.root = b.newValues(rows)
+			result.outputs = result.root.Defined
+		}
+	default:
+		selected := b.bindSelect(outer, query)
+		ordinals = getOrdinals(len(selected.columns))
+		values := listValues(selected.columns)
+		for i, ordinal := range ordinals {
+			values[i] = b.coerceToColumn(values[i], table.Columns[ordinal])
+		}
+		result.root, result.outputs = selected.node, b.completeRows(table, ordinals, [][]*expr.Expr{values})[0]
+	}
+	if statement.OnConflictClause != nil {
+		result.Write.OnConflict = b.bindOnConflict(target, statement.OnConflictClause)
+	}
+	b.bindReturning(&scope{namespace: target.namespace}, target.node.Defined, statement.ReturningList, &result)
+	return result
+}
+
+// isPlainValues reports whether query is VALUES without further clauses, so that
+// its values take the types of the target columns and may be DEFAULT.
+func isPlainValues(query *pg.SelectStmt) bool {
+	return len(query.ValuesLists) > 0 && len(query.SortClause) == 0 && len(query.LockingClause) == 0 &&
+		query.LimitCount == nil && query.LimitOffset == nil && query.WithClause == nil
+}
+
+// listInsertColumns returns the ordinals of the column list, or of all visible columns without one.
+func listInsertColumns(table *schema.Table, names []*pg.Node) []int {
+	if len(names) == 0 {
+		return slices.DeleteFunc(table.ListOrdinals(), func(ordinal int) bool { return table.Columns[ordinal].IsHidden })
+	}
+	var ordinals []int
+	for _, name := range names {
+		ordinal := findTargetColumn(table, name.GetResTarget())
+		if slices.Contains(ordinals, ordinal) {
+			fail(sqlerror.DuplicateColumn, "column %q specified more than once", table.Columns[ordinal].Name)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	return ordinals
+}
+
+// completeRows turns rows with values for ordinals into table rows with defaults.
+func (b *binder) completeRows(table *schema.Table, ordinals []int, rows [][]*expr.Expr) [][]*expr.Expr {
+	defaults := make([]*expr.Expr, len(table.Columns))
+	for ordinal, column := range table.Columns {
+		if !slices.Contains(ordinals, ordinal) {
+			defaults[ordinal] = b.bindDefault(column)
+		}
+	}
+	return mapSlice(rows, func(values []*expr.Expr) []*expr.Expr { return assignColumns(defaults, ordinals, values) })
+}
+
+// assignColumns returns a copy of row with values at ordinals.
+func assignColumns(row []*expr.Expr, ordinals []int, values []*expr.Expr) []*expr.Expr {
+	assigned := slices.Clone(row)
+	for i, ordinal := range ordinals {
+		assigned[ordinal] = values[i]
+	}
+	return assigned
+}
+
+func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *OnConflict {
+	table := target.relation.Table
+	result := &OnConflict{}
+	if node.Infer != nil {
+		result.KeyColumns = findConflictKey(table, node.Infer)
+	}
+	if node.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
+		return result
+	}
+	if node.Infer == nil {
+		fail(sqlerror.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+	}
+	excluded := b.bindTable(target.relation, &pg.Alias{Aliasname: "excluded"})
+	s := &scope{namespace: target.merge(excluded.namespace), clause: clause{name: "ON CONFLICT"}}
+	row := slices.Concat(target.node.Defined, excluded.node.Defined)
+	ordinals, values := b.bindAssignments(s, table, node.TargetList)
+	result.AssignedColumns, result.Values = ordinals, toRowExpressions(row, values)
+	result.Filter = toRowExpression(row, b.bindCondition(s, "WHERE", node.WhereClause))
+	return result
+}
+
+// findConflictKey returns the columns of the primary key or unique index that target names.
+func findConflictKey(table *schema.Table, target *pg.InferClause) []int {
+	rejectIf(target.WhereClause != nil, "WHERE in a conflict target")
+	ordinals := mapSlice(target.IndexElems, func(node *pg.Node) int {
+		element := node.GetIndexElem()
+		rejectIf(element.Name == "" || len(element.Collation) > 0 || len(element.Opclass) > 0 ||
+			element.Ordering != pg.SortByDir_SORTBY_DEFAULT || element.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_DEFAULT,
+			"a conflict target other than column names")
+		return findTargetColumn(table, &pg.ResTarget{Name: element.Name})
+	})
+	slices.Sort(ordinals)
+	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey}
+	for _, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
+		isNamed := target.Conname != "" && index.Name == target.Conname
+		if index.IsUnique && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
+			return index.Columns
+		}
+	}
+	if target.Conname != "" {
+		fail(sqlerror.UndefinedObject, "constraint %q for table %q does not exist", target.Conname, table.Name)
+	}
+	fail(sqlerror.InvalidColumnReference, "there is no unique constraint matching the ON CONFLICT specification")
+	return nil
+}

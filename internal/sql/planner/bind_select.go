@@ -1,0 +1,294 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// maxTargetCount limits a select list, as in PostgreSQL.
+const maxTargetCount = 1664
+
+// relation is a bound query.
+type relation struct {
+	node *logical.Node
+	// columns are expressions over the outputs of node and over deferred columns. A
+	// literal or parameter may still have an unknown type, which UNION or INSERT resolves.
+	columns []namedValue
+}
+
+// projectRelation makes each column of query an output of its node.
+func (b *binder) projectRelation(query relation) relation {
+	node, columns := b.project(query.node, listValues(query.columns))
+	return relation{node, replaceValues(query.columns, columns)}
+}
+
+// queryState collects what the expressions of one SELECT need from the nodes
+// between its FROM clause and its select list.
+type queryState struct {
+	from source
+	grouping
+	windowing
+	// setFunction is the set-returning function of the select list, or nil.
+	setFunction *logical.Node
+}
+
+// selection is a SELECT before DISTINCT, ORDER BY and LIMIT apply.
+type selection struct {
+	relation
+	sortKeys   []plan.SortKey
+	distinctOn []*expr.Expr
+	isDistinct bool
+}
+
+// mapExpressions rewrites the expressions of s, but not its node.
+func (s *selection) mapExpressions(rewrite logical.Rewriter) {
+	s.columns = replaceValues(s.columns, rewrite.ApplyAll(listValues(s.columns)))
+	s.distinctOn = rewrite.ApplyAll(s.distinctOn)
+	s.sortKeys = logical.Sort{Keys: s.sortKeys}.MapExpressions(rewrite).(logical.Sort).Keys
+}
+
+// bindSelect binds a query that is not the statement itself.
+func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
+	rejectIf(len(statement.LockingClause) > 0, "FOR UPDATE or FOR SHARE in a subquery")
+	query, _ := b.bindQuery(outer, statement)
+	return query
+}
+
+// bindQuery binds any form of SELECT. state is nil for VALUES and set operations.
+func (b *binder) bindQuery(outer *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
+	rejectIf(statement.IntoClause != nil, "SELECT INTO")
+	outer = b.bindWith(outer, statement.WithClause)
+	var result selection
+	switch {
+	case statement.Larg != nil:
+		result = b.bindResultOrder(outer, b.bindSetOperation(outer, statement), statement.SortClause)
+	case len(statement.ValuesLists) > 0:
+		result = b.bindResultOrder(outer, b.bindValues(outer, statement.ValuesLists), statement.SortClause)
+	default:
+		state = &queryState{from: b.bindFrom(outer, source{}, statement.FromClause)}
+		result = b.bindSimpleSelect(&scope{parent: outer, namespace: state.from.namespace, query: state}, statement)
+	}
+	return b.finishSelection(outer, result, statement), state
+}
+
+func (b *binder) bindResultOrder(outer *scope, query relation, sortClause []*pg.Node) selection {
+	s := &scope{parent: outer, namespace: namespace{columns: query.columns}, clause: clause{name: "ORDER BY of a set operation or VALUES"}}
+	return selection{relation: query, sortKeys: b.bindSortKeys(sortClause, func(node *pg.Node) *expr.Expr {
+		return b.bindOutputReference(s, query.columns, node)
+	})}
+}
+
+func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection {
+	state := s.query
+	const allFeatures = subqueries | aggregates | windowFunctions | setFunctions
+	state.defineWindows(statement.WindowClause)
+	var result selection
+	result.columns = b.bindTargets(s.enterClause("SELECT", allFeatures), statement.TargetList)
+	result.node = b.addFilter(state.from.node, b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.WhereClause))
+	having := b.bindCondition(s.enterClause("HAVING", subqueries|aggregates), "HAVING", statement.HavingClause)
+	result.sortKeys = b.bindSortKeys(statement.SortClause, func(node *pg.Node) *expr.Expr {
+		return b.bindOutputReference(s.enterClause("ORDER BY", allFeatures), result.columns, node)
+	})
+	for _, node := range statement.DistinctClause {
+		if node.GetNode() == nil {
+			result.isDistinct = true
+		} else {
+			result.distinctOn = append(result.distinctOn, b.bindOutputReference(s.enterClause("DISTINCT ON", allFeatures), result.columns, node))
+		}
+	}
+	b.bindGroupBy(s.enterClause("GROUP BY", subqueries), result.columns, statement)
+
+	rewrite := logical.Rewriter(func(e *expr.Expr) *expr.Expr { return e })
+	if state.isGrouped = state.isGrouped || having != nil; state.isGrouped {
+		rewrite = func(e *expr.Expr) *expr.Expr { return b.rewriteOverGroups(state, e) }
+		result.node = b.projectGroupKeys(state, result.node)
+		// Rewriting may add columns that depend on a grouped primary key, so it comes first.
+		having = rewrite.Apply(having)
+		result.mapExpressions(rewrite)
+	}
+	for i, window := range state.windows {
+		state.windows[i].operator = window.operator.MapExpressions(rewrite).(logical.Window)
+	}
+	if function := state.setFunction; function != nil {
+		state.setFunction = logical.New(function.Operator.MapExpressions(rewrite), function.Defined)
+	}
+
+	if state.isGrouped {
+		result.node = b.addFilter(b.addGrouping(state, result.node), having)
+	}
+	for _, window := range state.windows {
+		result.node = b.addNode(window.operator, window.columns, result.node)
+	}
+	if function := state.setFunction; function != nil {
+		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, function.Used), function)
+	}
+	return result
+}
+
+// bindTargets binds a select list or a RETURNING list.
+func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
+	columns := []namedValue{}
+	for _, node := range targets {
+		target := node.GetResTarget()
+		if reference := target.Val.GetColumnRef(); isStar(reference) {
+			columns = append(columns, s.expandStar(reference)...)
+		} else {
+			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: getTargetName(target)})
+		}
+		if len(columns) > maxTargetCount {
+			fail(sqlerror.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)
+		}
+	}
+	return columns
+}
+
+// getBareName returns the name of an unqualified column reference, or "".
+func getBareName(node *pg.Node) string {
+	if fields := node.GetColumnRef().GetFields(); len(fields) == 1 {
+		return fields[0].GetString_().GetSval()
+	}
+	return ""
+}
+
+// bindOutputReference binds an item of ORDER BY, DISTINCT ON or GROUP BY: the name
+// or position of one of outputs, or an expression. If it is an output of unknown
+// type, that output becomes text.
+func (b *binder) bindOutputReference(s *scope, outputs []namedValue, node *pg.Node) *expr.Expr {
+	b.current = node
+	index := -1
+	if literal := node.GetAConst(); literal != nil {
+		if literal.GetIval() == nil {
+			fail(sqlerror.SyntaxError, "non-integer constant in %s", s.clause.name)
+		}
+		if index = int(literal.GetIval().Ival) - 1; index < 0 || index >= len(outputs) {
+			fail(sqlerror.InvalidColumnReference, "%s position %d is not in select list", s.clause.name, index+1)
+		}
+	}
+	for i, output := range outputs {
+		if output.name == getBareName(node) {
+			if index >= 0 && !outputs[index].value.Equal(output.value) {
+				fail(sqlerror.AmbiguousColumn, "%s %q is ambiguous", s.clause.name, output.name)
+			}
+			index = i
+		}
+	}
+	var value *expr.Expr
+	if index < 0 {
+		value = b.bindTyped(s, node)
+	} else {
+		value = b.resolveUnknown(outputs[index].value)
+		outputs[index].value = value
+	}
+	requireComparable(value)
+	b.current = nil
+	return value
+}
+
+// requireComparable rejects values that cannot be sorted or grouped.
+func requireComparable(values ...*expr.Expr) {
+	for _, value := range values {
+		if value.Type.Kind == types.KindJSON {
+			fail(sqlerror.UndefinedFunction, "could not identify an equality operator for type %s", value.Type)
+		}
+	}
+}
+
+func (b *binder) bindSortKeys(items []*pg.Node, bindKey func(*pg.Node) *expr.Expr) []plan.SortKey {
+	return mapSlice(items, func(item *pg.Node) plan.SortKey {
+		sortBy := item.GetSortBy()
+		rejectIf(sortBy.SortbyDir == pg.SortByDir_SORTBY_USING, "ORDER BY ... USING")
+		key := plan.SortKey{Expr: bindKey(sortBy.Node), IsDescending: sortBy.SortbyDir == pg.SortByDir_SORTBY_DESC}
+		key.NullsFirst = sortBy.SortbyNulls == pg.SortByNulls_SORTBY_NULLS_FIRST ||
+			(sortBy.SortbyNulls != pg.SortByNulls_SORTBY_NULLS_LAST && key.IsDescending)
+		requireComparable(key.Expr)
+		return key
+	})
+}
+
+func listSortExpressions(keys []plan.SortKey) []*expr.Expr {
+	return mapSlice(keys, func(key plan.SortKey) *expr.Expr { return key.Expr })
+}
+
+// checkDistinctOrder enforces that ORDER BY agrees with DISTINCT [ON].
+func (s *selection) checkDistinctOrder() {
+	unsorted := slices.Clone(s.distinctOn)
+	for _, key := range listSortExpressions(s.sortKeys) {
+		if s.isDistinct && !slices.ContainsFunc(listValues(s.columns), key.Equal) {
+			fail(sqlerror.InvalidColumnReference, "for SELECT DISTINCT, ORDER BY expressions must appear in select list")
+		}
+		if len(unsorted) > 0 && !slices.ContainsFunc(s.distinctOn, key.Equal) {
+			fail(sqlerror.InvalidColumnReference, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")
+		}
+		unsorted = slices.DeleteFunc(unsorted, key.Equal)
+	}
+}
+
+// finishSelection applies DISTINCT, ORDER BY and LIMIT. Outputs that they do not
+// need stay unevaluated, so they are computed only for the rows that remain.
+func (b *binder) finishSelection(outer *scope, s selection, statement *pg.SelectStmt) relation {
+	if s.isDistinct {
+		s.mapExpressions(b.resolveUnknown)
+		requireComparable(listValues(s.columns)...)
+	}
+	s.checkDistinctOrder()
+	keys := slices.Concat(listSortExpressions(s.sortKeys), s.distinctOn)
+	var keyColumns []*expr.Expr
+	s.node, keyColumns = b.project(s.node, keys)
+	s.mapExpressions(func(e *expr.Expr) *expr.Expr {
+		if index := slices.IndexFunc(keys, e.Equal); index >= 0 {
+			return keyColumns[index]
+		}
+		return e
+	})
+	if s.isDistinct {
+		s.relation = b.projectRelation(s.relation)
+		s.node = removeDuplicates(s.node, listValues(s.columns))
+	}
+	if len(s.sortKeys) > 0 {
+		s.node = logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
+	}
+	if len(s.distinctOn) > 0 {
+		s.node = logical.New(logical.Distinct{Keys: s.distinctOn}, nil, s.node)
+	}
+	s.node = b.addLimit(outer, s.node, statement)
+	return s.relation
+}
+
+func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.SelectStmt) *logical.Node {
+	rejectIf(statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES, "FETCH FIRST ... WITH TIES")
+	limit := logical.Limit{
+		Offset: b.bindRowCount(&scope{parent: outer, clause: clause{"OFFSET", subqueries}}, statement.LimitOffset),
+		Count:  b.bindRowCount(&scope{parent: outer, clause: clause{"LIMIT", subqueries}}, statement.LimitCount),
+	}
+	if limit == (logical.Limit{}) {
+		return input
+	}
+	// The stores and the gateway each evaluate a limit, so a volatile one is computed once beforehand.
+	counts := logical.NewSingleRow()
+	limit = limit.MapExpressions(func(count *expr.Expr) *expr.Expr {
+		if count.IsVolatile() {
+			count = b.deferColumn(count.Type, deferredColumn{value: count})
+		}
+		counts = b.attachDeferred(counts, logical.CollectColumns(count))
+		return count
+	}).(logical.Limit)
+	if counts.Size > 1 {
+		return logical.NewJoin(plan.InnerJoin, counts, logical.New(limit, nil, input))
+	}
+	return logical.New(limit, nil, input)
+}
+
+// bindRowCount binds the argument of LIMIT, OFFSET or a ROWS frame. It returns nil for a nil node.
+func (b *binder) bindRowCount(s *scope, node *pg.Node) *expr.Expr {
+	if node == nil {
+		return nil
+	}
+	return must(b.resolver.Coerce(b.bindExpression(s, node), types.Int8, expr.Assignment))
+}

@@ -1,0 +1,224 @@
+package planner
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// deferredColumn is a column that an expression refers to before the node that
+// evaluates the expression exists. attachDeferred later adds the join or the
+// projection that computes it.
+type deferredColumn struct {
+	// subquery is nil if the column is just value.
+	subquery *logical.Node
+	// kind is plan.SingleJoin if subquery outputs the column, and plan.MarkJoin if
+	// the column is the mark of EXISTS (value is nil) or ANY (value is the test).
+	kind  plan.JoinKind
+	value *expr.Expr
+}
+
+func (b *binder) deferColumn(columnType types.Type, definition deferredColumn) *expr.Expr {
+	column := b.columns.NewColumn(columnType)
+	b.deferred[column.Index] = definition
+	return column
+}
+
+// shareValue returns an expression to use useCount times for one evaluation of value.
+func (b *binder) shareValue(s *scope, value *expr.Expr, useCount int) *expr.Expr {
+	if useCount > 1 && value.IsVolatile() {
+		rejectIf(!s.allows(subqueries), "a volatile CASE operand in "+s.clause.name)
+		return b.deferColumn(value.Type, deferredColumn{value: value})
+	}
+	b.chargeCopies(value, useCount-1)
+	return value
+}
+
+// collectInputColumns returns the columns that expressions need, those of their
+// deferred columns included.
+func (b *binder) collectInputColumns(expressions ...*expr.Expr) logical.ColumnSet {
+	columns := logical.CollectColumns(expressions...)
+	for id := range columns.All() {
+		if definition, isDeferred := b.deferred[id]; isDeferred {
+			columns = columns.Union(b.collectInputColumns(definition.value))
+			if definition.subquery != nil {
+				columns = columns.Union(definition.subquery.Outer)
+			}
+		}
+	}
+	return columns
+}
+
+// attachDeferred extends input by the deferred columns among needed that it lacks.
+func (b *binder) attachDeferred(input *logical.Node, needed logical.ColumnSet) *logical.Node {
+	for id := range needed.All() {
+		definition, isDeferred := b.deferred[id]
+		if !isDeferred || input.Outputs.Contains(id) {
+			continue
+		}
+		column := []*expr.Expr{b.columns.GetColumn(id)}
+		switch {
+		case definition.subquery == nil:
+			input = b.addNode(logical.Project{Values: []*expr.Expr{definition.value}}, column, input)
+		case definition.kind == plan.MarkJoin:
+			input = b.joinSubquery(input, definition, column)
+		default:
+			input = b.joinSubquery(input, definition, nil)
+		}
+	}
+	return input
+}
+
+func (b *binder) joinSubquery(input *logical.Node, definition deferredColumn, mark []*expr.Expr) *logical.Node {
+	input = b.attachDeferred(input, logical.CollectColumns(definition.value).Subtract(definition.subquery.Outputs))
+	join := logical.Join{Kind: definition.kind, Test: definition.value}
+	if join.Kind == plan.SemiJoin {
+		join.Condition, join.Test = join.Test, nil
+	}
+	return logical.New(join, mark, input, definition.subquery)
+}
+
+// addNode returns a unary node above input and the deferred columns that it uses.
+func (b *binder) addNode(operator logical.Operator, defined []*expr.Expr, input *logical.Node) *logical.Node {
+	node := logical.New(operator, defined, input)
+	return node.WithInputs(b.attachDeferred(input, node.Used))
+}
+
+// addFilter filters input by condition, which may be nil. An EXISTS or ANY among
+// its conjuncts becomes a semi join, and a negated one an anti join.
+func (b *binder) addFilter(input *logical.Node, condition *expr.Expr) *logical.Node {
+	var remaining []*expr.Expr
+	for _, conjunct := range condition.Conjuncts() {
+		mark, kind := conjunct, plan.SemiJoin
+		if conjunct.Kind == expr.KindNot {
+			mark, kind = conjunct.Arguments[0], plan.AntiJoin
+		}
+		if definition := b.deferred[mark.Index]; mark.Kind == expr.KindColumn && definition.kind == plan.MarkJoin {
+			definition.kind = kind
+			input = b.joinSubquery(input, definition, nil)
+		} else {
+			remaining = append(remaining, conjunct)
+		}
+	}
+	return logical.NewFilter(b.attachDeferred(input, logical.CollectColumns(remaining...)), remaining...)
+}
+
+// project returns input extended so that each of values is one of its columns,
+// and those columns. No column is a deferred one, so the scope of an enclosing
+// query never attaches it again.
+func (b *binder) project(input *logical.Node, values []*expr.Expr) (*logical.Node, []*expr.Expr) {
+	var defined, computed []*expr.Expr
+	columns := mapSlice(values, func(value *expr.Expr) *expr.Expr {
+		if _, isDeferred := b.deferred[value.Index]; value.Kind == expr.KindColumn && !isDeferred && input.Outputs.Contains(value.Index) {
+			return value
+		}
+		value = b.resolveUnknown(value)
+		defined, computed = append(defined, b.columns.NewColumn(value.Type)), append(computed, value)
+		return defined[len(defined)-1]
+	})
+	if len(defined) == 0 {
+		return input, columns
+	}
+	return b.addNode(logical.Project{Values: computed}, defined, input), columns
+}
+
+func (b *binder) bindSubqueryRows(s *scope, link *pg.SubLink) relation {
+	rejectIf(!s.allows(subqueries), "a subquery in "+s.clause.name)
+	return b.bindSelect(s, link.Subselect.GetSelectStmt())
+}
+
+// bindSubqueryColumns binds a subquery that must have columnCount columns.
+func (b *binder) bindSubqueryColumns(s *scope, link *pg.SubLink, columnCount int) (*logical.Node, []*expr.Expr) {
+	subquery := b.bindSubqueryRows(s, link)
+	if len(subquery.columns) != columnCount {
+		fail(sqlerror.SyntaxError, "subquery has %d columns, expected %d", len(subquery.columns), columnCount)
+	}
+	return b.project(subquery.node, listValues(subquery.columns))
+}
+
+func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root *logical.Node, values ...*expr.Expr) *expr.Expr {
+	column := b.columns.NewColumn(resultType)
+	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values})
+	b.initPlanColumns = b.initPlanColumns.Union(logical.CollectColumns(column))
+	return column
+}
+
+func (b *binder) isCorrelated(subquery *logical.Node) bool {
+	return !subquery.Outer.Subtract(b.initPlanColumns).IsEmpty()
+}
+
+func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
+	switch link.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		subquery := b.bindSubqueryRows(s, link).node
+		if !b.isCorrelated(subquery) {
+			return b.addInitPlan(plan.InitPlanExists, types.Bool, subquery)
+		}
+		return b.deferColumn(types.Bool, deferredColumn{subquery: subquery, kind: plan.MarkJoin})
+	case pg.SubLinkType_ANY_SUBLINK, pg.SubLinkType_ALL_SUBLINK:
+		operator := "="
+		if len(link.OperName) > 0 {
+			operator = getBuiltinName(link.OperName)
+		}
+		left := b.bindRow(s, link.Testexpr)
+		subquery, right := b.bindSubqueryColumns(s, link, len(left))
+		for i, field := range left {
+			if field.IsVolatile() {
+				left[i] = b.deferColumn(field.Type, deferredColumn{value: field})
+			}
+		}
+		// x op ALL (q) is NOT (NOT (x op y) for ANY y in q).
+		isAll := link.SubLinkType == pg.SubLinkType_ALL_SUBLINK
+		test := negateIf(isAll, must(b.resolver.CoerceToBool("ANY", b.compareRows(operator, left, right))))
+		return negateIf(isAll, b.deferColumn(types.Bool, deferredColumn{subquery, plan.MarkJoin, test}))
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		return b.bindArraySubquery(s, link)
+	default:
+		return b.bindRowSubquery(s, link, 1)[0]
+	}
+}
+
+// bindRowSubquery binds a subquery that may return one row, and returns its fields.
+func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*expr.Expr {
+	subquery, fields := b.bindSubqueryColumns(s, link, fieldCount)
+	if fieldCount == 1 && !b.isCorrelated(subquery) {
+		return []*expr.Expr{b.addInitPlan(plan.InitPlanScalar, fields[0].Type, subquery, fields[0])}
+	}
+	return b.deferScalars(subquery, fields...)
+}
+
+// deferScalars returns deferred columns for values over the only row of subquery.
+func (b *binder) deferScalars(subquery *logical.Node, values ...*expr.Expr) []*expr.Expr {
+	columns := b.columns.NewColumns(values)
+	subquery = logical.NewProject(subquery, columns, values)
+	for _, column := range columns {
+		b.deferred[column.Index] = deferredColumn{subquery: subquery, kind: plan.SingleJoin}
+	}
+	return columns
+}
+
+func (b *binder) bindArraySubquery(s *scope, link *pg.SubLink) *expr.Expr {
+	subquery, elements := b.bindSubqueryColumns(s, link, 1)
+	rejectIf(elements[0].Type.IsArray, "a multidimensional array")
+	arrayType := elements[0].Type.WithoutModifier().Array()
+	if !b.isCorrelated(subquery) {
+		return b.addInitPlan(plan.InitPlanArray, arrayType, subquery, elements[0])
+	}
+	call := must(plan.ResolveAggregate(b.resolver, string(plan.ArrayAgg), elements))
+	array := b.columns.NewColumn(call.Type)
+	aggregate := logical.New(logical.Aggregate{Calls: []plan.AggregateCall{call}}, []*expr.Expr{array}, subquery)
+	return b.deferScalars(aggregate, must(b.resolver.Coalesce(array, expr.NewConstant(types.NewArray(nil), arrayType))))[0]
+}
+
+func (b *binder) hasDeferredColumn(columns logical.ColumnSet) bool {
+	for id := range columns.All() {
+		if _, isDeferred := b.deferred[id]; isDeferred {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,93 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/schema"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/types"
+)
+
+// modification holds the clauses of an UPDATE, or of a DELETE if it has no assignments.
+type modification struct {
+	with                         *pg.WithClause
+	relation                     *pg.RangeVar
+	where                        *pg.Node
+	from, assignments, returning []*pg.Node
+}
+
+func (b *binder) bindModification(statement modification) boundStatement {
+	outer := b.bindWith(nil, statement.with)
+	target := b.bindWriteTarget(statement.relation)
+	table, oldRow := target.relation.Table, target.node.Defined
+	from := b.bindFrom(outer, target.source, statement.from)
+	s := &scope{parent: outer, namespace: from.namespace}
+	where := b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.where)
+
+	write := &Write{Kind: Delete, Table: table}
+	result := boundStatement{Statement: Statement{Write: write}}
+	b.bindReturning(s, oldRow, statement.returning, &result)
+	var values, newRow []*expr.Expr
+	if len(statement.assignments) > 0 {
+		write.Kind, write.Checks = Update, b.bindChecks(table)
+		write.AssignedColumns, values = b.bindAssignments(s.enterClause("UPDATE", subqueries), table, statement.assignments)
+		newRow = assignColumns(oldRow, write.AssignedColumns, values)
+	}
+
+	usesOnlyTarget := logical.CollectColumns(append(values, where)...).Subtract(target.node.Outputs).IsEmpty()
+	if key, filter := logical.MatchKeyPrefix(target.node, where.Conjuncts()); len(statement.from) == 0 && usesOnlyTarget && len(key) == len(table.PrimaryKey) {
+		write.Point = &PointWrite{Key: key, Filter: toRowExpression(oldRow, expr.NewAnd(filter...)), Values: toRowExpressions(oldRow, values)}
+		write.Point.Increments = b.matchIncrements(write)
+		return result
+	}
+	result.root, result.outputs = b.addFilter(from.node, where), slices.Concat(oldRow, newRow)
+	if len(statement.from) > 0 {
+		result.root = logical.New(logical.Distinct{Keys: target.node.ListKeyColumns()}, nil, result.root)
+	}
+	return result
+}
+
+// matchIncrements returns the value of PointWrite.Increments.
+func (b *binder) matchIncrements(write *Write) []Increment {
+	if write.Point.Filter != nil || write.Returning != nil {
+		return nil
+	}
+	var increments []Increment
+	for i, ordinal := range write.AssignedColumns {
+		isConstrained := write.Table.IsKeyColumn(ordinal) ||
+			slices.ContainsFunc(write.Table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) }) ||
+			slices.ContainsFunc(write.Checks, func(check Check) bool { return logical.CollectColumns(check.Condition).Contains(ordinal) })
+		increment, matches := b.matchIncrement(ordinal, write.Table.Columns[ordinal].Type, write.Point.Values[i])
+		if isConstrained || !matches {
+			return nil
+		}
+		increments = append(increments, increment)
+	}
+	return increments
+}
+
+// matchIncrement matches value as c + delta, delta + c or c - delta for the column c at ordinal.
+func (b *binder) matchIncrement(ordinal int, columnType types.Type, value *expr.Expr) (increment Increment, matches bool) {
+	if value.Kind == expr.KindCast {
+		value = value.Arguments[0] // The assignment cast, which only checks the range of an exact sum.
+	}
+	if value.Kind != expr.KindCall || len(value.Arguments) != 2 || (value.Function.Name != "+" && value.Function.Name != "-") {
+		return Increment{}, false
+	}
+	column, delta := value.Arguments[0], value.Arguments[1]
+	if value.Function.Name == "+" && !delta.IsRowIndependent() {
+		column, delta = delta, column
+	}
+	deltaType := types.Int8
+	if !columnType.IsInteger() {
+		deltaType = types.NumericType
+	}
+	isExact := (columnType.IsInteger() && value.Type.IsInteger()) || (columnType.WithoutModifier() == deltaType && value.Type.WithoutModifier() == deltaType)
+	if !isExact || column.Kind != expr.KindColumn || column.Index != ordinal || !delta.IsRowIndependent() {
+		return Increment{}, false
+	}
+	return Increment{ordinal, must(b.resolver.Coerce(delta, deltaType, expr.Implicit)), value.Function.Name == "-"}, true
+}

@@ -1,0 +1,186 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Bits of WindowDef.FrameOptions, from PostgreSQL's parsenodes.h. The bit for the
+// end of a frame is twice the bit for its start.
+const (
+	frameIsSpecified     = 0x1
+	frameRows            = 0x4
+	frameGroups          = 0x8
+	frameStartCurrentRow = 0x200
+	frameStartPreceding  = 0x800
+	frameStartFollowing  = 0x2000
+	frameExclusions      = 0x8000 | 0x10000 | 0x20000
+)
+
+// windowing collects the window calls of one SELECT.
+type windowing struct {
+	namedWindows map[string]*pg.WindowDef
+	windows      []window
+}
+
+// window holds the calls with one partitioning and order, and their result columns.
+type window struct {
+	operator logical.Window
+	columns  []*expr.Expr
+}
+
+func (w *windowing) defineWindows(definitions []*pg.Node) {
+	w.namedWindows = map[string]*pg.WindowDef{}
+	for _, node := range definitions {
+		definition := node.GetWindowDef()
+		if w.namedWindows[definition.Name] != nil {
+			fail(sqlerror.WindowingError, "window %q is already defined", definition.Name)
+		}
+		w.namedWindows[definition.Name] = w.inheritWindow(definition)
+	}
+}
+
+func (w *windowing) lookupWindow(name string) *pg.WindowDef {
+	if w.namedWindows[name] == nil {
+		fail(sqlerror.UndefinedObject, "window %q does not exist", name)
+	}
+	return w.namedWindows[name]
+}
+
+// inheritWindow completes definition with the clauses of the window that it refers to.
+func (w *windowing) inheritWindow(definition *pg.WindowDef) *pg.WindowDef {
+	if definition.Refname == "" {
+		return definition
+	}
+	base := w.lookupWindow(definition.Refname)
+	if len(definition.PartitionClause) > 0 || (len(definition.OrderClause) > 0 && len(base.OrderClause) > 0) || base.FrameOptions&frameIsSpecified != 0 {
+		fail(sqlerror.WindowingError, "cannot override the PARTITION BY, ORDER BY or frame clause of window %q", definition.Refname)
+	}
+	return &pg.WindowDef{
+		PartitionClause: base.PartitionClause, OrderClause: slices.Concat(base.OrderClause, definition.OrderClause),
+		FrameOptions: definition.FrameOptions, StartOffset: definition.StartOffset, EndOffset: definition.EndOffset,
+	}
+}
+
+func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.Expr {
+	if !s.allows(windowFunctions) {
+		fail(sqlerror.WindowingError, "window functions are not allowed in %s", s.clause.name)
+	}
+	if b.resolver.HasFunction(name) && !plan.IsAggregate(name) {
+		requireScalarSyntax(name, node)
+	}
+	rejectIf(node.AggDistinct, "DISTINCT in a window function")
+	rejectIf(len(node.AggOrder) > 0 || plan.AggregateFunction(name).IsOrderedSet(), "an ordered aggregate as a window function")
+	rejectIf(node.AggFilter != nil && plan.IsWindowFunction(name), "FILTER on a window function that is not an aggregate")
+	inner := s.enterClause("another window function call", subqueries|aggregates)
+	call := must(plan.ResolveWindowCall(b.resolver, name, b.bindExpressions(inner, node.Args)))
+	call.Filter = b.bindCondition(inner, "FILTER", node.AggFilter)
+
+	definition := s.query.inheritWindow(node.Over)
+	if definition.Name != "" {
+		definition = s.query.lookupWindow(definition.Name)
+	}
+	bindKey := func(key *pg.Node) *expr.Expr { return b.bindTyped(inner, key) }
+	operator := logical.Window{PartitionBy: mapSlice(definition.PartitionClause, bindKey), OrderBy: b.bindSortKeys(definition.OrderClause, bindKey)}
+	requireComparable(operator.PartitionBy...)
+	call.Frame = b.bindFrame(&scope{parent: s.parent, clause: clause{"a window frame", subqueries}}, definition, operator.OrderBy)
+	return s.query.addWindowCall(b.columns, operator, call)
+}
+
+func (w *windowing) addWindowCall(columns *logical.ColumnAllocator, operator logical.Window, call plan.WindowCall) *expr.Expr {
+	index := slices.IndexFunc(w.windows, func(other window) bool {
+		return slices.EqualFunc(operator.PartitionBy, other.operator.PartitionBy, (*expr.Expr).Equal) &&
+			slices.EqualFunc(operator.OrderBy, other.operator.OrderBy, isSameSortKey)
+	})
+	if index < 0 {
+		index, w.windows = len(w.windows), append(w.windows, window{operator: operator})
+	}
+	shared := &w.windows[index]
+	isSameBound := func(a, b plan.FrameBound) bool { return a.Kind == b.Kind && a.Offset.Equal(b.Offset) }
+	for i, other := range shared.operator.Calls {
+		if call.WindowFunction == other.WindowFunction && isSameCall(call.AggregateCall, other.AggregateCall) &&
+			call.Frame.Unit == other.Frame.Unit && isSameBound(call.Frame.Start, other.Frame.Start) && isSameBound(call.Frame.End, other.Frame.End) {
+			return shared.columns[i]
+		}
+	}
+	shared.operator.Calls, shared.columns = append(shared.operator.Calls, call), append(shared.columns, columns.NewColumn(call.Type))
+	return shared.columns[len(shared.columns)-1]
+}
+
+// bindFrame binds the frame of definition. It may convert the type of orderBy[0].
+func (b *binder) bindFrame(s *scope, definition *pg.WindowDef, orderBy []plan.SortKey) plan.Frame {
+	options := definition.FrameOptions
+	rejectIf(options&frameExclusions != 0, "EXCLUDE in a window frame")
+	var frame plan.Frame
+	if options&frameRows != 0 {
+		frame.Unit = plan.FrameRows
+	} else if options&frameGroups != 0 {
+		frame.Unit = plan.FrameGroups
+		if len(orderBy) == 0 {
+			fail(sqlerror.WindowingError, "GROUPS mode requires an ORDER BY clause")
+		}
+	}
+	bindBound := func(startOptions int32, offset *pg.Node) (bound plan.FrameBound) {
+		switch {
+		case startOptions&frameStartCurrentRow != 0:
+			bound.Kind = plan.BoundCurrentRow
+		case startOptions&frameStartPreceding != 0:
+			bound.Kind = plan.BoundPreceding
+		case startOptions&frameStartFollowing != 0:
+			bound.Kind = plan.BoundFollowing
+		}
+		if offset != nil && frame.Unit == plan.FrameRange {
+			bound.Offset = b.bindRangeOffset(s, offset, bound.Kind, orderBy)
+		} else {
+			bound.Offset = b.bindRowCount(s, offset)
+			rejectIf(b.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
+		}
+		return bound
+	}
+	frame.Start, frame.End = bindBound(options, definition.StartOffset), bindBound(options>>1, definition.EndOffset)
+	return frame
+}
+
+// bindRangeOffset returns the value of the sort key at a bound of a RANGE frame.
+func (b *binder) bindRangeOffset(s *scope, node *pg.Node, kind plan.BoundKind, orderBy []plan.SortKey) *expr.Expr {
+	if len(orderBy) != 1 {
+		fail(sqlerror.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
+	}
+	key := &orderBy[0]
+	keyType := key.Expr.Type.WithoutModifier()
+	offsetType := types.IntervalType
+	switch {
+	case keyType.IsInteger():
+		keyType, offsetType = types.Int8, types.Int8
+	case keyType.Class() == types.ClassFloat:
+		keyType, offsetType = types.Float8, types.Float8
+	case keyType == types.NumericType:
+		offsetType = keyType
+	case keyType == types.Date:
+		keyType = types.Timestamp
+	default:
+		rejectIf(keyType != types.Timestamp && keyType != types.TimestampTZ && keyType != types.IntervalType,
+			"RANGE with an offset for a column of type "+keyType.String())
+	}
+	key.Expr = must(b.resolver.Coerce(key.Expr, keyType, expr.Implicit))
+	offset := must(b.resolver.Coerce(b.bindExpression(s, node), offsetType, expr.Implicit))
+	if offset.Kind == expr.KindConstant {
+		if offset.Value.IsNull() {
+			fail(sqlerror.NullValueNotAllowed, "frame offset must not be null")
+		}
+		if types.Compare(offset.Value, must(types.ParseText(offsetType, "0", nil))) < 0 {
+			fail(sqlerror.InvalidPrecedingOrFollowingSize, "invalid preceding or following size in window function")
+		}
+	}
+	if (kind == plan.BoundFollowing) == key.IsDescending {
+		return must(b.resolver.Operator("-", key.Expr, offset))
+	}
+	return must(b.resolver.Operator("+", key.Expr, offset))
+}

@@ -1,0 +1,129 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/schema"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+)
+
+// writeTarget is the table that a statement modifies, with its scan.
+type writeTarget struct {
+	source
+	relation *Relation
+}
+
+func (b *binder) bindWriteTarget(name *pg.RangeVar) writeTarget {
+	found := b.lookupRelation(name)
+	rejectIf(found.ViewQuery != "", "a write to a view")
+	if found.Table == nil {
+		fail(sqlerror.InsufficientPrivilege, "system table %q is read-only", found.Name)
+	}
+	return writeTarget{b.bindTable(found, name.Alias), found}
+}
+
+// toRowExpression rewrites e, which may be nil, to an expression over a row with the given columns.
+func toRowExpression(row []*expr.Expr, e *expr.Expr) *expr.Expr {
+	return e.MapColumns(func(id logical.ColumnID) int {
+		index := logical.FindColumn(row, id)
+		rejectIf(index < 0, "a reference to another table in RETURNING")
+		return index
+	})
+}
+
+func toRowExpressions(row, expressions []*expr.Expr) []*expr.Expr {
+	return mapSlice(expressions, func(e *expr.Expr) *expr.Expr { return toRowExpression(row, e) })
+}
+
+// findTargetColumn returns the ordinal of a column that INSERT or SET names.
+func findTargetColumn(table *schema.Table, target *pg.ResTarget) int {
+	rejectIf(len(target.Indirection) > 0, "assignment to an element or field of a column")
+	ordinal, found := table.FindColumn(target.Name)
+	if !found {
+		fail(sqlerror.UndefinedColumn, "column %q of relation %q does not exist", target.Name, table.Name)
+	}
+	return ordinal
+}
+
+func (b *binder) coerceToColumn(value *expr.Expr, column schema.Column) *expr.Expr {
+	return must(b.resolver.CoerceToColumn(value, column.Name, column.Type))
+}
+
+func (b *binder) bindDefault(column schema.Column) *expr.Expr {
+	if column.Default == "" {
+		return newNull(column.Type)
+	}
+	return bindStored(b, func() *expr.Expr {
+		s := &scope{clause: clause{name: "DEFAULT expressions"}}
+		return b.coerceToColumn(b.bindExpression(s, must(parser.ParseExpression(column.Default))), column)
+	})
+}
+
+// bindColumnValue binds a value of VALUES or SET, which may be DEFAULT.
+func (b *binder) bindColumnValue(s *scope, node *pg.Node, column schema.Column) *expr.Expr {
+	if node.GetSetToDefault() != nil {
+		return b.bindDefault(column)
+	}
+	b.current = node
+	value := b.coerceToColumn(b.bindExpression(s, node), column)
+	b.current = nil
+	return value
+}
+
+func (b *binder) bindChecks(table *schema.Table) []Check {
+	if len(table.Checks) == 0 {
+		return nil
+	}
+	row := b.bindTable(&Relation{Name: table.Name, Table: table}, nil)
+	s := &scope{namespace: row.namespace, clause: clause{name: "check constraints"}}
+	return mapSlice(table.Checks, func(check schema.Check) Check {
+		return bindStored(b, func() Check {
+			condition := b.bindCondition(s, "CHECK", must(parser.ParseExpression(check.Expression)))
+			return Check{check.Name, toRowExpression(row.node.Defined, condition)}
+		})
+	})
+}
+
+// bindAssignments binds a SET clause, and returns the ordinals and values of its columns.
+func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*pg.Node) (ordinals []int, values []*expr.Expr) {
+	var subqueryFields []*expr.Expr
+	for _, assignment := range assignments {
+		target := assignment.GetResTarget()
+		ordinal := findTargetColumn(table, target)
+		if slices.Contains(ordinals, ordinal) {
+			fail(sqlerror.SyntaxError, "multiple assignments to same column %q", target.Name)
+		}
+		ordinals = append(ordinals, ordinal)
+		node, column := target.Val, table.Columns[ordinal]
+		if multiple := node.GetMultiAssignRef(); multiple != nil {
+			if link := multiple.Source.GetSubLink(); link.GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
+				if multiple.Colno == 1 {
+					subqueryFields = b.bindRowSubquery(s, link, int(multiple.Ncolumns))
+				}
+				values = append(values, b.coerceToColumn(subqueryFields[multiple.Colno-1], column))
+				continue
+			}
+			fields := multiple.Source.GetRowExpr().GetArgs()
+			if len(fields) != int(multiple.Ncolumns) {
+				fail(sqlerror.SyntaxError, "number of columns does not match number of values")
+			}
+			node = fields[multiple.Colno-1]
+		}
+		values = append(values, b.bindColumnValue(s, node, column))
+	}
+	return ordinals, values
+}
+
+// bindReturning completes result with a RETURNING list over row, the columns of the modified table.
+func (b *binder) bindReturning(s *scope, row []*expr.Expr, targets []*pg.Node, result *boundStatement) {
+	if len(targets) > 0 {
+		returned := b.bindTargets(s.enterClause("RETURNING", 0), targets)
+		values := mapSlice(listValues(returned), b.resolveUnknown)
+		result.Columns, result.Write.Returning = describeColumns(returned, values), toRowExpressions(row, values)
+	}
+}

@@ -1,0 +1,157 @@
+package planner
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// maxExpansionSize limits the nodes that a statement gains where one piece of
+// syntax is used several times (views, CTEs, BETWEEN, grouping sets). Nesting
+// these constructs would otherwise take exponential time.
+const maxExpansionSize = 200_000
+
+// binder resolves the names and types of one statement and builds its logical
+// plan. Its methods report an invalid statement by panicking with a bindFailure,
+// which runBinder converts to an error.
+type binder struct {
+	catalog  Catalog
+	resolver *expr.Resolver
+	columns  *logical.ColumnAllocator
+	// source is the text that locations refer to. It is empty inside stored SQL.
+	source string
+	// current is the innermost node being bound. It gives an error its position.
+	current *pg.Node
+
+	// deferred holds the columns that expressions refer to before any node computes them.
+	deferred  map[logical.ColumnID]deferredColumn
+	initPlans []logical.InitPlan
+	// initPlanColumns holds the Column of each of initPlans.
+	initPlanColumns logical.ColumnSet
+	dependencies    []*Relation
+	// expandingViews holds the views whose definitions are being bound, outermost first.
+	expandingViews []*Relation
+	expansionSize  int
+}
+
+type bindFailure struct{ err error }
+
+// runBinder calls bind with a new binder and returns its result or its failure.
+func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Type, bind func(*binder) T) (result T, err error) {
+	b := &binder{
+		catalog:  catalog,
+		resolver: &expr.Resolver{ParameterTypes: append([]types.Type(nil), parameterTypes...)},
+		columns:  &logical.ColumnAllocator{},
+		source:   source,
+		deferred: map[logical.ColumnID]deferredColumn{},
+	}
+	if catalog != nil {
+		b.resolver.Functions = catalog.GetFunctions()
+	}
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case bindFailure:
+			err = b.addPosition(recovered.err)
+		default:
+			panic(recovered)
+		}
+	}()
+	return bind(b), nil
+}
+
+func (b *binder) addPosition(err error) error {
+	sqlError, isSQLError := err.(*sqlerror.Error) //nolint:errorlint // A wrapped error comes from the catalog, not from the text.
+	if !isSQLError || b.source == "" || b.current == nil {
+		return err
+	}
+	message := unwrapNode(b.current)
+	if field := message.Descriptor().Fields().ByName("location"); field != nil {
+		return sqlError.WithPosition(parser.ConvertLocation(b.source, int32(message.Get(field).Int())))
+	}
+	return err
+}
+
+// unwrapNode returns the message that node holds, or node itself if it is empty.
+func unwrapNode(node *pg.Node) protoreflect.Message {
+	message := node.ProtoReflect()
+	if field := message.WhichOneof(message.Descriptor().Oneofs().Get(0)); field != nil {
+		return message.Get(field).Message()
+	}
+	return message
+}
+
+// fail aborts binding with an error.
+func fail(code sqlerror.Code, format string, arguments ...any) {
+	panic(bindFailure{sqlerror.New(code, format, arguments...)})
+}
+
+// rejectIf aborts binding if the statement uses an unsupported construct.
+func rejectIf(isUsed bool, construct string) {
+	if isUsed {
+		panic(newUnsupported(construct))
+	}
+}
+
+func newUnsupported(construct string) bindFailure {
+	return bindFailure{sqlerror.Unsupported("%s", construct)}
+}
+
+// newUnsupportedNode names a construct by the type of its syntax node.
+func newUnsupportedNode(node *pg.Node) bindFailure {
+	return newUnsupported(string(unwrapNode(node).Descriptor().Name()))
+}
+
+// must returns value, or aborts binding if err is not nil.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(bindFailure{err})
+	}
+	return value
+}
+
+// chargeExpansion counts nodeCount duplicated nodes against maxExpansionSize.
+func (b *binder) chargeExpansion(nodeCount int) {
+	if b.expansionSize += nodeCount; b.expansionSize > maxExpansionSize {
+		fail(sqlerror.StatementTooComplex, "statement expands to more than %d nodes", maxExpansionSize)
+	}
+}
+
+// chargeCopies accounts for copyCount further uses of e.
+func (b *binder) chargeCopies(e *expr.Expr, copyCount int) {
+	b.chargeExpansion((logical.CountNodes(e) - 1) * copyCount)
+}
+
+// bindStored runs bind on SQL text from the catalog. An error inside it has no
+// position in the client's statement.
+func bindStored[T any](b *binder, bind func() T) T {
+	source := b.source
+	b.source = ""
+	result := bind()
+	b.source = source
+	return result
+}
+
+// getParameterTypes returns the inferred parameter types after binding.
+func (b *binder) getParameterTypes() []types.Type {
+	for index, parameterType := range b.resolver.ParameterTypes {
+		if parameterType == types.Unknown {
+			fail(sqlerror.IndeterminateDatatype, "could not determine data type of parameter $%d", index+1)
+		}
+	}
+	return b.resolver.ParameterTypes
+}
+
+// mapSlice returns convert(item) for each of items.
+func mapSlice[From, To any](items []From, convert func(From) To) []To {
+	converted := make([]To, len(items))
+	for i, item := range items {
+		converted[i] = convert(item)
+	}
+	return converted
+}

@@ -1,0 +1,37 @@
+package planner
+
+import (
+	"tessel/internal/expr"
+	"tessel/internal/schema"
+	"tessel/internal/types"
+)
+
+// Catalog resolves names for one statement.
+type Catalog interface {
+	// LookupRelation returns the relation called name, or nil if there is none. An
+	// empty schemaName means the search path.
+	LookupRelation(schemaName, name string) (*Relation, error)
+	// GetFunctions returns the functions that read the session or the catalog, by
+	// name. They are evaluated on the gateway. The map may be nil.
+	GetFunctions() map[string][]*expr.Function
+}
+
+// Relation is a stored table, a virtual table or a view.
+type Relation struct {
+	Schema, Name string
+	// Table is set for a stored table.
+	Table *schema.Table
+	// ViewQuery is the SELECT statement of a view.
+	ViewQuery string
+	// Columns describes a virtual table, whose rows the session supplies during
+	// execution. For a view, it overrides the names of the query's first columns.
+	Columns []Column
+	// RowCount is an estimate, or 0 if there is none.
+	RowCount float64
+}
+
+// Column is a column of a virtual table or of a result.
+type Column struct {
+	Name string
+	Type types.Type
+}

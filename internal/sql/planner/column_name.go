@@ -1,0 +1,81 @@
+package planner
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/sql/parser"
+)
+
+// getTargetName returns the name of a select list item, as PostgreSQL derives it.
+func getTargetName(target *pg.ResTarget) string {
+	if target.Name != "" {
+		return target.Name
+	}
+	if name, _ := deriveName(target.Val); name != "" {
+		return name
+	}
+	return "?column?"
+}
+
+func getLastName(names []*pg.Node) string { return parser.ListNames(names)[len(names)-1] }
+
+// deriveName returns the name of an expression, or "". A fallback name, such as
+// the type of a cast, yields to the name of an enclosing cast or CASE.
+func deriveName(node *pg.Node) (name string, isFallback bool) {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_ColumnRef:
+		return getLastName(n.ColumnRef.Fields), false
+	case *pg.Node_FuncCall:
+		return getLastName(n.FuncCall.Funcname), false
+	case *pg.Node_AIndirection:
+		return deriveName(n.AIndirection.Arg)
+	case *pg.Node_CollateClause:
+		return deriveName(n.CollateClause.Arg)
+	case *pg.Node_TypeCast:
+		return deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names))
+	case *pg.Node_CaseExpr:
+		return deriveNameOr(n.CaseExpr.Defresult, "case")
+	case *pg.Node_SubLink:
+		return deriveSubqueryName(n.SubLink), false
+	case *pg.Node_AExpr:
+		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
+			return "nullif", false
+		}
+	case *pg.Node_AArrayExpr:
+		return "array", false
+	case *pg.Node_CoalesceExpr:
+		return "coalesce", false
+	case *pg.Node_GroupingFunc:
+		return "grouping", false
+	case *pg.Node_MinMaxExpr:
+		return getMinMaxName(n.MinMaxExpr), false
+	case *pg.Node_SqlvalueFunction:
+		return getValueFunctionName(n.SqlvalueFunction), false
+	}
+	return "", true
+}
+
+func deriveNameOr(node *pg.Node, fallback string) (name string, isFallback bool) {
+	if name, isFallback = deriveName(node); isFallback {
+		return fallback, true
+	}
+	return name, false
+}
+
+func deriveSubqueryName(link *pg.SubLink) string {
+	switch link.SubLinkType {
+	case pg.SubLinkType_EXISTS_SUBLINK:
+		return "exists"
+	case pg.SubLinkType_ARRAY_SUBLINK:
+		return "array"
+	case pg.SubLinkType_EXPR_SUBLINK:
+		query := link.Subselect.GetSelectStmt()
+		for query.Larg != nil {
+			query = query.Larg
+		}
+		if len(query.TargetList) > 0 {
+			return getTargetName(query.TargetList[0].GetResTarget())
+		}
+	}
+	return ""
+}

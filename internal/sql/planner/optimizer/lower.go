@@ -1,0 +1,355 @@
+package optimizer
+
+import (
+	"fmt"
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/types"
+)
+
+// lowering converts logical nodes to physical ones, from the root down.
+type lowering struct {
+	columns *logical.ColumnAllocator
+	// parameters maps each outer column in scope to the parameter that holds it.
+	parameters     map[logical.ColumnID]int
+	parameterCount int
+}
+
+// request is what a parent needs from a node.
+type request struct {
+	// columns may include some that the node does not output.
+	columns logical.ColumnSet
+	// order is an order of columns that the parent can use, if it is free.
+	order []plan.SortKey
+}
+
+// withColumns returns r extended by columns.
+func (r request) withColumns(columns logical.ColumnSet) request {
+	return request{r.columns.Union(columns), r.order}
+}
+
+// stream is a lowered node.
+type stream struct {
+	node *plan.Node
+	// layout holds the logical column of each column of node. It includes the requested ones.
+	layout []*expr.Expr
+	// isFragment is set while node runs on the stores and has no Gather yet.
+	isFragment bool
+	// isOrdered is set if the rows have the requested order.
+	isOrdered bool
+}
+
+// gather returns s at the gateway, with only the columns in needed.
+func (s stream) gather(needed logical.ColumnSet) stream {
+	if s.isFragment {
+		s = s.prune(needed)
+		s.node, s.isFragment = plan.NewGather(s.node), false
+	}
+	return s
+}
+
+// prune drops the columns that are not in needed.
+func (s stream) prune(needed logical.ColumnSet) stream {
+	var layout, values []*expr.Expr
+	for i, column := range s.layout {
+		if needed.Contains(column.Index) && logical.FindColumn(layout, column.Index) < 0 {
+			layout, values = append(layout, column), append(values, expr.NewColumn(i, s.node.Types[i]))
+		}
+	}
+	s.node, s.layout = newProject(s.node, values), layout
+	return s
+}
+
+// newProject is plan.NewProject without redundant nodes.
+func newProject(input *plan.Node, values []*expr.Expr) *plan.Node {
+	if slices.EqualFunc(values, input.ListColumns(), (*expr.Expr).Equal) {
+		return input
+	}
+	if input.Kind == plan.KindProject {
+		useCounts, canMerge := make([]int, len(input.Expressions)), true
+		merged := logical.Rewriter(func(value *expr.Expr) *expr.Expr {
+			return value.Rewrite(func(node *expr.Expr) *expr.Expr {
+				if node.Kind != expr.KindColumn {
+					return nil
+				}
+				definition := input.Expressions[node.Index]
+				useCounts[node.Index]++
+				canMerge = canMerge && (definition.Kind == expr.KindColumn || (node == value && useCounts[node.Index] == 1))
+				return definition
+			})
+		}).ApplyAll(values)
+		if canMerge {
+			return plan.NewProject(input.Inputs[0], merged)
+		}
+	}
+	return plan.NewProject(input, values)
+}
+
+func (l *lowering) addParameter(id logical.ColumnID) {
+	l.parameters[id] = l.parameterCount
+	l.parameterCount++
+}
+
+// newCompiler returns the conversion of logical expressions to ones over a row
+// with layout. Any other column is an outer column and becomes a parameter.
+func (l *lowering) newCompiler(layout []*expr.Expr) logical.Rewriter {
+	return func(e *expr.Expr) *expr.Expr {
+		return e.Rewrite(func(node *expr.Expr) *expr.Expr {
+			if node.Kind != expr.KindColumn {
+				return nil
+			}
+			if index := logical.FindColumn(layout, node.Index); index >= 0 {
+				return expr.NewColumn(index, node.Type)
+			}
+			index, isOuter := l.parameters[node.Index]
+			if !isOuter {
+				panic(fmt.Sprintf("column %d of %s is neither in the input %v nor an outer column", node.Index, e, layout))
+			}
+			return expr.NewParameter(index, node.Type)
+		})
+	}
+}
+
+// compileOperator returns operator with its expressions compiled over layout.
+func compileOperator[T logical.Operator](l *lowering, operator T, layout []*expr.Expr) T {
+	return operator.MapExpressions(l.newCompiler(layout)).(T)
+}
+
+// canRunOnStores reports whether operator calls only functions that the stores have.
+func canRunOnStores(operator logical.Operator) bool {
+	isSerializable := true
+	operator.MapExpressions(func(e *expr.Expr) *expr.Expr {
+		isSerializable = isSerializable && e.IsSerializable()
+		return e
+	})
+	return isSerializable
+}
+
+// lowerInput lowers the input of the unary node, and gathers it unless the
+// operator of node can run on the stores.
+func (l *lowering) lowerInput(node *logical.Node, r request) stream {
+	r = r.withColumns(node.Used)
+	input := l.lower(node.Inputs[0], r)
+	if !canRunOnStores(node.Operator) {
+		return input.gather(r.columns)
+	}
+	return input
+}
+
+// lowerColumns returns a gateway plan whose columns are exactly values.
+func (l *lowering) lowerColumns(node *logical.Node, values []*expr.Expr) *plan.Node {
+	needed := logical.CollectColumns(values...)
+	result := l.lower(node, request{columns: needed}).gather(needed)
+	return newProject(result.node, l.newCompiler(result.layout).ApplyAll(values))
+}
+
+func (l *lowering) lower(node *logical.Node, r request) stream {
+	if slices.ContainsFunc(r.order, func(key plan.SortKey) bool { return !node.Outputs.Contains(key.Expr.Index) }) {
+		r.order = nil
+	}
+	result := l.lowerOperator(node, r)
+	result.isOrdered = len(r.order) > 0 && (result.isOrdered || node.HasAtMostOneRow)
+	return result
+}
+
+func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
+	if filter, isFilter := node.Operator.(logical.Filter); isFilter && isConstant(filter.Condition, types.NewBool(false)) {
+		layout := l.listColumns(r.columns.Intersect(node.Outputs))
+		return stream{node: plan.NewValues(plan.ListTypes(layout), nil), layout: layout, isOrdered: true}
+	}
+	if scan, conditions := node.SplitScan(); scan != nil {
+		return l.lowerScan(scan, conditions, r)
+	}
+	switch operator := node.Operator.(type) {
+	case logical.Scan:
+		ordinals, layout := selectColumns(node.Defined, r.columns)
+		return stream{node: plan.NewVirtualScan(operator.VirtualSchema, operator.Table, ordinals), layout: layout}
+	case logical.Values:
+		return stream{node: plan.NewValues(plan.ListTypes(node.Defined), compileOperator(l, operator, nil).Rows), layout: node.Defined}
+	case logical.TableFunction:
+		arguments := compileOperator(l, operator, nil).Arguments
+		return stream{node: plan.NewTableFunction(operator.Function, arguments, node.Defined[0].Type, len(node.Defined) > 1), layout: node.Defined}
+	case logical.WorkTable:
+		return stream{node: plan.NewWorkTable(operator.ID.Index, plan.ListTypes(node.Defined)), layout: node.Defined}
+	case logical.Filter:
+		input := l.lowerInput(node, r)
+		input.node = plan.NewFilter(input.node, compileOperator(l, operator, input.layout).Condition)
+		return input
+	case logical.Project:
+		return l.lowerProject(node, operator, r)
+	case logical.Join:
+		return l.lowerJoin(node, operator, r)
+	case logical.Aggregate:
+		return l.lowerAggregate(node, operator, r)
+	case logical.Window:
+		return l.lowerWindow(node, operator, r)
+	case logical.Distinct:
+		needed := r.columns.Union(node.Used)
+		input := l.lower(node.Inputs[0], request{columns: needed}).gather(needed)
+		return stream{node: plan.NewDistinct(input.node, compileOperator(l, operator, input.layout).Keys), layout: input.layout}
+	case logical.Sort:
+		return l.lowerSort(node, nil, r)
+	case logical.Limit:
+		return l.lowerLimit(node, operator, r)
+	default:
+		return l.lowerSetOperation(node, operator.(logical.SetOperation), r)
+	}
+}
+
+func (l *lowering) listColumns(set logical.ColumnSet) (columns []*expr.Expr) {
+	for id := range set.All() {
+		columns = append(columns, l.columns.GetColumn(id))
+	}
+	return columns
+}
+
+// selectColumns returns the indexes and the elements of columns that are in needed.
+func selectColumns(columns []*expr.Expr, needed logical.ColumnSet) (indexes []int, selected []*expr.Expr) {
+	for i, column := range columns {
+		if needed.Contains(column.Index) {
+			indexes, selected = append(indexes, i), append(selected, column)
+		}
+	}
+	return indexes, selected
+}
+
+func selectElements[T any](items []T, indexes []int) []T {
+	selected := make([]T, len(indexes))
+	for i, index := range indexes {
+		selected[i] = items[index]
+	}
+	return selected
+}
+
+func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r request) stream {
+	indexes, defined := selectColumns(node.Defined, r.columns)
+	if len(defined) == 0 {
+		return l.lower(node.Inputs[0], r)
+	}
+	project.Values = selectElements(project.Values, indexes)
+	input := l.lowerInput(logical.New(project, defined, node.Inputs[0]), r)
+	_, kept := selectColumns(input.layout, r.columns)
+	input.node = newProject(input.node, l.newCompiler(input.layout).ApplyAll(slices.Concat(kept, project.Values)))
+	input.layout = slices.Concat(kept, defined)
+	return input
+}
+
+func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregate, r request) stream {
+	indexes, defined := selectColumns(node.Defined, r.columns)
+	aggregate.Calls = selectElements(aggregate.Calls, indexes)
+	layout := slices.Concat(aggregate.GroupBy, defined)
+	if len(layout) == 0 {
+		return l.lower(logical.NewSingleRow(), request{})
+	}
+	node = logical.New(aggregate, defined, node.Inputs[0])
+	input := l.lower(node.Inputs[0], request{node.Used, findExtremeOrder(aggregate)})
+	if input.isOrdered && input.isFragment {
+		input = input.limit(plan.Limit{Count: newBigint(1)}, node.Used)
+	}
+	compiled := plan.Aggregate(compileOperator(l, aggregate, input.layout))
+	if input.isFragment {
+		return stream{node: plan.NewDistributedAggregate(input.node, compiled), layout: layout}
+	}
+	return stream{node: plan.NewAggregate(input.node, compiled), layout: layout}
+}
+
+// findExtremeOrder returns the order whose first row determines aggregate, if
+// that is just the minimum or maximum of a column.
+func findExtremeOrder(aggregate logical.Aggregate) []plan.SortKey {
+	if len(aggregate.GroupBy) > 0 || len(aggregate.Calls) != 1 {
+		return nil
+	}
+	call := aggregate.Calls[0]
+	if (call.Function != plan.Min && call.Function != plan.Max) || call.Filter != nil || call.Arguments[0].Kind != expr.KindColumn {
+		return nil
+	}
+	return []plan.SortKey{{Expr: call.Arguments[0], IsDescending: call.Function == plan.Max}}
+}
+
+func (l *lowering) lowerWindow(node *logical.Node, window logical.Window, r request) stream {
+	indexes, defined := selectColumns(node.Defined, r.columns)
+	if len(defined) == 0 {
+		return l.lower(node.Inputs[0], r)
+	}
+	window.Calls = selectElements(window.Calls, indexes)
+	needed := r.columns.Union(node.Used)
+	input := l.lower(node.Inputs[0], request{columns: needed}).gather(needed).prune(needed)
+	return stream{node: plan.NewWindow(input.node, plan.Window(compileOperator(l, window, input.layout))), layout: slices.Concat(input.layout, defined)}
+}
+
+// lowerSort lowers a Sort node, and then applies limit unless that is nil.
+func (l *lowering) lowerSort(node *logical.Node, limit *plan.Limit, r request) stream {
+	sort, needed := node.Operator.(logical.Sort), r.columns.Union(node.Used)
+	result := l.lower(node.Inputs[0], request{needed, sort.Keys})
+	switch {
+	case result.isOrdered && limit != nil:
+		result = result.limit(*limit, r.columns)
+	case result.isOrdered:
+	case limit != nil && limit.Count != nil:
+		result = result.prune(needed)
+		keys := compileOperator(l, sort, result.layout).Keys
+		result = result.applyTwice(*limit, func(input *plan.Node, limit plan.Limit) *plan.Node { return plan.NewTopN(input, keys, limit) })
+	default:
+		result = result.prune(needed).gather(needed)
+		result.node = plan.NewSort(result.node, compileOperator(l, sort, result.layout).Keys)
+		if limit != nil {
+			result = result.limit(*limit, r.columns)
+		}
+	}
+	result.isOrdered = len(r.order) <= len(sort.Keys) && slices.Equal(r.order, sort.Keys[:len(r.order)])
+	return result
+}
+
+func (l *lowering) lowerLimit(node *logical.Node, operator logical.Limit, r request) stream {
+	limit := plan.Limit(compileOperator(l, operator, nil))
+	if _, isSort := node.Inputs[0].Operator.(logical.Sort); isSort {
+		return l.lowerSort(node.Inputs[0], &limit, r)
+	}
+	return l.lower(node.Inputs[0], request{columns: r.columns}).limit(limit, r.columns)
+}
+
+// limit applies limit to the columns of s that are in needed.
+func (s stream) limit(limit plan.Limit, needed logical.ColumnSet) stream {
+	if s.isFragment {
+		s = s.prune(needed)
+	}
+	return s.applyTwice(limit, plan.NewLimit)
+}
+
+// applyTwice applies a limiting operator at the gateway, and before that partially on the stores.
+func (s stream) applyTwice(limit plan.Limit, newNode func(*plan.Node, plan.Limit) *plan.Node) stream {
+	if s.isFragment && limit.Count != nil && canRunOnStores(logical.Limit(limit)) {
+		s.node = newNode(s.node, plan.Limit{Count: limit.Count, Offset: limit.Offset, IsPartial: true})
+	}
+	if s.isFragment {
+		s.node, s.isFragment = plan.NewGather(s.node), false
+	}
+	s.node = newNode(s.node, limit)
+	return s
+}
+
+func (l *lowering) lowerSetOperation(node *logical.Node, operator logical.SetOperation, r request) stream {
+	if operator.Kind != logical.Union {
+		r.columns = node.Outputs // Every column takes part in comparing rows.
+	}
+	indexes, layout := selectColumns(node.Defined, r.columns)
+	inputs := make([]*plan.Node, len(node.Inputs))
+	for i, input := range node.Inputs {
+		inputs[i] = l.lowerColumns(input, selectElements(operator.InputColumns[i], indexes))
+	}
+	result := stream{layout: layout}
+	switch operator.Kind {
+	case logical.Union:
+		result.node = plan.NewUnionAll(inputs...)
+	case logical.Intersect:
+		result.node = plan.NewSetOperation(plan.Intersect, operator.IsAll, inputs[0], inputs[1])
+	case logical.Except:
+		result.node = plan.NewSetOperation(plan.Except, operator.IsAll, inputs[0], inputs[1])
+	case logical.RecursiveUnion:
+		result.node = plan.NewRecursiveUnion(operator.WorkTable.Index, operator.IsAll, inputs[0], inputs[1])
+	}
+	return result
+}

@@ -1,0 +1,179 @@
+package optimizer
+
+import (
+	"maps"
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/types"
+)
+
+const (
+	// lookupCost is the cost of reading one key in a lookup join, in rows scanned.
+	lookupCost = 100
+	// A join runs on the stores if its right input has at most maxBroadcastRowCount
+	// rows and its left input at least minBroadcastRatio times as many.
+	maxBroadcastRowCount = 1_000_000
+	minBroadcastRatio    = 4
+)
+
+// lookup is a way to read the right input of a join by primary key prefix.
+type lookup struct {
+	scan   *logical.Node
+	filter []*expr.Expr
+	// leftKeys and rightKeys are the join keys, the first keyCount of which are the prefix.
+	leftKeys, rightKeys []*expr.Expr
+	keyCount            int
+}
+
+// planLookup returns the lookup of right for the rows of left, or nil if there is
+// none or scanning right is cheaper.
+func planLookup(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup {
+	scan, filter := right.SplitScan()
+	if scan == nil || !expr.NewAnd(filter...).IsSerializable() || (!left.HasAtMostOneRow && left.RowCount*lookupCost > right.EstimateReadCount()) {
+		return nil
+	}
+	result := &lookup{scan: scan, filter: filter}
+	leftKeys, rightKeys = slices.Clone(leftKeys), slices.Clone(rightKeys)
+	usesJoinKey := false
+	for _, column := range scan.ListKeyColumns() {
+		if constraint, index := logical.FindConstraint(filter, column, scan.Outputs, logical.Constraint.IsEquality); index >= 0 {
+			result.leftKeys = append(result.leftKeys, constraint.Values[0])
+		} else if index := logical.FindColumn(rightKeys, column.Index); index >= 0 {
+			result.leftKeys, usesJoinKey = append(result.leftKeys, leftKeys[index]), true
+			leftKeys, rightKeys = slices.Delete(leftKeys, index, index+1), slices.Delete(rightKeys, index, index+1)
+		} else {
+			break
+		}
+		result.rightKeys = append(result.rightKeys, column)
+	}
+	if !usesJoinKey {
+		return nil
+	}
+	result.keyCount = len(result.leftKeys)
+	result.leftKeys, result.rightKeys = append(result.leftKeys, leftKeys...), append(result.rightKeys, rightKeys...)
+	return result
+}
+
+// joinInputs holds the inputs of a join, and the join with logical expressions.
+type joinInputs struct {
+	left, right *logical.Node
+	join        plan.Join
+	// mark holds the column of a mark join.
+	mark []*expr.Expr
+}
+
+func (j *joinInputs) swap() {
+	j.left, j.right, j.join.LeftKeys, j.join.RightKeys = j.right, j.left, j.join.RightKeys, j.join.LeftKeys
+}
+
+func (j *joinInputs) planLookup() *lookup {
+	if !j.join.Kind.CanBroadcast() || j.join.IsNullAware {
+		return nil
+	}
+	return planLookup(j.left, j.right, j.join.LeftKeys, j.join.RightKeys)
+}
+
+// splitJoin separates the keys of a join from its other conditions.
+func splitJoin(node *logical.Node, operator logical.Join) joinInputs {
+	j := joinInputs{left: node.Inputs[0], right: node.Inputs[1], join: plan.Join{Kind: operator.Kind}, mark: node.Defined}
+	conditions := operator.Condition.Conjuncts()
+	if !node.IsCorrelatedJoin() {
+		if operator.Test != nil && len(conditions) == 0 {
+			if leftKeys, rightKeys, _ := logical.SplitEqualities([]*expr.Expr{operator.Test}, j.left.Outputs, j.right.Outputs); len(leftKeys) == 1 {
+				j.join.LeftKeys, j.join.RightKeys, j.join.IsNullAware = leftKeys, rightKeys, true
+				return j
+			}
+		}
+		j.join.LeftKeys, j.join.RightKeys, conditions = logical.SplitEqualities(conditions, j.left.Outputs, j.right.Outputs)
+	}
+	if operator.Kind == plan.MarkJoin {
+		j.join.MarkCondition = operator.Test
+	} else if operator.Test != nil {
+		conditions = append(conditions, &expr.Expr{Kind: expr.KindCoalesce, Type: types.Bool, Arguments: []*expr.Expr{operator.Test, expr.NewBool(true)}})
+	}
+	j.join.Condition = expr.NewAnd(conditions...)
+	return j
+}
+
+// compileJoin returns the physical join of left and right, and the layout of its output.
+func (l *lowering) compileJoin(j joinInputs, left, right stream) (plan.Join, []*expr.Expr) {
+	join, both := j.join, slices.Concat(left.layout, right.layout)
+	join.LeftKeys, join.RightKeys = l.newCompiler(left.layout).ApplyAll(join.LeftKeys), l.newCompiler(right.layout).ApplyAll(join.RightKeys)
+	join.Condition, join.MarkCondition = l.newCompiler(both).Apply(join.Condition), l.newCompiler(both).Apply(join.MarkCondition)
+	if join.Kind.HasRightColumns() {
+		return join, both
+	}
+	return join, slices.Concat(left.layout, j.mark)
+}
+
+func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r request) stream {
+	j := splitJoin(node, operator)
+	keepsLeftRows := operator.Kind == plan.MarkJoin || operator.Kind == plan.SingleJoin || (operator.Kind == plan.LeftJoin && j.right.HasAtMostOneRow)
+	if keepsLeftRows && !r.columns.Intersects(node.Outputs.Subtract(j.left.Outputs)) {
+		return l.lower(j.left, r)
+	}
+	r = r.withColumns(node.Used)
+	if node.IsCorrelatedJoin() {
+		return l.lowerApply(j, r)
+	}
+	// Only an inner join may lose the order of its left input: a select list's
+	// subqueries are joined above ORDER BY.
+	if operator.Kind == plan.InnerJoin {
+		if j.left.RowCount > j.right.RowCount {
+			j.swap()
+		}
+		if j.planLookup() == nil {
+			j.swap()
+		}
+	}
+	if lookup := j.planLookup(); lookup != nil {
+		return l.lowerLookupJoin(j, lookup, r)
+	}
+
+	if operator.Kind == plan.FullJoin {
+		r.order = nil
+	}
+	left := l.lower(j.left, r)
+	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
+	isBroadcast := operator.Kind.CanBroadcast() && canRunOnStores(operator) &&
+		j.right.RowCount <= maxBroadcastRowCount && j.right.RowCount*minBroadcastRatio <= j.left.RowCount
+	if !isBroadcast {
+		left = left.gather(r.columns)
+	}
+	join, layout := l.compileJoin(j, left, right)
+	left.node, left.layout = plan.NewJoin(left.node, right.node, join), layout
+	return left
+}
+
+func (l *lowering) lowerLookupJoin(j joinInputs, lookup *lookup, r request) stream {
+	j.join.LeftKeys, j.join.RightKeys = lookup.leftKeys, lookup.rightKeys
+	left := l.lower(j.left, r).gather(r.columns)
+	needed := r.columns.Union(logical.CollectColumns(lookup.rightKeys...))
+	scan, scanLayout := l.newScan(lookup.scan, lookup.filter, needed)
+	right := newScanStream(scan, scanLayout, lookup.keyCount == len(scan.Table.PrimaryKey)).gather(needed)
+	join, layout := l.compileJoin(j, left, right)
+	left.node, left.layout = plan.NewLookupJoin(left.node, right.node, join, lookup.keyCount), layout
+	return left
+}
+
+// lowerApply runs the right input once per left row, with its outer columns as parameters.
+func (l *lowering) lowerApply(j joinInputs, r request) stream {
+	r = r.withColumns(j.right.Outer)
+	left := l.lower(j.left, r).gather(r.columns)
+	if !j.join.Kind.HasRightColumns() && j.join.Condition == nil && j.join.MarkCondition == nil {
+		j.right = limitToOneRow(j.right)
+	}
+	enclosing, firstParameter := maps.Clone(l.parameters), l.parameterCount
+	arguments := l.listColumns(j.right.Outer.Intersect(j.left.Outputs))
+	for _, argument := range arguments {
+		l.addParameter(argument.Index)
+	}
+	right := l.lower(j.right, request{columns: r.columns}).gather(r.columns)
+	l.parameters = enclosing
+	join, layout := l.compileJoin(j, left, right)
+	left.node, left.layout = plan.NewApply(left.node, right.node, join, firstParameter, l.newCompiler(left.layout).ApplyAll(arguments)), layout
+	return left
+}

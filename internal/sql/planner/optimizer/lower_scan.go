@@ -1,0 +1,66 @@
+package optimizer
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+)
+
+// lowerScan reads the rows of a Scan node that satisfy conditions.
+func (l *lowering) lowerScan(node *logical.Node, conditions []*expr.Expr, r request) stream {
+	ranges, filter := deriveKeyRanges(node, conditions)
+	filter, gatewayFilter := partition(filter, (*expr.Expr).IsSerializable)
+	needed := r.columns.Union(logical.CollectColumns(gatewayFilter...))
+	scan, layout := l.newScan(node, filter, needed)
+	scan.IsOrdered, scan.IsReverse = matchKeyOrder(node, conditions, r.order)
+
+	compile := l.newCompiler(nil)
+	isPointRead := len(ranges) > 0
+	for _, keyRange := range ranges {
+		keyRange.Prefix, keyRange.Low, keyRange.High = compile.ApplyAll(keyRange.Prefix), compile.ApplyAll(keyRange.Low), compile.ApplyAll(keyRange.High)
+		scan.Ranges = append(scan.Ranges, keyRange)
+		isPointRead = isPointRead && len(keyRange.Prefix) == len(scan.Table.PrimaryKey)
+	}
+	result := newScanStream(scan, layout, isPointRead)
+	if len(gatewayFilter) > 0 {
+		result = result.gather(needed)
+		result.node = plan.NewFilter(result.node, l.newCompiler(result.layout)(expr.NewAnd(gatewayFilter...)))
+	}
+	return result
+}
+
+// newScan returns a scan of the whole table of node, and its layout.
+func (l *lowering) newScan(node *logical.Node, filter []*expr.Expr, needed logical.ColumnSet) (plan.Scan, []*expr.Expr) {
+	ordinals, layout := selectColumns(node.Defined, needed)
+	return plan.Scan{
+		Table: node.Operator.(logical.Scan).Table, Columns: ordinals,
+		Filter: l.newCompiler(node.Defined).Apply(expr.NewAnd(filter...)),
+	}, layout
+}
+
+func newScanStream(scan plan.Scan, layout []*expr.Expr, isPointRead bool) stream {
+	if isPointRead {
+		return stream{node: plan.NewGet(scan), layout: layout, isOrdered: scan.IsOrdered}
+	}
+	return stream{node: plan.NewScan(scan), layout: layout, isFragment: true, isOrdered: scan.IsOrdered}
+}
+
+// matchKeyOrder reports whether reading the Scan node in key order or in reverse
+// yields order. Columns that conditions equate with a constant do not matter.
+func matchKeyOrder(node *logical.Node, conditions []*expr.Expr, order []plan.SortKey) (matches, isReverse bool) {
+	isFixed := func(column *expr.Expr) bool {
+		_, index := logical.FindConstraint(conditions, column, node.Outputs, logical.Constraint.IsEquality)
+		return index >= 0
+	}
+	keyColumns := slices.DeleteFunc(node.ListKeyColumns(), isFixed)
+	varying := slices.DeleteFunc(slices.Clone(order), func(key plan.SortKey) bool { return isFixed(key.Expr) })
+	// Rows have distinct keys, so sort keys after the whole primary key never decide.
+	for i := range min(len(varying), len(keyColumns)) {
+		if varying[i].Expr.Index != keyColumns[i].Index || varying[i].IsDescending != varying[0].IsDescending {
+			return false, false
+		}
+	}
+	return len(order) > 0, len(varying) > 0 && varying[0].IsDescending
+}

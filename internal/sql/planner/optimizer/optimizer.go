@@ -1,0 +1,53 @@
+// Package optimizer turns a logical query into a physical plan.
+//
+// It makes a fixed sequence of passes, each of which preserves the result:
+//
+//  1. simplify folds constants and flattens unions.
+//  2. pushFilters moves each condition as close to the scans as possible, copies
+//     constraints across join equalities, and turns outer joins into inner joins.
+//  3. decorrelate turns correlated subqueries into plain joins where that is possible
+//     and cheaper. The others run once per row. pushFilters then runs again.
+//  4. reorderJoins orders inner joins greedily by estimated size.
+//  5. A lowering pass prunes columns, derives key ranges, selects join methods, and
+//     keeps each operator on the stores for as long as it can run there.
+//
+// Estimates affect only speed, never the result.
+package optimizer
+
+import (
+	"slices"
+
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+)
+
+// Optimize returns the physical plan of query.
+func Optimize(query logical.Query) *plan.Node {
+	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount}
+	for _, initPlan := range query.InitPlans {
+		l.addParameter(initPlan.Column.Index)
+	}
+	root := rewrite(query.Columns, query.Root)
+	result, used := l.lowerColumns(root, query.Outputs), root.Outer
+	for _, initPlan := range slices.Backward(query.InitPlans) {
+		if !used.Contains(initPlan.Column.Index) {
+			continue
+		}
+		subquery := initPlan.Root
+		if initPlan.Kind == plan.InitPlanExists {
+			subquery = limitToOneRow(subquery)
+		}
+		subquery = rewrite(query.Columns, subquery)
+		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
+		used = used.Union(subquery.Outer)
+	}
+	return result
+}
+
+func rewrite(columns *logical.ColumnAllocator, node *logical.Node) *logical.Node {
+	node = pushFilters(simplify(node), nil)
+	if decorrelated := (decorrelator{columns}).decorrelate(node); decorrelated != node {
+		node = pushFilters(decorrelated, nil)
+	}
+	return reorderJoins(node)
+}

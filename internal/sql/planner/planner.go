@@ -1,0 +1,153 @@
+// Package planner turns parsed SELECT, INSERT, UPDATE and DELETE statements into
+// physical plans, with PostgreSQL's rules for names, types and errors.
+//
+//	syntax tree --binder--> logical.Query --optimizer--> plan.Node
+//
+// The binder (this package) resolves names and types, infers the types of
+// parameters, and expresses every construct in the few operators of package
+// logical. Package optimizer rewrites that tree and decides what runs on the stores.
+//
+// Planning reads no parameter value, clock or time zone, so a Statement can be
+// cached and shared. Syntax that Tessel does not implement fails with SQLSTATE
+// 0A000; no clause is ignored.
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/schema"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sql/planner/optimizer"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Plan plans a SELECT, INSERT, UPDATE or DELETE. parameterTypes holds the types
+// that the client declared; the missing and unknown ones are inferred.
+func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
+	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
+		bound := b.bindStatement(statement.Node)
+		bound.ParameterTypes, bound.Dependencies = b.getParameterTypes(), b.dependencies
+		if bound.root != nil {
+			root, outputs := b.project(bound.root, bound.outputs)
+			bound.Query = optimizer.Optimize(logical.Query{
+				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
+			})
+		}
+		return &bound.Statement
+	})
+}
+
+// BindType resolves a type name.
+func BindType(typeName *pg.TypeName) (types.Type, error) {
+	return runBinder(nil, "", nil, func(*binder) types.Type { return bindTypeName(typeName) })
+}
+
+// BindScalar binds an expression without columns or subqueries, such as an argument
+// of CALL. Unless target is types.Unknown, the value is converted to it as in an
+// assignment. It also returns the parameter types, in which those of parameters
+// that node does not use may still be unknown.
+func BindScalar(catalog Catalog, node *pg.Node, target types.Type, parameterTypes []types.Type) (*expr.Expr, []types.Type, error) {
+	value, err := runBinder(catalog, "", parameterTypes, func(b *binder) *expr.Expr {
+		value := b.bindExpression(&scope{clause: clause{name: "this context"}}, node)
+		if target != types.Unknown {
+			value = must(b.resolver.Coerce(value, target, expr.Assignment))
+		}
+		value, parameterTypes = b.resolveUnknown(value), b.resolver.ParameterTypes
+		return value
+	})
+	return value, parameterTypes, err
+}
+
+// BindDefault binds the default value of the column at ordinal, which is NULL without a DEFAULT.
+func BindDefault(catalog Catalog, table *schema.Table, ordinal int) (*expr.Expr, error) {
+	return runBinder(catalog, "", nil, func(b *binder) *expr.Expr { return b.bindDefault(table.Columns[ordinal]) })
+}
+
+// BindChecks binds the CHECK constraints of table over a table row.
+func BindChecks(catalog Catalog, table *schema.Table) ([]Check, error) {
+	return runBinder(catalog, "", nil, func(b *binder) []Check { return b.bindChecks(table) })
+}
+
+// boundStatement is a Statement whose Query is still logical.
+type boundStatement struct {
+	Statement
+	// root is nil if the statement needs no query. outputs are expressions over it.
+	root    *logical.Node
+	outputs []*expr.Expr
+}
+
+func (b *binder) bindStatement(node *pg.Node) boundStatement {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_SelectStmt:
+		return b.bindSelectStatement(n.SelectStmt)
+	case *pg.Node_InsertStmt:
+		return b.bindInsert(n.InsertStmt)
+	case *pg.Node_UpdateStmt:
+		s := n.UpdateStmt
+		return b.bindModification(modification{s.WithClause, s.Relation, s.WhereClause, s.FromClause, s.TargetList, s.ReturningList})
+	case *pg.Node_DeleteStmt:
+		s := n.DeleteStmt
+		return b.bindModification(modification{s.WithClause, s.Relation, s.WhereClause, s.UsingClause, nil, s.ReturningList})
+	case *pg.Node_MergeStmt:
+		panic(newUnsupported("MERGE"))
+	default:
+		panic(newUnsupportedNode(node))
+	}
+}
+
+func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
+	query, state := b.bindQuery(nil, statement)
+	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveUnknown)}
+	result.Columns = describeColumns(query.columns, result.outputs)
+	for _, entry := range listLockedEntries(statement, state) {
+		lock := Lock{Table: entry.table}
+		for _, ordinal := range entry.table.PrimaryKey {
+			lock.KeyColumns, result.outputs = append(lock.KeyColumns, len(result.outputs)), append(result.outputs, entry.columns[ordinal].value)
+		}
+		result.Locks = append(result.Locks, lock)
+	}
+	return result
+}
+
+// describeColumns returns the names of columns with the types of values.
+func describeColumns(columns []namedValue, values []*expr.Expr) []Column {
+	described := make([]Column, len(columns))
+	for i, column := range columns {
+		described[i] = Column{column.name, values[i].Type}
+	}
+	return described
+}
+
+// listLockedEntries returns the FROM items whose rows statement locks. Every lock
+// strength, FOR SHARE included, takes the same exclusive lock.
+func listLockedEntries(statement *pg.SelectStmt, state *queryState) (entries []*rangeEntry) {
+	for _, node := range statement.LockingClause {
+		locking := node.GetLockingClause()
+		rejectIf(locking.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock, "NOWAIT or SKIP LOCKED")
+		rejectIf(state == nil || state.isGrouped || len(state.windows) > 0 || state.setFunction != nil || len(statement.DistinctClause) > 0,
+			"FOR UPDATE with a set operation, VALUES, DISTINCT, grouping, or a window or set-returning function")
+		locked := state.from.entries
+		if len(locking.LockedRels) > 0 {
+			from := &scope{namespace: state.from.namespace}
+			locked = mapSlice(locking.LockedRels, func(name *pg.Node) *rangeEntry {
+				if name.GetRangeVar().Schemaname != "" {
+					fail(sqlerror.SyntaxError, "FOR UPDATE must specify unqualified relation names")
+				}
+				return from.resolveEntry([]string{name.GetRangeVar().Relname})
+			})
+		}
+		for _, entry := range locked {
+			rejectIf(entry.table == nil, "FOR UPDATE on a FROM item that is not a stored table")
+			rejectIf(entry.isNullable, "FOR UPDATE on the nullable side of an outer join")
+			if !slices.Contains(entries, entry) {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries
+}

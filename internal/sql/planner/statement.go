@@ -1,0 +1,115 @@
+package planner
+
+import (
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/schema"
+	"tessel/internal/types"
+)
+
+// Statement is a planned SELECT, INSERT, UPDATE or DELETE. It is immutable and
+// valid for any parameter values, so connections may share it.
+type Statement struct {
+	ParameterTypes []types.Type
+	// Columns describes the rows that the client receives: the select list or the
+	// RETURNING list. It is nil for a write without RETURNING.
+	Columns []Column
+	// Dependencies lists the relations that the statement uses, those inside views
+	// included. The plan is valid while each name resolves to the same definition.
+	Dependencies []*Relation
+	// Query yields the result of a SELECT, followed by the key columns of Locks, or
+	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
+	Query *plan.Node
+	// Locks is set for SELECT ... FOR UPDATE.
+	Locks []Lock
+	// Write is nil for a SELECT.
+	Write *Write
+}
+
+// Lock names the rows of one table that a SELECT ... FOR UPDATE locks.
+type Lock struct {
+	Table *schema.Table
+	// KeyColumns holds the indexes of the primary key in a row of Statement.Query.
+	KeyColumns []int
+}
+
+// WriteKind is the command of a Write.
+type WriteKind uint8
+
+// The write commands.
+const (
+	Insert WriteKind = iota
+	Update
+	Delete
+)
+
+// Write describes the modification of one table. A table row below has every
+// column of Table, in order, already converted to the column's type and modifier.
+// A row of Statement.Query is
+//
+//	Insert: the new table row
+//	Update: the old table row, then the new table row
+//	Delete: the old table row
+//
+// The query of an Update or Delete yields each old row at most once. The executor
+// of the write enforces NOT NULL, Checks and uniqueness.
+type Write struct {
+	Kind  WriteKind
+	Table *schema.Table
+	// Rows holds the new table rows of an INSERT ... VALUES without subqueries, as
+	// expressions over parameters only.
+	Rows [][]*expr.Expr
+	// Point is set for an Update or Delete by full primary key without subqueries.
+	Point *PointWrite
+	// AssignedColumns holds the ordinals of the columns that an Update assigns.
+	AssignedColumns []int
+	// Checks are evaluated over each new table row. Only false is a violation.
+	Checks     []Check
+	OnConflict *OnConflict
+	// Returning is evaluated over the new table row (the old one for a Delete).
+	Returning []*expr.Expr
+}
+
+// Check is a bound CHECK constraint.
+type Check struct {
+	Name      string
+	Condition *expr.Expr
+}
+
+// PointWrite is an Update or Delete of at most one row.
+type PointWrite struct {
+	// Key has an expression over parameters for each primary key column, in key
+	// order. Its value has the column's representation (an integer may exceed the
+	// column's range). If any value is NULL, no row matches.
+	Key []*expr.Expr
+	// Filter is the rest of the WHERE clause, over the old table row, or nil.
+	Filter *expr.Expr
+	// Values holds the new value of each of Write.AssignedColumns, over the old table row.
+	Values []*expr.Expr
+	// Increments is set if the Update need not read the row: every assignment is
+	// c = c + value or c = c - value on an integer or numeric column that is in no
+	// key or index, and there is no Filter, RETURNING or CHECK on the column.
+	Increments []Increment
+}
+
+// Increment adds Delta, an expression over parameters, to the column at an ordinal.
+type Increment struct {
+	Column int
+	// Delta is a bigint for an integer column and a numeric for a numeric column.
+	Delta *expr.Expr
+	// IsSubtraction is set for c = c - Delta.
+	IsSubtraction bool
+}
+
+// OnConflict is the ON CONFLICT clause of an Insert.
+type OnConflict struct {
+	// KeyColumns holds the ordinals of the primary key or unique index whose
+	// conflicts are handled. It is nil if those of every one are (DO NOTHING only).
+	KeyColumns []int
+	// AssignedColumns is empty for DO NOTHING.
+	AssignedColumns []int
+	// Values and Filter (nil: true) are evaluated over the existing table row
+	// followed by the proposed one.
+	Values []*expr.Expr
+	Filter *expr.Expr
+}
