@@ -3,6 +3,7 @@ package exec
 import (
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
+	"tessel/internal/kernel"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -120,15 +121,9 @@ func (p *joinProber) findMatches(ids []uint32, consume func() error) error {
 
 // selectFound sets p to the pairs (row, ids[row]) of the IDs that were found.
 func (p *rowPairs) selectFound(ids []uint32) {
-	left, right := vector.ResizeSlice(p.left, len(ids)), vector.ResizeSlice(p.right, len(ids))
-	count := 0
-	for row, id := range ids {
-		left[count], right[count] = uint32(row), id
-		if id != keytable.NotFound {
-			count++
-		}
-	}
-	p.left, p.right = left[:count], right[:count]
+	p.left = kernel.SelectNotEqual(vector.ResizeSlice(p.left, len(ids)), ids, keytable.NotFound)
+	p.right = vector.ResizeSlice(p.right, len(p.left))
+	kernel.GatherCodes(p.right, ids, p.left, 0)
 }
 
 // flushMatches applies the condition to the candidate pairs, and consumes the rest.

@@ -3,6 +3,7 @@ package expr
 import (
 	"slices"
 
+	simd "tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -42,6 +43,8 @@ type valuePredicate struct {
 	flattened vector.Vector
 	positions []uint32
 	selected  []uint32
+	// entryResults and rowResults are 1 for each true dictionary entry and row.
+	entryResults, rowResults []uint32
 }
 
 func (p *valuePredicate) selectRows(in input) ([]uint32, error) {
@@ -49,7 +52,30 @@ func (p *valuePredicate) selectRows(in input) ([]uint32, error) {
 	if err != nil {
 		return nil, err
 	}
-	values = values.Flatten(&p.flattened)
+	if values.Dictionary != nil && values.Dictionary.Length <= values.Length {
+		p.findTrueCodes(values)
+	} else {
+		p.findTrueValues(values.Flatten(&p.flattened))
+	}
+	if in.rows == nil || len(p.positions) == 0 {
+		return p.positions, nil
+	}
+	p.selected = vector.ResizeSlice(p.selected, len(p.positions))
+	simd.GatherCodes(p.selected, in.rows, p.positions, 0)
+	return p.selected, nil
+}
+
+func (p *valuePredicate) findTrueCodes(values *vector.Vector) {
+	dictionary := values.Dictionary
+	p.entryResults, p.rowResults = vector.ResizeSlice(p.entryResults, dictionary.Length), vector.ResizeSlice(p.rowResults, values.Length)
+	for i, value := range dictionary.Ints {
+		p.entryResults[i] = uint32(value & toInt(dictionary.Nulls == nil || !dictionary.Nulls[i]))
+	}
+	simd.GatherCodes(p.rowResults, p.entryResults, values.Codes, 0)
+	p.positions = simd.SelectNotEqual(vector.ResizeSlice(p.positions, values.Length), p.rowResults, 0)
+}
+
+func (p *valuePredicate) findTrueValues(values *vector.Vector) {
 	positions := vector.ResizeSlice(p.positions, values.Length)
 	// Every index is stored and only the count depends on the value, so no branch is mispredicted.
 	count := 0
@@ -65,14 +91,6 @@ func (p *valuePredicate) selectRows(in input) ([]uint32, error) {
 		}
 	}
 	p.positions = positions[:count]
-	if in.rows == nil || count == 0 {
-		return p.positions, nil
-	}
-	p.selected = vector.ResizeSlice(p.selected, count)
-	for i, position := range p.positions {
-		p.selected[i] = in.rows[position]
-	}
-	return p.selected, nil
 }
 
 // valueSet is the row-independent right side of IN, = ANY or <> ALL.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"tessel/internal/segment/kernel"
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )

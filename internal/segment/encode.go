@@ -4,7 +4,7 @@ import (
 	"slices"
 	"strings"
 
-	"tessel/internal/segment/kernel"
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )

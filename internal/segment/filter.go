@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"tessel/internal/expr"
-	"tessel/internal/segment/kernel"
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"slices"
 
+	"tessel/internal/kernel"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/segment/kernel"
 	"tessel/internal/vector"
 )
 

@@ -3,9 +3,9 @@ package segment
 import (
 	"slices"
 
+	"tessel/internal/kernel"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/segment/kernel"
 	"tessel/internal/vector"
 )
 

@@ -1,6 +1,9 @@
 package vector
 
-import "tessel/internal/types"
+import (
+	"tessel/internal/kernel"
+	"tessel/internal/types"
+)
 
 // Append adds every row of source, in any layout, to the flat vector v.
 func (v *Vector) Append(source *Vector) {
@@ -57,7 +60,11 @@ func (v *Vector) AppendRows(source *Vector, rows []uint32) {
 	v.Resize(offset + len(rows))
 	switch v.Storage() {
 	case StorageInts:
-		gatherValues(v.Ints[offset:], values.Ints, codes, rows)
+		if codes == nil {
+			kernel.GatherInts(v.Ints[offset:], values.Ints, rows)
+		} else {
+			gatherValues(v.Ints[offset:], values.Ints, codes, rows)
+		}
 	case StorageFloats:
 		gatherValues(v.Floats[offset:], values.Floats, codes, rows)
 	case StorageStrings:
@@ -91,7 +98,7 @@ func (v *Vector) Gather(source *Vector, rows []uint32) {
 		v.SetConstant(source.Get(0), len(rows))
 	case source.Dictionary != nil:
 		v.Codes = ResizeSlice(v.Codes, len(rows))
-		gatherValues(v.Codes, source.Codes, nil, rows)
+		kernel.GatherCodes(v.Codes, source.Codes, rows, 0)
 		v.Dictionary, v.Length = source.Dictionary, len(rows)
 	default:
 		v.AppendRows(source, rows)

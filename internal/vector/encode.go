@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 )
 
@@ -114,9 +115,10 @@ func appendPacked[T int64 | uint32](buffer []byte, values []T) []byte {
 
 // FindBounds returns the least and the greatest element of values, which is not empty.
 func FindBounds[T int64 | uint32](values []T) (minimum, maximum T) {
-	minimum, maximum = values[0], values[0]
-	for _, value := range values {
-		minimum, maximum = min(minimum, value), max(maximum, value)
+	if codes, isCodes := any(values).([]uint32); isCodes {
+		minCode, maxCode := kernel.FindCodeBounds(codes)
+		return T(minCode), T(maxCode)
 	}
-	return minimum, maximum
+	minInt, maxInt := kernel.FindIntBounds(any(values).([]int64))
+	return T(minInt), T(maxInt)
 }

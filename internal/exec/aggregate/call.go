@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
+	"tessel/internal/kernel"
 	"tessel/internal/plan"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -118,7 +119,7 @@ func (c *call) add(batch *vector.Batch, groups []uint32, rowCounts []int64) erro
 		}
 	}
 	if c.hasOwnCounts {
-		countRows(c.counts, c.groups)
+		kernel.CountGroupRows(c.counts, c.groups)
 	}
 	return nil
 }
@@ -181,9 +182,7 @@ func (c *call) retainRows(rows []uint32) {
 	}
 	// The rows ascend, so groups and retained may be the same array.
 	groups, retained := c.groups, vector.ResizeSlice(c.groupBuffer, len(rows))
-	for i, row := range rows {
-		retained[i] = groups[row]
-	}
+	kernel.GatherCodes(retained, groups, rows, 0)
 	c.groups, c.groupBuffer = retained, retained
 	for i, values := range c.values {
 		buffer := c.getSpareBuffer(i)

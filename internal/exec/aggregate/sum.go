@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"unsafe"
 
+	"tessel/internal/kernel"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -60,7 +61,15 @@ func (a *exactSum) add(groups []uint32, inputs []*vector.Vector, counts []int64)
 		a.scale = values.Scale
 	}
 	if a.numerics == nil && values.Storage() == vector.StorageInts && values.Scale == a.scale {
-		a.addInts(groups, values.Ints)
+		batchSums, summedCount := kernel.SumFewGroups(len(a.sums), groups, values.Ints)
+		if summedCount > 0 {
+			var groupIDs [kernel.MaxFewGroups]uint32
+			for group := range groupIDs {
+				groupIDs[group] = uint32(group)
+			}
+			a.addInts(groupIDs[:len(a.sums)], batchSums[:])
+		}
+		a.addInts(groups[summedCount:], values.Ints[summedCount:])
 		return nil
 	}
 	if a.numerics == nil {

@@ -3,6 +3,7 @@ package aggregate
 import (
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
+	"tessel/internal/kernel"
 	"tessel/internal/plan"
 	"tessel/internal/vector"
 )
@@ -95,7 +96,7 @@ func (t *Table) Add(batch *vector.Batch) error {
 			return err
 		}
 	}
-	countRows(t.rowCounts, groups)
+	kernel.CountGroupRows(t.rowCounts, groups)
 	return nil
 }
 
@@ -113,16 +114,6 @@ func (t *Table) assignGroups(batch *vector.Batch) ([]uint32, error) {
 		t.resize()
 	}
 	return groups, nil
-}
-
-func countRows(counts []int64, groups []uint32) {
-	if len(counts) == 1 {
-		counts[0] += int64(len(groups))
-		return
-	}
-	for _, group := range groups {
-		counts[group]++
-	}
 }
 
 // Emit passes one row per group to consume. The table may receive more rows afterwards.

@@ -1,6 +1,9 @@
 package keytable
 
 import (
+	"math"
+
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -108,6 +111,9 @@ func mergeEntries(packed []uint64, codes []uint32, entries []uint64) {
 // valid until the next call.
 func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
 	p.read(keys, rowCount, false)
+	if p.findSingleWords() {
+		return p.ids
+	}
 	p.pack()
 	if p.table.isDirect {
 		findDirect(p.ids, p.packed, p.table.direct)
@@ -115,6 +121,22 @@ func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
 		p.findHashed()
 	}
 	return p.ids
+}
+
+// findSingleWords fills ids if the key is one flat column without NULLs and the index is direct.
+func (p *Prober) findSingleWords() (isDone bool) {
+	t := p.table
+	if !t.isDirect || len(p.readers) != 1 || p.readers[0].words.Dictionary != nil || p.readers[0].words.Nulls != nil {
+		return false
+	}
+	// A word out of range gets the offset of NULL, whose entry must therefore be empty.
+	c := &t.columns[0]
+	if c.nullOffset() > math.MaxUint32 || t.direct[c.nullOffset()] != 0 {
+		return false
+	}
+	kernel.ComputeOffsets(p.ids, p.readers[0].words.Ints[:len(p.ids)], c.base, uint32(c.nullOffset()))
+	kernel.GatherCodes(p.ids, t.direct, p.ids, referenceToID)
+	return true
 }
 
 func findDirect(ids []uint32, packed []uint64, direct []uint32) {

@@ -41,8 +41,9 @@ type Table struct {
 	// slots has a power of two length, and is at most half full.
 	slots []slot
 
-	inserter *Prober
-	newRows  []uint32
+	codeCache codeCache
+	inserter  *Prober
+	newRows   []uint32
 }
 
 // New returns an empty table. Without key types, all rows have the same key.
@@ -63,6 +64,7 @@ func (t *Table) Reset() {
 		t.inserter.readers[i].dictionary = nil
 	}
 	t.count = 0
+	clear(t.codeCache.references)
 	t.rebuild(0)
 }
 
@@ -91,6 +93,19 @@ func (t *Table) MemorySize() int64 {
 // Insert adds the rowCount keys that are absent, and returns the ID of each. The
 // result is valid until the next call.
 func (t *Table) Insert(keys []*vector.Vector, rowCount int) []uint32 {
+	if !t.codeCache.computeIndexes(keys, rowCount) {
+		return t.insertWords(keys, rowCount)
+	}
+	if ids, isComplete := t.codeCache.findIDs(); isComplete {
+		t.newRows = t.newRows[:0]
+		return ids
+	}
+	ids := t.insertWords(keys, rowCount)
+	t.codeCache.storeIDs(ids)
+	return ids
+}
+
+func (t *Table) insertWords(keys []*vector.Vector, rowCount int) []uint32 {
 	p := t.inserter
 	p.read(keys, rowCount, true)
 	if !p.pack() {

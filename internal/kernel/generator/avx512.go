@@ -50,13 +50,13 @@ func newAVX512Reader(f function, lanes laneInstructions) avx512Reader {
 	return r
 }
 
-func (r avx512Reader) broadcastParameter(name string) reg.VecVirtual {
+func (lanes laneInstructions) broadcastParameter(name string) reg.VecVirtual {
 	parameter, err := build.Param(name).Resolve()
 	if err != nil {
 		panic(err)
 	}
 	values := build.ZMM()
-	r.lanes.broadcast(parameter.Addr, values)
+	lanes.broadcast(parameter.Addr, values)
 	return values
 }
 
@@ -72,7 +72,7 @@ func (r avx512Reader) readValues(cursor reg.Register) reg.VecVirtual {
 func generateFilterAVX512(name string, lanes laneInstructions) {
 	f := declareFilter(name)
 	reader := newAVX512Reader(f, lanes)
-	low, extent := reader.broadcastParameter("low"), reader.broadcastParameter("extent")
+	low, extent := lanes.broadcastParameter("low"), lanes.broadcastParameter("extent")
 	inversion := loadParameter("inversion")
 	concatenate := map[int]func(low, high, destination operand.Op){
 		2: build.KUNPCKBW, 4: build.KUNPCKWD, 8: build.KUNPCKDQ,
@@ -101,7 +101,7 @@ func generateFilterAVX512(name string, lanes laneInstructions) {
 func generateUnpackAVX512(name, elementType string, lanes laneInstructions) {
 	f := declareUnpack(name, elementType)
 	reader := newAVX512Reader(f, lanes)
-	base, output := reader.broadcastParameter("base"), loadParameter("output")
+	base, output := lanes.broadcastParameter("base"), loadParameter("output")
 	f.emitGroupLoop(func(word operand.Mem, cursor reg.Register) {
 		for offset := 0; offset < groupSize/8; offset += reader.bytesPerMask {
 			values := reader.readValues(cursor)

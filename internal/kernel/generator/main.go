@@ -31,6 +31,7 @@ func main() {
 	generateFilterAVX2()
 	generateUnpackAVX2("unpackIntsAVX2", "int64", 8)
 	generateUnpackAVX2("unpackCodesAVX2", "uint32", 4)
+	generateArrayKernels()
 	build.Generate()
 }
 

@@ -6,6 +6,9 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
+var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL &&
+	cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI2
+
 // layout holds the constants with which the assembly extracts the values of one
 // width. The generator depends on these offsets.
 type layout = [layoutSize]byte
@@ -41,7 +44,7 @@ func buildLayouts(laneSize, loadSize int) *[65]layout {
 
 func detectVectorInstructionSets() []instructionSet {
 	var sets []instructionSet
-	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VBMI {
+	if hasAVX512 {
 		sets = append(sets, newAVX512InstructionSet())
 	}
 	if cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT {

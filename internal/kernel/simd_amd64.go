@@ -22,3 +22,36 @@ func unpackIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []
 
 //go:noescape
 func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+
+//go:noescape
+func findIntBoundsAVX512(values []int64, lanes *[16]int64) int
+
+//go:noescape
+func findCodeBoundsAVX512(values []uint32, lanes *[32]uint32) int
+
+//go:noescape
+func gatherCodesAVX512(output []uint32, table []uint32, indexes []uint32, addend uint64) int
+
+//go:noescape
+func gatherIntsAVX512(output []int64, table []int64, indexes []uint32) int
+
+//go:noescape
+func computeOffsetsAVX512(output []uint32, values []int64, base int64, limit uint64) int
+
+//go:noescape
+func combineCodesAVX512(output []uint32, high []uint32, low []uint32, factor uint64) int
+
+//go:noescape
+func selectNotEqualAVX512(rows []uint32, values []uint32, excluded uint64) (done int, count int)
+
+//go:noescape
+func sum1GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
+
+//go:noescape
+func sum4GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
+
+//go:noescape
+func sum8GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
+
+//go:noescape
+func count8GroupsAVX512(groups []uint32, totals *[8]uint32) int

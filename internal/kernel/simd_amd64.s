@@ -1329,3 +1329,698 @@ done:
 	SHRQ $0x02, BX
 	MOVQ BX, ret+64(FP)
 	RET
+
+// func findIntBoundsAVX512(values []int64, lanes *[16]int64) int
+// Requires: AVX, AVX512F
+TEXT ·findIntBoundsAVX512(SB), NOSPLIT, $0-40
+	XORQ      AX, AX
+	MOVQ      values_base+0(FP), CX
+	VMOVDQU32 (CX)(AX*8), Z0
+	VMOVDQU32 (CX)(AX*8), Z1
+	MOVQ      values_len+8(FP), DX
+	SUBQ      $0x08, DX
+	JL        done
+
+loop:
+	VPMINSQ (CX)(AX*8), Z0, Z0
+	VPMAXSQ (CX)(AX*8), Z1, Z1
+	ADDQ    $0x08, AX
+	CMPQ    AX, DX
+	JLE     loop
+
+done:
+	MOVQ      lanes+24(FP), CX
+	VMOVDQU64 Z0, (CX)
+	VMOVDQU64 Z1, 64(CX)
+	MOVQ      AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+// func findCodeBoundsAVX512(values []uint32, lanes *[32]uint32) int
+// Requires: AVX, AVX512F
+TEXT ·findCodeBoundsAVX512(SB), NOSPLIT, $0-40
+	XORQ      AX, AX
+	MOVQ      values_base+0(FP), CX
+	VMOVDQU32 (CX)(AX*4), Z0
+	VMOVDQU32 (CX)(AX*4), Z1
+	MOVQ      values_len+8(FP), DX
+	SUBQ      $0x10, DX
+	JL        done
+
+loop:
+	VPMINUD (CX)(AX*4), Z0, Z0
+	VPMAXUD (CX)(AX*4), Z1, Z1
+	ADDQ    $0x10, AX
+	CMPQ    AX, DX
+	JLE     loop
+
+done:
+	MOVQ      lanes+24(FP), CX
+	VMOVDQU64 Z0, (CX)
+	VMOVDQU64 Z1, 64(CX)
+	MOVQ      AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+// func gatherCodesAVX512(output []uint32, table []uint32, indexes []uint32, addend uint64) int
+// Requires: AVX, AVX512BW, AVX512F, BMI2, CMOV
+TEXT ·gatherCodesAVX512(SB), NOSPLIT, $0-88
+	XORQ         AX, AX
+	VPBROADCASTD addend+72(FP), Z0
+	MOVQ         output_base+0(FP), CX
+	MOVQ         indexes_base+48(FP), DX
+	MOVQ         table_base+24(FP), BX
+	MOVQ         table_len+32(FP), SI
+	MOVL         $0x00000020, DI
+	VPBROADCASTD DI, Z2
+	VPBROADCASTD SI, Z1
+	MOVQ         indexes_len+56(FP), DI
+	SUBQ         $0x10, DI
+	JL           done
+
+loop:
+	VMOVDQU32    (DX)(AX*4), Z3
+	VPCMPUD      $0x05, Z1, Z3, K1
+	KORTESTW     K1, K1
+	JNZ          done
+	MOVL         (DX)(AX*4), R8
+	ANDL         $-16, R8
+	VPBROADCASTD R8, Z5
+	VPSUBD       Z5, Z3, Z5
+	VPCMPUD      $0x05, Z2, Z5, K1
+	KORTESTW     K1, K1
+	JNZ          scattered
+
+	// Masked loads read nothing beyond the table.
+	MOVQ        SI, R9
+	SUBQ        R8, R9
+	MOVL        $0x00000020, R10
+	CMPQ        R9, R10
+	CMOVQGT     R10, R9
+	MOVQ        $-1, R10
+	BZHIQ       R9, R10, R10
+	KMOVD       R10, K1
+	VMOVDQU32.Z (BX)(R8*4), K1, Z4
+	KSHIFTRD    $0x10, K1, K1
+	VMOVDQU32.Z 64(BX)(R8*4), K1, Z3
+	VPERMT2D    Z3, Z5, Z4
+	JMP         store
+
+scattered:
+	KXNORW     K1, K1, K1
+	VPXORQ     Z1, Z1, Z4
+	VPGATHERDD (BX)(Z3*4), K1, Z4
+
+store:
+	VPADDD    Z0, Z4, Z4
+	VMOVDQU64 Z4, (CX)(AX*4)
+	ADDQ      $0x10, AX
+	CMPQ      AX, DI
+	JLE       loop
+
+done:
+	MOVQ AX, ret+80(FP)
+	VZEROUPPER
+	RET
+
+// func gatherIntsAVX512(output []int64, table []int64, indexes []uint32) int
+// Requires: AVX, AVX2, AVX512BW, AVX512F, AVX512VL, BMI2, CMOV
+TEXT ·gatherIntsAVX512(SB), NOSPLIT, $0-80
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         indexes_base+48(FP), DX
+	MOVQ         table_base+24(FP), BX
+	MOVQ         table_len+32(FP), SI
+	MOVL         $0x00000010, DI
+	VPBROADCASTD DI, Y1
+	VPBROADCASTD SI, Y0
+	MOVQ         indexes_len+56(FP), DI
+	SUBQ         $0x08, DI
+	JL           done
+
+loop:
+	VMOVDQU32    (DX)(AX*4), Y2
+	VPCMPUD      $0x05, Y0, Y2, K1
+	KORTESTW     K1, K1
+	JNZ          done
+	MOVL         (DX)(AX*4), R8
+	ANDL         $-8, R8
+	VPBROADCASTD R8, Y4
+	VPSUBD       Y4, Y2, Y4
+	VPCMPUD      $0x05, Y1, Y4, K1
+	KORTESTW     K1, K1
+	JNZ          scattered
+
+	// Masked loads read nothing beyond the table.
+	MOVQ        SI, R9
+	SUBQ        R8, R9
+	MOVL        $0x00000010, R10
+	CMPQ        R9, R10
+	CMOVQGT     R10, R9
+	MOVQ        $-1, R10
+	BZHIQ       R9, R10, R10
+	KMOVD       R10, K1
+	VMOVDQU64.Z (BX)(R8*8), K1, Z3
+	KSHIFTRD    $0x08, K1, K1
+	VMOVDQU64.Z 64(BX)(R8*8), K1, Z2
+	VPMOVZXDQ   Y4, Z4
+	VPERMT2Q    Z2, Z4, Z3
+	JMP         store
+
+scattered:
+	KXNORW     K1, K1, K1
+	VPXORQ     Z0, Z0, Z3
+	VPGATHERDQ (BX)(Y2*8), K1, Z3
+
+store:
+	VMOVDQU64 Z3, (CX)(AX*8)
+	ADDQ      $0x08, AX
+	CMPQ      AX, DI
+	JLE       loop
+
+done:
+	MOVQ AX, ret+72(FP)
+	VZEROUPPER
+	RET
+
+// func computeOffsetsAVX512(output []uint32, values []int64, base int64, limit uint64) int
+// Requires: AVX, AVX512F
+TEXT ·computeOffsetsAVX512(SB), NOSPLIT, $0-72
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         values_base+24(FP), DX
+	VPBROADCASTQ base+48(FP), Z0
+	VPBROADCASTQ limit+56(FP), Z1
+	MOVQ         values_len+32(FP), BX
+	SUBQ         $0x08, BX
+	JL           done
+
+loop:
+	VMOVDQU32 (DX)(AX*8), Z2
+	VPSUBQ    Z0, Z2, Z2
+	VPMINUQ   Z1, Z2, Z2
+	VPMOVQD   Z2, (CX)(AX*4)
+	ADDQ      $0x08, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ AX, ret+64(FP)
+	VZEROUPPER
+	RET
+
+// func combineCodesAVX512(output []uint32, high []uint32, low []uint32, factor uint64) int
+// Requires: AVX, AVX512F
+TEXT ·combineCodesAVX512(SB), NOSPLIT, $0-88
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         high_base+24(FP), DX
+	MOVQ         low_base+48(FP), BX
+	VPBROADCASTD factor+72(FP), Z0
+	MOVQ         high_len+32(FP), SI
+	SUBQ         $0x10, SI
+	JL           done
+
+loop:
+	VPMULLD   (DX)(AX*4), Z0, Z1
+	VPADDD    (BX)(AX*4), Z1, Z1
+	VMOVDQU32 Z1, (CX)(AX*4)
+	ADDQ      $0x10, AX
+	CMPQ      AX, SI
+	JLE       loop
+
+done:
+	MOVQ AX, ret+80(FP)
+	VZEROUPPER
+	RET
+
+DATA laneNumbers<>+0(SB)/4, $0x00000000
+DATA laneNumbers<>+4(SB)/4, $0x00000001
+DATA laneNumbers<>+8(SB)/4, $0x00000002
+DATA laneNumbers<>+12(SB)/4, $0x00000003
+DATA laneNumbers<>+16(SB)/4, $0x00000004
+DATA laneNumbers<>+20(SB)/4, $0x00000005
+DATA laneNumbers<>+24(SB)/4, $0x00000006
+DATA laneNumbers<>+28(SB)/4, $0x00000007
+DATA laneNumbers<>+32(SB)/4, $0x00000008
+DATA laneNumbers<>+36(SB)/4, $0x00000009
+DATA laneNumbers<>+40(SB)/4, $0x0000000a
+DATA laneNumbers<>+44(SB)/4, $0x0000000b
+DATA laneNumbers<>+48(SB)/4, $0x0000000c
+DATA laneNumbers<>+52(SB)/4, $0x0000000d
+DATA laneNumbers<>+56(SB)/4, $0x0000000e
+DATA laneNumbers<>+60(SB)/4, $0x0000000f
+GLOBL laneNumbers<>(SB), RODATA|NOPTR, $64
+
+// func selectNotEqualAVX512(rows []uint32, values []uint32, excluded uint64) (done int, count int)
+// Requires: AVX, AVX512F, POPCNT
+TEXT ·selectNotEqualAVX512(SB), NOSPLIT, $0-72
+	XORQ         AX, AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         rows_base+0(FP), DX
+	XORQ         BX, BX
+	VPBROADCASTD excluded+48(FP), Z0
+	VMOVDQU32    laneNumbers<>+0(SB), Z1
+	MOVL         $0x00000010, SI
+	VPBROADCASTD SI, Z2
+	MOVQ         values_len+32(FP), SI
+	SUBQ         $0x10, SI
+	JL           done
+
+loop:
+	VPCMPUD       $0x04, (CX)(AX*4), Z0, K1
+	VPCOMPRESSD.Z Z1, K1, Z3
+	VMOVDQU32     Z3, (DX)(BX*4)
+	KMOVW         K1, DI
+	POPCNTL       DI, DI
+	ADDQ          DI, BX
+	VPADDD        Z2, Z1, Z1
+	ADDQ          $0x10, AX
+	CMPQ          AX, SI
+	JLE           loop
+
+done:
+	MOVQ BX, count+64(FP)
+	MOVQ AX, done+56(FP)
+	VZEROUPPER
+	RET
+
+// func sum1GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
+// Requires: AVX, AVX512F
+TEXT ·sum1GroupsAVX512(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVQ         values_base+24(FP), CX
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z0
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z1
+
+	// The first sum takes every value; the others are subtracted from it at the end.
+	MOVQ groups_len+8(FP), DX
+	SUBQ $0x08, DX
+	JL   done
+
+loop:
+	VMOVDQU32 (CX)(AX*8), Z2
+	VPABSQ    Z2, Z3
+	VPORQ     Z3, Z1, Z1
+	VPADDQ    Z2, Z0, Z0
+	ADDQ      $0x08, AX
+	CMPQ      AX, DX
+	JLE       loop
+
+done:
+	MOVQ    totals+48(FP), CX
+	VALIGND $0x08, Z0, Z0, Z2
+	VPADDQ  Z2, Z0, Z0
+	VALIGND $0x04, Z0, Z0, Z2
+	VPADDQ  Z2, Z0, Z0
+	VALIGND $0x02, Z0, Z0, Z2
+	VPADDQ  Z2, Z0, Z0
+	VMOVQ   X0, (CX)
+	VALIGND $0x08, Z1, Z1, Z0
+	VPORQ   Z0, Z1, Z1
+	VALIGND $0x04, Z1, Z1, Z0
+	VPORQ   Z0, Z1, Z1
+	VALIGND $0x02, Z1, Z1, Z0
+	VPORQ   Z0, Z1, Z1
+	VMOVQ   X1, 64(CX)
+	MOVQ    AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func sum4GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
+// Requires: AVX, AVX512F, AVX512VL
+TEXT ·sum4GroupsAVX512(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVQ         values_base+24(FP), DX
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z0
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z1
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z2
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z3
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z4
+	MOVL         $0x00000001, BX
+	VPBROADCASTD BX, Y5
+	MOVL         $0x00000002, BX
+	VPBROADCASTD BX, Y6
+	MOVL         $0x00000003, BX
+	VPBROADCASTD BX, Y7
+
+	// The first sum takes every value; the others are subtracted from it at the end.
+	MOVQ groups_len+8(FP), BX
+	SUBQ $0x08, BX
+	JL   done
+
+loop:
+	VMOVDQU32 (DX)(AX*8), Z8
+	VPABSQ    Z8, Z9
+	VPORQ     Z9, Z4, Z4
+	VPADDQ    Z8, Z0, Z0
+	VMOVDQU32 (CX)(AX*4), Y9
+	VPCMPUD   $0x00, Y9, Y5, K1
+	VPADDQ    Z8, Z1, K1, Z1
+	VPCMPUD   $0x00, Y9, Y6, K1
+	VPADDQ    Z8, Z2, K1, Z2
+	VPCMPUD   $0x00, Y9, Y7, K1
+	VPADDQ    Z8, Z3, K1, Z3
+	ADDQ      $0x08, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ    totals+48(FP), CX
+	VPSUBQ  Z1, Z0, Z0
+	VPSUBQ  Z2, Z0, Z0
+	VPSUBQ  Z3, Z0, Z0
+	VALIGND $0x08, Z0, Z0, Z5
+	VPADDQ  Z5, Z0, Z0
+	VALIGND $0x04, Z0, Z0, Z5
+	VPADDQ  Z5, Z0, Z0
+	VALIGND $0x02, Z0, Z0, Z5
+	VPADDQ  Z5, Z0, Z0
+	VMOVQ   X0, (CX)
+	VALIGND $0x08, Z1, Z1, Z0
+	VPADDQ  Z0, Z1, Z1
+	VALIGND $0x04, Z1, Z1, Z0
+	VPADDQ  Z0, Z1, Z1
+	VALIGND $0x02, Z1, Z1, Z0
+	VPADDQ  Z0, Z1, Z1
+	VMOVQ   X1, 8(CX)
+	VALIGND $0x08, Z2, Z2, Z0
+	VPADDQ  Z0, Z2, Z2
+	VALIGND $0x04, Z2, Z2, Z0
+	VPADDQ  Z0, Z2, Z2
+	VALIGND $0x02, Z2, Z2, Z0
+	VPADDQ  Z0, Z2, Z2
+	VMOVQ   X2, 16(CX)
+	VALIGND $0x08, Z3, Z3, Z0
+	VPADDQ  Z0, Z3, Z3
+	VALIGND $0x04, Z3, Z3, Z0
+	VPADDQ  Z0, Z3, Z3
+	VALIGND $0x02, Z3, Z3, Z0
+	VPADDQ  Z0, Z3, Z3
+	VMOVQ   X3, 24(CX)
+	VALIGND $0x08, Z4, Z4, Z0
+	VPORQ   Z0, Z4, Z4
+	VALIGND $0x04, Z4, Z4, Z0
+	VPORQ   Z0, Z4, Z4
+	VALIGND $0x02, Z4, Z4, Z0
+	VPORQ   Z0, Z4, Z4
+	VMOVQ   X4, 64(CX)
+	MOVQ    AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func sum8GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
+// Requires: AVX, AVX512F, AVX512VL
+TEXT ·sum8GroupsAVX512(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVQ         values_base+24(FP), DX
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z0
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z1
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z2
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z3
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z4
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z5
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z6
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z7
+	MOVL         $0x00000000, BX
+	VPBROADCASTD BX, Z8
+	MOVL         $0x00000001, BX
+	VPBROADCASTD BX, Y9
+	MOVL         $0x00000002, BX
+	VPBROADCASTD BX, Y10
+	MOVL         $0x00000003, BX
+	VPBROADCASTD BX, Y11
+	MOVL         $0x00000004, BX
+	VPBROADCASTD BX, Y12
+	MOVL         $0x00000005, BX
+	VPBROADCASTD BX, Y13
+	MOVL         $0x00000006, BX
+	VPBROADCASTD BX, Y14
+	MOVL         $0x00000007, BX
+	VPBROADCASTD BX, Y15
+
+	// The first sum takes every value; the others are subtracted from it at the end.
+	MOVQ groups_len+8(FP), BX
+	SUBQ $0x08, BX
+	JL   done
+
+loop:
+	VMOVDQU32 (DX)(AX*8), Z16
+	VPABSQ    Z16, Z17
+	VPORQ     Z17, Z8, Z8
+	VPADDQ    Z16, Z0, Z0
+	VMOVDQU32 (CX)(AX*4), Y17
+	VPCMPUD   $0x00, Y17, Y9, K1
+	VPADDQ    Z16, Z1, K1, Z1
+	VPCMPUD   $0x00, Y17, Y10, K1
+	VPADDQ    Z16, Z2, K1, Z2
+	VPCMPUD   $0x00, Y17, Y11, K1
+	VPADDQ    Z16, Z3, K1, Z3
+	VPCMPUD   $0x00, Y17, Y12, K1
+	VPADDQ    Z16, Z4, K1, Z4
+	VPCMPUD   $0x00, Y17, Y13, K1
+	VPADDQ    Z16, Z5, K1, Z5
+	VPCMPUD   $0x00, Y17, Y14, K1
+	VPADDQ    Z16, Z6, K1, Z6
+	VPCMPUD   $0x00, Y17, Y15, K1
+	VPADDQ    Z16, Z7, K1, Z7
+	ADDQ      $0x08, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ    totals+48(FP), CX
+	VPSUBQ  Z1, Z0, Z0
+	VPSUBQ  Z2, Z0, Z0
+	VPSUBQ  Z3, Z0, Z0
+	VPSUBQ  Z4, Z0, Z0
+	VPSUBQ  Z5, Z0, Z0
+	VPSUBQ  Z6, Z0, Z0
+	VPSUBQ  Z7, Z0, Z0
+	VALIGND $0x08, Z0, Z0, Z9
+	VPADDQ  Z9, Z0, Z0
+	VALIGND $0x04, Z0, Z0, Z9
+	VPADDQ  Z9, Z0, Z0
+	VALIGND $0x02, Z0, Z0, Z9
+	VPADDQ  Z9, Z0, Z0
+	VMOVQ   X0, (CX)
+	VALIGND $0x08, Z1, Z1, Z0
+	VPADDQ  Z0, Z1, Z1
+	VALIGND $0x04, Z1, Z1, Z0
+	VPADDQ  Z0, Z1, Z1
+	VALIGND $0x02, Z1, Z1, Z0
+	VPADDQ  Z0, Z1, Z1
+	VMOVQ   X1, 8(CX)
+	VALIGND $0x08, Z2, Z2, Z0
+	VPADDQ  Z0, Z2, Z2
+	VALIGND $0x04, Z2, Z2, Z0
+	VPADDQ  Z0, Z2, Z2
+	VALIGND $0x02, Z2, Z2, Z0
+	VPADDQ  Z0, Z2, Z2
+	VMOVQ   X2, 16(CX)
+	VALIGND $0x08, Z3, Z3, Z0
+	VPADDQ  Z0, Z3, Z3
+	VALIGND $0x04, Z3, Z3, Z0
+	VPADDQ  Z0, Z3, Z3
+	VALIGND $0x02, Z3, Z3, Z0
+	VPADDQ  Z0, Z3, Z3
+	VMOVQ   X3, 24(CX)
+	VALIGND $0x08, Z4, Z4, Z0
+	VPADDQ  Z0, Z4, Z4
+	VALIGND $0x04, Z4, Z4, Z0
+	VPADDQ  Z0, Z4, Z4
+	VALIGND $0x02, Z4, Z4, Z0
+	VPADDQ  Z0, Z4, Z4
+	VMOVQ   X4, 32(CX)
+	VALIGND $0x08, Z5, Z5, Z0
+	VPADDQ  Z0, Z5, Z5
+	VALIGND $0x04, Z5, Z5, Z0
+	VPADDQ  Z0, Z5, Z5
+	VALIGND $0x02, Z5, Z5, Z0
+	VPADDQ  Z0, Z5, Z5
+	VMOVQ   X5, 40(CX)
+	VALIGND $0x08, Z6, Z6, Z0
+	VPADDQ  Z0, Z6, Z6
+	VALIGND $0x04, Z6, Z6, Z0
+	VPADDQ  Z0, Z6, Z6
+	VALIGND $0x02, Z6, Z6, Z0
+	VPADDQ  Z0, Z6, Z6
+	VMOVQ   X6, 48(CX)
+	VALIGND $0x08, Z7, Z7, Z0
+	VPADDQ  Z0, Z7, Z7
+	VALIGND $0x04, Z7, Z7, Z0
+	VPADDQ  Z0, Z7, Z7
+	VALIGND $0x02, Z7, Z7, Z0
+	VPADDQ  Z0, Z7, Z7
+	VMOVQ   X7, 56(CX)
+	VALIGND $0x08, Z8, Z8, Z0
+	VPORQ   Z0, Z8, Z8
+	VALIGND $0x04, Z8, Z8, Z0
+	VPORQ   Z0, Z8, Z8
+	VALIGND $0x02, Z8, Z8, Z0
+	VPORQ   Z0, Z8, Z8
+	VMOVQ   X8, 64(CX)
+	MOVQ    AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func count8GroupsAVX512(groups []uint32, totals *[8]uint32) int
+// Requires: AVX, AVX512F
+TEXT ·count8GroupsAVX512(SB), NOSPLIT, $0-40
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z0
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z1
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z2
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z3
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z4
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z5
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z6
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z7
+	MOVL         $0x00000001, DX
+	VPBROADCASTD DX, Z8
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, Z9
+	MOVL         $0x00000001, DX
+	VPBROADCASTD DX, Z10
+	MOVL         $0x00000002, DX
+	VPBROADCASTD DX, Z11
+	MOVL         $0x00000003, DX
+	VPBROADCASTD DX, Z12
+	MOVL         $0x00000004, DX
+	VPBROADCASTD DX, Z13
+	MOVL         $0x00000005, DX
+	VPBROADCASTD DX, Z14
+	MOVL         $0x00000006, DX
+	VPBROADCASTD DX, Z15
+	MOVL         $0x00000007, DX
+	VPBROADCASTD DX, Z16
+	MOVQ         groups_len+8(FP), DX
+	SUBQ         $0x10, DX
+	JL           done
+
+loop:
+	VMOVDQU32 (CX)(AX*4), Z17
+	VPCMPUD   $0x00, Z17, Z9, K1
+	VPADDD    Z8, Z0, K1, Z0
+	VPCMPUD   $0x00, Z17, Z10, K1
+	VPADDD    Z8, Z1, K1, Z1
+	VPCMPUD   $0x00, Z17, Z11, K1
+	VPADDD    Z8, Z2, K1, Z2
+	VPCMPUD   $0x00, Z17, Z12, K1
+	VPADDD    Z8, Z3, K1, Z3
+	VPCMPUD   $0x00, Z17, Z13, K1
+	VPADDD    Z8, Z4, K1, Z4
+	VPCMPUD   $0x00, Z17, Z14, K1
+	VPADDD    Z8, Z5, K1, Z5
+	VPCMPUD   $0x00, Z17, Z15, K1
+	VPADDD    Z8, Z6, K1, Z6
+	VPCMPUD   $0x00, Z17, Z16, K1
+	VPADDD    Z8, Z7, K1, Z7
+	ADDQ      $0x10, AX
+	CMPQ      AX, DX
+	JLE       loop
+
+done:
+	MOVQ    totals+24(FP), CX
+	VALIGND $0x08, Z0, Z0, Z8
+	VPADDD  Z8, Z0, Z0
+	VALIGND $0x04, Z0, Z0, Z8
+	VPADDD  Z8, Z0, Z0
+	VALIGND $0x02, Z0, Z0, Z8
+	VPADDD  Z8, Z0, Z0
+	VALIGND $0x01, Z0, Z0, Z8
+	VPADDD  Z8, Z0, Z0
+	VMOVD   X0, (CX)
+	VALIGND $0x08, Z1, Z1, Z0
+	VPADDD  Z0, Z1, Z1
+	VALIGND $0x04, Z1, Z1, Z0
+	VPADDD  Z0, Z1, Z1
+	VALIGND $0x02, Z1, Z1, Z0
+	VPADDD  Z0, Z1, Z1
+	VALIGND $0x01, Z1, Z1, Z0
+	VPADDD  Z0, Z1, Z1
+	VMOVD   X1, 4(CX)
+	VALIGND $0x08, Z2, Z2, Z0
+	VPADDD  Z0, Z2, Z2
+	VALIGND $0x04, Z2, Z2, Z0
+	VPADDD  Z0, Z2, Z2
+	VALIGND $0x02, Z2, Z2, Z0
+	VPADDD  Z0, Z2, Z2
+	VALIGND $0x01, Z2, Z2, Z0
+	VPADDD  Z0, Z2, Z2
+	VMOVD   X2, 8(CX)
+	VALIGND $0x08, Z3, Z3, Z0
+	VPADDD  Z0, Z3, Z3
+	VALIGND $0x04, Z3, Z3, Z0
+	VPADDD  Z0, Z3, Z3
+	VALIGND $0x02, Z3, Z3, Z0
+	VPADDD  Z0, Z3, Z3
+	VALIGND $0x01, Z3, Z3, Z0
+	VPADDD  Z0, Z3, Z3
+	VMOVD   X3, 12(CX)
+	VALIGND $0x08, Z4, Z4, Z0
+	VPADDD  Z0, Z4, Z4
+	VALIGND $0x04, Z4, Z4, Z0
+	VPADDD  Z0, Z4, Z4
+	VALIGND $0x02, Z4, Z4, Z0
+	VPADDD  Z0, Z4, Z4
+	VALIGND $0x01, Z4, Z4, Z0
+	VPADDD  Z0, Z4, Z4
+	VMOVD   X4, 16(CX)
+	VALIGND $0x08, Z5, Z5, Z0
+	VPADDD  Z0, Z5, Z5
+	VALIGND $0x04, Z5, Z5, Z0
+	VPADDD  Z0, Z5, Z5
+	VALIGND $0x02, Z5, Z5, Z0
+	VPADDD  Z0, Z5, Z5
+	VALIGND $0x01, Z5, Z5, Z0
+	VPADDD  Z0, Z5, Z5
+	VMOVD   X5, 20(CX)
+	VALIGND $0x08, Z6, Z6, Z0
+	VPADDD  Z0, Z6, Z6
+	VALIGND $0x04, Z6, Z6, Z0
+	VPADDD  Z0, Z6, Z6
+	VALIGND $0x02, Z6, Z6, Z0
+	VPADDD  Z0, Z6, Z6
+	VALIGND $0x01, Z6, Z6, Z0
+	VPADDD  Z0, Z6, Z6
+	VMOVD   X6, 24(CX)
+	VALIGND $0x08, Z7, Z7, Z0
+	VPADDD  Z0, Z7, Z7
+	VALIGND $0x04, Z7, Z7, Z0
+	VPADDD  Z0, Z7, Z7
+	VALIGND $0x02, Z7, Z7, Z0
+	VPADDD  Z0, Z7, Z7
+	VALIGND $0x01, Z7, Z7, Z0
+	VPADDD  Z0, Z7, Z7
+	VMOVD   X7, 28(CX)
+	MOVQ    AX, ret+32(FP)
+	VZEROUPPER
+	RET

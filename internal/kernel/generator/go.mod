@@ -1,4 +1,4 @@
-module tessel/internal/segment/kernel/generator
+module tessel/internal/kernel/generator
 
 go 1.26.8
 

@@ -1,0 +1,150 @@
+package kernel
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Each function lets assembly process a prefix of whole registers, and finishes
+// with the portable loop. That loop also raises the panic for an index out of range.
+
+// FindIntBounds returns the least and the greatest of values, which is not empty.
+func FindIntBounds(values []int64) (minimum, maximum int64) {
+	minimum, maximum, done := values[0], values[0], 0
+	if hasAVX512 && len(values) >= minReductionLength {
+		var lanes [16]int64
+		done = findIntBoundsAVX512(values, &lanes)
+		minimum, maximum = extendBounds(minimum, maximum, lanes[:])
+	}
+	return extendBounds(minimum, maximum, values[done:])
+}
+
+// FindCodeBounds returns the least and the greatest of values, which is not empty.
+func FindCodeBounds(values []uint32) (minimum, maximum uint32) {
+	minimum, maximum, done := values[0], values[0], 0
+	if hasAVX512 && len(values) >= minReductionLength {
+		var lanes [32]uint32
+		done = findCodeBoundsAVX512(values, &lanes)
+		minimum, maximum = extendBounds(minimum, maximum, lanes[:])
+	}
+	return extendBounds(minimum, maximum, values[done:])
+}
+
+// minReductionLength is the length from which combining the lanes of a result pays off.
+const minReductionLength = 64
+
+func extendBounds[T int64 | uint32](minimum, maximum T, values []T) (T, T) {
+	for _, value := range values {
+		minimum, maximum = min(minimum, value), max(maximum, value)
+	}
+	return minimum, maximum
+}
+
+// GatherCodes sets output[i] to table[indexes[i]] + addend. output may be indexes.
+// It is fastest for a table of up to 16 elements and for nearly consecutive indexes.
+func GatherCodes(output, table, indexes []uint32, addend uint32) {
+	output = output[:len(indexes)]
+	done := 0
+	if hasAVX512 && len(table) <= math.MaxInt32 {
+		done = gatherCodesAVX512(output, table, indexes, uint64(addend))
+	}
+	for i := done; i < len(indexes); i++ {
+		output[i] = table[indexes[i]] + addend
+	}
+}
+
+// GatherInts sets output[i] to table[indexes[i]].
+func GatherInts(output, table []int64, indexes []uint32) {
+	output = output[:len(indexes)]
+	done := 0
+	if hasAVX512 && len(table) <= math.MaxInt32 {
+		done = gatherIntsAVX512(output, table, indexes)
+	}
+	for i := done; i < len(indexes); i++ {
+		output[i] = table[indexes[i]]
+	}
+}
+
+// ComputeOffsets sets output[i] to values[i] - base if that is in [0, limit), and otherwise to limit.
+func ComputeOffsets(output []uint32, values []int64, base int64, limit uint32) {
+	output = output[:len(values)]
+	done := 0
+	if hasAVX512 {
+		done = computeOffsetsAVX512(output, values, base, uint64(limit))
+	}
+	for i := done; i < len(values); i++ {
+		output[i] = uint32(min(uint64(values[i]-base), uint64(limit)))
+	}
+}
+
+// CombineCodes sets output[i] to high[i]*factor + low[i]. output may be high.
+func CombineCodes(output, high, low []uint32, factor uint32) {
+	output, low = output[:len(high)], low[:len(high)]
+	done := 0
+	if hasAVX512 {
+		done = combineCodesAVX512(output, high, low, uint64(factor))
+	}
+	for i := done; i < len(high); i++ {
+		output[i] = high[i]*factor + low[i]
+	}
+}
+
+// SelectNotEqual returns the indexes of the values that differ from excluded, in
+// rows, which must be at least as long as values.
+func SelectNotEqual(rows, values []uint32, excluded uint32) []uint32 {
+	rows = rows[:len(values)]
+	done, count := 0, 0
+	if hasAVX512 {
+		done, count = selectNotEqualAVX512(rows, values, uint64(excluded))
+	}
+	for i := done; i < len(values); i++ {
+		rows[count] = uint32(i)
+		count += int(convertBool(values[i] != excluded))
+	}
+	return rows[:count]
+}
+
+// MaxFewGroups is the greatest number of groups that SumFewGroups accepts.
+const MaxFewGroups = 8
+
+// SumFewGroups sums a prefix of values by group, without the dependency between
+// consecutive updates of one sum in memory. Each of groups is below groupCount. It
+// returns the length of the prefix, which is 0 if a sum might overflow, if groupCount
+// exceeds MaxFewGroups, or if the processor has no instructions for it.
+func SumFewGroups(groupCount int, groups []uint32, values []int64) (sums [MaxFewGroups]int64, done int) {
+	if !hasAVX512 || groupCount > MaxFewGroups || len(groups) < minReductionLength {
+		return sums, 0
+	}
+	// The element after the sums receives the OR of the magnitudes.
+	var totals [MaxFewGroups + 1]int64
+	switch values = values[:len(groups)]; {
+	case groupCount == 1:
+		done = sum1GroupsAVX512(groups, values, &totals)
+	case groupCount <= 4:
+		done = sum4GroupsAVX512(groups, values, &totals)
+	default:
+		done = sum8GroupsAVX512(groups, values, &totals)
+	}
+	if bits.Len64(uint64(totals[MaxFewGroups]))+bits.Len(uint(done)) > 63 {
+		return sums, 0
+	}
+	return [MaxFewGroups]int64(totals[:]), done
+}
+
+// CountGroupRows adds 1 to counts[group] for each of groups.
+func CountGroupRows(counts []int64, groups []uint32) {
+	if len(counts) == 1 {
+		counts[0] += int64(len(groups))
+		return
+	}
+	if hasAVX512 && len(counts) <= MaxFewGroups && len(groups) >= minReductionLength {
+		var totals [MaxFewGroups]uint32
+		groups = groups[count8GroupsAVX512(groups[:min(len(groups), math.MaxInt32)], &totals):]
+		for group := range counts {
+			counts[group] += int64(totals[group])
+		}
+	}
+	for _, group := range groups {
+		counts[group]++
+	}
+}

@@ -1,0 +1,103 @@
+package kernel
+
+import (
+	"math/big"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+// arrayInputs has values of a random magnitude, and indexes into them that are
+// either random or ascending.
+type arrayInputs struct {
+	random         *rand.Rand
+	ints           []int64
+	codes, indexes []uint32
+}
+
+func checkWithArrays(t *testing.T, check func(t *rapid.T, in arrayInputs)) {
+	rapid.Check(t, func(t *rapid.T) {
+		in := arrayInputs{random: rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))}
+		shift, maxStep := in.random.IntN(64), []int{2, 4, 1000}[in.random.IntN(3)]
+		for range 1 + in.random.IntN(1<<in.random.IntN(10)) {
+			value := int64(in.random.Uint64()) >> shift
+			in.ints, in.codes = append(in.ints, value), append(in.codes, uint32(value))
+		}
+		for index, count := 0, in.random.IntN(300); len(in.indexes) < count; {
+			index = (index + in.random.IntN(maxStep)) % len(in.ints)
+			in.indexes = append(in.indexes, uint32(index))
+		}
+		check(t, in)
+	})
+}
+
+func TestFindBounds(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		minimum, maximum := FindIntBounds(in.ints)
+		require.Equal(t, []int64{slices.Min(in.ints), slices.Max(in.ints)}, []int64{minimum, maximum})
+		minCode, maxCode := FindCodeBounds(in.codes)
+		require.Equal(t, []uint32{slices.Min(in.codes), slices.Max(in.codes)}, []uint32{minCode, maxCode})
+	})
+}
+
+func TestGather(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		ints, codes := make([]int64, len(in.indexes)), slices.Clone(in.indexes)
+		GatherInts(ints, in.ints, in.indexes)
+		GatherCodes(codes, in.codes, codes, 7)
+		for i, index := range in.indexes {
+			require.Equal(t, in.ints[index], ints[i])
+			require.Equal(t, in.codes[index]+7, codes[i])
+		}
+		if len(in.indexes) > 0 {
+			in.indexes[in.random.IntN(len(in.indexes))] = uint32(len(in.ints))
+			require.Panics(t, func() { GatherInts(ints, in.ints, in.indexes) })
+			require.Panics(t, func() { GatherCodes(codes, in.codes, in.indexes, 0) })
+		}
+	})
+}
+
+func TestElementwiseKernels(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		offsets, combined := make([]uint32, len(in.ints)), make([]uint32, len(in.ints))
+		base, limit := in.ints[0], in.random.Uint32()>>in.random.IntN(32)
+		ComputeOffsets(offsets, in.ints, base, limit)
+		CombineCodes(combined, in.codes, offsets, 41)
+		expectedRows := []uint32{}
+		for i, value := range in.ints {
+			require.EqualValues(t, min(uint64(value-base), uint64(limit)), offsets[i])
+			require.Equal(t, in.codes[i]*41+offsets[i], combined[i])
+			if offsets[i] != limit {
+				expectedRows = append(expectedRows, uint32(i))
+			}
+		}
+		require.Equal(t, expectedRows, SelectNotEqual(combined, offsets, limit))
+	})
+}
+
+func TestGroupKernels(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		groupCount := 1 + in.random.IntN(MaxFewGroups+1)
+		groups, counts, expectedCounts := make([]uint32, len(in.ints)), make([]int64, groupCount), make([]int64, groupCount)
+		for i := range groups {
+			groups[i] = uint32(in.random.IntN(groupCount))
+			expectedCounts[groups[i]]++
+		}
+		CountGroupRows(counts, groups)
+		require.Equal(t, expectedCounts, counts)
+
+		sums, done := SumFewGroups(groupCount, groups, in.ints)
+		for group, sum := range sums {
+			expected := new(big.Int)
+			for i := range done {
+				if int(groups[i]) == group {
+					expected.Add(expected, big.NewInt(in.ints[i]))
+				}
+			}
+			require.Zero(t, expected.Cmp(big.NewInt(sum)), "group %d has sum %d, expected %v", group, sum, expected)
+		}
+	})
+}
