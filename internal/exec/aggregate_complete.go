@@ -46,17 +46,20 @@ type completeAggregation struct {
 	memory   reservation
 	// filter is nil until partitioning starts, and then immutable.
 	filter     atomic.Pointer[residentFilter]
-	partitions partitionSet
+	partitions *partitionSet
 	routers    []*rowRouter
 }
 
 func (x *execution) runAggregate(node *plan.Node, out consumer) error {
+	if node.Aggregate.PartitionKeyCount > 0 && node.Inputs[0].Kind == plan.KindGather {
+		return x.runFinalAggregate(node, out)
+	}
 	isSerializable := node.IsSerializable()
 	a := &completeAggregation{
 		execution: x, node: node,
 		canPartition: isSerializable && !slices.ContainsFunc(node.Aggregate.GroupBy, (*expr.Expr).IsVolatile),
 		resident:     aggregate.NewTable(node.Aggregate, x.environment), memory: x.budget.newReservation("aggregate"),
-		partitions: partitionSet{memory: x.budget.newReservation("partitioned aggregate input")},
+		partitions: x.newPartitionSet(),
 	}
 	defer a.memory.release()
 	defer a.partitions.release()
@@ -68,7 +71,12 @@ func (x *execution) runAggregate(node *plan.Node, out consumer) error {
 	}
 	a.resident = nil
 	a.memory.release()
-	return a.aggregatePartitions(out)
+	for _, router := range a.routers {
+		if err := router.writer.close(); err != nil {
+			return err
+		}
+	}
+	return x.aggregatePartitions(node, a.partitions, out)
 }
 
 // rowRouter sends the rows of one sink to the resident table or to the partitions.
@@ -79,7 +87,7 @@ type rowRouter struct {
 	keys                          expr.Evaluators
 	hashes                        []uint64
 	residentRows, partitionedRows []uint32
-	residentBatch                 *vector.Batch
+	gathered                      *vector.Batch
 }
 
 func (a *completeAggregation) newSink() sink {
@@ -97,7 +105,7 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 	}
 	if r.writer == nil {
 		inputTypes := a.node.Inputs[0].Types
-		r.writer, r.residentBatch = a.partitions.newWriter(inputTypes), vector.NewBatch(inputTypes)
+		r.writer, r.gathered = a.partitions.newWriter(inputTypes), vector.NewBatch(inputTypes)
 		r.keys = expr.CompileAll(a.node.Aggregate.GroupBy, a.execution.environment)
 	}
 	keys, err := r.keys.Evaluate(batch)
@@ -107,22 +115,25 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 	r.hashes = vector.ResizeSlice(r.hashes, batch.RowCount)
 	keytable.HashKeys(r.hashes, keys)
 	r.selectRows(a.filter.Load())
-	if err := r.writer.add(batch, r.partitionedRows, r.hashes); err != nil {
+	err = emitSelected(batch, r.partitionedRows, r.gathered, func(batch *vector.Batch) error { return r.writer.add(batch, r.hashes) })
+	if err != nil {
 		return err
 	}
-	return emitSelected(batch, r.residentRows, r.residentBatch, func(batch *vector.Batch) error {
+	return emitSelected(batch, r.residentRows, r.gathered, func(batch *vector.Batch) error {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		return addWithinBudget(a.resident, &a.memory, batch)
 	})
 }
 
+// selectRows divides the rows, and reduces hashes to those of partitionedRows.
 func (r *rowRouter) selectRows(filter *residentFilter) {
 	resident, partitioned := r.residentRows[:0], r.partitionedRows[:0]
 	for row, hash := range r.hashes {
 		if filter.contains(hash) {
 			resident = append(resident, uint32(row))
 		} else {
+			r.hashes[len(partitioned)] = hash
 			partitioned = append(partitioned, uint32(row))
 		}
 	}
@@ -159,38 +170,4 @@ func (a *completeAggregation) buildFilter() *residentFilter {
 		filter.add(hash)
 	}
 	return filter
-}
-
-func (a *completeAggregation) aggregatePartitions(out consumer) error {
-	x := a.execution
-	err := x.runTasks(len(a.routers), discardingConsumer(), func(sink) func(int) error {
-		return func(index int) error { return a.routers[index].writer.flush() }
-	})
-	if err != nil {
-		return err
-	}
-	a.routers = nil
-	var reservations []*reservation
-	defer func() {
-		for _, memory := range reservations {
-			memory.release()
-		}
-	}()
-	return x.runTasks(partitionCount, out, func(next sink) func(int) error {
-		table, memory := aggregate.NewTable(a.node.Aggregate, x.environment), x.budget.newReservation("aggregate partition")
-		reservations = append(reservations, &memory)
-		readChunk := x.newChunkReader(a.node.Inputs[0], func(batch *vector.Batch) error { return addWithinBudget(table, &memory, batch) })
-		return func(partition int) error {
-			defer table.Reset()
-			if err := a.partitions.drain(partition, readChunk); err != nil {
-				return err
-			}
-			return table.Emit(next)
-		}
-	})
-}
-
-// discardingConsumer is the consumer of tasks that have no output.
-func discardingConsumer() consumer {
-	return consumer{newSink: func() sink { return nil }, isConcurrent: true}
 }

@@ -14,6 +14,8 @@ const (
 	// in the cache and a store's memory does not grow with the number of groups.
 	maxPartialGroupCount = 1 << 17
 	maxPartialTableSize  = 32 << 20
+	// minSampledGroupCount is the table size from which a worker checks whether keys recur.
+	minSampledGroupCount = 1 << 10
 	// maxMergedGroupCount is the size up to which a worker's last table is merged with
 	// those of the other workers. A larger merge would be a long serial step.
 	maxMergedGroupCount = 1 << 13
@@ -31,48 +33,100 @@ type partialAggregation struct {
 }
 
 // partialAggregator is the state of one worker.
+//
+// A hash table pays only if keys recur. If they do not, because there are millions
+// of groups or because the rows are clustered by key, the worker bypasses the table
+// and outputs one row per run of equal keys.
 type partialAggregator struct {
 	shared *partialAggregation
-	// table is nil until the first batch.
+	output *fragmentOutput
+	// table is nil until it has a row.
 	table  *aggregate.Table
 	memory reservation
-	output sink
+	// isTableStable is true if the latest batch added no group to table.
+	isTableStable bool
+
+	// The remaining fields are nil until table has had minSampledGroupCount groups.
+	runTable   *aggregate.Table
+	recurrence *recurrenceSample
+	// writer is nil until the result is known to be large.
+	writer *partitionWriter
 }
 
-func (a *partialAggregation) newAggregator(output sink) *partialAggregator {
+func (a *partialAggregation) newAggregator(output *fragmentOutput) *partialAggregator {
 	return &partialAggregator{shared: a, memory: a.execution.budget.newReservation("partial aggregate"), output: output}
 }
 
-func (a *partialAggregator) add(batch *vector.Batch) error {
-	if a.table == nil {
-		a.table = aggregate.NewTable(a.shared.aggregate, a.shared.execution.environment)
-	}
-	if err := a.table.Add(batch); err != nil {
-		return err
-	}
-	size := a.table.MemorySize()
-	if isOverBudget := a.memory.resize(size) != nil; isOverBudget || size > maxPartialTableSize {
-		table := a.table
-		a.table = nil
-		a.memory.release()
-		return table.Emit(a.output)
-	}
-	if a.table.GroupCount() < maxPartialGroupCount {
-		return nil
-	}
-	defer a.table.Reset()
-	return a.table.Emit(a.output)
+func (a *partialAggregation) newTable() *aggregate.Table {
+	return aggregate.NewTable(a.aggregate, a.execution.environment)
 }
 
-func (a *partialAggregator) finish() error {
+func (a *partialAggregator) add(batch *vector.Batch) error {
+	if a.runTable == nil || a.isTableStable {
+		return a.addToTable(batch)
+	}
+	runs, err := a.runTable.FindRuns(batch)
+	if err != nil {
+		return err
+	}
+	if a.recurrence.observe(runs.Keys) {
+		return a.addToTable(batch)
+	}
+	results, err := a.runTable.AggregateRuns(batch, runs)
+	if err != nil {
+		return err
+	}
+	return a.emitPartitioned(results)
+}
+
+func (a *partialAggregator) addToTable(batch *vector.Batch) error {
+	if a.table == nil {
+		a.table = a.shared.newTable()
+	}
+	table, oldGroupCount := a.table, a.table.GroupCount()
+	if err := table.Add(batch); err != nil {
+		return err
+	}
+	if a.isTableStable = table.GroupCount() == oldGroupCount; a.isTableStable {
+		return nil
+	}
+	if a.runTable == nil && table.GroupCount() >= minSampledGroupCount {
+		a.runTable, a.recurrence = a.shared.newTable(), new(recurrenceSample)
+	}
+	size := table.MemorySize()
+	if isOverBudget := a.memory.resize(size) != nil; isOverBudget || size > maxPartialTableSize {
+		a.table = nil
+		a.memory.release()
+		return table.Emit(a.emitPartitioned)
+	}
+	if table.GroupCount() < maxPartialGroupCount {
+		return nil
+	}
+	defer table.Reset()
+	return table.Emit(a.emitPartitioned)
+}
+
+func (a *partialAggregator) emitPartitioned(batch *vector.Batch) error {
+	definition := a.shared.aggregate
+	if definition.PartitionKeyCount == 0 {
+		return a.output.add(batch)
+	}
+	if a.writer == nil {
+		a.writer = newPartitionWriter(definition.ListTypes(), a.output.addChunks)
+	}
+	return a.writer.addByKey(batch, definition.PartitionKeyCount)
+}
+
+func (a *partialAggregator) finish() (err error) {
 	defer a.memory.release()
 	switch {
 	case a.table == nil:
-		return nil
-	case a.table.GroupCount() > maxMergedGroupCount:
-		return a.table.Emit(a.output)
+	case a.writer != nil || a.table.GroupCount() > maxMergedGroupCount:
+		err = a.table.Emit(a.emitPartitioned)
+	default:
+		err = a.shared.merge(a.table)
 	}
-	return a.shared.merge(a.table)
+	return getFirstError(err, a.writer.close())
 }
 
 func (a *partialAggregation) merge(table *aggregate.Table) error {

@@ -3,7 +3,6 @@ package exec
 import (
 	"bytes"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -179,20 +178,28 @@ type fragmentOutput struct {
 	scratch  []byte
 }
 
-// newOutput returns a sink for the output of the root.
-func (f *Fragment) newOutput() sink {
+func (f *Fragment) newOutput() *fragmentOutput {
 	output := &fragmentOutput{fragment: f, memory: f.execution.budget.newReservation("fragment result")}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.outputs = append(f.outputs, output)
-	return f.countRows(0, output.add)
+	return output
 }
 
+// add is a sink for the output of the root.
 func (o *fragmentOutput) add(batch *vector.Batch) error {
-	o.scratch = appendChunk(o.scratch[:0], batch)
-	o.chunks = append(o.chunks, slices.Clone(o.scratch))
-	o.fragment.outputSize.Add(int64(len(o.scratch)))
-	return o.memory.grow(int64(len(o.scratch)))
+	o.scratch = appendChunk(o.scratch[:0], notPartitioned, batch)
+	return o.addChunks(bytes.Clone(o.scratch), batch.RowCount)
+}
+
+// addChunks retains chunks, which encode rowCount rows.
+func (o *fragmentOutput) addChunks(chunks []byte, rowCount int) error {
+	o.chunks = append(o.chunks, chunks)
+	o.fragment.outputSize.Add(int64(len(chunks)))
+	if o.fragment.rowCounts != nil {
+		o.fragment.rowCounts[0].Add(int64(rowCount))
+	}
+	return o.memory.grow(int64(len(chunks)))
 }
 
 func (f *Fragment) countRows(nodeIndex int, next sink) sink {
@@ -221,7 +228,7 @@ func (f *Fragment) NewWorker() *Worker {
 	case f.topN != nil:
 		worker.first = f.topN.newSink()
 	default:
-		worker.first = f.newOutput()
+		worker.first = f.newOutput().add
 	}
 	for i, newInstance := range f.stages {
 		if i > 0 {
@@ -256,9 +263,9 @@ func (w *Worker) Finish() (err error) {
 func (f *Fragment) Finish() (page []byte, err error) {
 	defer recoverAsError(&err)
 	if f.aggregation != nil {
-		err = f.aggregation.emit(f.newOutput())
+		err = f.aggregation.emit(f.newOutput().add)
 	} else if f.topN != nil {
-		err = f.topN.emit(f.newOutput())
+		err = f.topN.emit(f.newOutput().add)
 	}
 	if err != nil {
 		return nil, err

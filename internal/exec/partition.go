@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"tessel/internal/exec/keytable"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -17,68 +18,94 @@ const (
 	maxBufferedSize     = 4 << 20
 )
 
-// partitionSet holds rows by the high bits of their hash, in the compact wire format.
+// partitionSet holds rows by partition, in the compact wire format. It must be released.
 type partitionSet struct {
 	mutex sync.Mutex
-	// chunks and memory are guarded by mutex. chunks is nil until the first flush.
-	chunks *[partitionCount][][]byte
-	memory reservation
+	// batches and memory are guarded by mutex. batches is nil while the set is empty.
+	batches *[partitionCount][][]byte
+	memory  reservation
+}
+
+func (x *execution) newPartitionSet() *partitionSet {
+	return &partitionSet{memory: x.budget.newReservation("partitioned input of an aggregate")}
 }
 
 func (s *partitionSet) release() { s.memory.release() }
 
-// add stores data, in which the chunk of partition i ends at ends[i].
-func (s *partitionSet) add(data []byte, ends *[partitionCount]int) error {
+// add retains a partitioned chunk.
+func (s *partitionSet) add(c chunk) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.chunks == nil {
-		s.chunks = new([partitionCount][][]byte)
+	if s.batches == nil {
+		s.batches = new([partitionCount][][]byte)
 	}
-	start := 0
-	for partition, end := range ends {
-		s.chunks[partition] = append(s.chunks[partition], data[start:end])
-		start = end
-	}
-	return s.memory.grow(int64(len(data)))
+	s.batches[c.partition] = append(s.batches[c.partition], c.batches)
+	return s.memory.grow(int64(len(c.batches)))
 }
 
-// drain passes the chunks of one partition to readChunk, after every writer has been flushed.
-func (s *partitionSet) drain(partition int, readChunk func([]byte) error) error {
-	if s.chunks == nil {
+func (s *partitionSet) newWriter(columnTypes []types.Type) *partitionWriter {
+	return newPartitionWriter(columnTypes, func(chunks []byte, _ int) error { return visitChunks(chunks, s.add) })
+}
+
+// drain passes the encoded batches of one partition to read, after every writer has been closed.
+func (s *partitionSet) drain(partition int, read func([]byte) error) error {
+	if s.batches == nil {
 		return nil
 	}
-	for _, chunk := range s.chunks[partition] {
-		if err := readChunk(chunk); err != nil {
+	for _, batches := range s.batches[partition] {
+		if err := read(batches); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// partitionWriter adds the rows of one goroutine to a partitionSet. It retains
-// their order within each partition.
+// partitionWriter encodes the rows of one goroutine as partitioned chunks. It retains
+// their order within each partition. The partition of a row is the high bits of its hash.
 type partitionWriter struct {
-	set *partitionSet
-	// buffered holds the rows that are not flushed, and partitions the partition of each.
-	buffered   *vector.Batch
-	partitions []uint8
-
-	sortedRows []uint32
-	gathered   *vector.Batch
-	encoded    []byte
+	// emit retains chunks, which encode rowCount rows.
+	emit func(chunks []byte, rowCount int) error
+	*partitionBuffers
 	// bufferedSize estimates the bytes of buffered.
 	bufferedSize int64
 }
 
-func (s *partitionSet) newWriter(columnTypes []types.Type) *partitionWriter {
-	return &partitionWriter{set: s, buffered: vector.NewBatch(columnTypes), gathered: vector.NewBatch(columnTypes)}
+// partitionBuffers is pooled, because first touching its memory costs more than filling it.
+type partitionBuffers struct {
+	// buffered holds the rows that are not flushed, and partitions the partition of each.
+	buffered   vector.Batch
+	partitions []uint8
+
+	gathered   vector.Batch
+	hashes     []uint64
+	sortedRows []uint32
+	encoded    []byte
 }
 
-// add buffers the given rows of batch. hashes has one element per row of batch.
-func (w *partitionWriter) add(batch *vector.Batch, rows []uint32, hashes []uint64) error {
-	w.buffered.AppendRows(batch, rows)
-	for _, row := range rows {
-		w.partitions = append(w.partitions, uint8(hashes[row]>>(64-partitionBitCount)))
+var partitionBufferPool = sync.Pool{New: func() any { return new(partitionBuffers) }}
+
+func newPartitionWriter(columnTypes []types.Type, emit func(chunks []byte, rowCount int) error) *partitionWriter {
+	buffers, _ := partitionBufferPool.Get().(*partitionBuffers)
+	buffers.buffered.ResetTypes(columnTypes)
+	buffers.gathered.ResetTypes(columnTypes)
+	buffers.partitions = buffers.partitions[:0]
+	return &partitionWriter{emit: emit, partitionBuffers: buffers}
+}
+
+// addByKey buffers every row of batch, whose first keyCount columns are its key.
+func (w *partitionWriter) addByKey(batch *vector.Batch, keyCount int) error {
+	w.hashes = vector.ResizeSlice(w.hashes, batch.RowCount)
+	keytable.HashKeys(w.hashes, batch.Columns[:keyCount])
+	return w.add(batch, w.hashes)
+}
+
+// add buffers every row of batch, given its hash.
+func (w *partitionWriter) add(batch *vector.Batch, hashes []uint64) error {
+	start := w.buffered.RowCount
+	w.buffered.Append(batch)
+	w.partitions = vector.ResizeSlice(w.partitions, w.buffered.RowCount)
+	for row, partitions := 0, w.partitions[start:]; row < len(partitions); row++ {
+		partitions[row] = uint8(hashes[row] >> (64 - partitionBitCount))
 	}
 	if w.bufferedSize += batch.MemorySize(); w.buffered.RowCount < maxBufferedRowCount && w.bufferedSize < maxBufferedSize {
 		return nil
@@ -86,23 +113,33 @@ func (w *partitionWriter) add(batch *vector.Batch, rows []uint32, hashes []uint6
 	return w.flush()
 }
 
-// flush moves the buffered rows to the set. w may be nil.
 func (w *partitionWriter) flush() error {
-	if w == nil || w.buffered.RowCount == 0 {
+	rowCount := w.buffered.RowCount
+	if rowCount == 0 {
 		return nil
 	}
 	var offsets [partitionCount + 1]uint32
-	w.sortedRows = sortByBucket(w.sortedRows, offsets[:], w.partitions)
-	var ends [partitionCount]int
-	w.encoded = w.encoded[:0]
-	for partition := range ends {
-		w.gathered.Gather(w.buffered, w.sortedRows[offsets[partition]:offsets[partition+1]])
-		w.encoded = w.gathered.AppendEncoded(w.encoded)
-		ends[partition] = len(w.encoded)
+	w.sortedRows, w.encoded = sortByBucket(w.sortedRows, offsets[:], w.partitions), w.encoded[:0]
+	for partition := range uint8(partitionCount) {
+		if rows := w.sortedRows[offsets[partition]:offsets[partition+1]]; len(rows) > 0 {
+			w.gathered.Gather(&w.buffered, rows)
+			w.encoded = appendChunk(w.encoded, partition, &w.gathered)
+		}
 	}
 	w.buffered.Reset()
 	w.partitions, w.bufferedSize = w.partitions[:0], 0
-	return w.set.add(slices.Clone(w.encoded), &ends)
+	return w.emit(slices.Clone(w.encoded), rowCount)
+}
+
+// close flushes the buffered rows and ends the use of w, which may be nil.
+func (w *partitionWriter) close() error {
+	if w == nil {
+		return nil
+	}
+	err := w.flush()
+	partitionBufferPool.Put(w.partitionBuffers)
+	w.partitionBuffers = nil
+	return err
 }
 
 // sortByBucket is a stable counting sort of the indexes of buckets, in the capacity

@@ -65,6 +65,19 @@ func (s *Statistics) observe(node *plan.Node, out consumer) (observed consumer, 
 	return observed, func() { statistics.duration += time.Since(start) }
 }
 
+// observeGather measures one run of a Gather whose rows are not decoded, so that
+// their count is that of its fragment. s may be nil.
+func (s *Statistics) observeGather(node *plan.Node) (stopTimer func()) {
+	if s == nil {
+		return func() {}
+	}
+	_, stop := s.observe(node, consumer{})
+	return func() {
+		stop()
+		s.getNode(node).rowCount.Store(s.getNode(node.Inputs[0]).rowCount.Load())
+	}
+}
+
 func countRows(rowCount *atomic.Int64, next sink) sink {
 	return func(batch *vector.Batch) error {
 		rowCount.Add(int64(batch.RowCount))

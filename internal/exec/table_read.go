@@ -28,14 +28,8 @@ func (x *execution) runTableRead(node *plan.Node, out consumer) error {
 
 // readSpans runs a Get or a Gather over spans, which have the form of evaluateRanges.
 func (x *execution) readSpans(node *plan.Node, spans []keys.Span, out consumer) error {
-	if len(spans) == 0 {
-		return nil
-	}
 	if node.Kind == plan.KindGet {
 		return x.runGet(node, spans, out.newSink())
-	}
-	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
-		return nil
 	}
 	return x.runGather(node, spans, out)
 }
@@ -92,6 +86,29 @@ func (x *execution) newRowDecoder(node *plan.Node, next sink) (*rowcodec.Decoder
 }
 
 func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) error {
+	newChunkReader := func() func([]byte) error { return x.newChunkReader(node, out.newSink()) }
+	readChunk, scan := newChunkReader(), node.FindScan()
+	canRunInParallel := out.isConcurrent && !scan.IsOrdered && !scan.IsReverse
+	var pool *workerPool[[]byte]
+	byteCount := 0
+	err := x.gatherChunks(node, spans, func(chunks []byte) error {
+		if byteCount += len(chunks); pool == nil && byteCount >= minParallelByteCount && canRunInParallel {
+			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
+			readChunk = pool.submit
+		}
+		return visitChunks(chunks, func(c chunk) error { return readChunk(c.batches) })
+	})
+	if pool != nil {
+		return getFirstError(pool.wait(), err)
+	}
+	return err
+}
+
+// gatherChunks runs the fragment of node over spans, and passes the chunks of each page to receive.
+func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive func(chunks []byte) error) error {
+	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
+		return nil
+	}
 	memory := x.budget.newReservation("broadcast input")
 	defer memory.release()
 	request, err := x.newGatherRequest(node, &memory)
@@ -99,23 +116,14 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 		return err
 	}
 	request.Spans = spans
-	newChunkReader := func() func([]byte) error { return x.newChunkReader(node, out.newSink()) }
-	readChunk := newChunkReader()
-	var pool *workerPool[[]byte]
-	byteCount := 0
-	err = x.tables.Gather(x.ctx, request, func(page []byte) (err error) {
+	return x.tables.Gather(x.ctx, request, func(page []byte) (err error) {
 		defer recoverAsError(&err)
-		byteCount += len(page)
-		if pool == nil && byteCount >= minParallelByteCount && out.isConcurrent && !request.IsOrdered {
-			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
-			readChunk = pool.submit
+		chunks, err := x.readPage(node.Inputs[0], page)
+		if err != nil {
+			return err
 		}
-		return x.readPage(node.Inputs[0], page, readChunk)
+		return receive(chunks)
 	})
-	if pool != nil {
-		return getFirstError(pool.wait(), err)
-	}
-	return err
 }
 
 // newChunkReader returns a function that passes encoded batches of node's types to next.

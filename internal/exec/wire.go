@@ -41,11 +41,20 @@ func (m *fragmentMessage) decode(data []byte) error {
 // A page is the result of a fragment. All integers are 64-bit little endian:
 //
 //	page  = versionByte nodeCount rowCount* chunk*
-//	chunk = byteLength encodedBatch*
+//	chunk = byteLength partitionByte encodedBatch*
 //
 // The row counts belong to the fragment's nodes from its root along first inputs.
 // Chunks let the gateway distribute a page over goroutines without decoding it.
 const wireIntSize = 8
+
+// chunk is encoded batches whose rows all belong to one partition, or are not partitioned.
+type chunk struct {
+	partition uint8
+	batches   []byte
+}
+
+// notPartitioned is the partition of a chunk with arbitrary rows.
+const notPartitioned = partitionCount
 
 func appendPageHeader(page []byte, rowCounts []int64) []byte {
 	page = binary.LittleEndian.AppendUint64(append(page, wireVersion), uint64(len(rowCounts)))
@@ -55,9 +64,9 @@ func appendPageHeader(page []byte, rowCounts []int64) []byte {
 	return page
 }
 
-func appendChunk(page []byte, batch *vector.Batch) []byte {
+func appendChunk(page []byte, partition uint8, batch *vector.Batch) []byte {
 	start := len(page) + wireIntSize
-	page = batch.AppendEncoded(binary.LittleEndian.AppendUint64(page, 0))
+	page = batch.AppendEncoded(append(binary.LittleEndian.AppendUint64(page, 0), partition))
 	binary.LittleEndian.PutUint64(page[start-wireIntSize:], uint64(len(page)-start))
 	return page
 }
@@ -73,23 +82,35 @@ func cutField(data []byte, elementSize int) (field, rest []byte, err error) {
 	return nil, nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page is truncated, %d bytes remain", len(data))
 }
 
-// readPage records the row counts of a page of fragment, and passes its chunks to readChunk.
-func (x *execution) readPage(fragment *plan.Node, page []byte, readChunk func([]byte) error) error {
+// readPage records the row counts of a page of fragment, and returns its chunks.
+func (x *execution) readPage(fragment *plan.Node, page []byte) (chunks []byte, err error) {
 	if len(page) == 0 || page[0] != wireVersion {
-		return sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
+		return nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
 	}
-	rowCounts, page, err := cutField(page[1:], wireIntSize)
+	rowCounts, chunks, err := cutField(page[1:], wireIntSize)
 	for node := fragment; len(rowCounts) > 0 && x.statistics != nil; node = node.Inputs[0] {
 		x.statistics.getNode(node).rowCount.Add(int64(binary.LittleEndian.Uint64(rowCounts)))
 		if rowCounts = rowCounts[wireIntSize:]; node.Scan != nil {
 			break
 		}
 	}
-	for len(page) > 0 && err == nil {
-		var chunk []byte
-		if chunk, page, err = cutField(page, 1); err == nil {
-			err = readChunk(chunk)
+	return chunks, err
+}
+
+// visitChunks passes each chunk in data to visit.
+func visitChunks(data []byte, visit func(chunk) error) error {
+	for len(data) > 0 {
+		field, rest, err := cutField(data, 1)
+		if err != nil {
+			return err
 		}
+		if len(field) == 0 || field[0] > notPartitioned {
+			return sqlerror.New(sqlerror.DataCorrupted, "chunk of %d bytes has no valid partition", len(field))
+		}
+		if err := visit(chunk{partition: field[0], batches: field[1:]}); err != nil {
+			return err
+		}
+		data = rest
 	}
-	return err
+	return nil
 }

@@ -27,6 +27,10 @@ type Aggregate struct {
 	Calls   []AggregateCall `cbor:"2,keyasint,omitempty"`
 	// IsPartial allows several output rows per group, which a later aggregate merges.
 	IsPartial bool `cbor:"3,keyasint,omitempty"`
+	// PartitionKeyCount is positive in a partial aggregate with that many leading keys
+	// that are the keys of its final aggregate, and equal in that final aggregate. The
+	// stores then partition a large partial result by those keys.
+	PartitionKeyCount int `cbor:"4,keyasint,omitempty"`
 }
 
 // ListTypes returns the output types.
@@ -47,10 +51,32 @@ func NewAggregate(input *Node, aggregate Aggregate) *Node {
 // aggregates partially on the stores if it can.
 func NewDistributedAggregate(fragment *Node, aggregate Aggregate) *Node {
 	partial, final, canSplit := aggregate.Split()
-	if node := NewAggregate(fragment, partial); canSplit && node.IsSerializable() {
-		return NewAggregate(NewGather(node), final)
+	if !canSplit || !NewAggregate(fragment, partial).IsSerializable() {
+		return NewAggregate(NewGather(fragment), aggregate)
 	}
-	return NewAggregate(NewGather(fragment), aggregate)
+	if !final.hasOneDistinctArgument(len(partial.GroupBy)) {
+		return mergePartial(fragment, partial, final)
+	}
+	// A single group is serial work, so the duplicates are removed by a grouping of their own.
+	_, deduplicate, _ := partial.Split()
+	deduplicate.IsPartial = false
+	for i := range final.Calls {
+		final.Calls[i].IsDistinct = false
+	}
+	return NewAggregate(mergePartial(fragment, partial, deduplicate), final)
+}
+
+func mergePartial(fragment *Node, partial, final Aggregate) *Node {
+	partial.PartitionKeyCount, final.PartitionKeyCount = len(final.GroupBy), len(final.GroupBy)
+	return NewAggregate(NewGather(NewAggregate(fragment, partial)), final)
+}
+
+// hasOneDistinctArgument reports whether the final aggregate a has one group, and its
+// DISTINCT calls take only the single partial key, in any order.
+func (a *Aggregate) hasOneDistinctArgument(partialKeyCount int) bool {
+	return len(a.GroupBy) == 0 && partialKeyCount == 1 && !slices.ContainsFunc(a.Calls, func(call AggregateCall) bool {
+		return call.IsDistinct && (len(call.Arguments) != 1 || call.Function == ArrayAgg)
+	})
 }
 
 // ListInputs returns the arguments of c followed by its sort keys.

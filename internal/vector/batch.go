@@ -31,6 +31,17 @@ func (b *Batch) Reset() {
 	b.RowCount = 0
 }
 
+// ResetTypes makes b an empty batch of flat columns, and retains their capacity.
+func (b *Batch) ResetTypes(columnTypes []types.Type) {
+	b.Columns, b.RowCount = ResizeSlice(b.Columns, len(columnTypes)), 0
+	for i, columnType := range columnTypes {
+		if b.Columns[i] == nil {
+			b.Columns[i] = new(Vector)
+		}
+		b.Columns[i].Reset(columnType)
+	}
+}
+
 // GetRow returns the values of row, in the capacity of buffer if it is sufficient.
 func (b *Batch) GetRow(row int, buffer []types.Datum) []types.Datum {
 	buffer = ResizeSlice(buffer, len(b.Columns))

@@ -99,8 +99,9 @@ func (c *call) getCounts(rowCounts []int64) []int64 {
 	return rowCounts
 }
 
-// add accumulates batch. rowCounts does not include batch yet.
-func (c *call) add(batch *vector.Batch, groups []uint32, rowCounts []int64) error {
+// add accumulates batch. rowCounts does not include batch yet. runStarts is nil
+// except in AggregateRuns.
+func (c *call) add(batch *vector.Batch, groups, runStarts []uint32, rowCounts []int64) error {
 	if err := c.selectRows(batch, groups); err != nil {
 		return err
 	}
@@ -113,6 +114,9 @@ func (c *call) add(batch *vector.Batch, groups []uint32, rowCounts []int64) erro
 	if c.accumulator != nil {
 		for i, values := range c.values {
 			c.values[i] = values.Flatten(c.getSpareBuffer(i))
+		}
+		if sum, isSum := c.accumulator.(*exactSum); isSum && runStarts != nil && !c.hasOwnCounts && sum.addRuns(runStarts, c.values[0]) {
+			return nil
 		}
 		if err := c.accumulator.add(c.groups, c.values, c.getCounts(rowCounts)); err != nil {
 			return err

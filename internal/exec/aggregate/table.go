@@ -19,6 +19,7 @@ type Table struct {
 	// zeroGroups holds the group IDs of an aggregate without keys.
 	zeroGroups []uint32
 	output     *vector.Batch
+	runs       Runs
 }
 
 // NewTable returns a table that has seen no row.
@@ -92,7 +93,7 @@ func (t *Table) Add(batch *vector.Batch) error {
 		return err
 	}
 	for i := range t.calls {
-		if err := t.calls[i].add(batch, groups, t.rowCounts); err != nil {
+		if err := t.calls[i].add(batch, groups, nil, t.rowCounts); err != nil {
 			return err
 		}
 	}

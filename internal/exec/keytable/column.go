@@ -31,10 +31,17 @@ type column struct {
 	datumWords   map[types.Datum]int64
 	internedSize int64
 
-	// A word is packed as (word - base) << shift, modulo 2^64. That offset must be
-	// below nullOffset(), which stands for NULL. bitCount is 0 before the first word.
-	base            int64
-	bitCount, shift int
+	// extent contains every word that the table had at its last rebuild, with little
+	// excess. packing contains extent. A word is packed as its offset << shift.
+	extent, packing wordRange
+	shift           int
+}
+
+// wordRange is the words whose offset from base, modulo 2^64, is below nullOffset(),
+// which stands for NULL. The zero value is empty.
+type wordRange struct {
+	base     int64
+	bitCount int
 }
 
 func (c *column) reset() {
@@ -42,10 +49,17 @@ func (c *column) reset() {
 	c.values.Reset(c.valueType)
 	clear(c.stringWords)
 	clear(c.datumWords)
-	c.strings, c.internedSize, c.base, c.bitCount = c.strings[:0], 0, 0, 0
+	c.strings, c.internedSize, c.extent = c.strings[:0], 0, wordRange{}
 }
 
-func (c *column) nullOffset() uint64 { return 1<<c.bitCount - 1 }
+func (r wordRange) nullOffset() uint64 { return 1<<r.bitCount - 1 }
+
+// widen returns the range with extraBitCount more bits and the same center.
+func (r wordRange) widen(extraBitCount int) wordRange {
+	wide := wordRange{bitCount: r.bitCount + extraBitCount}
+	wide.base = r.base - int64((wide.nullOffset()-r.nullOffset())/2)
+	return wide
+}
 
 func (c *column) retainsValues() bool {
 	return c.valueType.Class() == types.ClassNumeric || c.valueType.Class() == types.ClassDatum
@@ -154,32 +168,28 @@ func findBounds(words *vector.Vector) (minimum, maximum int64) {
 	return minimum, maximum
 }
 
-// extendRange makes the packed range contain words. It adds at least one bit, on
-// the side of the new words, which bounds the number of rebuilds.
-func (c *column) extendRange(words *vector.Vector) {
-	minimum, maximum := findBounds(words)
-	if minimum > maximum {
-		return
-	}
-	low, high := uint64(minimum-c.base), uint64(maximum-c.base)
-	if low <= high && high < c.nullOffset() {
-		return
-	}
+// updateExtent makes extent contain the stored words and added. If it must grow, it
+// gains at least one bit, which bounds the number of rebuilds.
+func (c *column) updateExtent(added *vector.Vector) {
+	addedMinimum, addedMaximum := findBounds(added)
 	storedMinimum, storedMaximum := findBounds(&c.words)
-	isDescending := storedMinimum <= storedMaximum && minimum < storedMinimum
-	minimum, maximum = min(minimum, storedMinimum), max(maximum, storedMaximum)
+	minimum, maximum := min(addedMinimum, storedMinimum), max(addedMaximum, storedMaximum)
+	low, high := uint64(minimum-c.extent.base), uint64(maximum-c.extent.base)
+	if minimum > maximum || low <= high && high < c.extent.nullOffset() {
+		return
+	}
 	// The span is capped so that adding the offset of NULL cannot overflow.
 	span := min(uint64(maximum-minimum), math.MaxUint64-1)
-	c.base, c.bitCount = minimum, max(bits.Len64(span+1), c.bitCount+1)
-	if isDescending {
-		c.base = maximum - int64(c.nullOffset()-1)
+	c.extent = wordRange{base: minimum, bitCount: max(bits.Len64(span+1), c.extent.bitCount+1)}
+	if storedMinimum <= storedMaximum && addedMinimum < storedMinimum {
+		c.extent.base = maximum - int64(c.extent.nullOffset()-1)
 	}
 }
 
 // pack merges the packed offset of each flat word into packed, or outOfRange if it
 // has none. It returns the bitwise OR of what it merged.
 func (c *column) pack(packed []uint64, words *vector.Vector) (union uint64) {
-	base, nullOffset, shift := c.base, c.nullOffset(), uint(c.shift)&63
+	base, nullOffset, shift := c.packing.base, c.packing.nullOffset(), uint(c.shift)&63
 	nulls := words.Nulls
 	for i, word := range words.Ints[:len(packed)] {
 		offset := uint64(word - base)

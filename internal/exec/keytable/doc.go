@@ -12,7 +12,7 @@
 // The packed key selects one of three indexes:
 //
 //	direct   the packed range is small next to the key count: an array of IDs
-//	hashed   the packed key fits in 63 bits: open addressing, no key comparison
+//	hashed   the packed key and the ID fit in one 64-bit slot: open addressing
 //	wide     otherwise: open addressing on a hash, verified against the words
 //
 // A value outside its range at least doubles that range and rebuilds the index, so

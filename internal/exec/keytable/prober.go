@@ -67,6 +67,8 @@ type Prober struct {
 	readers []columnReader
 	packed  []uint64
 	ids     []uint32
+	// prefetched is the result of hashedIndex.prefetch, which keeps its loads from being eliminated.
+	prefetched uint64
 }
 
 // NewProber returns a prober for one goroutine.
@@ -130,7 +132,7 @@ func (p *Prober) findSingleWords() (isDone bool) {
 		return false
 	}
 	// A word out of range gets the offset of NULL, whose entry must therefore be empty.
-	c := &t.columns[0]
+	c := t.columns[0].packing
 	if c.nullOffset() > math.MaxUint32 || t.direct[c.nullOffset()] != 0 {
 		return false
 	}
@@ -143,19 +145,6 @@ func findDirect(ids []uint32, packed []uint64, direct []uint32) {
 	last := uint64(len(direct) - 1)
 	for row, key := range packed[:len(ids)] {
 		ids[row] = direct[min(key, last)] - 1
-	}
-}
-
-func (p *Prober) findHashed() {
-	t, ids := p.table, p.ids
-	slots, shift, isWide := t.slots, t.getHashShift(), t.isWide
-	for row, key := range p.packed[:len(ids)] {
-		for index := getHomeIndex(key, shift); ; index = (index + 1) & (len(slots) - 1) {
-			if s := slots[index]; s.reference == 0 || s.key == key && (!isWide || p.isEqual(row, s.reference-1)) {
-				ids[row] = s.reference - 1
-				break
-			}
-		}
 	}
 }
 

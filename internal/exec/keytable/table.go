@@ -2,8 +2,6 @@ package keytable
 
 import (
 	"math"
-	"math/bits"
-	"unsafe"
 
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -22,24 +20,19 @@ const (
 	directEntriesPerKey = 16
 )
 
-// slot is an entry of the hashed index.
-type slot struct {
-	key uint64
-	// reference is the ID plus 1, or 0 if the slot is empty.
-	reference uint32
-}
-
 // Table maps keys to IDs 0, 1, 2, ... in the order of their first insertion.
 type Table struct {
 	columns []column
 	count   int
+	// expectedCount is the count before the last Reset, for which a hashed index is sized.
+	expectedCount int
 	// layoutVersion is positive, and changes whenever keys may pack differently.
 	layoutVersion    int
 	isDirect, isWide bool
 	// direct holds a reference for each packed key, and then one entry that stays 0.
+	// A reference is an ID plus 1, or 0 for none.
 	direct []uint32
-	// slots has a power of two length, and is at most half full.
-	slots []slot
+	hashed hashedIndex
 
 	codeCache codeCache
 	inserter  *Prober
@@ -63,7 +56,7 @@ func (t *Table) Reset() {
 		t.columns[i].reset()
 		t.inserter.readers[i].dictionary = nil
 	}
-	t.count = 0
+	t.expectedCount, t.count = t.count, 0
 	clear(t.codeCache.references)
 	t.rebuild(0)
 }
@@ -83,7 +76,7 @@ func (t *Table) ReadKeys(result []*vector.Vector, start, end int) {
 
 // MemorySize estimates the bytes in use, in constant time.
 func (t *Table) MemorySize() int64 {
-	size := int64(4*cap(t.direct) + int(unsafe.Sizeof(slot{}))*cap(t.slots))
+	size := int64(4*cap(t.direct) + 8*cap(t.hashed.slots))
 	for i := range t.columns {
 		size += t.columns[i].words.MemorySize() + t.columns[i].internedSize
 	}
@@ -108,20 +101,18 @@ func (t *Table) Insert(keys []*vector.Vector, rowCount int) []uint32 {
 func (t *Table) insertWords(keys []*vector.Vector, rowCount int) []uint32 {
 	p := t.inserter
 	p.read(keys, rowCount, true)
-	if !p.pack() {
+	if !p.pack() || !t.isDirect && t.count+rowCount > t.hashed.getCapacity() {
 		for i := range t.columns {
-			t.columns[i].extendRange(p.readers[i].words.Values())
+			t.columns[i].updateExtent(p.readers[i].words.Values())
 		}
 		t.rebuild(rowCount)
 		p.pack()
-	} else if !t.isDirect && 2*(t.count+rowCount) > len(t.slots) {
-		t.rebuild(rowCount)
 	}
 	t.newRows = t.newRows[:0]
 	if t.isDirect {
 		t.insertDirect(p.ids, p.packed)
 	} else {
-		t.insertHashed(p.ids, p.packed)
+		t.insertHashed()
 	}
 	if len(t.newRows) > 0 {
 		t.storeNewKeys(keys)
@@ -158,43 +149,29 @@ func (t *Table) insertDirect(ids []uint32, packed []uint64) {
 	}
 }
 
-func (t *Table) insertHashed(ids []uint32, packed []uint64) {
-	slots, shift, isWide := t.slots, t.getHashShift(), t.isWide
-	for row, key := range packed[:len(ids)] {
-		for index := getHomeIndex(key, shift); ; index = (index + 1) & (len(slots) - 1) {
-			s := &slots[index]
-			if s.reference == 0 {
-				s.key, s.reference = key, t.addKey(row)
-			} else if s.key != key || isWide && !t.inserter.isEqual(row, s.reference-1) {
-				continue
-			}
-			ids[row] = s.reference - 1
-			break
-		}
-	}
-}
-
-func (t *Table) getHashShift() uint { return uint(64 - bits.TrailingZeros(uint(len(t.slots)))) }
-
-// getHomeIndex is Fibonacci hashing, which spreads consecutive keys evenly.
-func getHomeIndex(key uint64, shift uint) int { return int(key * 0x9E3779B97F4A7C15 >> (shift & 63)) }
-
 // rebuild selects the index for the current ranges, with capacity for addedCount
 // more keys, and fills it.
 func (t *Table) rebuild(addedCount int) {
 	bitCount := 0
 	for i := range t.columns {
-		t.columns[i].shift = bitCount
-		bitCount += t.columns[i].bitCount
+		bitCount += t.columns[i].extent.bitCount
 	}
-	t.layoutVersion++
-	capacity := t.count + addedCount
-	t.isWide = bitCount > maxPackedBits
-	t.isDirect = !t.isWide && uint64(1)<<bitCount <= uint64(max(minDirectLength, directEntriesPerKey*capacity))
+	capacity, spareBitCount := t.count+addedCount, 0
+	t.isDirect = bitCount < maxPackedBits && 1<<bitCount <= max(minDirectLength, directEntriesPerKey*capacity)
 	if t.isDirect {
 		t.direct = resizeAndClear(t.direct, 1<<bitCount+1)
 	} else {
-		t.slots = resizeAndClear(t.slots, 1<<bits.Len(uint(2*capacity)))
+		t.hashed.reset(max(capacity, t.expectedCount))
+		spareBitCount = t.hashed.getTagBitCount() - bitCount
+	}
+	t.isWide = spareBitCount < 0
+	t.layoutVersion++
+	shift := 0
+	for i := range t.columns {
+		// Spare bits cost nothing in a hashed index, and avoid rebuilds as ranges grow.
+		c := &t.columns[i]
+		c.packing, c.shift = c.extent.widen(max(spareBitCount, 0)/len(t.columns)), shift
+		shift += c.packing.bitCount
 	}
 	packed := make([]uint64, min(t.count, vector.BatchSize))
 	for start := 0; start < t.count; start += len(packed) {
@@ -228,17 +205,12 @@ func (t *Table) packStored(packed []uint64, start int) {
 
 // indexStored indexes distinct keys whose IDs start at start.
 func (t *Table) indexStored(packed []uint64, start int) {
-	slots, shift := t.slots, t.getHashShift()
+	if !t.isDirect {
+		t.inserter.prefetched = t.hashed.prefetch(packed)
+		t.hashed.insertDistinct(packed, uint64(start+1))
+		return
+	}
 	for i, key := range packed {
-		reference := uint32(start + i + 1)
-		if t.isDirect {
-			t.direct[key] = reference
-			continue
-		}
-		index := getHomeIndex(key, shift)
-		for slots[index].reference != 0 {
-			index = (index + 1) & (len(slots) - 1)
-		}
-		slots[index] = slot{key: key, reference: reference}
+		t.direct[key] = uint32(start + i + 1)
 	}
 }
