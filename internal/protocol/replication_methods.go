@@ -1,0 +1,18 @@
+package protocol
+
+import "tessel/internal/transport"
+
+// The streams and methods between replication hosts.
+var (
+	RaftBatches    = transport.NewStream[RaftBatch]("replication.RaftBatches", transport.ClassRaft)
+	PeerHeartbeats = transport.NewStream[PeerHeartbeat]("replication.PeerHeartbeats", transport.ClassControl)
+
+	ConfirmTerms = transport.NewMethod[BarrierRequest, BarrierResponse](
+		"replication.ConfirmTerms", transport.ClassControl)
+	ReportLogPositions = transport.NewMethod[LogPositionsRequest, LogPositionsResponse](
+		"replication.ReportLogPositions", transport.ClassDefault)
+	CheckMerge = transport.NewMethod[MergeCheckRequest, MergeCheckResponse](
+		"replication.CheckMerge", transport.ClassDefault)
+	SendSnapshotChunk = transport.NewMethod[SnapshotChunk, SnapshotChunkResponse](
+		"replication.SendSnapshotChunk", transport.ClassBulk)
+)

@@ -1,0 +1,169 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tessel/internal/protocol"
+)
+
+// applier applies the committed entries of one replica at a time. It runs with the replica's ownership.
+type applier struct {
+	replica *Replica
+	output  *dispatcher
+	// batch.Batch is nil between batches.
+	batch ApplyBatch
+	// truncated is the log's truncated position. The entries after storedTruncatedIndex are still in the engine.
+	truncated            logPosition
+	storedTruncatedIndex uint64
+	// entries are those in the batch, and results the outcomes of their commands.
+	entries []appliedEntry
+	results []Result
+}
+
+type appliedEntry struct {
+	position    logPosition
+	resultCount int
+}
+
+func (a *applier) reset(replica *Replica, output *dispatcher) {
+	a.replica, a.output = replica, output
+	a.truncated, a.storedTruncatedIndex = replica.log.truncated, replica.log.truncated.index
+}
+
+// truncateLogLocked truncates the in-memory log and reports whether it did. The next batch deletes the entries.
+func (a *applier) truncateLogLocked(hasBatch bool) bool {
+	r := a.replica
+	if r.isLeader() && (hasBatch || r.log.sizeBytes >= minTruncationSize || r.timers.proposedIdleIndex != 0) {
+		r.updateRetentionLocked()
+	}
+	index := min(r.truncationIndex, r.appliedIndex)
+	if index <= r.log.truncated.index || !hasBatch && r.log.sizeBytes-r.log.estimateSizeAfter(index) < minTruncationSize {
+		return false
+	}
+	r.log.truncateThrough(index)
+	a.truncated = r.log.truncated
+	return true
+}
+
+// applyEntries applies consecutive commands in one batch, and each admin command in its own.
+func (a *applier) applyEntries(entries []*raftpb.Entry) {
+	if len(entries) == 0 {
+		a.beginBatch()
+	}
+	for _, entry := range entries {
+		position := logPosition{entry.GetTerm(), entry.GetIndex()}
+		command := decodeAdminEntry(entry)
+		if command == nil {
+			a.beginBatch()
+			a.entries = append(a.entries, appliedEntry{position, a.applyCommands(entry)})
+			continue
+		}
+		a.commit(nil)
+		a.beginBatch()
+		a.entries = append(a.entries, appliedEntry{position, 1})
+		if !a.applyAdminCommand(command) {
+			mustSucceed(a.batch.Close(), "discard a batch")
+			a.endBatch()
+			return
+		}
+	}
+	a.commit(nil)
+}
+
+func decodeAdminEntry(entry *raftpb.Entry) *protocol.AdminCommand {
+	var data []byte
+	if entry.GetType() == raftpb.EntryConfChangeV2 {
+		change := &raftpb.ConfChangeV2{}
+		mustSucceed(proto.Unmarshal(entry.Data, change), "decode a membership change")
+		data = change.Context
+	} else if len(entry.Data) > 0 && entry.Data[0] == adminFormat {
+		data = entry.Data[1:]
+	} else {
+		return nil
+	}
+	command := &protocol.AdminCommand{}
+	mustSucceed(command.UnmarshalVT(data), "decode an admin command")
+	return command
+}
+
+func (a *applier) beginBatch() {
+	if r := a.replica; a.batch.Batch == nil {
+		a.batch = ApplyBatch{Batch: r.host.config.Engine.NewIndexedBatch(), Region: r.state.Region, Attributes: r.attributes}
+	}
+}
+
+func (a *applier) endBatch() {
+	clear(a.results)
+	a.batch, a.entries, a.results = ApplyBatch{}, a.entries[:0], a.results[:0]
+}
+
+// applyCommands returns the number of commands in entry.
+func (a *applier) applyCommands(entry *raftpb.Entry) (count int) {
+	if len(entry.Data) == 0 {
+		return 0
+	} else if entry.Data[0] != commandsFormat {
+		panic(fmt.Sprintf("region %d: entry %d has unknown format %d", a.replica.regionID, entry.GetIndex(), entry.Data[0]))
+	}
+	input := decoder{input: entry.Data[1:]}
+	rejection := a.replica.checkServing(protocol.Epoch(input.readUvarint()))
+	minCommitTS := protocol.Timestamp(input.readUvarint())
+	for ; len(input.input) > 0; count++ {
+		command := Command{Index: entry.GetIndex()}
+		if input.readUvarint() != 0 {
+			command.MinCommitTimestamp = minCommitTS
+		}
+		command.Data = input.readBytes()
+		mustSucceed(input.err, "decode a command")
+		result := Result{Err: rejection}
+		if rejection == nil {
+			var err error
+			result.Value, err = a.replica.machine.Apply(&a.batch, command)
+			mustSucceed(err, "apply a command")
+		}
+		a.results = append(a.results, result)
+	}
+	return count
+}
+
+// commit commits the open batch, if there is one, and publishes its effects. publishLocked, if not nil,
+// changes the replica atomically with them.
+func (a *applier) commit(publishLocked func()) {
+	r := a.replica
+	if a.batch.Batch == nil {
+		return
+	}
+	appliedIndex := r.appliedIndex
+	if len(a.entries) > 0 {
+		appliedIndex = a.entries[len(a.entries)-1].position.index
+	}
+	deleteLogEntries(a.batch.Batch, r.regionID, a.storedTruncatedIndex+1, a.truncated.index)
+	a.storedTruncatedIndex = a.truncated.index
+	putRecord(a.batch.Batch, makeRecordKey(r.regionID, appliedStateSuffix), newAppliedState(appliedIndex, a.truncated, a.batch.Attributes))
+
+	r.viewMutex.Lock()
+	commitBatch(a.batch.Batch, pebble.NoSync)
+	r.machine.Publish()
+	r.mutex.Lock()
+	r.appliedIndex, r.attributes = appliedIndex, a.batch.Attributes
+	if publishLocked != nil {
+		publishLocked()
+	}
+	r.viewMutex.Unlock()
+
+	results := a.results
+	for _, entry := range a.entries {
+		r.proposals.completeThrough(r.regionID, entry.position, results[:entry.resultCount])
+		results = results[entry.resultCount:]
+	}
+	r.completeAppliedWaitsLocked()
+	if drift := r.attributes.SizeBytes - r.reportedSize; publishLocked != nil || max(drift, -drift) > r.reportedSize/16 {
+		r.reportedSize = r.attributes.SizeBytes
+		r.host.changes.add(r)
+	}
+	r.mutex.Unlock()
+	a.endBatch()
+}

@@ -1,0 +1,300 @@
+package replication
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+// A barrier at T, which the oracle issued before the barrier began, has three parts:
+//
+//  1. The leader of term t raises max_read_ts to T and takes its last log index, atomically.
+//  2. A quorum confirms that it has seen no term above t. So every later leader is elected after T was
+//     issued, and raises max_read_ts above T before it proposes a commit.
+//  3. The replica applies that index while its term is t and its epoch is unchanged. The unchanged epoch
+//     shows that the quorum was one of the latest configuration.
+//
+// Parts 1 and 2 need no order between them, so the reading replica does both itself in one round trip.
+// With three voters, a follower asks only the leader. Raft is not involved, so an idle region stays idle.
+
+const (
+	// barrierTimeout bounds a barrier. stragglerTimeout replaces it if some of its reads have passed.
+	barrierTimeout   = time.Second
+	stragglerTimeout = 250 * time.Millisecond
+	maxRetryDelay    = 32 * time.Millisecond
+)
+
+// readState is a replica's state for reads.
+type readState struct {
+	// maxReadTS never falls. On a leader with isFloorValid, it is at least the T of every barrier that
+	// any replica of the region's keys has passed or will pass without the entries that follow.
+	maxReadTS                      protocol.Timestamp
+	isFloorValid, isFloorRequested bool
+	floorGeneration                uint64
+	// safeTS is the highest T whose barrier this replica has passed.
+	safeTS protocol.Timestamp
+	// waits are confirmed barriers whose index is not applied yet.
+	waits []*barrierWait
+}
+
+// The values of barrierWait.outcome.
+const (
+	waitPending int32 = iota
+	waitPassed
+	waitFailed
+)
+
+// barrierRound is one attempt for a set of reads.
+type barrierRound struct {
+	readTS       protocol.Timestamp
+	pendingCount atomic.Int64
+	done         signal
+	// probes is used only while the round starts.
+	probes []peerProbes
+}
+
+type peerProbes struct {
+	peer   *peer
+	probes []barrierProbe
+}
+
+// barrierWait is one read's part of a round. The replica's mutex guards its changing fields.
+type barrierWait struct {
+	round   *barrierRound
+	replica *Replica
+	epoch   protocol.Epoch
+	term    uint64
+	// index is 0 until the leader has answered.
+	index uint64
+	// confirmations has a bit for each position in replica.members.
+	confirmations   uint16
+	unansweredCount int8
+	isConfirmed     bool
+	outcome         atomic.Int32
+}
+
+// Read is a read of one replica at one epoch.
+type Read struct {
+	Replica *Replica
+	// Region is the descriptor that the read expects.
+	Region *protocol.RegionDescriptor
+	// Err is a *RejectionError once PassBarrier or Capture has rejected the read. Both skip such reads.
+	Err error
+	// Attributes and AppliedIndex are set by Capture.
+	Attributes   Attributes
+	AppliedIndex uint64
+}
+
+// NewReads returns a read of each replica at its current epoch.
+func NewReads(replicas []*Replica) []Read {
+	reads := make([]Read, len(replicas))
+	for i, replica := range replicas {
+		reads[i] = Read{Replica: replica, Region: replica.Region()}
+	}
+	return reads
+}
+
+// BarrierOptions modifies PassBarrier.
+type BarrierOptions struct {
+	// IgnoreSafeTimestamp asks the leaders even if a replica has passed a barrier at readTS before.
+	IgnoreSafeTimestamp bool
+}
+
+// PassBarrier waits until each replica may serve reads at readTS, which the oracle must have issued.
+// It sets Err on the reads that did not pass within a bounded time.
+func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads []Read, options BarrierOptions) {
+	var pending []*Read
+	hasPassed := false
+	for i := range reads {
+		if read := &reads[i]; read.Err != nil {
+			continue
+		} else if !options.IgnoreSafeTimestamp && read.Replica.isSafeAt(readTS, read.Region) {
+			hasPassed = true
+		} else {
+			pending = append(pending, read)
+		}
+	}
+	start := time.Now()
+	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
+		round, waits := startBarrierRound(readTS, pending, false)
+		isExpired := func() bool {
+			hasPassed = hasPassed || hasPassedWait(waits)
+			elapsed := time.Since(start)
+			return elapsed >= barrierTimeout || hasPassed && elapsed >= stragglerTimeout || ctx.Err() != nil
+		}
+		for !round.wait(ctx, stragglerTimeout/2) && !isExpired() {
+		}
+		remaining := pending[:0]
+		for i, read := range pending {
+			if read.Err == nil && waits[i].outcome.Load() != waitPassed {
+				remaining = append(remaining, read)
+			}
+		}
+		if pending = remaining; len(pending) == 0 || isExpired() {
+			break
+		}
+		time.Sleep(retryDelay)
+	}
+	for _, read := range pending {
+		read.Err = newUnavailableError(read.Replica.regionID, "read barrier timed out: no leader, no quorum or a lagging replica")
+	}
+}
+
+func hasPassedWait(waits []barrierWait) bool {
+	for i := range waits {
+		if waits[i].outcome.Load() == waitPassed {
+			return true
+		}
+	}
+	return false
+}
+
+// ConfirmLeadership returns the term in which this node leads the region, confirmed by a quorum after
+// the call began. The replica has then applied all commands of earlier terms and all acknowledged ones.
+func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID) (term uint64, err error) {
+	r := h.GetReplica(regionID)
+	if r == nil {
+		return 0, newNotFoundError(regionID)
+	}
+	for start := time.Now(); time.Since(start) < barrierTimeout && ctx.Err() == nil; time.Sleep(maxRetryDelay / 8) {
+		read := &Read{Replica: r, Region: r.Region()}
+		round, waits := startBarrierRound(0, []*Read{read}, true)
+		if read.Err != nil && read.Region == r.Region() {
+			return 0, read.Err
+		} else if round.wait(ctx, barrierTimeout) && waits[0].outcome.Load() == waitPassed {
+			return waits[0].term, nil
+		}
+	}
+	return 0, newUnavailableError(regionID, "no quorum confirmed the leadership")
+}
+
+// isSafeAt checks the epoch too, because safeTS of a narrower region says nothing about a wider one.
+func (r *Replica) isSafeAt(readTS protocol.Timestamp, region *protocol.RegionDescriptor) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return readTS <= r.reads.safeTS && region.Epoch == r.state.Region.Epoch
+}
+
+// startBarrierRound sets Err on the reads that no further round can help. With isLeaderCheck, it
+// requires local leadership, and waits only for the start of the term.
+func startBarrierRound(readTS protocol.Timestamp, reads []*Read, isLeaderCheck bool) (*barrierRound, []barrierWait) {
+	round := &barrierRound{readTS: readTS, done: newSignal()}
+	round.pendingCount.Store(int64(len(reads)))
+	waits := make([]barrierWait, len(reads))
+	for i, read := range reads {
+		r, w := read.Replica, &waits[i]
+		w.round, w.replica, w.epoch = round, r, protocol.Epoch(read.Region.Epoch)
+		r.mutex.Lock()
+		read.Err = r.checkServing(w.epoch)
+		if read.Err == nil && isLeaderCheck && !r.isLeader() && !r.election.isDesignated {
+			read.Err = newNotLeaderError(r.regionID)
+		}
+		if read.Err == nil {
+			r.startWaitLocked(w, isLeaderCheck)
+		} else {
+			w.finish(waitFailed)
+		}
+		r.mutex.Unlock()
+	}
+	for _, group := range round.probes {
+		group.peer.barriers.push(group.probes...)
+	}
+	round.probes = nil
+	return round, waits
+}
+
+// wait reports whether all waits of the round have an outcome.
+func (b *barrierRound) wait(ctx context.Context, timeout time.Duration) bool {
+	if b.pendingCount.Load() > 0 {
+		timer := time.NewTimer(timeout)
+		defer timer.Stop()
+		select {
+		case <-b.done:
+		case <-timer.C:
+		case <-ctx.Done():
+		}
+	}
+	return b.pendingCount.Load() == 0
+}
+
+func (b *barrierRound) addProbe(w *barrierWait, position int, m *member) {
+	i := slices.IndexFunc(b.probes, func(group peerProbes) bool { return group.peer == m.peer })
+	if i < 0 {
+		i, b.probes = len(b.probes), append(b.probes, peerProbes{peer: m.peer})
+	}
+	b.probes[i].probes = append(b.probes[i].probes, barrierProbe{w, m.replicaID, position})
+	w.unansweredCount++
+}
+
+func (r *Replica) startWaitLocked(w *barrierWait, isLeaderCheck bool) {
+	leader := r.leader
+	if r.recovery != nil || leader == nil || !leader.peer.isLive() || r.findMember(leader.replicaID) == nil {
+		r.election.isUrgent = true
+		w.finish(waitFailed)
+		return
+	}
+	w.term = r.term
+	if isLeaderCheck {
+		w.index = r.termStartIndex
+	} else if r.isLeader() {
+		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS)
+	}
+	isLeaderEnough := isQuorum(r.members, func(_ int, m *member) bool { return m.peer == nil || m == leader })
+	for position, m := range r.members {
+		if m.peer == nil {
+			w.confirmations |= 1 << position
+		} else if m == leader || !isLeaderEnough && m.isVoter() && m.peer.isLive() {
+			w.round.addProbe(w, position, m)
+		}
+	}
+	r.advanceWaitLocked(w)
+}
+
+// raiseMaxReadTimestampLocked returns the last log index, which covers the commits that are in flight.
+func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp) uint64 {
+	r.reads.maxReadTS = max(r.reads.maxReadTS, readTS)
+	return r.log.lastIndex
+}
+
+// advanceWaitLocked finishes w if its outcome is known, and queues it once it needs only the applied index.
+func (r *Replica) advanceWaitLocked(w *barrierWait) {
+	hasQuorum := w.isConfirmed ||
+		w.index != 0 && isQuorum(r.members, func(position int, _ *member) bool { return w.confirmations>>position&1 != 0 })
+	switch {
+	case w.term != r.term || w.epoch != r.getEpoch() || r.isStopped || r.state.IsFrozen, !hasQuorum && w.unansweredCount == 0:
+		w.finish(waitFailed)
+	case hasQuorum && w.index <= r.appliedIndex:
+		r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)
+		w.finish(waitPassed)
+	case hasQuorum && !w.isConfirmed:
+		if w.isConfirmed = true; len(r.reads.waits) < maxBarrierBatchSize {
+			r.reads.waits = append(r.reads.waits, w)
+		} else {
+			w.finish(waitFailed)
+		}
+	}
+}
+
+// completeAppliedWaitsLocked is called after each applied batch.
+func (r *Replica) completeAppliedWaitsLocked() {
+	r.reads.waits = slices.DeleteFunc(r.reads.waits, func(w *barrierWait) bool {
+		r.advanceWaitLocked(w)
+		return w.outcome.Load() != waitPending
+	})
+}
+
+func (s *readState) failWaits() {
+	for _, w := range s.waits {
+		w.finish(waitFailed)
+	}
+	s.waits = nil
+}
+
+func (w *barrierWait) finish(outcome int32) {
+	if w.outcome.CompareAndSwap(waitPending, outcome) && w.round.pendingCount.Add(-1) == 0 {
+		w.round.done.notify()
+	}
+}

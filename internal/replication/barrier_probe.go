@@ -1,0 +1,100 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// maxBarrierCalls is the number of ConfirmTerms calls in flight to one peer.
+	maxBarrierCalls     = 2
+	maxBarrierBatchSize = 8192
+)
+
+// The answers of protocol.BarrierResponse that are not log indexes. Log indexes start at initialIndex.
+const (
+	answerRefused uint64 = iota
+	answerConfirmed
+)
+
+// barrierProbe asks one member about the term of one wait. It is sent after it is queued, so a barrier
+// never shares an answer that was requested before it began.
+type barrierProbe struct {
+	wait      *barrierWait
+	replicaID uint64
+	// position is the member's index in the descriptor at the wait's epoch.
+	position int
+}
+
+func (p *peer) confirmTerms(probes []barrierProbe) {
+	probes = slices.DeleteFunc(probes, func(probe barrierProbe) bool { return probe.wait.outcome.Load() != waitPending })
+	count := len(probes)
+	if count == 0 {
+		return
+	}
+	columns := make([]uint64, 4*count)
+	request := &protocol.BarrierRequest{
+		ToNodeId:  uint64(p.nodeID),
+		RegionIds: columns[:count], ReplicaIds: columns[count : 2*count],
+		Terms: columns[2*count : 3*count], ReadTimestamps: columns[3*count:],
+	}
+	for i, probe := range probes {
+		request.RegionIds[i], request.ReplicaIds[i] = uint64(probe.wait.replica.regionID), probe.replicaID
+		request.Terms[i], request.ReadTimestamps[i] = probe.wait.term, uint64(probe.wait.round.readTS)
+	}
+	answers := make([]uint64, count)
+	if p.isLive() {
+		ctx, cancel := context.WithTimeout(p.host.ctx, barrierTimeout)
+		response, _ := protocol.ConfirmTerms.Call(ctx, p.host.config.Client, p.getAddress(), request)
+		cancel()
+		copy(answers, response.GetAnswers()) // A failed call refuses all probes.
+	}
+	for i, probe := range probes {
+		if probe.wait.outcome.Load() == waitPending {
+			probe.wait.replica.handleAnswer(probe, answers[i])
+		}
+	}
+}
+
+func (r *Replica) handleAnswer(probe barrierProbe, answer uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	w := probe.wait
+	w.unansweredCount--
+	if answer != answerRefused {
+		w.confirmations |= 1 << probe.position
+	}
+	if answer > answerConfirmed {
+		w.index = answer
+	}
+	r.advanceWaitLocked(w)
+}
+
+func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRequest) (*protocol.BarrierResponse, error) {
+	count := len(request.RegionIds)
+	if len(request.ReplicaIds) != count || len(request.Terms) != count || len(request.ReadTimestamps) != count {
+		return nil, errors.New("lists of a barrier request differ in length")
+	}
+	answers := make([]uint64, count)
+	for i, regionID := range request.RegionIds {
+		if r := h.GetReplica(protocol.RegionID(regionID)); r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
+			answers[i] = r.answerProbe(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]))
+		}
+	}
+	return &protocol.BarrierResponse{Answers: answers}, nil
+}
+
+func (r *Replica) answerProbe(term uint64, readTS protocol.Timestamp) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.isStopped || r.recovery != nil || r.term > term:
+		return answerRefused
+	case r.isLeader() && r.term == term:
+		return r.raiseMaxReadTimestampLocked(readTS)
+	}
+	return answerConfirmed
+}

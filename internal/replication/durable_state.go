@@ -1,0 +1,215 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// formatVersion is the version of all keys and values below hostPrefix.
+const formatVersion = 1
+
+// The second byte of a key below hostPrefix.
+const (
+	hostStateTag byte = 'h'
+	ingestionTag byte = 'i'
+	replicaTag   byte = 'r' // Followed by the region ID and a record suffix.
+	tombstoneTag byte = 't' // Followed by the region ID. The value is the lowest allowed replica ID.
+)
+
+// The suffixes of a replica's records, in key order.
+const (
+	appliedStateSuffix byte = 'a'
+	regionStateSuffix  byte = 'd'
+	voteStateSuffix    byte = 'h'
+	logEntrySuffix     byte = 'l' // Followed by the log index.
+)
+
+const (
+	regionKeyLength = 10
+	logKeyLength    = regionKeyLength + 9
+)
+
+// A new region starts with a truncated log, so that a replica added later begins with a snapshot.
+const (
+	initialIndex = 10
+	initialTerm  = 5
+)
+
+// maxPointDeletions is the key count above which a span is cleared by a range deletion. Each range
+// deletion slows all reads of the memtable that holds it.
+const maxPointDeletions = 2048
+
+func appendRegionKey(buffer []byte, tag byte, regionID protocol.RegionID) []byte {
+	return binary.BigEndian.AppendUint64(append(buffer, hostPrefix, tag), uint64(regionID))
+}
+
+func makeRecordKey(regionID protocol.RegionID, suffix byte) []byte {
+	return append(appendRegionKey(make([]byte, 0, regionKeyLength+1), replicaTag, regionID), suffix)
+}
+
+func appendLogKey(buffer []byte, regionID protocol.RegionID, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(appendRegionKey(buffer, replicaTag, regionID), logEntrySuffix), index)
+}
+
+// mustSucceed stops the process after a failure of the engine or the state machine. A replica cannot
+// skip a committed entry or a log write, and its peers take over.
+func mustSucceed(err error, action string) {
+	if err != nil {
+		panic(fmt.Sprintf("replication: %s: %v", action, err))
+	}
+}
+
+type record interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+	UnmarshalVT([]byte) error
+}
+
+func putRecord(batch *pebble.Batch, key []byte, value record) {
+	operation := batch.SetDeferred(len(key), value.SizeVT())
+	copy(operation.Key, key)
+	_, err := value.MarshalToSizedBufferVT(operation.Value)
+	mustSucceed(errors.Join(err, operation.Finish()), "write a record")
+}
+
+// getRecord leaves value unchanged if key is absent.
+func getRecord(engine *Engine, key []byte, value record) error {
+	encoded, closer, err := engine.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(value.UnmarshalVT(encoded), closer.Close())
+}
+
+func deleteLogEntries(batch *pebble.Batch, regionID protocol.RegionID, firstIndex, lastIndex uint64) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		operation := batch.DeleteDeferred(logKeyLength)
+		appendLogKey(operation.Key[:0], regionID, index)
+		mustSucceed(operation.Finish(), "delete a log entry")
+	}
+}
+
+func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) {
+	mustSucceed(errors.Join(batch.Commit(options), batch.Close()), "commit a batch")
+}
+
+// scanSpan visits the keys of an engine span in order, until visit returns an error.
+func scanSpan(reader pebble.Reader, span keys.Span, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+var errTooManyKeys = errors.New("too many keys for point deletions")
+
+// clearSpan adds to batch the deletion of all keys that reader holds in an engine span.
+func clearSpan(reader pebble.Reader, batch *pebble.Batch, span keys.Span) {
+	keyCount := 0
+	err := scanSpan(reader, span, func(key, _ []byte) error {
+		if keyCount++; keyCount > maxPointDeletions {
+			return errTooManyKeys
+		}
+		return batch.Delete(key, nil)
+	})
+	if errors.Is(err, errTooManyKeys) {
+		err = batch.DeleteRange(span.Start, span.End, nil)
+	}
+	mustSucceed(err, "clear a span")
+}
+
+// storedReplica is everything that the engine holds about a replica, except its data.
+type storedReplica struct {
+	state   *protocol.RegionState
+	applied *protocol.AppliedState
+	vote    *protocol.VoteState
+	log     raftLog
+}
+
+// newStoredReplica returns a replica whose log is empty and ends at applied's truncated position.
+func newStoredReplica(state *protocol.RegionState, applied *protocol.AppliedState, vote *protocol.VoteState) *storedReplica {
+	return &storedReplica{state: state, applied: applied, vote: vote, log: newRaftLog(applied)}
+}
+
+func newAppliedState(appliedIndex uint64, truncated logPosition, attributes Attributes) *protocol.AppliedState {
+	return &protocol.AppliedState{
+		AppliedIndex:   appliedIndex,
+		TruncatedIndex: truncated.index,
+		TruncatedTerm:  truncated.term,
+		GcSafePoint:    uint64(attributes.GCSafePoint),
+		OutcomeHorizon: uint64(attributes.OutcomeHorizon),
+		SizeBytes:      attributes.SizeBytes,
+	}
+}
+
+func newInitialReplica(region *protocol.RegionDescriptor, attributes Attributes, vote *protocol.VoteState) *storedReplica {
+	applied := newAppliedState(initialIndex, logPosition{initialTerm, initialIndex}, attributes)
+	return newStoredReplica(&protocol.RegionState{Region: region}, applied, vote)
+}
+
+func (s *storedReplica) writeTo(batch *pebble.Batch) {
+	regionID := s.state.Region.ID()
+	putRecord(batch, makeRecordKey(regionID, appliedStateSuffix), s.applied)
+	putRecord(batch, makeRecordKey(regionID, regionStateSuffix), s.state)
+	putRecord(batch, makeRecordKey(regionID, voteStateSuffix), s.vote)
+}
+
+// readStoredReplicas reads all replicas in one pass.
+func readStoredReplicas(engine *Engine) ([]*storedReplica, error) {
+	var replicas []*storedReplica
+	err := scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, replicaTag}), func(key, value []byte) error {
+		suffix := key[regionKeyLength]
+		if suffix == appliedStateSuffix {
+			applied := new(protocol.AppliedState)
+			err := applied.UnmarshalVT(value)
+			replicas = append(replicas, newStoredReplica(new(protocol.RegionState), applied, new(protocol.VoteState)))
+			return err
+		}
+		if len(replicas) == 0 {
+			return fmt.Errorf("record %x belongs to no replica", key)
+		}
+		replica := replicas[len(replicas)-1]
+		switch suffix {
+		case regionStateSuffix:
+			return replica.state.UnmarshalVT(value)
+		case voteStateSuffix:
+			return replica.vote.UnmarshalVT(value)
+		}
+		index := binary.BigEndian.Uint64(key[regionKeyLength+1:])
+		if index != replica.log.lastIndex+1 {
+			return fmt.Errorf("log entry %x follows index %d", key, replica.log.lastIndex)
+		}
+		replica.log.extend(binary.BigEndian.Uint64(value), len(value))
+		return nil
+	})
+	return replicas, err
+}
+
+func putTombstone(batch *pebble.Batch, regionID protocol.RegionID, minReplicaID protocol.ReplicaID) {
+	value := binary.BigEndian.AppendUint64(nil, uint64(minReplicaID))
+	mustSucceed(batch.Set(appendRegionKey(nil, tombstoneTag, regionID), value, nil), "write a tombstone")
+}
+
+func readTombstones(engine *Engine) (map[protocol.RegionID]protocol.ReplicaID, error) {
+	tombstones := make(map[protocol.RegionID]protocol.ReplicaID)
+	err := scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, tombstoneTag}), func(key, value []byte) error {
+		tombstones[protocol.RegionID(binary.BigEndian.Uint64(key[2:]))] = protocol.ReplicaID(binary.BigEndian.Uint64(value))
+		return nil
+	})
+	return tombstones, err
+}

@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"context"
+	"time"
+)
+
+const floorTimeout = 2 * time.Second
+
+// floorRequest asks to raise a leader's max_read_ts to an oracle timestamp. Earlier leaders, and the
+// regions that this one was split from or merged with, served reads that it does not know of; all their
+// timestamps were issued before the request.
+type floorRequest struct {
+	replica    *Replica
+	generation uint64
+}
+
+// ensureFloorLocked reports whether maxReadTS is valid. If not, the replica is scheduled when it may be.
+func (r *Replica) ensureFloorLocked() bool {
+	if !r.reads.isFloorValid && !r.reads.isFloorRequested {
+		r.reads.isFloorRequested = true
+		r.host.floors.push(floorRequest{r, r.reads.floorGeneration})
+	}
+	return r.reads.isFloorValid
+}
+
+// invalidateFloor is called when the term or the epoch changes.
+func (s *readState) invalidateFloor() {
+	s.isFloorValid = false
+	s.floorGeneration++
+}
+
+// runFloorRefresher serves all waiting replicas with one oracle timestamp.
+func (h *Host) runFloorRefresher() {
+	output := dispatcher{host: h}
+	for h.floors.nonEmpty.wait(h.ctx) {
+		requests := h.floors.takeAll()
+		if len(requests) == 0 {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(h.ctx, floorTimeout)
+		floor, err := h.config.GetTimestamp(ctx)
+		cancel()
+		for _, request := range requests {
+			r := request.replica
+			r.mutex.Lock()
+			r.reads.isFloorRequested = false
+			if err == nil && request.generation == r.reads.floorGeneration {
+				r.reads.maxReadTS, r.reads.isFloorValid = max(r.reads.maxReadTS, floor), true
+			}
+			r.mutex.Unlock()
+			// After an error, the replica's next tick repeats the request.
+			if err == nil {
+				output.schedule(r)
+			}
+		}
+		output.flush()
+	}
+}

@@ -1,0 +1,215 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	defaultSnapshotRate = 64 << 20
+	defaultMaxLogSize   = 64 << 20
+)
+
+var errClosed = errors.New("replication host is closed")
+
+// Host runs the replicas of one node.
+type Host struct {
+	config  Config
+	metrics *metrics
+	// incarnation increases at every start.
+	incarnation uint64
+	// clock is the current tick.
+	clock atomic.Int64
+	// replicaCount counts the handles that were ever created.
+	replicaCount atomic.Uint64
+
+	index     replicaIndex
+	peers     peerTable
+	scheduler scheduler
+	logWriter logWriter
+	awake     workQueue[*Replica]
+	floors    workQueue[floorRequest]
+	changes   changeFeed
+	sender    snapshotSender
+	receiver  snapshotReceiver
+	// lifecycle is held to create or destroy a replica other than by a split or a merge.
+	lifecycle semaphore
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// tasksMutex orders additions to tasks before the cancellation of ctx.
+	tasksMutex sync.RWMutex
+	tasks      sync.WaitGroup
+}
+
+// Open loads the replicas in config.Engine, registers the handlers on config.Server and starts the workers.
+func Open(config Config) (*Host, error) {
+	config.WorkerCount = cmp.Or(config.WorkerCount, min(max(runtime.GOMAXPROCS(0), 2), 16))
+	config.SnapshotRate = cmp.Or(config.SnapshotRate, defaultSnapshotRate)
+	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
+	h := &Host{config: config, lifecycle: newSemaphore()}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.metrics = newMetrics(config.Registerer)
+	h.clock.Store(1)
+	h.scheduler.initialize()
+	h.logWriter.initialize(h)
+	h.floors.initialize()
+	h.changes.initialize()
+	h.sender.initialize(h)
+	if err := h.loadReplicas(); err != nil {
+		h.cancel()
+		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
+	}
+
+	protocol.RaftBatches.Handle(config.Server, h.handleRaftBatch)
+	protocol.PeerHeartbeats.Handle(config.Server, h.handleHeartbeat)
+	protocol.ConfirmTerms.Handle(config.Server, guardHandler(h, h.handleConfirmTerms))
+	protocol.ReportLogPositions.Handle(config.Server, guardHandler(h, h.handleReportLogPositions))
+	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
+	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
+	for range config.WorkerCount {
+		h.startTask(h.runWorker)
+	}
+	h.startTask(h.logWriter.run)
+	h.startTask(h.runTicker)
+	h.startTask(h.runFloorRefresher)
+	return h, nil
+}
+
+func (h *Host) loadReplicas() error {
+	engine := h.config.Engine
+	state := &protocol.HostState{}
+	if err := getRecord(engine, []byte{hostPrefix, hostStateTag}, state); err != nil {
+		return err
+	} else if state.Incarnation > 0 && state.FormatVersion != formatVersion {
+		return fmt.Errorf("engine has format version %d, expected %d", state.FormatVersion, formatVersion)
+	} else if state.Incarnation > 0 && protocol.NodeID(state.NodeId) != h.config.NodeID {
+		return fmt.Errorf("engine belongs to node %d", state.NodeId)
+	}
+	h.incarnation = state.Incarnation + 1
+	batch := engine.NewBatch()
+	h.putHostState(batch, state.SuspectedNodeIds)
+	commitBatch(batch, pebble.Sync)
+	h.peers.initialize(h, state.SuspectedNodeIds)
+
+	if err := h.receiver.initialize(h); err != nil {
+		return err
+	}
+	tombstones, err := readTombstones(engine)
+	if err != nil {
+		return err
+	}
+	h.index.initialize(tombstones)
+	storedReplicas, err := readStoredReplicas(engine)
+	if err != nil {
+		return err
+	}
+	for _, stored := range storedReplicas {
+		machine, err := h.config.StateMachine.Load(stored.state.Region)
+		if err != nil {
+			return err
+		}
+		replica := h.newReplica(stored, machine)
+		replica.recovery = new(recovery)
+		h.index.update(func() { h.index.addLocked(replica) })
+		replica.start()
+	}
+	return nil
+}
+
+func (h *Host) putHostState(batch *pebble.Batch, suspectedNodeIDs []uint64) {
+	putRecord(batch, []byte{hostPrefix, hostStateTag}, &protocol.HostState{
+		FormatVersion:    formatVersion,
+		NodeId:           uint64(h.config.NodeID),
+		Incarnation:      h.incarnation,
+		SuspectedNodeIds: suspectedNodeIDs,
+	})
+}
+
+// Close stops the host and fails the requests in flight. The caller closes the engine afterwards.
+func (h *Host) Close() {
+	h.tasksMutex.Lock()
+	h.cancel()
+	h.tasksMutex.Unlock()
+	h.scheduler.close()
+	h.tasks.Wait()
+	h.receiver.expireSessions(neverTick)
+	for _, replica := range h.index.listReplicas() {
+		replica.stop()
+	}
+}
+
+// Bootstrap creates this node's replica of a cluster's first region. Every initial voter calls it with
+// the same descriptor. It does nothing if the node holds or has held the region.
+func (h *Host) Bootstrap(region *protocol.RegionDescriptor) error {
+	self := region.FindReplica(h.config.NodeID)
+	if self == nil {
+		return fmt.Errorf("region %d has no replica on node %d", region.ID(), h.config.NodeID)
+	}
+	if err := h.lifecycle.acquire(h.ctx); err != nil {
+		return errClosed
+	}
+	defer h.lifecycle.release()
+	if len(h.FindReplicas(region.Span())) > 0 || h.index.getMinReplicaID(region.ID()) > 0 {
+		return nil
+	}
+	machine, err := h.config.StateMachine.Load(region)
+	if err != nil {
+		return err
+	}
+	stored := newInitialReplica(region, Attributes{}, &protocol.VoteState{ReplicaId: self.ReplicaId, Term: initialTerm})
+	batch := h.config.Engine.NewBatch()
+	stored.writeTo(batch)
+	commitBatch(batch, pebble.Sync)
+	replica := h.newReplica(stored, machine)
+	h.index.update(func() { h.index.addLocked(replica) })
+	replica.start()
+	return nil
+}
+
+// beginTask makes Close wait for a call of h.tasks.Done. It returns false if the host is closed.
+func (h *Host) beginTask() bool {
+	h.tasksMutex.RLock()
+	defer h.tasksMutex.RUnlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	h.tasks.Add(1)
+	return true
+}
+
+// startTask runs task on a new goroutine, unless the host is closed.
+func (h *Host) startTask(task func()) {
+	if h.beginTask() {
+		go func() {
+			defer h.tasks.Done()
+			task()
+		}()
+	}
+}
+
+// guardHandler runs handle as a task of the host. It refuses requests for another node, which arrive
+// after a node with an empty disk has taken over that node's address.
+func guardHandler[Request interface{ GetToNodeId() uint64 }, Response any](
+	h *Host, handle func(context.Context, Request) (*Response, error),
+) func(context.Context, Request) (*Response, error) {
+	return func(ctx context.Context, request Request) (*Response, error) {
+		if protocol.NodeID(request.GetToNodeId()) != h.config.NodeID {
+			return nil, fmt.Errorf("request for node %d reached node %d", request.GetToNodeId(), h.config.NodeID)
+		}
+		if !h.beginTask() {
+			return nil, errClosed
+		}
+		defer h.tasks.Done()
+		return handle(ctx, request)
+	}
+}

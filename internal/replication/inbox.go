@@ -1,0 +1,140 @@
+package replication
+
+import (
+	"sync"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// maxInboxLength bounds the messages that wait for one replica. Raft repeats those that are dropped.
+const maxInboxLength = 4096
+
+// inbox holds a replica's input. Its mutex is held only briefly, so network readers do not wait for Raft.
+type inbox struct {
+	mutex     sync.Mutex
+	envelopes []envelope
+	// completionCount is the number of log writes that have completed.
+	completionCount int
+	isClosed        bool
+}
+
+// pushEnvelope returns false if the replica is stopped.
+func (b *inbox) pushEnvelope(e envelope) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isClosed && len(b.envelopes) < maxInboxLength {
+		b.envelopes = append(b.envelopes, e)
+	}
+	return !b.isClosed
+}
+
+func (b *inbox) pushLogCompletion(responses []*raftpb.Message) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.completionCount++
+	for _, response := range responses {
+		b.envelopes = append(b.envelopes, envelope{message: response})
+	}
+}
+
+// take appends the envelopes to buffer.
+func (b *inbox) take(buffer []envelope) (envelopes []envelope, completionCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	envelopes, completionCount = append(buffer, b.envelopes...), b.completionCount
+	clear(b.envelopes)
+	if b.envelopes, b.completionCount = b.envelopes[:0], 0; cap(b.envelopes) > 16 {
+		b.envelopes = nil
+	}
+	return envelopes, completionCount
+}
+
+func (b *inbox) close() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.envelopes, b.isClosed = nil, true
+}
+
+// stepLocalLocked passes a message to Raft. Raft's errors concern messages from unknown or removed
+// replicas, which are dropped.
+func (r *Replica) stepLocalLocked(message *raftpb.Message) { _ = r.raft.Step(message) }
+
+// stepLocked handles one envelope of the inbox.
+func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
+	if e.peer == nil {
+		r.stepLocalLocked(e.message)
+		return
+	}
+	if e.kind == replicaRemoved || e.kind == regionMerged {
+		r.startRemovalLocked(e.kind == regionMerged)
+		return
+	}
+	sender := r.identifySenderLocked(e, output)
+	if sender == nil || r.recovery != nil {
+		return
+	}
+	switch e.kind {
+	case replicaMissing:
+		r.handleMissingReplicaLocked(sender)
+	case leaderInquiry:
+		r.requestHeartbeatLocked(sender)
+	case raftMessage:
+		sender.missingSince = 0
+		if r.acceptMessageLocked(e, sender) {
+			r.stepLocalLocked(e.message)
+		}
+	}
+}
+
+// identifySenderLocked returns nil if the sender is not a member and this replica's descriptor is not the older one.
+func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member {
+	from := e.message.GetFrom()
+	if sender := r.findMember(from); sender != nil {
+		return sender
+	} else if e.kind == replicaMissing {
+		return nil
+	} else if e.epoch < r.getEpoch() {
+		// The sender is in its own, older descriptor, and replica IDs are never reused.
+		notice := newNotice(replicaRemoved, e)
+		output.send(&notice)
+		return nil
+	}
+	if r.outsider = r.findSender(from); r.outsider == nil {
+		r.outsider = &member{replicaID: from, nodeID: e.peer.nodeID, peer: e.peer}
+	}
+	return r.outsider
+}
+
+// acceptMessageLocked updates the timers for a Raft message, and reports whether Raft should get it.
+func (r *Replica) acceptMessageLocked(e *envelope, sender *member) bool {
+	message := e.message
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if message.GetTerm() < r.term {
+			return true
+		}
+		r.wakeLocked()
+		r.timers.lastContact = r.host.getTick()
+		r.truncationIndex = e.truncationIndex
+		if message.GetType() == raftpb.MsgApp {
+			return true
+		} else if r.detectLostEntriesLocked(message) {
+			return false
+		}
+		r.timers.isIdle = e.idleIndex == r.log.lastIndex && e.idleIndex == message.GetCommit()
+	case raftpb.MsgHeartbeatResp:
+		if sender.idleIndex = e.idleIndex; e.idleIndex == 0 {
+			r.wakeLocked()
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return r.acceptVoteRequestLocked(message, sender)
+	case raftpb.MsgTimeoutNow:
+		return r.acceptTimeoutNowLocked(message)
+	case raftpb.MsgTransferLeader:
+		if r.isLeader() {
+			r.transferLeaderLocked(sender)
+		}
+		return false
+	}
+	return true
+}

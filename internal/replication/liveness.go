@@ -1,0 +1,152 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	peerHeartbeatTicks = 2
+	// suspicionTicks is the silence after which a peer is suspected, on a node that is not overloaded.
+	suspicionTicks = 6
+	// maxGraceTicks bounds the time that is added to suspicionTicks on an overloaded node.
+	maxGraceTicks = 24
+	// diskProbeTicks is the interval of the synced write that detects a stalled disk.
+	diskProbeTicks = 5
+	// diskStallTicks is the duration of a sync after which the node tells its peers to replace it.
+	diskStallTicks = 20
+	// replyTicks is how long a node sends heartbeats to a peer that asked for them.
+	replyTicks = 50
+)
+
+// liveness is the failure detector of one peer. A peer is live if heartbeats flow in both directions
+// and its disk completes syncs. Liveness affects only progress, never safety.
+type liveness struct {
+	// isSuspected is written by the ticker.
+	isSuspected atomic.Bool
+	// wasDownAtStart means that the peer was suspected before this node's restart, and is silent since.
+	wasDownAtStart atomic.Bool
+
+	mutex sync.Mutex
+	// silentTicks counts the ticks in which a heartbeat was expected, since the last one.
+	silentTicks tick
+	// replyDeadline is the tick until which the peer expects heartbeats.
+	replyDeadline tick
+	incarnation   uint64
+	hasRestarted  bool
+	isUnusable    bool
+}
+
+func (l *liveness) markDownAtStart() {
+	l.silentTicks = suspicionTicks + maxGraceTicks
+	l.isSuspected.Store(true)
+	l.wasDownAtStart.Store(true)
+}
+
+func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
+	if protocol.NodeID(heartbeat.ToNodeId) != h.config.NodeID {
+		return
+	}
+	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
+	p.learnedAddress.Store(&heartbeat.FromAddress)
+	l := &p.liveness
+	l.wasDownAtStart.Store(false)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.hasRestarted = l.hasRestarted || l.incarnation != 0 && l.incarnation != heartbeat.Incarnation
+	l.silentTicks, l.incarnation, l.isUnusable = 0, heartbeat.Incarnation, !heartbeat.IsUsable
+	if heartbeat.ExpectsHeartbeats {
+		l.replyDeadline = h.getTick() + replyTicks
+	}
+}
+
+// failureDetector is the ticker's state for liveness.
+type failureDetector struct {
+	host *Host
+	// recentDelay is a decaying maximum of how late this node's ticks ran. When the machine is saturated,
+	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
+	recentDelay time.Duration
+	// recordedSuspects is the durable list of suspected nodes.
+	recordedSuspects []uint64
+}
+
+func (d *failureDetector) checkPeers(now tick, delay time.Duration) {
+	h := d.host
+	d.recentDelay = max(min(delay, time.Second), d.recentDelay-d.recentDelay/32)
+	timeout := suspicionTicks + min(tick(8*d.recentDelay/tickInterval), maxGraceTicks)
+	var suspects []uint64
+	for _, p := range h.peers.listPeers() {
+		d.checkPeer(p, now, timeout)
+		if !p.isLive() && p.regionCount.Load() > 0 {
+			suspects = append(suspects, uint64(p.nodeID))
+		}
+	}
+	if now%diskProbeTicks == 0 || !slices.Equal(suspects, d.recordedSuspects) {
+		d.recordedSuspects = suspects
+		h.logWriter.write(func(batch *pebble.Batch) { h.putHostState(batch, suspects) }, logCompletion{})
+	}
+}
+
+func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
+	h, l := d.host, &p.liveness
+	sharesRegion, wasSuspected := p.regionCount.Load() > 0, !p.isLive()
+	l.mutex.Lock()
+	isMonitored := sharesRegion || now < l.replyDeadline
+	if isMonitored {
+		l.silentTicks++
+	} else {
+		l.silentTicks, l.isUnusable = 0, false
+	}
+	// A longer timeout does not clear a suspicion; only a heartbeat does.
+	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks
+	isSuspected, hasRestarted := isSilent || l.isUnusable, l.hasRestarted
+	l.hasRestarted = false
+	l.mutex.Unlock()
+
+	l.isSuspected.Store(isSuspected)
+	hasChanged := isSuspected != wasSuspected
+	if sharesRegion && (hasChanged || hasRestarted) {
+		h.config.Logger.Info("peer changed", "peer_node_id", p.nodeID, "is_live", !isSuspected, "has_restarted", hasRestarted)
+		if hasChanged && isSuspected {
+			h.metrics.suspicions.Inc()
+		}
+		for _, replica := range h.index.listReplicas() {
+			replica.handlePeerChange(p, hasRestarted)
+		}
+	}
+	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now%peerHeartbeatTicks == 0) {
+		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
+			FromNodeId:        uint64(h.config.NodeID),
+			ToNodeId:          uint64(p.nodeID),
+			FromAddress:       h.config.Address,
+			Incarnation:       h.incarnation,
+			IsUsable:          !isSilent && !h.logWriter.isStalled(now),
+			ExpectsHeartbeats: sharesRegion,
+		})
+	}
+}
+
+// handlePeerChange wakes the replica if it has to react to a change of the peer's liveness.
+func (r *Replica) handlePeerChange(p *peer, hasRestarted bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return
+	}
+	if r.isLeader() {
+		if m := r.findMemberOnPeer(p); m != nil && p.isLive() {
+			r.requestHeartbeatLocked(m)
+		}
+	} else if r.leader != nil && r.leader.peer == p {
+		r.wakeLocked()
+		if hasRestarted {
+			r.forgetLeaderLocked()
+		}
+	}
+}

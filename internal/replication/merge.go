@@ -1,0 +1,207 @@
+package replication
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/protocol"
+)
+
+// A merge is decided in the left region's log alone:
+//
+//	left:   begin ............ commit
+//	right:        freeze
+//
+//	left:   begin ............ abort .......... forget
+//	right:        freeze ............ unfreeze
+//
+// The commit is proposed after every node has durably applied the begin and the freeze, so each left
+// replica finds its right neighbor complete and unchanging. The left region cannot change between the
+// begin and the forget, so the right region's leader always has the proof of an abort on its own node.
+
+// mergeTimeout bounds the preparation of a merge, and then again the time for which a region is frozen.
+const mergeTimeout = time.Second
+
+// Merge extends a region that this node leads over its right neighbor, whose replicas must be on the
+// same nodes. The neighbor may have any leader. It returns the merged descriptor.
+func (h *Host) Merge(
+	ctx context.Context, leftID protocol.RegionID, leftEpoch protocol.Epoch, rightID protocol.RegionID,
+) (*protocol.RegionDescriptor, error) {
+	left, err := h.beginAdmin(leftID)
+	if err != nil {
+		return nil, err
+	}
+	// After a failure, the ticks of the left replicas abort the merge.
+	defer left.endAdmin()
+	right := h.GetReplica(rightID)
+	if right == nil {
+		return nil, newNotFoundError(rightID)
+	}
+	leftRegion, rightRegion := left.Region(), right.Region()
+	if protocol.Epoch(leftRegion.Epoch) != leftEpoch {
+		return nil, newStaleEpochError(leftRegion, leftEpoch)
+	} else if !bytes.Equal(leftRegion.EndKey, rightRegion.StartKey) || !areColocated(leftRegion, rightRegion) {
+		return nil, newUnavailableError(leftID, fmt.Sprintf("region %d is not its right neighbor on the same nodes", rightID))
+	}
+	merge := &protocol.PendingMerge{RightRegionId: rightRegion.RegionId, RightEpoch: rightRegion.Epoch}
+	if err := h.prepareMerge(ctx, leftRegion, merge); err != nil {
+		return nil, newUnavailableError(leftID, fmt.Sprintf("merge with region %d failed: %v", rightID, err))
+	}
+	merged := leftRegion.CloneVT()
+	merged.EndKey, merged.Epoch = rightRegion.EndKey, max(leftRegion.Epoch, rightRegion.Epoch)+1
+	err = h.proposeAdminCommand(ctx, leftID, &protocol.AdminCommand{
+		Kind: commandCommitMerge, Epoch: leftRegion.Epoch, Merge: merge, Regions: []*protocol.RegionDescriptor{merged},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return merged, nil
+}
+
+func areColocated(left, right *protocol.RegionDescriptor) bool {
+	return len(left.Replicas) == len(right.Replicas) && !isMoving(left) && !isMoving(right) &&
+		!slices.ContainsFunc(left.Replicas, func(replica *protocol.Replica) bool { return right.FindReplica(replica.Node()) == nil })
+}
+
+// isSameMerge compares attempts. An aborted attempt raises the right epoch before the next can begin.
+func isSameMerge(a, b *protocol.PendingMerge) bool {
+	return a != nil && a.RightRegionId == b.GetRightRegionId() && a.RightEpoch == b.GetRightEpoch()
+}
+
+// prepareMerge returns nil once the merge may be committed.
+func (h *Host) prepareMerge(ctx context.Context, left *protocol.RegionDescriptor, merge *protocol.PendingMerge) error {
+	rightID := protocol.RegionID(merge.RightRegionId)
+	checkCtx, cancelCheck := context.WithTimeout(ctx, mergeTimeout)
+	defer cancelCheck()
+	// The first check avoids a freeze that a lagging or failed node would prolong.
+	if err := h.checkMergeOnAllNodes(checkCtx, left, merge, false); err != nil {
+		return err
+	} else if err := h.TransferLeader(ctx, rightID, h.config.NodeID); err != nil {
+		return err
+	}
+	if err := h.proposeAdminCommand(ctx, left.ID(), &protocol.AdminCommand{Kind: commandBeginMerge, Epoch: left.Epoch, Merge: merge}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
+	defer cancel()
+	if err := h.proposeAdminCommand(ctx, rightID, &protocol.AdminCommand{Kind: commandFreeze, Epoch: merge.RightEpoch}); err != nil {
+		return err
+	}
+	return h.checkMergeOnAllNodes(ctx, left, merge, true)
+}
+
+func (h *Host) checkMergeOnAllNodes(ctx context.Context, left *protocol.RegionDescriptor, merge *protocol.PendingMerge, expectsFreeze bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, replica := range left.Replicas {
+		request := &protocol.MergeCheckRequest{ToNodeId: replica.NodeId, LeftRegionId: left.RegionId, Merge: merge, ExpectsFreeze: expectsFreeze}
+		group.Go(func() (err error) {
+			if replica.Node() == h.config.NodeID {
+				_, err = h.handleCheckMerge(ctx, request)
+			} else {
+				_, err = protocol.CheckMerge.Call(ctx, h.config.Client, h.peers.getPeer(replica.Node()).getAddress(), request)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+func (h *Host) handleCheckMerge(ctx context.Context, request *protocol.MergeCheckRequest) (*protocol.MergeCheckResponse, error) {
+	leftID, rightID := protocol.RegionID(request.LeftRegionId), protocol.RegionID(request.Merge.GetRightRegionId())
+	left, right := h.GetReplica(leftID), h.GetReplica(rightID)
+	if left == nil || right == nil {
+		return nil, fmt.Errorf("node %d lacks a replica of region %d or %d", h.config.NodeID, leftID, rightID)
+	}
+	err := right.waitUntil(ctx, func() (bool, error) {
+		if right.state.Region.Epoch > request.Merge.RightEpoch {
+			return false, newStaleEpochError(right.state.Region, protocol.Epoch(request.Merge.RightEpoch))
+		}
+		return right.state.Region.Epoch == request.Merge.RightEpoch && (right.state.IsFrozen || !request.ExpectsFreeze), nil
+	})
+	if err == nil && request.ExpectsFreeze {
+		err = left.waitUntil(ctx, func() (bool, error) { return isSameMerge(left.state.PendingMerge, request.Merge), nil })
+		if err == nil {
+			err = h.logWriter.sync(ctx)
+		}
+	}
+	return &protocol.MergeCheckResponse{}, err
+}
+
+// applyMerge returns false if the host is closing or the right replica is not ready.
+func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
+	r, h := a.replica, a.replica.host
+	right := h.GetReplica(protocol.RegionID(command.Merge.RightRegionId))
+	if right != nil {
+		if right.ownership.acquire(h.ctx) != nil {
+			r.stop()
+			return false
+		}
+		defer right.releaseOwnership()
+	}
+	if right == nil || right.isStopped || !right.state.IsFrozen || right.state.Region.Epoch != command.Merge.RightEpoch {
+		// The disk has lost writes that it had confirmed. A stopped replica asks for a snapshot.
+		h.config.Logger.Warn("cannot apply a merge without the frozen right replica", "region_id", r.regionID)
+		r.stop()
+		return false
+	}
+	if right.stopAndDrain() != nil {
+		r.stop()
+		return false
+	}
+	merged := command.Regions[0]
+	a.batch.Attributes = Attributes{
+		GCSafePoint:    max(r.attributes.GCSafePoint, right.attributes.GCSafePoint),
+		OutcomeHorizon: max(r.attributes.OutcomeHorizon, right.attributes.OutcomeHorizon),
+		SizeBytes:      r.attributes.SizeBytes + right.attributes.SizeBytes,
+	}
+	mustSucceed(r.machine.Merge(&a.batch, merged, right.machine), "merge the state machines")
+	right.deleteRecords(a.batch.Batch, mergedTombstone)
+	right.mutex.Lock()
+	rightSafeTS := right.reads.safeTS
+	right.mutex.Unlock()
+	state := &protocol.RegionState{Region: merged}
+	a.commitState(state, func() {
+		r.reads.safeTS = min(r.reads.safeTS, rightSafeTS)
+		h.index.update(func() {
+			h.index.removeLocked(right, mergedTombstone)
+			r.setStateLocked(state)
+		})
+	})
+	h.changes.add(right)
+	return true
+}
+
+// resolveMerge advances an attempt that has no coordinator. It runs on each tick of every left replica.
+// Each proposal is rejected at once unless this node leads its region.
+func (h *Host) resolveMerge(left *protocol.RegionState) {
+	merge := left.PendingMerge
+	regionID := left.Region.ID()
+	command := &protocol.AdminCommand{Kind: commandAbortMerge, Epoch: left.Region.Epoch, Merge: merge}
+	if merge.IsAborted {
+		command.Kind = commandForgetMerge
+		// The right replica existed at the merge's epoch, so its absence also means a later epoch.
+		if right := h.GetReplica(protocol.RegionID(merge.RightRegionId)); right != nil && right.Region().Epoch <= merge.RightEpoch {
+			regionID, command = right.regionID, &protocol.AdminCommand{Kind: commandUnfreeze, Epoch: merge.RightEpoch}
+		}
+	}
+	if replica := h.enqueueProposal(newAdminProposal(regionID, command)); replica != nil {
+		replica.schedule()
+	}
+}
+
+// isAwaitedByMerge reports whether the local left neighbor may still apply a merge that takes over r.
+func (r *Replica) isAwaitedByMerge() bool {
+	left := r.host.index.findPredecessor(r)
+	if left == nil {
+		return false
+	}
+	left.mutex.Lock()
+	defer left.mutex.Unlock()
+	merge := left.state.PendingMerge
+	return !left.isStopped && merge != nil && !merge.IsAborted && protocol.RegionID(merge.RightRegionId) == r.regionID
+}

@@ -1,0 +1,34 @@
+package replication
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	proposals, entries, messages, logSyncs, elections, suspicions prometheus.Counter
+	snapshotsSent, snapshotsInstalled, mergesAborted              prometheus.Counter
+	awakeReplicas                                                 prometheus.Gauge
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	const prefix = "tessel_replication_"
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
+	}
+	return &metrics{
+		proposals:          newCounter("proposals", "Commands that this node appended to a log as the leader."),
+		entries:            newCounter("entries", "Log entries that this node appended as the leader."),
+		messages:           newCounter("messages", "Raft messages sent."),
+		logSyncs:           newCounter("log_syncs", "Group commits of the Raft logs."),
+		elections:          newCounter("elections", "Elections that this node started."),
+		suspicions:         newCounter("suspicions", "Times that this node began to suspect a peer."),
+		snapshotsSent:      newCounter("snapshots_sent", "Snapshots that a receiver acknowledged."),
+		snapshotsInstalled: newCounter("snapshots_installed", "Snapshots installed."),
+		mergesAborted:      newCounter("merges_aborted", "Merge aborts applied."),
+		awakeReplicas: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "awake_replicas", Help: "Replicas that are not idle.",
+		}),
+	}
+}

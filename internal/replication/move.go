@@ -1,0 +1,264 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// maxVoterCount keeps a set of members, with a learner, within barrierWait.confirmations.
+	maxVoterCount = 15
+	// maxPromotionLag is the size in bytes of the log that a learner may lack when it becomes a voter.
+	maxPromotionLag = 1 << 20
+	// abandonedMoveTicks is the time after which a leader cleans up a move that has no coordinator.
+	abandonedMoveTicks = 30
+	transferTimeout    = 2 * time.Second
+)
+
+// MoveReplica replaces the replica on node source by one on node target, in a region that this node
+// leads. Either may be 0, to only add or only remove a voter. It first completes or undoes what an
+// interrupted move left, which is all that it does if both are 0. If source is this node, it transfers
+// the leadership and returns a NOT_LEADER rejection: repeat the call on the new leader.
+//
+// The steps are: add a learner; wait until it has caught up; swap the roles of learner and source
+// through joint consensus; remove the source. The source leaves as a learner, because replicas that
+// have not yet learned of the end of joint consensus may need its vote.
+func (h *Host) MoveReplica(
+	ctx context.Context, regionID protocol.RegionID, source, target protocol.NodeID,
+) (*protocol.RegionDescriptor, error) {
+	r, err := h.beginAdmin(regionID)
+	if err != nil {
+		return nil, err
+	}
+	defer r.endAdmin()
+	// Raft refuses membership changes until the leader has applied the entries of earlier terms.
+	if _, err := h.ConfirmLeadership(ctx, regionID); err != nil {
+		return nil, err
+	}
+	for {
+		region := r.Region()
+		next, err := planMoveStep(region, source, target)
+		if err != nil {
+			return nil, err
+		} else if next == nil {
+			return region, nil
+		}
+		if err := r.prepareMoveStep(ctx, region, next, source); err != nil {
+			return nil, err
+		}
+		command := &protocol.AdminCommand{Kind: commandChangeReplicas, Epoch: region.Epoch, Regions: []*protocol.RegionDescriptor{next}}
+		if err := h.proposeAdminCommand(ctx, regionID, command); err != nil {
+			return nil, err
+		}
+		// Raft accepts the next change once it knows that this one is applied.
+		err = r.waitUntil(ctx, func() (bool, error) { return r.raft.BasicStatus().Applied >= r.appliedIndex, nil })
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// planMoveStep returns the descriptor after the next step of a move, or nil if the move is complete.
+func planMoveStep(region *protocol.RegionDescriptor, source, target protocol.NodeID) (*protocol.RegionDescriptor, error) {
+	next := newNextDescriptor(region)
+	sourceReplica, targetReplica := next.FindReplica(source), next.FindReplica(target)
+	obsoleteIndex := slices.IndexFunc(next.Replicas, func(replica *protocol.Replica) bool {
+		return replica.Role == roleLearner && replica != targetReplica
+	})
+	needsTarget := target != 0 && (targetReplica == nil || targetReplica.Role == roleLearner)
+	switch {
+	case isJoint(region):
+		for _, replica := range next.Replicas {
+			if replica.Role == roleIncoming {
+				replica.Role = roleVoter
+			} else if replica.Role == roleOutgoing {
+				replica.Role = roleLearner
+			}
+		}
+	case obsoleteIndex >= 0:
+		next.Replicas = slices.Delete(next.Replicas, obsoleteIndex, obsoleteIndex+1)
+	case !needsTarget && sourceReplica == nil:
+		return nil, nil
+	case source != 0 && sourceReplica == nil, source != 0 && source == target:
+		return nil, fmt.Errorf("region %d has no voter on node %d to replace", region.ID(), source)
+	case target != 0 && !needsTarget:
+		return nil, fmt.Errorf("region %d already has a voter on node %d", region.ID(), target)
+	case target == 0 && len(next.Replicas) == 1, source == 0 && targetReplica == nil && len(next.Replicas) >= maxVoterCount:
+		return nil, fmt.Errorf("region %d must keep between 1 and %d voters", region.ID(), maxVoterCount)
+	case needsTarget && targetReplica == nil:
+		for _, replica := range next.Replicas {
+			next.NextReplicaId = max(next.NextReplicaId, replica.ReplicaId+1)
+		}
+		next.Replicas = append(next.Replicas, &protocol.Replica{ReplicaId: next.NextReplicaId, NodeId: uint64(target), Role: roleLearner})
+		next.NextReplicaId++
+	default:
+		if targetReplica != nil {
+			targetReplica.Role = roleIncoming
+		}
+		if sourceReplica != nil {
+			sourceReplica.Role = roleOutgoing
+		}
+	}
+	return next, nil
+}
+
+// prepareMoveStep returns nil once this node may propose the step from region to next.
+func (r *Replica) prepareMoveStep(ctx context.Context, region, next *protocol.RegionDescriptor, source protocol.NodeID) error {
+	h := r.host
+	isOutgoing := region.FindReplica(h.config.NodeID).GetRole() == roleOutgoing
+	if isOutgoing || source == h.config.NodeID {
+		if successor := r.chooseSuccessor(); successor != 0 {
+			if err := h.TransferLeader(ctx, r.regionID, successor); err != nil {
+				return err
+			}
+			return newNotLeaderError(r.regionID)
+		} else if isOutgoing {
+			return newUnavailableError(r.regionID, "no voter can take over the leadership")
+		}
+	}
+	if !isJoint(next) {
+		return nil
+	}
+	return r.waitUntil(ctx, func() (bool, error) { return r.checkJointConsensusLocked(next) })
+}
+
+// checkJointConsensusLocked reports whether the incoming voter of next has caught up. It fails if the
+// region could not commit under next.
+func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bool, error) {
+	if !r.isLeader() {
+		return false, newNotLeaderError(r.regionID)
+	} else if next.Epoch != r.state.Region.Epoch+1 {
+		return false, newStaleEpochError(r.state.Region, protocol.Epoch(next.Epoch-1))
+	}
+	members := make([]*member, len(r.members))
+	for i, m := range r.members {
+		members[i] = &member{peer: m.peer, role: next.Replicas[i].Role}
+	}
+	incoming := findRole(next, roleIncoming)
+	if incoming != nil && !r.findMember(incoming.ReplicaId).peer.isLive() {
+		return false, newUnavailableError(r.regionID, fmt.Sprintf("node %d is not live", incoming.NodeId))
+	} else if !isQuorum(members, func(_ int, m *member) bool { return m.peer.isLive() }) {
+		return false, newUnavailableError(r.regionID, "the new voters would have no live majority")
+	} else if incoming == nil {
+		return true, nil
+	}
+	progress := r.raft.Status().Progress[incoming.ReplicaId]
+	return progress.State == tracker.StateReplicate && r.log.estimateSizeAfter(progress.Match) <= maxPromotionLag, nil
+}
+
+// chooseSuccessor returns the node of the live, remaining voter with the longest log, or 0.
+func (r *Replica) chooseSuccessor() (successor protocol.NodeID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var bestMatch uint64
+	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m := r.findMember(replicaID)
+		if m.peer != nil && m.peer.isLive() && (m.role == roleVoter || m.role == roleIncoming) && progress.Match >= bestMatch {
+			successor, bestMatch = m.nodeID, progress.Match
+		}
+	})
+	return successor
+}
+
+// applyChangeReplicas returns false if the change removes this replica.
+func (a *applier) applyChangeReplicas(region *protocol.RegionDescriptor) bool {
+	r := a.replica
+	if region.FindReplica(r.host.config.NodeID) == nil {
+		r.stop()
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.startRemovalLocked(false)
+		return false
+	}
+	state := &protocol.RegionState{Region: region}
+	a.commitState(state, func() {
+		oldMembers := r.members
+		r.raft.ApplyConfChange(newConfChange(r.state.Region, region))
+		r.setStateLocked(state)
+		for _, m := range oldMembers {
+			if r.isLeader() && r.findMember(m.replicaID) == nil {
+				r.sendNoticeLocked(replicaRemoved, m, a.output)
+			} else if m == r.leader && !r.findMember(m.replicaID).isVoter() {
+				r.forgetLeaderLocked()
+			}
+		}
+	})
+	return true
+}
+
+func (r *Replica) sendNoticeLocked(kind envelopeKind, receiver *member, output *dispatcher) {
+	e := r.newEnvelope(newMessage(messageValues{from: uint64(r.replicaID), to: receiver.replicaID}))
+	e.kind, e.peer = kind, receiver.peer
+	output.send(&e)
+}
+
+// TransferLeader makes the voter on node target the leader, and waits until this node sees it lead.
+// This node must be the leader or the target.
+func (h *Host) TransferLeader(ctx context.Context, regionID protocol.RegionID, target protocol.NodeID) error {
+	r := h.GetReplica(regionID)
+	if r == nil {
+		return newNotFoundError(regionID)
+	}
+	start, nextRequest := time.Now(), tick(0)
+	return r.waitUntil(ctx, func() (bool, error) {
+		transferee := r.findMember(r.state.Region.FindReplica(target).GetReplicaId())
+		switch {
+		case r.leader != nil && r.leader == transferee:
+			return true, nil
+		case !transferee.isVoter() || !transferee.peer.isLive():
+			return false, newUnavailableError(regionID, fmt.Sprintf("node %d has no live voter", target))
+		case time.Since(start) > transferTimeout:
+			return false, newUnavailableError(regionID, fmt.Sprintf("node %d did not take over the leadership", target))
+		case r.leader == nil && nextRequest > 0:
+			return false, nil
+		case !r.isLeader() && transferee.peer != nil && !r.election.isDesignated:
+			return false, newNotLeaderError(regionID)
+		case r.leader != nil && h.getTick() >= nextRequest:
+			nextRequest = h.getTick() + 1
+			r.transferLeaderLocked(transferee)
+		}
+		return false, nil
+	})
+}
+
+// transferLeaderLocked starts a transfer on the leader. On a follower, Raft forwards the request.
+func (r *Replica) transferLeaderLocked(transferee *member) {
+	if r.isLeader() {
+		// Proposals wait during a transfer, so a replica that is far behind does not get one.
+		progress := r.raft.Status().Progress[transferee.replicaID]
+		if r.log.estimateSizeAfter(progress.Match) > maxInflightSize || progress.State != tracker.StateReplicate {
+			r.requestHeartbeatLocked(transferee)
+			return
+		}
+		r.timers.isTransferring = true
+	}
+	r.wakeLocked()
+	r.raft.TransferLeader(transferee.replicaID)
+	r.schedule()
+}
+
+// acceptTimeoutNowLocked defers the leader's request to campaign while committed entries are unapplied,
+// because Raft drops it if a membership change is among them.
+func (r *Replica) acceptTimeoutNowLocked(message *raftpb.Message) bool {
+	r.election.deferredTimeoutNow = message
+	r.resumeTimeoutNowLocked()
+	return false
+}
+
+func (r *Replica) resumeTimeoutNowLocked() {
+	message := r.election.deferredTimeoutNow
+	if message != nil && r.appliedIndex >= r.raft.BasicStatus().GetCommit() {
+		r.election.deferredTimeoutNow = nil
+		if r.isLogElectableLocked(r.log.getLastPosition()) {
+			r.stepLocalLocked(message)
+		}
+	}
+}

@@ -1,0 +1,184 @@
+package replication
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/protocol"
+)
+
+// maxOutboxSize is the size in bytes at which a peer's outbox is sent without waiting for a flush.
+const maxOutboxSize = 256 << 10
+
+// peer is another node. It is never removed from the table.
+type peer struct {
+	host   *Host
+	nodeID protocol.NodeID
+	// regionCount is the number of local replicas that have a member on the node.
+	regionCount atomic.Int64
+	// learnedAddress comes from the node's heartbeats.
+	learnedAddress atomic.Pointer[string]
+	liveness       liveness
+	barriers       batchRunner[barrierProbe]
+	// isReportRequested is true while a ReportLogPositions call is in flight.
+	isReportRequested atomic.Bool
+
+	// outboxMutex also keeps batches in order.
+	outboxMutex sync.Mutex
+	outbox      []byte
+}
+
+type peerTable struct {
+	host   *Host
+	mutex  sync.RWMutex
+	byNode map[protocol.NodeID]*peer
+	// peers is append-only.
+	peers []*peer
+}
+
+func (t *peerTable) initialize(host *Host, suspectedNodeIDs []uint64) {
+	t.host, t.byNode = host, make(map[protocol.NodeID]*peer)
+	for _, nodeID := range suspectedNodeIDs {
+		t.getPeer(protocol.NodeID(nodeID)).liveness.markDownAtStart()
+	}
+}
+
+func (t *peerTable) getPeer(nodeID protocol.NodeID) *peer {
+	t.mutex.RLock()
+	p := t.byNode[nodeID]
+	t.mutex.RUnlock()
+	if p != nil {
+		return p
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if p = t.byNode[nodeID]; p == nil {
+		p = &peer{host: t.host, nodeID: nodeID}
+		p.barriers.host, p.barriers.runBatch = t.host, p.confirmTerms
+		p.barriers.maxRunning, p.barriers.maxBatchSize = maxBarrierCalls, maxBarrierBatchSize
+		t.byNode[nodeID] = p
+		t.peers = append(t.peers, p)
+	}
+	return p
+}
+
+func (t *peerTable) listPeers() []*peer {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return t.peers
+}
+
+// isLive is true for a nil peer, which stands for the local node.
+func (p *peer) isLive() bool { return p == nil || !p.liveness.isSuspected.Load() }
+
+// getAddress prefers the address from heartbeats while they arrive. It returns "" if none is known.
+func (p *peer) getAddress() string {
+	learned := p.learnedAddress.Load()
+	if learned == nil || !p.isLive() {
+		if address, isKnown := p.host.config.ResolveAddress(p.nodeID); isKnown || learned == nil {
+			return address
+		}
+	}
+	return *learned
+}
+
+func (p *peer) flushLocked() {
+	if address := p.getAddress(); address != "" {
+		protocol.RaftBatches.Send(p.host.config.Client, address, &protocol.RaftBatch{
+			FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox,
+		})
+	}
+	if p.outbox = p.outbox[:0]; cap(p.outbox) > 2*maxOutboxSize {
+		p.outbox = nil
+	}
+}
+
+// dispatcher lets one goroutine send messages and schedule replicas in batches. Nothing is certain
+// to happen before flush.
+type dispatcher struct {
+	host         *Host
+	peers        []*peer
+	replicas     []*Replica
+	messageCount int
+}
+
+func (d *dispatcher) send(e *envelope) {
+	p := e.peer
+	p.outboxMutex.Lock()
+	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxSize {
+		p.flushLocked()
+	}
+	p.outboxMutex.Unlock()
+	d.messageCount++
+	if !slices.Contains(d.peers, p) {
+		d.peers = append(d.peers, p)
+	}
+}
+
+func (d *dispatcher) schedule(replica *Replica) {
+	if replica.markScheduled() {
+		d.replicas = append(d.replicas, replica)
+	}
+}
+
+func (d *dispatcher) flush() {
+	for _, p := range d.peers {
+		p.outboxMutex.Lock()
+		if len(p.outbox) > 0 {
+			p.flushLocked()
+		}
+		p.outboxMutex.Unlock()
+	}
+	if len(d.replicas) > 0 {
+		d.host.scheduler.push(d.replicas...)
+		clear(d.replicas)
+	}
+	if d.messageCount > 0 {
+		d.host.metrics.messages.Add(float64(d.messageCount))
+	}
+	d.peers, d.replicas, d.messageCount = d.peers[:0], d.replicas[:0], 0
+}
+
+func (h *Host) handleRaftBatch(batch *protocol.RaftBatch) {
+	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil {
+		return
+	}
+	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
+	output := dispatcher{host: h}
+	defer output.flush()
+	for input := (decoder{input: batch.Envelopes}); len(input.input) > 0; {
+		e := input.readEnvelope()
+		if input.err != nil {
+			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", batch.FromNodeId, "error", input.err)
+			return
+		}
+		e.peer = source
+		replica := h.GetReplica(e.regionID)
+		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
+			output.schedule(replica)
+		} else {
+			h.answerForMissingReplica(&e, &output)
+		}
+	}
+}
+
+// answerForMissingReplica handles a message for a replica that the node does not have. A message never
+// creates a replica, so no replica votes before it holds the region's data.
+func (h *Host) answerForMissingReplica(request *envelope, output *dispatcher) {
+	switch request.message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote:
+	default:
+		return
+	}
+	kind := replicaMissing
+	if minReplicaID := h.index.getMinReplicaID(request.regionID); minReplicaID == mergedTombstone {
+		kind = regionMerged
+	} else if request.message.GetTo() < uint64(minReplicaID) {
+		return
+	}
+	notice := newNotice(kind, request)
+	output.send(&notice)
+}

@@ -1,0 +1,305 @@
+package replication
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// MaxProposalSize is the largest Proposal.Data, in bytes.
+	MaxProposalSize = 64 << 20
+	// maxQueuedSize bounds the proposals of one region that wait for a log position, in bytes.
+	maxQueuedSize = 64 << 20
+	// proposalTimeoutTicks bounds the wait for a log position, and then again the wait for the result.
+	proposalTimeoutTicks = 100
+)
+
+// The first byte of a normal entry's data. An entry without data is Raft's own.
+const (
+	// commandsFormat is followed by the epoch, the minimum commit timestamp and the commands.
+	commandsFormat byte = 1
+	// adminFormat is followed by a protocol.AdminCommand.
+	adminFormat byte = 2
+)
+
+// Proposal is a command for a region that this node leads.
+type Proposal struct {
+	RegionID protocol.RegionID
+	Epoch    protocol.Epoch
+	Data     []byte
+	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
+	NeedsCommitTimestamp bool
+}
+
+// Result is the outcome of a proposal. Err is nil, a *RejectionError or ErrOutcomeUnknown, unless the
+// proposal exceeds MaxProposalSize.
+type Result struct {
+	// Value is what RegionMachine.Apply returned on this node.
+	Value any
+	Err   error
+}
+
+type queuedProposal struct {
+	Proposal
+	// admin replaces Data if it is not nil.
+	admin    *protocol.AdminCommand
+	done     func(Result)
+	deadline tick
+}
+
+// appendedEntry is an entry that this replica appended as the leader. Its position identifies it.
+type appendedEntry struct {
+	position  logPosition
+	callbacks []func(Result)
+	deadline  tick
+}
+
+// proposalQueue holds a replica's proposals until their outcome is known.
+type proposalQueue struct {
+	queued     []queuedProposal
+	queuedSize int
+	// appended is in order of proposal.
+	appended []appendedEntry
+}
+
+// Submit proposes without waiting. It calls done exactly once, within a bounded time, possibly before
+// it returns. done must not block, and must not call the host.
+func (h *Host) Submit(proposal Proposal, done func(Result)) {
+	if replica := h.enqueueProposal(queuedProposal{Proposal: proposal, done: done}); replica != nil {
+		replica.schedule()
+	}
+}
+
+// Propose proposes and waits until the command is applied on this node, or until ctx ends.
+func (h *Host) Propose(ctx context.Context, proposal Proposal) (any, error) {
+	return h.proposeAndWait(ctx, queuedProposal{Proposal: proposal})
+}
+
+func (h *Host) proposeAndWait(ctx context.Context, proposal queuedProposal) (any, error) {
+	results := make(chan Result, 1)
+	proposal.done = func(result Result) { results <- result }
+	if replica := h.enqueueProposal(proposal); replica != nil {
+		replica.schedule()
+	}
+	select {
+	case result := <-results:
+		return result.Value, result.Err
+	case <-ctx.Done():
+		return nil, fmt.Errorf("%w: %w", ErrOutcomeUnknown, ctx.Err())
+	}
+}
+
+// ProposeAll is Propose for many proposals at once. The results are in the order of proposals.
+func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
+	var mutex sync.Mutex
+	results, pendingCount, done := make([]Result, len(proposals)), len(proposals), newSignal()
+	output := dispatcher{host: h}
+	for i, proposal := range proposals {
+		results[i].Err = ErrOutcomeUnknown
+		replica := h.enqueueProposal(queuedProposal{Proposal: proposal, done: func(result Result) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			results[i] = result
+			if pendingCount--; pendingCount == 0 {
+				done.notify()
+			}
+		}})
+		if replica != nil {
+			output.schedule(replica)
+		}
+	}
+	output.flush()
+	if len(proposals) == 0 || done.wait(ctx) {
+		return results
+	}
+	mutex.Lock()
+	defer mutex.Unlock()
+	return slices.Clone(results)
+}
+
+// enqueueProposal returns the replica to schedule, or nil if it has completed the proposal.
+func (h *Host) enqueueProposal(proposal queuedProposal) *Replica {
+	var err error
+	r := h.GetReplica(proposal.RegionID)
+	if len(proposal.Data) > MaxProposalSize {
+		err = fmt.Errorf("proposal of %d bytes exceeds the limit of %d", len(proposal.Data), MaxProposalSize)
+	} else if r == nil {
+		err = newNotFoundError(proposal.RegionID)
+	} else if err = r.enqueueProposal(proposal); err == nil {
+		return r
+	}
+	proposal.done(Result{Err: err})
+	return nil
+}
+
+func (r *Replica) enqueueProposal(proposal queuedProposal) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err := r.checkProposalLocked(&proposal); err != nil {
+		return err
+	} else if r.proposals.queuedSize > maxQueuedSize {
+		return newUnavailableError(r.regionID, "too many proposals are waiting")
+	}
+	proposal.deadline = r.host.getTick() + proposalTimeoutTicks
+	r.proposals.queued = append(r.proposals.queued, proposal)
+	r.proposals.queuedSize += len(proposal.Data)
+	r.wakeLocked()
+	return nil
+}
+
+// checkProposalLocked accepts proposals on a candidate too, which is about to lead or to follow.
+func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
+	var err error
+	if proposal.admin != nil && !r.isStopped {
+		err = checkAdminCommand(r.state, proposal.admin)
+	} else {
+		err = r.checkServing(proposal.Epoch)
+	}
+	mayLead := r.isLeader() || r.role == raft.StateCandidate || r.election.isDesignated
+	if err == nil && (!mayLead || !r.hasLiveQuorumLocked()) {
+		r.election.isUrgent = true
+		return newNotLeaderError(r.regionID)
+	}
+	return err
+}
+
+// appendProposalsLocked passes the queued proposals to Raft, the commands among them in shared entries.
+// Those that cannot be appended yet stay queued.
+func (r *Replica) appendProposalsLocked() {
+	q := &r.proposals
+	if len(q.queued) == 0 {
+		return
+	}
+	now, lastIndex := r.host.getTick(), r.log.lastIndex
+	var retained []queuedProposal
+	// group reuses the part of the queue that the loop has passed.
+	group, groupSize := q.queued[:0], 0
+	appendGroup := func() {
+		if len(group) > 0 && !r.appendEntryLocked(group, groupSize, &lastIndex) {
+			retained = append(retained, group...)
+		}
+		group, groupSize = group[:0], 0
+	}
+	for _, proposal := range q.queued {
+		if err := r.checkProposalLocked(&proposal); err != nil {
+			proposal.done(Result{Err: err})
+		} else if now > proposal.deadline {
+			proposal.done(Result{Err: newUnavailableError(r.regionID, "timed out before it could append the proposal")})
+		} else if !r.isLeader() || r.timers.isTransferring || proposal.NeedsCommitTimestamp && !r.ensureFloorLocked() {
+			retained = append(retained, proposal)
+		} else {
+			if proposal.admin != nil {
+				appendGroup()
+			}
+			group, groupSize = append(group, proposal), groupSize+len(proposal.Data)
+			if proposal.admin != nil || groupSize >= maxAppendSize {
+				appendGroup()
+			}
+		}
+	}
+	appendGroup()
+	q.queued, q.queuedSize = retained, 0
+	for _, proposal := range retained {
+		q.queuedSize += len(proposal.Data)
+	}
+}
+
+// appendEntryLocked appends one admin command or several commands. It returns false if Raft declines,
+// which it does while too much is uncommitted.
+func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIndex *uint64) bool {
+	entry := &raftpb.Entry{}
+	if admin := group[0].admin; admin != nil {
+		entry = encodeAdminEntry(r.state.Region, admin)
+	} else {
+		entry.Data = encodeCommands(group, dataSize, r.reads.maxReadTS+1)
+	}
+	message := newMessage(messageValues{messageType: raftpb.MsgProp, from: uint64(r.replicaID)})
+	message.Entries = []*raftpb.Entry{entry}
+	if r.raft.Step(message) != nil {
+		return false
+	}
+	*lastIndex++
+	callbacks := make([]func(Result), len(group))
+	for i := range group {
+		callbacks[i] = group[i].done
+	}
+	r.proposals.appended = append(r.proposals.appended,
+		appendedEntry{logPosition{r.term, *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks})
+	r.host.metrics.proposals.Add(float64(len(group)))
+	r.host.metrics.entries.Inc()
+	return true
+}
+
+func encodeCommands(group []queuedProposal, dataSize int, minCommitTS protocol.Timestamp) []byte {
+	data := make([]byte, 0, dataSize+(len(group)+3)*binary.MaxVarintLen64)
+	data = appendUvarints(append(data, commandsFormat), uint64(group[0].Epoch), uint64(minCommitTS))
+	for i := range group {
+		data = appendBytes(appendUvarints(data, encodeBool(group[i].NeedsCommitTimestamp)), group[i].Data)
+	}
+	return data
+}
+
+func encodeAdminEntry(region *protocol.RegionDescriptor, command *protocol.AdminCommand) *raftpb.Entry {
+	data, err := command.MarshalVT()
+	mustSucceed(err, "encode an admin command")
+	if command.Kind != commandChangeReplicas {
+		return &raftpb.Entry{Data: append([]byte{adminFormat}, data...)}
+	}
+	change := newConfChange(region, command.Regions[0])
+	change.Context = data
+	data, err = proto.Marshal(change)
+	mustSucceed(err, "encode a membership change")
+	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
+}
+
+// completeThrough reports the outcomes that are known once the entry at position is applied.
+// results are those of that entry's commands.
+func (q *proposalQueue) completeThrough(regionID protocol.RegionID, position logPosition, results []Result) {
+	for len(q.appended) > 0 && !position.isBefore(q.appended[0].position) {
+		entry := q.popAppended()
+		for i, done := range entry.callbacks {
+			if entry.position != position {
+				// Terms never decrease along a log, so an entry of an earlier term cannot follow this one.
+				done(Result{Err: newNotLeaderError(regionID)})
+			} else if len(results) == 0 {
+				done(Result{Err: newUnavailableError(regionID, "another membership change is in progress")})
+			} else {
+				done(results[i])
+			}
+		}
+	}
+}
+
+func (q *proposalQueue) popAppended() appendedEntry {
+	entry := q.appended[0]
+	q.appended[0] = appendedEntry{}
+	q.appended = q.appended[1:]
+	return entry
+}
+
+// abandonAppended reports an unknown outcome for the entries whose deadline is at most now.
+func (q *proposalQueue) abandonAppended(now tick) {
+	for len(q.appended) > 0 && q.appended[0].deadline <= now {
+		for _, done := range q.popAppended().callbacks {
+			done(Result{Err: ErrOutcomeUnknown})
+		}
+	}
+}
+
+func (q *proposalQueue) rejectQueued(err error) {
+	for _, proposal := range q.queued {
+		proposal.done(Result{Err: err})
+	}
+	q.queued, q.queuedSize = nil, 0
+}
+
+func (q *proposalQueue) isEmpty() bool { return len(q.queued) == 0 && len(q.appended) == 0 }

@@ -1,0 +1,169 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// recoveryTimeoutTicks is how long a restarted node waits for a voter that is unreachable.
+	recoveryTimeoutTicks = 100
+	reportTimeout        = 2 * time.Second
+)
+
+// recovery protects against a disk that has lost confirmed writes. Until the other voters have reported
+// their terms and logs, the replica ignores Raft messages and confirms no terms.
+type recovery struct {
+	reports []peerReport
+}
+
+type peerReport struct {
+	*protocol.LogPositionReport
+	member *member
+}
+
+// voteLimits bounds what a replica may have voted for or acknowledged on a lost disk state.
+type voteLimits struct {
+	// term is the highest reported term. The replica votes only in later ones.
+	term uint64
+	// committed is the most recent reported commit position. A candidate's log must reach it.
+	committed logPosition
+	// last is the most recent reported log end. A candidate's log must reach it until lastDeadline, or
+	// while lastHolder is live. Without that bound, the loss of lastHolder would block all elections.
+	last         logPosition
+	lastHolder   *peer
+	lastDeadline tick
+}
+
+// listUnreportedPeersLocked returns the nodes of the other voters that have not reported.
+func (r *Replica) listUnreportedPeersLocked() (peers []*peer) {
+	for _, m := range r.members {
+		hasReported := slices.ContainsFunc(r.recovery.reports, func(report peerReport) bool { return report.member == m })
+		if m.peer != nil && m.isVoter() && !hasReported {
+			peers = append(peers, m.peer)
+		}
+	}
+	return peers
+}
+
+// requestReports asks a peer about replicas, unless the previous request is still in flight.
+func (h *Host) requestReports(p *peer, replicas []*Replica) {
+	if !p.isReportRequested.CompareAndSwap(false, true) {
+		return
+	}
+	h.startTask(func() {
+		defer p.isReportRequested.Store(false)
+		request := &protocol.LogPositionsRequest{ToNodeId: uint64(p.nodeID)}
+		for _, r := range replicas {
+			request.RegionIds = append(request.RegionIds, uint64(r.regionID))
+		}
+		ctx, cancel := context.WithTimeout(h.ctx, reportTimeout)
+		defer cancel()
+		response, err := protocol.ReportLogPositions.Call(ctx, h.config.Client, p.getAddress(), request)
+		if err != nil || len(response.Reports) != len(replicas) {
+			return // The next tick repeats the request.
+		}
+		output := dispatcher{host: h}
+		for i, r := range replicas {
+			r.mutex.Lock()
+			if m := r.findMemberOnPeer(p); m != nil && r.recovery != nil {
+				r.recovery.reports = append(r.recovery.reports, peerReport{response.Reports[i], m})
+			}
+			r.mutex.Unlock()
+			output.schedule(r)
+		}
+		output.flush()
+	})
+}
+
+func (h *Host) handleReportLogPositions(_ context.Context, request *protocol.LogPositionsRequest) (*protocol.LogPositionsResponse, error) {
+	response := &protocol.LogPositionsResponse{}
+	for _, regionID := range request.RegionIds {
+		report := &protocol.LogPositionReport{}
+		if r := h.GetReplica(protocol.RegionID(regionID)); r != nil {
+			r.mutex.Lock()
+			report.Term, report.IsLeader = r.term, r.isLeader()
+			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
+			report.CommitTerm, report.CommitIndex = r.log.getPosition(r.commitIndex).term, r.commitIndex
+			r.mutex.Unlock()
+		}
+		response.Reports = append(response.Reports, report)
+	}
+	return response, nil
+}
+
+// isRecoveryCompleteLocked reports whether no voter is left to wait for.
+func (r *Replica) isRecoveryCompleteLocked() bool {
+	hasTimedOut := r.host.getTick() > recoveryTimeoutTicks
+	return !slices.ContainsFunc(r.listUnreportedPeersLocked(), func(p *peer) bool {
+		return p.isLive() || !hasTimedOut && !p.liveness.wasDownAtStart.Load()
+	})
+}
+
+// finishRecoveryLocked ends a complete recovery. It runs on a worker, just before Raft's next Ready.
+func (r *Replica) finishRecoveryLocked() {
+	if r.recovery == nil || !r.isRecoveryCompleteLocked() {
+		return
+	}
+	limits := &voteLimits{term: r.term, lastDeadline: r.host.getTick() + recoveryTimeoutTicks}
+	for _, report := range r.recovery.reports {
+		if last := (logPosition{report.LastTerm, report.LastIndex}); limits.last.isBefore(last) {
+			limits.last, limits.lastHolder = last, report.member.peer
+		}
+		if committed := (logPosition{report.CommitTerm, report.CommitIndex}); limits.committed.isBefore(committed) {
+			limits.committed = committed
+		}
+		limits.term = max(limits.term, report.Term)
+		if report.IsLeader && report.Term == limits.term {
+			r.stepLocalLocked(r.newLocalMessage(raftpb.MsgHeartbeat, report.member.replicaID, report.Term))
+			r.timers.lastContact = r.host.getTick()
+		}
+	}
+	r.raiseTermLocked(limits.term)
+	r.recovery, r.voteLimits = nil, limits
+}
+
+// raiseTermLocked makes the replica a follower in term, unless its term is at least that.
+func (r *Replica) raiseTermLocked(term uint64) {
+	if term > r.term {
+		r.stepLocalLocked(r.newLocalMessage(raftpb.MsgUnreachable, 0, term))
+	}
+}
+
+// isLogElectableLocked reports whether this replica may vote for a log that ends at position.
+func (r *Replica) isLogElectableLocked(position logPosition) bool {
+	limits := r.voteLimits
+	if limits == nil {
+		return true
+	}
+	isLastRequired := r.host.getTick() < limits.lastDeadline || limits.lastHolder.isLive() && r.findMemberOnPeer(limits.lastHolder).isVoter()
+	return !position.isBefore(limits.committed) && !(isLastRequired && position.isBefore(limits.last))
+}
+
+// mayHaveAppliedBeforeRestart reports whether the entry at position existed when the replica recovered.
+func (r *Replica) mayHaveAppliedBeforeRestart(position logPosition) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.recovery != nil || r.voteLimits != nil && !r.voteLimits.last.isBefore(position)
+}
+
+// detectLostEntriesLocked reports whether a heartbeat shows that the leader counts entries that this
+// replica may no longer have. Raft cannot lower a follower's match index within a term, so the replica
+// moves to the next term, which makes the leader step down.
+func (r *Replica) detectLostEntriesLocked(heartbeat *raftpb.Message) bool {
+	commitIndex := heartbeat.GetCommit()
+	isLost := commitIndex > r.log.lastIndex ||
+		r.voteLimits != nil && commitIndex > r.commitIndex && r.log.getLastPosition().term != heartbeat.GetTerm() &&
+			commitIndex > r.raft.BasicStatus().GetCommit()
+	if isLost {
+		r.host.config.Logger.Warn(fmt.Sprintf("leader expects log entries up to %d that may be lost", commitIndex), "region_id", r.regionID)
+		r.raiseTermLocked(heartbeat.GetTerm() + 1)
+	}
+	return isLost
+}

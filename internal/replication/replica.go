@@ -1,0 +1,272 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	maxAppendSize       = 1 << 20
+	maxInflightAppends  = 256
+	maxInflightSize     = 8 << 20
+	maxUncommittedSize  = 32 << 20
+	maxApplySize        = 4 << 20
+	leaderTransferTicks = 5
+)
+
+// Replica is a handle to a local replica. After a removal or a snapshot it rejects all requests.
+//
+// Locks are taken in the order ownership, viewMutex, mutex; ownerships of several replicas in key order.
+// The host's own mutexes come last.
+type Replica struct {
+	host      *Host
+	regionID  protocol.RegionID
+	replicaID protocol.ReplicaID
+	machine   RegionMachine
+	// sequence is unique among the handles of a host.
+	sequence uint64
+	// region is state.Region, for readers that hold no lock.
+	region          atomic.Pointer[protocol.RegionDescriptor]
+	schedulingState atomic.Int32
+	inbox           inbox
+
+	// ownership is held by the worker that processes the replica, or by whoever destroys it.
+	ownership semaphore
+	// viewMutex is held exclusively from the commit of a batch until its publication.
+	viewMutex sync.RWMutex
+	mutex     sync.Mutex
+
+	// Writing these requires all three locks, so any one of them allows reading.
+	state        *protocol.RegionState // Immutable.
+	appliedIndex uint64
+	attributes   Attributes
+	isStopped    bool
+
+	// The rest is guarded by mutex.
+
+	raft *raft.RawNode
+	log  raftLog
+	// term, vote, commitIndex, role and leader are as of Raft's last Ready. No message that the replica
+	// has sent reveals a later state.
+	term, vote, commitIndex uint64
+	role                    raft.StateType
+	leader                  *member // nil if unknown.
+	// termStartIndex is the index of an entry of the current term, on the leader.
+	termStartIndex uint64
+	// members are those of state.Region, in the same order.
+	members []*member
+	// outsider is the last sender that is in a newer descriptor than state.Region.
+	outsider *member
+	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
+	pendingWriteCount int
+	// truncationIndex is the index through which no member is expected to need the log.
+	truncationIndex uint64
+	// reportedSize is attributes.SizeBytes as of the last change that was reported.
+	reportedSize int64
+	// progressed is closed after the replica is next processed. It is nil if nobody waits.
+	progressed chan struct{}
+	// isAdminRunning is true during a move or a merge that this node coordinates.
+	isAdminRunning   bool
+	isRemovalStarted bool
+
+	proposals proposalQueue
+	reads     readState
+	timers    timers
+	election  election
+	// recovery is nil unless the replica waits for the reports of its peers after a restart.
+	recovery *recovery
+	// voteLimits is nil unless the replica has completed a recovery.
+	voteLimits *voteLimits
+}
+
+// newReplica returns a replica that is inactive until start.
+func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica {
+	r := &Replica{
+		host:         h,
+		regionID:     stored.state.Region.ID(),
+		replicaID:    protocol.ReplicaID(stored.vote.ReplicaId),
+		machine:      machine,
+		sequence:     h.replicaCount.Add(1),
+		ownership:    newSemaphore(),
+		appliedIndex: stored.applied.AppliedIndex,
+		attributes: Attributes{
+			GCSafePoint:    protocol.Timestamp(stored.applied.GcSafePoint),
+			OutcomeHorizon: protocol.Timestamp(stored.applied.OutcomeHorizon),
+			SizeBytes:      stored.applied.SizeBytes,
+		},
+		reportedSize: stored.applied.SizeBytes,
+		log:          stored.log,
+		term:         stored.vote.Term,
+		vote:         stored.vote.Vote,
+		commitIndex:  max(stored.vote.CommitIndex, stored.applied.AppliedIndex),
+	}
+	r.setStateLocked(stored.state)
+	var err error
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID: uint64(r.replicaID),
+		// Only leaders are ticked: to send a heartbeat, or to time out a transfer.
+		HeartbeatTick:             1,
+		ElectionTick:              leaderTransferTicks,
+		Storage:                   (*raftStorage)(r),
+		Applied:                   r.appliedIndex,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxAppendSize,
+		MaxCommittedSizePerReady:  maxApplySize,
+		MaxUncommittedEntriesSize: maxUncommittedSize,
+		MaxInflightMsgs:           maxInflightAppends,
+		MaxInflightBytes:          maxInflightSize,
+		// CheckQuorum is off: it counts ticks, so acceptVoteRequestLocked uses node liveness instead.
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    libraryLogger{h.config.Logger},
+	})
+	mustSucceed(err, "create a Raft group")
+	return r
+}
+
+// start activates a replica that is in the host's index.
+func (r *Replica) start() {
+	r.mutex.Lock()
+	r.wakeLocked()
+	r.mutex.Unlock()
+	r.host.changes.add(r)
+	r.schedule()
+}
+
+// stop makes the replica reject all requests and ignore all messages. The caller has the ownership.
+func (r *Replica) stop() {
+	r.viewMutex.Lock()
+	defer r.viewMutex.Unlock()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return
+	}
+	r.isStopped = true
+	r.role, r.leader = raft.StateFollower, nil
+	r.inbox.close()
+	r.proposals.rejectQueued(newNotFoundError(r.regionID))
+	r.proposals.abandonAppended(neverTick)
+	r.reads.failWaits()
+	r.notifyProgressLocked()
+	countMembers(r.members, -1)
+}
+
+func (r *Replica) setStateLocked(state *protocol.RegionState) {
+	if state.Region != r.state.GetRegion() {
+		r.region.Store(state.Region)
+		r.setMembersLocked(state.Region)
+		r.reads.invalidateFloor()
+	}
+	r.state = state
+}
+
+func (r *Replica) getEpoch() protocol.Epoch { return protocol.Epoch(r.Region().Epoch) }
+
+// isLeader requires mutex.
+func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
+
+// checkServing returns the rejection of a read or a write at epoch, or nil. It requires any one lock.
+func (r *Replica) checkServing(epoch protocol.Epoch) error {
+	switch {
+	case r.isStopped:
+		return newNotFoundError(r.regionID)
+	case epoch != r.getEpoch():
+		return newStaleEpochError(r.state.Region, epoch)
+	case r.state.IsFrozen:
+		return newUnavailableError(r.regionID, "frozen for a merge")
+	}
+	return nil
+}
+
+// Status is the state of a replica at one moment.
+type Status struct {
+	Region *protocol.RegionDescriptor
+	// LeaderNodeID is 0 if the leader is unknown or its node is suspected.
+	LeaderNodeID protocol.NodeID
+	Term         uint64
+	IsLeader     bool
+	IsFrozen     bool
+	// IsRemoved means that this handle is obsolete. After a snapshot, GetReplica returns its successor.
+	IsRemoved    bool
+	AppliedIndex uint64
+	Attributes   Attributes
+}
+
+// Route returns the descriptor with the leader hint.
+func (s Status) Route() *protocol.RegionRoute {
+	return &protocol.RegionRoute{Region: s.Region, LeaderNodeId: uint64(s.LeaderNodeID), LeaderTerm: s.Term}
+}
+
+// Status returns the replica's current state.
+func (r *Replica) Status() Status {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.getStatusLocked()
+}
+
+func (r *Replica) getStatusLocked() Status {
+	status := Status{
+		Region:       r.state.Region,
+		Term:         r.term,
+		IsLeader:     r.isLeader(),
+		IsFrozen:     r.state.IsFrozen,
+		IsRemoved:    r.isStopped,
+		AppliedIndex: r.appliedIndex,
+		Attributes:   r.attributes,
+	}
+	if r.leader != nil && r.leader.peer.isLive() {
+		status.LeaderNodeID = r.leader.nodeID
+	}
+	return status
+}
+
+// Region returns the replica's current descriptor, without locking.
+func (r *Replica) Region() *protocol.RegionDescriptor { return r.region.Load() }
+
+// Machine returns the replica's state machine.
+func (r *Replica) Machine() RegionMachine { return r.machine }
+
+func (r *Replica) notifyProgressLocked() {
+	if r.progressed != nil {
+		close(r.progressed)
+		r.progressed = nil
+	}
+}
+
+// waitUntil calls check with the mutex held, after each step of the replica and at least once a tick,
+// until it returns true or an error.
+func (r *Replica) waitUntil(ctx context.Context, check func() (bool, error)) error {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	for {
+		r.mutex.Lock()
+		isDone, err := false, newNotFoundError(r.regionID)
+		if !r.isStopped {
+			isDone, err = check()
+		}
+		if r.progressed == nil {
+			r.progressed = make(chan struct{})
+		}
+		progressed := r.progressed
+		r.mutex.Unlock()
+		if isDone || err != nil {
+			return err
+		}
+		select {
+		case <-progressed:
+		case <-ticker.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-r.host.ctx.Done():
+			return errClosed
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package replication
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// mergedTombstone is the lowest allowed replica ID of a region that no longer exists.
+const mergedTombstone = protocol.ReplicaID(math.MaxUint64)
+
+// replicaIndex finds local replicas by region and by key. A region's start key never changes. Its end
+// key changes only inside update, together with the regions that it splits into or merges with.
+type replicaIndex struct {
+	mutex      sync.RWMutex
+	byRegion   map[protocol.RegionID]*Replica
+	byStartKey *btree.BTreeG[indexEntry]
+	// tombstones holds the lowest replica ID that may be created, for each region that was removed here.
+	tombstones map[protocol.RegionID]protocol.ReplicaID
+}
+
+type indexEntry struct {
+	startKey keys.Key
+	replica  *Replica
+}
+
+func (x *replicaIndex) initialize(tombstones map[protocol.RegionID]protocol.ReplicaID) {
+	x.tombstones = tombstones
+	x.byRegion = make(map[protocol.RegionID]*Replica)
+	isLess := func(a, b indexEntry) bool { return bytes.Compare(a.startKey, b.startKey) < 0 }
+	x.byStartKey = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+}
+
+// update runs change atomically with respect to look-ups.
+func (x *replicaIndex) update(change func()) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	change()
+}
+
+func (x *replicaIndex) addLocked(replica *Replica) {
+	x.byRegion[replica.regionID] = replica
+	x.byStartKey.Set(indexEntry{replica.Region().StartKey, replica})
+}
+
+func (x *replicaIndex) removeLocked(replica *Replica, minReplicaID protocol.ReplicaID) {
+	delete(x.byRegion, replica.regionID)
+	x.byStartKey.Delete(indexEntry{startKey: replica.Region().StartKey})
+	x.tombstones[replica.regionID] = minReplicaID
+}
+
+func (x *replicaIndex) getMinReplicaID(regionID protocol.RegionID) protocol.ReplicaID {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.tombstones[regionID]
+}
+
+func (x *replicaIndex) listReplicas() []*Replica { return x.findOverlapping(keys.FullSpan()) }
+
+// findLastLocked returns the replica with the highest start key that is at most key, or nil.
+func (x *replicaIndex) findLastLocked(key keys.Key) (replica *Replica) {
+	x.byStartKey.Descend(indexEntry{startKey: key}, func(entry indexEntry) bool {
+		replica = entry.replica
+		return false
+	})
+	return replica
+}
+
+func (x *replicaIndex) findOverlapping(span keys.Span) []*Replica {
+	if span.IsEmpty() {
+		return nil
+	}
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if first := x.findLastLocked(span.Start); first != nil && first.Region().Span().ContainsKey(span.Start) {
+		span.Start = first.Region().StartKey
+	}
+	var replicas []*Replica
+	x.byStartKey.Ascend(indexEntry{startKey: span.Start}, func(entry indexEntry) bool {
+		isInside := bytes.Compare(entry.startKey, span.End) < 0
+		if isInside {
+			replicas = append(replicas, entry.replica)
+		}
+		return isInside
+	})
+	return replicas
+}
+
+// findPredecessor returns the replica before replica in key order, or nil.
+func (x *replicaIndex) findPredecessor(replica *Replica) (predecessor *Replica) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	x.byStartKey.Descend(indexEntry{startKey: replica.Region().StartKey}, func(entry indexEntry) bool {
+		if entry.replica != replica {
+			predecessor = entry.replica
+		}
+		return predecessor == nil
+	})
+	return predecessor
+}
+
+// GetReplica returns the local replica of the region, or nil.
+func (h *Host) GetReplica(regionID protocol.RegionID) *Replica {
+	h.index.mutex.RLock()
+	defer h.index.mutex.RUnlock()
+	return h.index.byRegion[regionID]
+}
+
+// FindReplica returns the local replica that contains key, or nil.
+func (h *Host) FindReplica(key keys.Key) *Replica {
+	h.index.mutex.RLock()
+	defer h.index.mutex.RUnlock()
+	if replica := h.index.findLastLocked(key); replica != nil && replica.Region().Span().ContainsKey(key) {
+		return replica
+	}
+	return nil
+}
+
+// FindReplicas returns the local replicas that overlap span, in key order.
+func (h *Host) FindReplicas(span keys.Span) []*Replica { return h.index.findOverlapping(span) }
+
+// FindRoutes returns the routes of the local replicas that overlap span, for a protocol.RegionError.
+func (h *Host) FindRoutes(span keys.Span) []*protocol.RegionRoute {
+	var routes []*protocol.RegionRoute
+	for _, replica := range h.FindReplicas(span) {
+		replica.mutex.Lock()
+		status := replica.getStatusLocked()
+		if status.IsLeader && !replica.hasLiveQuorumLocked() {
+			status.LeaderNodeID = 0
+		}
+		replica.mutex.Unlock()
+		routes = append(routes, status.Route())
+	}
+	return routes
+}
+
+// changeFeed is the set of replicas whose status the consumer has not seen.
+type changeFeed struct {
+	mutex    sync.Mutex
+	replicas map[protocol.RegionID]*Replica
+	nonEmpty signal
+}
+
+func (f *changeFeed) initialize() {
+	f.replicas, f.nonEmpty = make(map[protocol.RegionID]*Replica), newSignal()
+}
+
+func (f *changeFeed) add(replica *Replica) {
+	f.mutex.Lock()
+	f.replicas[replica.regionID] = replica
+	f.mutex.Unlock()
+	f.nonEmpty.notify()
+}
+
+// Changes receives a value when TakeChanges has something to return. It is for one consumer.
+func (h *Host) Changes() <-chan struct{} { return h.changes.nonEmpty }
+
+// TakeChanges returns the status of each replica that, since the last call, was loaded, created or
+// removed, or changed its descriptor or leader, or changed its size by more than a sixteenth.
+// The statuses are in key order.
+func (h *Host) TakeChanges() []Status {
+	h.changes.mutex.Lock()
+	replicas := h.changes.replicas
+	h.changes.replicas = make(map[protocol.RegionID]*Replica)
+	h.changes.mutex.Unlock()
+	statuses := make([]Status, 0, len(replicas))
+	for _, replica := range replicas {
+		statuses = append(statuses, replica.Status())
+	}
+	slices.SortFunc(statuses, func(a, b Status) int { return bytes.Compare(a.Region.StartKey, b.Region.StartKey) })
+	return statuses
+}

@@ -1,0 +1,107 @@
+package replication
+
+import "sync"
+
+// workerBatchSize is the number of replicas that a worker processes between two flushes of its messages.
+const workerBatchSize = 16
+
+// The values of Replica.schedulingState.
+const (
+	unscheduled int32 = iota
+	queued
+	running
+	// runningWithNewWork makes the worker queue the replica again.
+	runningWithNewWork
+)
+
+// scheduler is the queue of replicas that have work. It holds each replica at most once.
+type scheduler struct {
+	mutex    sync.Mutex
+	nonEmpty sync.Cond
+	queue    []*Replica
+	isClosed bool
+}
+
+func (s *scheduler) initialize() { s.nonEmpty.L = &s.mutex }
+
+func (s *scheduler) push(replicas ...*Replica) {
+	s.mutex.Lock()
+	s.queue = append(s.queue, replicas...)
+	s.mutex.Unlock()
+	s.nonEmpty.Signal()
+}
+
+// pop waits for replicas and appends some to batch. It returns nil after close.
+func (s *scheduler) pop(batch []*Replica) []*Replica {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.queue) == 0 && !s.isClosed {
+		s.nonEmpty.Wait()
+	}
+	if s.isClosed {
+		return nil
+	}
+	count := min(len(s.queue), workerBatchSize)
+	batch = append(batch, s.queue[:count]...)
+	clear(s.queue[:count])
+	if s.queue = s.queue[count:]; len(s.queue) > 0 {
+		s.nonEmpty.Signal()
+	}
+	return batch
+}
+
+func (s *scheduler) close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	s.nonEmpty.Broadcast()
+}
+
+// markScheduled records that the replica has work. If it returns true, the caller must queue the replica.
+func (r *Replica) markScheduled() bool {
+	for {
+		switch r.schedulingState.Load() {
+		case unscheduled:
+			if r.schedulingState.CompareAndSwap(unscheduled, queued) {
+				return true
+			}
+		case running:
+			if r.schedulingState.CompareAndSwap(running, runningWithNewWork) {
+				return false
+			}
+		default:
+			return false
+		}
+	}
+}
+
+func (r *Replica) schedule() {
+	if r.markScheduled() {
+		r.host.scheduler.push(r)
+	}
+}
+
+// releaseOwnership ends an ownership that was taken outside a worker, and resumes the work it blocked.
+func (r *Replica) releaseOwnership() {
+	r.ownership.release()
+	r.schedule()
+}
+
+func (h *Host) runWorker() {
+	w := worker{output: dispatcher{host: h}}
+	batch := make([]*Replica, 0, workerBatchSize)
+	for batch = h.scheduler.pop(batch); batch != nil; batch = h.scheduler.pop(batch[:0]) {
+		for _, replica := range batch {
+			replica.schedulingState.Store(running)
+			if replica.ownership.tryAcquire() {
+				w.process(replica)
+				replica.ownership.release()
+			}
+			if replica.schedulingState.Swap(unscheduled) == runningWithNewWork {
+				w.output.schedule(replica)
+			}
+		}
+		clear(batch)
+		w.output.flush()
+	}
+}

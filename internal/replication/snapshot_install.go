@@ -1,0 +1,115 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/protocol"
+)
+
+// checkSnapshot reports whether the snapshot is to replace the overlapping replicas. It returns false
+// without an error if the local replica already has the snapshot's last entry.
+func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Replica) (isNeeded bool, err error) {
+	region, replicaID := header.State.GetRegion(), protocol.ReplicaID(header.ToReplicaId)
+	if header.Applied == nil || replicaID == 0 || region.FindReplica(h.config.NodeID).ID() != replicaID {
+		return false, fmt.Errorf("snapshot of region %d does not place replica %d on this node", region.ID(), replicaID)
+	} else if replicaID < h.index.getMinReplicaID(region.ID()) {
+		return false, fmt.Errorf("replica %d of region %d was removed", replicaID, region.ID())
+	}
+	for i, r := range overlapping {
+		switch {
+		case r.regionID == region.ID() && r.replicaID == replicaID:
+			if r.hasEntry(logPosition{header.Applied.TruncatedTerm, header.Applied.TruncatedIndex}) {
+				return false, nil
+			}
+		case r.regionID == region.ID() && r.replicaID < replicaID:
+		case isMergedAway(r.Region(), region) && (i > 0 || !r.isAwaitedByMerge()):
+			// If i > 0, a left neighbor that awaits r is replaced too.
+		default:
+			return false, fmt.Errorf("snapshot of region %d overlaps the replica of region %d", region.ID(), r.regionID)
+		}
+	}
+	return true, nil
+}
+
+// hasEntry reports whether the replica can reach the committed position from its own log. If not, its
+// log holds nothing after position that can ever be committed.
+func (r *Replica) hasEntry(position logPosition) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return position.index <= r.appliedIndex ||
+		!r.isStopped && position.index <= r.log.lastIndex && r.log.getPosition(position.index) == position
+}
+
+// installSnapshot replaces the overlapping replicas by a new one, whose data is in records or in staged
+// files. One synced batch decides the installation; Open completes the ingestion after a crash.
+func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHeader, records []byte, fileNames []string) error {
+	region := header.State.Region
+	if err := h.visitRecords(header, records, func(uint64, []byte, []byte) error { return nil }); err != nil {
+		return err
+	}
+	if err := h.lifecycle.acquire(ctx); err != nil {
+		return err
+	}
+	defer h.lifecycle.release()
+	replaced, err := h.acquireOverlapping(ctx, region.Span())
+	if err != nil {
+		return err
+	}
+	defer releaseAll(replaced)
+	if isNeeded, err := h.checkSnapshot(header, replaced); err != nil {
+		return err
+	} else if !isNeeded {
+		return h.logWriter.sync(ctx)
+	}
+
+	vote := &protocol.VoteState{ReplicaId: header.ToReplicaId, Term: max(header.SenderTerm, splitTerm)}
+	getTombstone := func(r *Replica) protocol.ReplicaID {
+		if r.regionID == region.ID() {
+			return protocol.ReplicaID(header.ToReplicaId)
+		}
+		return mergedTombstone
+	}
+	batch := h.config.Engine.NewBatch()
+	for _, r := range replaced {
+		if err := r.destroy(batch, getTombstone(r)); err != nil {
+			return err
+		}
+		if r.regionID == region.ID() && uint64(r.replicaID) == vote.ReplicaId && r.term >= vote.Term {
+			vote.Term, vote.Vote = r.term, r.vote
+		}
+	}
+	stored := newStoredReplica(header.State, header.Applied, vote)
+	stored.writeTo(batch)
+	mustSucceed(h.visitRecords(header, records, func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }), "write a snapshot")
+	if len(fileNames) > 0 {
+		putRecord(batch, []byte{hostPrefix, ingestionTag}, &protocol.PendingIngestion{FileNames: fileNames})
+	}
+	commitBatch(batch, pebble.Sync)
+	if len(fileNames) > 0 {
+		mustSucceed(h.receiver.ingestFiles(fileNames), "ingest a snapshot")
+	}
+
+	machine, err := h.config.StateMachine.Load(region)
+	mustSucceed(err, "load the state machine")
+	replica := h.newReplica(stored, machine)
+	if region.FindReplica(h.config.NodeID).Role != roleLearner || slices.ContainsFunc(replaced, func(r *Replica) bool { return r.regionID == region.ID() }) {
+		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
+		replica.recovery = new(recovery)
+	}
+	replica.postponeCampaignLocked(electionTicks)
+	h.index.update(func() {
+		for _, r := range replaced {
+			h.index.removeLocked(r, getTombstone(r))
+			h.changes.add(r)
+		}
+		h.index.addLocked(replica)
+		h.changes.add(replica)
+	})
+	replica.start()
+	h.metrics.snapshotsInstalled.Inc()
+	return nil
+}

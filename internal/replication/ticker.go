@@ -1,0 +1,212 @@
+package replication
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tessel/internal/protocol"
+)
+
+// tick is a time or a duration in units of tickInterval. A node that is paused or starved of CPU skips
+// ticks, so its timeouts do not all expire when it resumes.
+type tick int64
+
+const (
+	tickInterval = 100 * time.Millisecond
+	neverTick    = tick(math.MaxInt64)
+	// heartbeatTicks is the longest silence of a leader that is not idle.
+	heartbeatTicks = 10
+	// tickBudget paces the campaigns and heartbeats of one tick, for when many regions wake at once.
+	tickBudget = 2000
+)
+
+func (h *Host) getTick() tick { return tick(h.clock.Load()) }
+
+// timers is a replica's state for ticks.
+//
+// A leader whose live followers have its whole log proposes, in a heartbeat, to go idle at its last
+// index. A follower that has committed that index agrees and goes idle, and the leader follows when
+// all have agreed. Idle replicas are woken by messages, proposals and changes of node liveness.
+type timers struct {
+	isIdle bool
+	// isListed is true while the replica is in Host.awake or in the ticker's hands.
+	isListed bool
+	// lastContact is when a follower last heard from its leader, or woke.
+	lastContact tick
+
+	// The rest is for leaders.
+	isTransferring bool
+	// isHeartbeatRequested makes the next tick send a heartbeat.
+	isHeartbeatRequested bool
+	proposedIdleIndex    uint64
+	// previousLastIndex is the last log index at the previous tick.
+	previousLastIndex         uint64
+	lastAppend, lastHeartbeat tick
+	// retryTicks is the current interval between heartbeats to a follower that lags.
+	retryTicks tick
+	// unattendedTicks counts the ticks for which an unfinished move has had no coordinator.
+	unattendedTicks tick
+}
+
+func (r *Replica) wakeLocked() {
+	t := &r.timers
+	if t.isIdle || !t.isListed {
+		t.isIdle, t.lastContact = false, r.host.getTick()
+	}
+	if !t.isListed {
+		t.isListed = true
+		r.host.awake.push(r)
+	}
+}
+
+// requestHeartbeatLocked wakes the replica. If it leads, it contacts m on the next tick.
+func (r *Replica) requestHeartbeatLocked(m *member) {
+	m.idleIndex, r.timers.isHeartbeatRequested = 0, r.isLeader()
+	r.wakeLocked()
+}
+
+// tickRound is the state of one tick.
+type tickRound struct {
+	now    tick
+	budget int
+	output dispatcher
+	// unreported holds the recovering replicas by the peer whose report they lack.
+	unreported map[*peer][]*Replica
+	// merges holds the states of left regions whose merge has no local coordinator.
+	merges []*protocol.RegionState
+}
+
+func (t *tickRound) takeBudget() bool {
+	t.budget--
+	return t.budget >= 0
+}
+
+func (h *Host) runTicker() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	detector := failureDetector{host: h}
+	for due := time.Now(); ; {
+		now := tick(h.clock.Add(1))
+		detector.checkPeers(now, time.Since(due))
+		h.tickReplicas(now)
+		if now%snapshotSessionTicks == 0 {
+			h.startTask(func() { h.receiver.expireSessions(now) })
+		}
+		select {
+		case due = <-ticker.C:
+		case <-h.ctx.Done():
+			return
+		}
+	}
+}
+
+func (h *Host) tickReplicas(now tick) {
+	round := tickRound{now: now, budget: tickBudget, output: dispatcher{host: h}, unreported: make(map[*peer][]*Replica)}
+	var served, unserved []*Replica
+	for _, r := range h.awake.takeAll() {
+		if isAwake := r.tick(&round); isAwake && round.budget >= 0 {
+			served = append(served, r)
+		} else if isAwake {
+			unserved = append(unserved, r)
+		}
+	}
+	// Replicas that got no budget come first in the next tick.
+	h.awake.push(append(unserved, served...)...)
+	h.metrics.awakeReplicas.Set(float64(len(served) + len(unserved)))
+	round.output.flush()
+	for p, replicas := range round.unreported {
+		h.requestReports(p, replicas)
+	}
+	for _, state := range round.merges {
+		h.resolveMerge(state)
+	}
+}
+
+// tick returns false if the replica needs no more ticks.
+func (r *Replica) tick(round *tickRound) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
+		r.timers.isListed = false
+		return false
+	}
+	switch {
+	case r.recovery != nil:
+		for _, p := range r.listUnreportedPeersLocked() {
+			round.unreported[p] = append(round.unreported[p], r)
+		}
+		if r.isRecoveryCompleteLocked() {
+			round.output.schedule(r)
+		}
+	case r.isLeader():
+		r.tickLeaderLocked(round)
+	default:
+		r.tickFollowerLocked(round)
+	}
+	if len(r.proposals.queued) > 0 {
+		round.output.schedule(r)
+	}
+	if r.proposals.abandonAppended(round.now); !r.hasLiveQuorumLocked() {
+		r.proposals.abandonAppended(neverTick)
+	}
+	if merge := r.state.PendingMerge; merge.GetIsAborted() || merge != nil && r.isLeader() && !r.isAdminRunning {
+		round.merges = append(round.merges, r.state)
+	}
+	return true
+}
+
+func (r *Replica) tickLeaderLocked(round *tickRound) {
+	t, lastIndex := &r.timers, r.log.lastIndex
+	isCaughtUp := r.appliedIndex == lastIndex && r.proposals.isEmpty() && r.state.PendingMerge == nil && !isMoving(r.state.Region)
+	isLagging, haveAllAgreed := false, true
+	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m := r.findMember(replicaID)
+		if m.peer == nil || !m.peer.isLive() {
+			return
+		}
+		isLagging = isLagging || progress.Match < min(t.previousLastIndex, lastIndex) || progress.State != tracker.StateReplicate
+		isCaughtUp = isCaughtUp && progress.Match == lastIndex
+		haveAllAgreed = haveAllAgreed && m.idleIndex == lastIndex
+		if progress.RecentActive && progress.Next <= r.log.truncated.index {
+			r.requestSnapshotLocked(m)
+		}
+	})
+	if lastIndex != t.previousLastIndex {
+		t.previousLastIndex, t.lastAppend = lastIndex, round.now
+	}
+	t.isTransferring = t.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
+	if t.proposedIdleIndex = 0; isCaughtUp && !isLagging && !t.isTransferring {
+		t.proposedIdleIndex = lastIndex
+		if t.isIdle = haveAllAgreed; t.isIdle {
+			r.updateRetentionLocked()
+			return
+		}
+	}
+	if !isLagging {
+		t.retryTicks = 0
+	}
+	isDue := t.isHeartbeatRequested || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks ||
+		isLagging && round.now-t.lastHeartbeat > t.retryTicks
+	if t.isTransferring || isDue && round.takeBudget() {
+		t.isHeartbeatRequested, t.lastHeartbeat, t.retryTicks = false, round.now, min(t.retryTicks+1, heartbeatTicks/2)
+		r.raft.Tick()
+		round.output.schedule(r)
+	}
+	r.tickAbandonedMoveLocked()
+}
+
+func (r *Replica) tickAbandonedMoveLocked() {
+	t, h := &r.timers, r.host
+	if t.unattendedTicks++; r.isAdminRunning || !isMoving(r.state.Region) {
+		t.unattendedTicks = 0
+	} else if t.unattendedTicks%abandonedMoveTicks == 0 {
+		h.startTask(func() {
+			if _, err := h.MoveReplica(h.ctx, r.regionID, 0, 0); err != nil {
+				h.config.Logger.Debug("cannot clean up a move", "region_id", r.regionID, "error", err)
+			}
+		})
+	}
+}

@@ -1,0 +1,210 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// maxCachedLogSize bounds the applied entries that a leader caches for a lagging follower, in bytes.
+	maxCachedLogSize = 4 << 20
+	// minTruncationSize is the size in bytes of a truncation that does not wait for the next applied batch.
+	minTruncationSize = 16 << 10
+)
+
+// worker holds the buffers of one goroutine of the pool.
+type worker struct {
+	output    dispatcher
+	envelopes []envelope
+	applier   applier
+}
+
+// process does the pending work of a replica. The caller has its ownership.
+func (w *worker) process(r *Replica) {
+	r.mutex.Lock()
+	if r.isStopped {
+		r.mutex.Unlock()
+		return
+	}
+	// Proposals come first, while the fields that mirror Raft's state are current. They get their
+	// timestamps and their place in r.log in this one critical section, which a barrier cannot enter.
+	r.appendProposalsLocked()
+	r.finishRecoveryLocked()
+	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
+	r.pendingWriteCount -= completionCount
+	for i := range envelopes {
+		r.stepLocked(&envelopes[i], &w.output)
+	}
+	clear(envelopes)
+	w.envelopes = envelopes
+
+	var committed *raftpb.Message
+	if r.raft.HasReady() {
+		committed = r.handleReadyLocked(&w.output)
+	}
+	w.applier.reset(r, &w.output)
+	hasTruncated := w.applier.truncateLogLocked(committed != nil)
+	if committed != nil || hasTruncated {
+		r.mutex.Unlock()
+		w.applier.applyEntries(committed.GetEntries())
+		r.mutex.Lock()
+		r.finishApplyLocked(committed)
+	}
+	r.notifyProgressLocked()
+	r.mutex.Unlock()
+}
+
+func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
+	if r.isStopped {
+		return
+	}
+	for _, response := range committed.GetResponses() {
+		r.stepLocalLocked(response)
+	}
+	r.resumeTimeoutNowLocked()
+	if !r.isLeader() {
+		r.log.evictThrough(r.appliedIndex)
+	}
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 {
+		r.schedule()
+	}
+}
+
+// handleReadyLocked sends Raft's messages, starts its log write, and returns its committed entries or nil.
+func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Message) {
+	ready := r.raft.Ready()
+	hasNewVote := false
+	if state := ready.HardState; state != nil {
+		hasNewVote = state.GetTerm() != r.term || state.GetVote() != r.vote
+		if state.GetTerm() != r.term {
+			r.handleNewTermLocked()
+		}
+		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
+	}
+	var completion logCompletion
+	for _, message := range ready.Messages {
+		switch message.GetType() {
+		case raftpb.MsgStorageApply:
+			committed = message
+		case raftpb.MsgStorageAppend:
+			for _, response := range message.Responses {
+				r.addDeferredMessage(&completion, response)
+			}
+		case raftpb.MsgVote:
+			// A candidate that won before its term was durable could lead the same term again after a crash.
+			r.addDeferredMessage(&completion, r.replaceDesignatedVote(message))
+		default:
+			if e := r.newEnvelope(message); e.peer != nil {
+				output.send(&e)
+			}
+		}
+	}
+	r.writeLogLocked(ready.Entries, hasNewVote, completion, output)
+	if ready.SoftState != nil {
+		r.handleNewRoleLocked(ready.SoftState)
+	}
+	return committed
+}
+
+func (r *Replica) newEnvelope(message *raftpb.Message) envelope {
+	e := envelope{regionID: r.regionID, epoch: r.getEpoch(), truncationIndex: r.truncationIndex, message: message}
+	if receiver := r.findSender(message.GetTo()); receiver != nil {
+		e.peer = receiver.peer
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		e.idleIndex = r.timers.proposedIdleIndex
+	case raftpb.MsgHeartbeatResp:
+		if r.timers.isIdle {
+			e.idleIndex = r.log.lastIndex
+		}
+	}
+	return e
+}
+
+// addDeferredMessage makes message wait for the replica's log writes.
+func (r *Replica) addDeferredMessage(completion *logCompletion, message *raftpb.Message) {
+	if message.GetTo() == uint64(r.replicaID) {
+		completion.local = append(completion.local, message)
+	} else if e := r.newEnvelope(message); e.peer != nil {
+		completion.remote = append(completion.remote, e)
+	}
+}
+
+func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, completion logCompletion, output *dispatcher) {
+	isDeferralNeeded := r.pendingWriteCount > 0 && len(completion.remote) > 0 || len(completion.local) > 0
+	if len(entries) == 0 && !hasNewVote && !isDeferralNeeded {
+		for i := range completion.remote {
+			output.send(&completion.remote[i])
+		}
+		return
+	}
+	// The commit index is otherwise recovered from the applied index. It is written with a membership
+	// change, so that a restarted replica is never two configurations behind its log.
+	hasConfChange := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	r.pendingWriteCount++
+	completion.replica = r
+	r.host.logWriter.write(func(batch *pebble.Batch) {
+		if len(entries) > 0 {
+			r.log.appendEntries(batch, r.regionID, entries)
+		}
+		if hasNewVote || hasConfChange {
+			putRecord(batch, makeRecordKey(r.regionID, voteStateSuffix), &protocol.VoteState{
+				ReplicaId: uint64(r.replicaID), Term: r.term, Vote: r.vote, CommitIndex: r.commitIndex,
+			})
+		}
+	}, completion)
+}
+
+func (r *Replica) handleNewTermLocked() {
+	r.reads.invalidateFloor()
+	r.reads.failWaits()
+	r.postponeCampaignLocked(electionTicks)
+	r.host.changes.add(r)
+}
+
+func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
+	r.role, r.leader = state.RaftState, r.findSender(state.Lead)
+	r.timers.isTransferring = false
+	if r.leader != nil {
+		r.election.reset()
+	}
+	if r.isLeader() {
+		r.termStartIndex = r.log.lastIndex
+	}
+	if r.isLeader() || r.leader == nil {
+		r.wakeLocked()
+	}
+	r.host.changes.add(r)
+	if len(r.proposals.queued) > 0 {
+		r.schedule()
+	}
+}
+
+// updateRetentionLocked makes the leader keep the log, and cache it, for the members that will need it.
+// A member that lags by more than its limit will get a snapshot instead.
+func (r *Replica) updateRetentionLocked() {
+	maxLogSize := r.host.config.MaxLogSize
+	truncationIndex, evictionIndex := r.appliedIndex, r.appliedIndex
+	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		m := r.findMember(replicaID)
+		heldIndex := max(progress.Match, m.snapshotIndex)
+		lagSize, limit := r.log.estimateSizeAfter(heldIndex), maxLogSize
+		if !m.peer.isLive() {
+			limit = min(max(r.attributes.SizeBytes, maxLogSize/64), maxLogSize)
+		} else if lagSize <= maxCachedLogSize {
+			evictionIndex = min(evictionIndex, heldIndex)
+		}
+		if lagSize <= limit {
+			truncationIndex = min(truncationIndex, heldIndex)
+		}
+	})
+	r.truncationIndex = truncationIndex
+	r.log.evictThrough(evictionIndex)
+}
