@@ -19,10 +19,11 @@ import (
 	"tessel/internal/txn"
 )
 
+const accountTable keys.TableID = 100
+
 const (
-	accountTable keys.TableID = 100
-	accountCount              = 64
-	workerCount               = 2
+	accountCount = 64
+	workerCount  = 2
 )
 
 func getRowKey(table keys.TableID, index int) keys.Key {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,33 +13,57 @@ const (
 	sampleCount = 32
 	// toleranceDivisor sets the difference between two stores that is left alone: this fraction of the larger load.
 	toleranceDivisor = 16
-	// maxBalancedTableCount bounds the tables that one call of Schedule balances.
-	maxBalancedTableCount = 32
+	// maxScopeCount bounds the scopes that one call of Schedule balances.
+	maxScopeCount = 32
+	// heavyCopysetCount is how many of the most loaded copysets are tried as the source of a move.
+	heavyCopysetCount = 4
 )
 
-// balance starts operators for the changed tables, and then for the totals. A table stays in
-// changedTables while limits keep its operators from starting.
-func (s *Scheduler) balance(now time.Time) {
-	if len(s.changedTables) == 0 {
-		return
+// balanceScope is what one change can unbalance: the load from a table, or from allTables, within a
+// copyset, or between all copysets if copyset is nil. Comparing a store with all others instead would
+// find, at each change, the many stores that exceed the minimum and still have no better placement.
+type balanceScope struct {
+	copyset *copyset
+	table   keys.TableID
+}
+
+// markUnbalanced queues the scopes of the store's load from table.
+func (s *Scheduler) markUnbalanced(store *store, table keys.TableID) {
+	for _, scope := range [...]balanceScope{{nil, table}, {store.copyset, table}, {nil, allTables}, {store.copyset, allTables}} {
+		// One region is balanced within its table wherever it is.
+		if scope.table == allTables || s.regionCounts[table] > 1 {
+			s.unbalanced[scope] = struct{}{}
+		}
 	}
-	stores := s.listEligibleStores()
-	var tables []keys.TableID
-	for table := range s.changedTables {
-		if len(tables) == maxBalancedTableCount {
+}
+
+// balance starts operators for some of the queued scopes. A scope stays queued while limits keep
+// its operators from starting.
+func (s *Scheduler) balance(now time.Time) {
+	var scopes []balanceScope
+	for scope := range s.unbalanced {
+		if len(scopes) == maxScopeCount {
 			break
 		}
-		// One region is balanced within its table wherever it is.
-		if delete(s.changedTables, table); s.regionCounts[table] > 1 {
-			tables = append(tables, table)
-		}
+		delete(s.unbalanced, scope)
+		scopes = append(scopes, scope)
 	}
-	for _, table := range append(tables, allTables) {
-		for kind := range loadKindCount {
-			pass := balancePass{scheduler: s, kind: kind, table: table, now: now}
-			if pass.run(stores); pass.wasLimited {
-				s.changedTables[table] = struct{}{}
+	// Moves between copysets come first, since they would waste a move within one.
+	slices.SortFunc(scopes, func(a, b balanceScope) int {
+		return cmp.Or(cmp.Compare(a.table, b.table), cmp.Compare(len(a.copyset.listStores()), len(b.copyset.listStores())))
+	})
+	for _, scope := range scopes {
+		pass := balancePass{scheduler: s, kind: replicaLoad, table: scope.table, now: now}
+		if scope.copyset == nil {
+			for pass.moveBetweenCopysets() {
 			}
+		} else {
+			pass.balanceCopyset(scope.copyset, pass.planReplicaMove)
+			pass.kind = leaderLoad
+			pass.balanceCopyset(scope.copyset, pass.planLeaderTransfer)
+		}
+		if pass.wasLimited {
+			s.unbalanced[scope] = struct{}{}
 		}
 	}
 }
@@ -54,29 +79,54 @@ type balancePass struct {
 	wasLimited bool
 }
 
-func (p *balancePass) run(stores []*store) {
-	if len(stores) == 0 {
-		return
-	}
-	compare := func(a, b *store) int { return a.countRegions(p.kind, p.table) - b.countRegions(p.kind, p.table) }
-	lightest := []*store{slices.MinFunc(stores, compare)}
-	sources := slices.DeleteFunc(slices.Clone(stores), func(source *store) bool { return !p.isUneven([]*store{source}, lightest) })
-	slices.SortFunc(sources, compare)
-	for _, source := range slices.Backward(sources) {
-		for p.unload(source) {
+// operatorPlanner returns an operator that takes the region's load from source, or nil.
+type operatorPlanner func(region *region, source *store) *Operator
+
+func (p *balancePass) sortByDescendingLoad(stores []*store) []*store {
+	return slices.SortedFunc(slices.Values(stores), func(a, b *store) int { return compareLoads(b, a, p.kind, p.table) })
+}
+
+func (p *balancePass) balanceCopyset(members *copyset, plan operatorPlanner) {
+	stores := p.sortByDescendingLoad(members.stores)
+	for i, source := range stores {
+		for p.isUneven(stores[i:i+1], stores[len(stores)-1:]) && p.unload(source, plan) {
 		}
 	}
 }
 
-// unload starts one operator that takes load from source, and reports whether it found one.
-func (p *balancePass) unload(source *store) bool {
+// moveBetweenCopysets starts the move of one whole region to the lightest copyset, and reports whether it found one.
+func (p *balancePass) moveBetweenCopysets() bool {
+	lightest := p.scheduler.findLightestCopyset(p.table)
+	if lightest == nil {
+		return false
+	}
+	var heavy []*copyset
+	for _, candidate := range p.scheduler.copysets {
+		if mean := candidate.getMeanLoad(p.table); mean-lightest.getMeanLoad(p.table) > 1+mean/toleranceDivisor {
+			heavy = append(heavy, candidate)
+		}
+	}
+	slices.SortFunc(heavy, func(a, b *copyset) int { return cmp.Compare(b.getMeanLoad(p.table), a.getMeanLoad(p.table)) })
+	targets := selectStores(lightest.stores, p.table)
+	plan := func(region *region, _ *store) *Operator {
+		if !p.isBetterPlacement(region, region.stores, targets, targets) {
+			return nil
+		}
+		return newOperator(PurposeBalanceReplica, newTarget(region, targets))
+	}
+	for _, candidate := range heavy[:min(len(heavy), heavyCopysetCount)] {
+		if slices.ContainsFunc(p.sortByDescendingLoad(candidate.stores), func(source *store) bool { return p.unload(source, plan) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// unload starts one operator for a region of source, and reports whether it found one.
+func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 	if p.scheduler.runningCount >= maxRunningCount {
 		p.wasLimited = true
 		return false
-	}
-	var lightest *copyset
-	if p.kind == replicaLoad {
-		lightest = p.scheduler.findLightestCopyset(p.table)
 	}
 	remainingCount := sampleCount
 	for region := range source.iterateRegions(p.kind, p.table) {
@@ -86,7 +136,7 @@ func (p *balancePass) unload(source *store) bool {
 		if !region.isIdle(p.now) || region.pinEnd.After(p.now) {
 			continue
 		}
-		operator := p.plan(region, source, lightest)
+		operator := plan(region, source)
 		if operator == nil {
 			continue
 		}
@@ -100,20 +150,15 @@ func (p *balancePass) unload(source *store) bool {
 	return false
 }
 
-func (p *balancePass) plan(region *region, source *store, lightest *copyset) *Operator {
-	if p.kind == leaderLoad {
-		leader := slices.MinFunc(region.stores, func(a, b *store) int { return compareLoads(a, b, leaderLoad, p.table) })
-		if !p.isImprovement(region, []*store{source}, []*store{leader}) {
-			return nil
-		}
-		return newOperator(PurposeBalanceLeader, newTargetWithLeader(region, region.stores, leader))
+func (p *balancePass) planLeaderTransfer(region *region, source *store) *Operator {
+	leader := selectLeader(region.stores, p.table)
+	if !p.isImprovement(region, []*store{source}, []*store{leader}) {
+		return nil
 	}
-	// A move between copysets comes first, since it would waste a move within the copyset.
-	if lightest != nil && lightest != source.copyset && lightest.getMeanLoad(p.table) < source.copyset.getMeanLoad(p.table) {
-		if stores := selectStores(lightest.stores, p.table); p.isBetterPlacement(region, region.stores, stores, stores) {
-			return newOperator(PurposeBalanceReplica, newTarget(region, stores))
-		}
-	}
+	return newOperator(PurposeBalanceLeader, newTargetWithLeader(region, region.stores, leader))
+}
+
+func (p *balancePass) planReplicaMove(region *region, source *store) *Operator {
 	stores := replaceInCopyset(region.stores, source, p.table)
 	if stores == nil || !p.isBetterPlacement(region, []*store{source}, stores[len(stores)-1:], stores) {
 		return nil

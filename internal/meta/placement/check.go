@@ -25,7 +25,9 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 	if region.pinEnd.After(now) {
 		s.scheduleCheck(region, region.pinEnd)
 	} else {
-		s.changedTables[region.table] = struct{}{}
+		for _, store := range region.stores {
+			s.markUnbalanced(store, region.table)
+		}
 	}
 	if stores := s.planRepair(region); stores != nil {
 		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))

@@ -35,6 +35,14 @@ func (c *copyset) addReplicas(table keys.TableID, count int) {
 	}
 }
 
+// listStores returns none for a nil copyset.
+func (c *copyset) listStores() []*store {
+	if c == nil {
+		return nil
+	}
+	return c.stores
+}
+
 func (c *copyset) getMeanLoad(table keys.TableID) float64 {
 	return float64(c.replicaCounts[table]) / float64(len(c.stores))
 }

@@ -74,8 +74,8 @@ type Scheduler struct {
 	hasStoreChanged bool
 	// waiting holds the regions to check when a store is below a limit again.
 	waiting map[limit][]*region
-	// changedTables holds the tables to balance.
-	changedTables map[keys.TableID]struct{}
+	// unbalanced holds the scopes to balance.
+	unbalanced map[balanceScope]struct{}
 
 	runningCount int
 	// started collects the result of Schedule.
@@ -95,9 +95,9 @@ func NewScheduler(table *routing.Table, regionSizeBytes uint64) *Scheduler {
 		checks: btree.NewBTreeGOptions(func(a, b *region) bool {
 			return a.checkTime.Before(b.checkTime) || (a.checkTime.Equal(b.checkTime) && a.Region.ID < b.Region.ID)
 		}, btree.Options{NoLocks: true}),
-		blocked:       newRegionSet(),
-		waiting:       map[limit][]*region{},
-		changedTables: map[keys.TableID]struct{}{},
+		blocked:    newRegionSet(),
+		waiting:    map[limit][]*region{},
+		unbalanced: map[balanceScope]struct{}{},
 	}
 }
 
@@ -152,8 +152,10 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 			s.scheduleCheck(region, now)
 		}
 		clear(s.blocked)
-		for table := range s.regionCounts {
-			s.changedTables[table] = struct{}{}
+		for _, members := range s.copysets {
+			for table := range members.replicaCounts {
+				s.markUnbalanced(members.stores[0], table)
+			}
 		}
 	}
 	s.checkWaitingRegions(now)
@@ -202,6 +204,7 @@ func (s *Scheduler) place(region *region, stores []*store, leader *store) {
 	}
 	for _, store := range region.stores {
 		store.removeLoad(replicaLoad, region)
+		s.markUnbalanced(store, region.table)
 	}
 	if region.leader != nil {
 		region.leader.removeLoad(leaderLoad, region)
@@ -209,9 +212,9 @@ func (s *Scheduler) place(region *region, stores []*store, leader *store) {
 	region.stores, region.leader = stores, leader
 	for _, store := range stores {
 		store.addLoad(replicaLoad, region)
+		s.markUnbalanced(store, region.table)
 	}
 	if leader != nil {
 		leader.addLoad(leaderLoad, region)
 	}
-	s.changedTables[region.table] = struct{}{}
 }

@@ -109,7 +109,7 @@ func (m *model) settle() {
 		require.Less(m.t, stepCount, 200_000, "the scheduler does not converge")
 		m.now = m.now.Add(time.Second)
 		operators := m.Schedule(m.now)
-		if next, ok := m.checks.Min(); len(operators) == 0 && (!ok || next.checkTime.After(m.now)) {
+		if next, ok := m.checks.Min(); len(operators) == 0 && len(m.unbalanced) == 0 && (!ok || next.checkTime.After(m.now)) {
 			idleCount++
 		} else {
 			idleCount = 0
