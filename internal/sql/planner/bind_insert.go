@@ -27,6 +27,13 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		}
 		return ordinals[:valueCount]
 	}
+	getColumn := func(valueIndex int) schema.Column {
+		column := table.Columns[ordinals[valueIndex]]
+		if statement.Override == pg.OverridingKind_OVERRIDING_SYSTEM_VALUE {
+			column.Identity = schema.IdentityNone
+		}
+		return column
+	}
 
 	switch query := statement.SelectStmt.GetSelectStmt(); {
 	case query == nil:
@@ -35,7 +42,7 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		ordinals = getOrdinals(len(query.ValuesLists[0].GetList().Items))
 		s := &scope{parent: outer, clause: clause{"VALUES", subqueries}}
 		rows := b.completeRows(table, ordinals, bindRows(query.ValuesLists, func(i int, node *pg.Node) *expr.Expr {
-			return b.bindColumnValue(s, node, table.Columns[ordinals[i]])
+			return b.bindColumnValue(s, node, getColumn(i))
 		}))
 		if logical.CollectColumns(slices.Concat(rows...)...).IsEmpty() {
 			result.Write.Rows = rows
@@ -47,8 +54,8 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		selected := b.bindSelect(outer, query)
 		ordinals = getOrdinals(len(selected.columns))
 		values := listValues(selected.columns)
-		for i, ordinal := range ordinals {
-			values[i] = b.coerceToColumn(values[i], table.Columns[ordinal])
+		for i, value := range values {
+			values[i] = b.coerceExplicitValue(value, getColumn(i))
 		}
 		result.root, result.outputs = selected.node, b.completeRows(table, ordinals, [][]*expr.Expr{values})[0]
 	}

@@ -232,19 +232,29 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 	for _, step := range node.Indirection {
 		indices := step.GetAIndices()
 		rejectIf(indices == nil, "field selection")
-		rejectIf(indices.IsSlice, "an array slice")
-		index := b.bindExpression(s, indices.Uidx)
 		switch {
-		case value.Type == types.JSONB:
-			value = must(b.resolver.Operator("->", value, index))
+		case value.Type == types.JSONB && !indices.IsSlice:
+			value = must(b.resolver.Operator("->", value, b.bindExpression(s, indices.Uidx)))
 		case value.Type.IsArray:
 			rejectIf(len(node.Indirection) > 1, "a multidimensional array")
-			value = must(b.resolver.Call("subscript", value, must(b.resolver.Coerce(index, types.Int4, expr.Assignment))))
+			arguments := []*expr.Expr{value}
+			if indices.IsSlice {
+				arguments = append(arguments, b.bindArrayIndex(s, indices.Lidx, 1))
+			}
+			value = must(b.resolver.Call("subscript", append(arguments, b.bindArrayIndex(s, indices.Uidx, math.MaxInt32))...))
 		default:
 			fail(sqlerror.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", value.Type)
 		}
 	}
 	return value
+}
+
+// bindArrayIndex binds a subscript, or returns fallback for the omitted bound of a slice.
+func (b *binder) bindArrayIndex(s *scope, node *pg.Node, fallback int64) *expr.Expr {
+	if node == nil {
+		return newInteger(fallback)
+	}
+	return must(b.resolver.Coerce(b.bindExpression(s, node), types.Int4, expr.Assignment))
 }
 
 // bindCollate accepts the names of the one collation that exists.

@@ -64,13 +64,21 @@ func (b *binder) bindDefault(column schema.Column) *expr.Expr {
 	})
 }
 
+// coerceExplicitValue converts a value that the statement, not a DEFAULT, supplies for column.
+func (b *binder) coerceExplicitValue(value *expr.Expr, column schema.Column) *expr.Expr {
+	if column.Identity == schema.IdentityAlways {
+		fail(sqlerror.GeneratedAlways, "column %q is GENERATED ALWAYS and accepts only DEFAULT, or an INSERT with OVERRIDING SYSTEM VALUE", column.Name)
+	}
+	return b.coerceToColumn(value, column)
+}
+
 // bindColumnValue binds a value of VALUES or SET, which may be DEFAULT.
 func (b *binder) bindColumnValue(s *scope, node *pg.Node, column schema.Column) *expr.Expr {
 	if node.GetSetToDefault() != nil {
 		return b.bindDefault(column)
 	}
 	b.current = node
-	value := b.coerceToColumn(b.bindExpression(s, node), column)
+	value := b.coerceExplicitValue(b.bindExpression(s, node), column)
 	b.current = nil
 	return value
 }
@@ -105,7 +113,7 @@ func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*p
 				if multiple.Colno == 1 {
 					subqueryFields = b.bindRowSubquery(s, link, int(multiple.Ncolumns))
 				}
-				values = append(values, b.coerceToColumn(subqueryFields[multiple.Colno-1], column))
+				values = append(values, b.coerceExplicitValue(subqueryFields[multiple.Colno-1], column))
 				continue
 			}
 			fields := multiple.Source.GetRowExpr().GetArgs()
