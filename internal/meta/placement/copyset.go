@@ -139,11 +139,16 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 	return assignments
 }
 
-// divideStores divides each zone and each machine evenly between two halves.
+// divideStores divides each zone and each machine evenly between two halves. If every region has a
+// replica in every zone, a zone with fewer stores than the others overloads them, so the odd store of
+// each zone then goes to the same half.
 func divideStores(stores []*store) (first, second []*store) {
 	slices.SortFunc(stores, compareLocations)
+	zoneCount := len(slices.CompactFunc(slices.Clone(stores), func(a, b *store) bool { return a.Zone == b.Zone }))
+	isFirst := false
 	for i, store := range stores {
-		if i%2 == 0 {
+		startsZone := i == 0 || store.Zone != stores[i-1].Zone
+		if isFirst = !isFirst || (startsZone && zoneCount <= ReplicaCount); isFirst {
 			first = append(first, store)
 		} else {
 			second = append(second, store)
