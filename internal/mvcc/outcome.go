@@ -44,7 +44,8 @@ func (m *machine) decideOutcome(transaction Transaction, decide func(primary *lo
 		return Result{Status: StatusInvalid}, nil
 	}
 	primary := m.region.locks.findPrimaryGroup(transaction)
-	outcome, err := Result{Status: StatusPending}, error(nil)
+	outcome := Result{Status: StatusPending}
+	var err error
 	if primary == nil {
 		if outcome, err = readOutcome(m.batch, transaction); err != nil {
 			return Result{}, err

@@ -82,8 +82,12 @@ func orphanLocks(f *txntest.Fixture, firstPrimaryRow, firstSecondaryRow, count, 
 func TestH08H09H14SkippedLockCommitsAboveTheReader(t *testing.T) {
 	changes := map[string]func(f *txntest.Fixture, primaryRegion *routing.Region) error{
 		"no change": func(*txntest.Fixture, *routing.Region) error { return nil },
-		"split":     func(f *txntest.Fixture, _ *routing.Region) error { return f.Meta.SplitAt(f.T.Context(), txntest.EncodeKey(txntest.LeftRow)) },
-		"merge":     func(f *txntest.Fixture, region *routing.Region) error { return f.Meta.MergeRegion(f.T.Context(), region.ID) },
+		"split": func(f *txntest.Fixture, _ *routing.Region) error {
+			return f.Meta.SplitAt(f.T.Context(), txntest.EncodeKey(txntest.LeftRow))
+		},
+		"merge": func(f *txntest.Fixture, region *routing.Region) error {
+			return f.Meta.MergeRegion(f.T.Context(), region.ID)
+		},
 		"leader transfer": func(f *txntest.Fixture, region *routing.Region) error {
 			follower := slices.IndexFunc(region.Voters, func(id protocol.NodeID) bool { return id != region.Leader })
 			return f.Meta.TransferLeader(f.T.Context(), region.ID, f.GetStoreName(region.Voters[follower]))

@@ -104,7 +104,7 @@ func TestIncrementAfterAReadConflicts(t *testing.T) {
 		f.Commit(f.BeginPut(f.Transactions, 500, txntest.LeftRow))
 
 		_, err = reader.Commit(f.T.Context(), nil)
-		requireErrorType[*txn.ConflictError](f.T, err)
+		require.ErrorAs(f.T, err, new(*txn.ConflictError))
 		f.Commit(prober)
 		f.RequireCounters(f.GetTimestamp(), 502, 100)
 	})
@@ -151,11 +151,11 @@ func TestFailingMembersOfACommitGroupFailAlone(t *testing.T) {
 			})
 		}
 		members.Wait()
-		requireErrorType[*txn.DuplicateKeyError](f.T, errs[10])
-		requireErrorType[*txn.ConflictError](f.T, errs[15])
+		require.ErrorAs(f.T, errs[10], new(*txn.DuplicateKeyError))
+		require.ErrorAs(f.T, errs[15], new(*txn.ConflictError))
 		require.Equal(f.T, sqlerror.NumericValueOutOfRange, requireErrorType[*sqlerror.Error](f.T, errs[20]).Code)
 		require.ErrorIs(f.T, errs[25], errVetoed)
-		requireErrorType[*txn.DuplicateKeyError](f.T, errors.Join(errs[30], errs[31]))
+		require.ErrorAs(f.T, errors.Join(errs[30], errs[31]), new(*txn.DuplicateKeyError))
 		f.RequireCounters(f.GetTimestamp(), 100, math.MaxInt64-1, 7, 100+memberCount-5)
 	})
 }

@@ -62,7 +62,7 @@ func TestEmptyValueIsARow(t *testing.T) {
 func TestInsertRequiresAbsentRow(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		transaction := f.BeginPut(f.Transactions, 1, 5)
-		requireErrorType[*txn.DuplicateKeyError](f.T, transaction.Insert(txntest.EncodeKey(5), f.EncodeRow(2)))
+		require.ErrorAs(f.T, transaction.Insert(txntest.EncodeKey(5), f.EncodeRow(2)), new(*txn.DuplicateKeyError))
 		require.NoError(f.T, transaction.Delete(txntest.EncodeKey(txntest.LeftRow)))
 		require.NoError(f.T, transaction.Insert(txntest.EncodeKey(txntest.LeftRow), f.EncodeRow(3)))
 		f.Commit(transaction)
@@ -108,7 +108,7 @@ func TestLargeTransactionIsAtomicAndReadInPages(t *testing.T) {
 		failing := beginLoad()
 		require.NoError(f.T, failing.Insert(txntest.EncodeKey(txntest.RightRow), value))
 		_, err := failing.Commit(f.T.Context(), nil)
-		requireErrorType[*txn.DuplicateKeyError](f.T, err)
+		require.ErrorAs(f.T, err, new(*txn.DuplicateKeyError))
 		f.RequireCounters(f.GetTimestamp(), 100, 100)
 
 		commit := f.StartCommit(beginLoad()).WaitUntilPaused()
@@ -153,7 +153,7 @@ func TestH10LostCommitResponseIsNeverReportedAsFailure(t *testing.T) {
 		}
 		time.AfterFunc(3*time.Second, f.Network.Heal)
 		require.NoError(f.T, commitWithoutResponses(1))
-		requireErrorType[*txn.UnknownOutcomeError](f.T, commitWithoutResponses(2))
+		require.ErrorAs(f.T, commitWithoutResponses(2), new(*txn.UnknownOutcomeError))
 	})
 }
 
@@ -179,7 +179,7 @@ func TestPrewriteOnUnavailableRangeFailsWithoutEffect(t *testing.T) {
 		f.Stop("store-1")
 		f.Stop("store-2")
 		commitTS, err := transaction.Commit(f.T.Context(), nil)
-		requireErrorType[*routing.UnavailableError](f.T, err)
+		require.ErrorAs(f.T, err, new(*routing.UnavailableError))
 		require.Equal(f.T, protocol.Timestamp(0), commitTS)
 		f.Restart("store-1")
 		f.Restart("store-2")

@@ -1,0 +1,47 @@
+# Locks in memory, and one conflict check instead of three
+
+## The problem
+
+The budget is 1 ms of CPU per five-row transfer over all processes, and 1 µs of wall time per bulk-loaded row. Percolator on an LSM
+tree spends, per row and replica, a lock read, a version read, a lock write, a lock read, a version write and a lock deletion. At
+5 to 20 µs a Pebble read and 4 to 7 µs a write, that is about 0.6 ms per transfer before Raft, RPCs and SQL. The lock
+deletions also leave tombstones that every later scan must step over.
+
+## What was built
+
+**A lock group per prewrite.** The mutations of one prewrite in one region stay in the encoding in which the gateway sent them, in
+memory and as one Pebble record. Resolving them is one deletion, and the command names only the transaction. Pebble's lock records
+are read only at a restart or after a Raft snapshot. A split rewrites the records that it cuts.
+
+Groups of up to 128 keys are indexed in a per-region B-tree. Larger ones stay in a list and are binary-searched, so a reader
+pays for a million-row transaction per 512 KiB chunk, not per lock, and Go's garbage collector sees two pointers per chunk.
+
+Options not taken:
+
+- *One store-wide copy-on-write tree.* Splits would be free, but all apply workers would share one mutex, and each reader's copy
+  makes the next writer clone a path. A view now copies the matching entries under a per-region read lock, and a region without
+  locks has no tree at all.
+- *An interval tree of groups only.* Groups of small transactions have wide bounds (two random accounts), so they overlap everything.
+
+**The leader reads; the replicas verify without reading.** Results at apply must be the same on all replicas, which suggests running
+the conflict check on each. Instead the leader checks before it proposes and puts its applied index into the command. Each replica
+keeps the hashes of the keys that it wrote in the last few log entries, and repeats the check only for a key written after that index.
+A replica that has no such list, after a restart or a split, repeats everything. Both paths compute the same function of the log,
+so the list need not be replicated and a deposed leader's check is harmless.
+
+- *Latches on the leader* (no check at apply at all) would save the list, but are correct only if each latch is held until its
+  proposal's fate is known, across timeouts and term changes. A bug there loses updates silently.
+- *A store-wide table of the last commit timestamp per key hash* needs no leader check for write conflicts, but cannot answer "must not exist".
+
+**Gap skipping for bulk inserts.** For a large prewrite, one range seek rules out every key up to the next stored one. The finder
+switches to bloom-filtered prefix seeks once range seeks rule out fewer than 8 keys each, as with random keys in a full table.
+
+`TestRandomHistoriesMatchCommitOrder` runs one replica that trusts the checks and one that keeps restarting, delays and repeats
+prewrites between check and apply, and requires equal results.
+
+## Progress under contention
+
+Wait-die alone does not help a read-modify-write under snapshot isolation: the waiter has already read, so it fails when the
+holder commits, and so do all other waiters. They rerun together and one random one wins. So a rerun first queues at the contended
+key's leader, by the priority of its first attempt, and takes its snapshot only when it is its turn and the key is unlocked; younger
+prewrites fail meanwhile. The queue is advisory, in memory, and a turn lasts at most 100 ms.
