@@ -2,8 +2,8 @@ package server
 
 import (
 	"context"
-	"errors"
 
+	"tessel/internal/gateway"
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -29,5 +29,7 @@ func startGateway(ctx context.Context, node *node) error {
 	}
 	node.tasks.Go(func() error { return member.Run(ctx, nil) })
 	config.Logger.Info("gateway is ready", "address", node.description.Address)
-	return errors.New("package gateway is not linked yet")
+	return gateway.Serve(ctx, gateway.Config{
+		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
+	}, node.listener)
 }

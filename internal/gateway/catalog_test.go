@@ -1,0 +1,122 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestSchemaChangeIsVisibleAtOnceOnAnotherGateway(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		readAccount := func() ([]any, error) {
+			rows, _ := f.second.Query(t.Context(), "SELECT * FROM accounts WHERE id = $1", 1)
+			return pgx.CollectOneRow(rows, pgx.CollectableRow.Values)
+		}
+		_, err := readAccount()
+		require.NoError(t, err)
+		f.first.run("ALTER TABLE accounts ADD COLUMN note text DEFAULT 'new'")
+		_, err = readAccount()
+		require.Equal(t, sqlerror.FeatureNotSupported, getCode(err), "the prepared statement has another result type")
+		values, err := readAccount()
+		require.NoError(t, err)
+		require.Equal(t, []any{int64(1), int64(100), "new"}, values)
+
+		f.first.run("TRUNCATE accounts")
+		f.second.requireResult("SELECT count(*) FROM accounts", "0")
+		f.first.run("DROP TABLE accounts")
+		f.second.requireError("SELECT count(*) FROM accounts", sqlerror.UndefinedTable)
+	})
+}
+
+func TestOlderSnapshotSeesItsOwnSchema(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		createdTS := f.first.run("SHOW tessel.last_commit_timestamp")
+		f.first.run("DROP TABLE accounts; CREATE TABLE accounts (name text); CREATE TABLE later (id int)")
+		f.second.requireResult("SELECT count(*) FROM accounts", "0")
+		f.second.run("SET tessel.read_timestamp = '" + createdTS + "'")
+		f.second.requireResult("SELECT * FROM accounts WHERE id = 1", "1|100")
+		f.second.requireError("SELECT * FROM later", sqlerror.UndefinedTable)
+		f.second.requireResult("RESET tessel.read_timestamp; SELECT count(*) FROM later", "0")
+	})
+}
+
+func TestWriterNoticesConcurrentSchemaChange(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (4, 4)")
+		f.second.run("TRUNCATE accounts")
+		f.first.run("COMMIT")
+		f.second.requireResult("SELECT * FROM accounts", "4|4")
+
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (5, 5) RETURNING id")
+		f.second.run("CREATE TABLE unrelated (id int)")
+		f.first.run("COMMIT")
+
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (6, 6) RETURNING id")
+		f.second.run("DROP TABLE accounts")
+		f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+	})
+}
+
+func TestConcurrentSchemaChanges(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; CREATE TABLE a (id int); INSERT INTO a VALUES (1)")
+		f.second.run("CREATE TABLE b (id int)")
+		f.first.run("COMMIT")
+		f.second.requireResult("SELECT (SELECT count(*) FROM a), (SELECT count(*) FROM b)", "1|0")
+
+		f.first.run("BEGIN; CREATE TABLE c (id int)")
+		f.second.run("CREATE TABLE c (id int)")
+		f.first.requireError("COMMIT", sqlerror.DuplicateTable)
+	})
+}
+
+// With the stores cut off, a statement succeeds only if it reads no catalog key.
+func TestCatalogCacheNeedsNoStoreAfterAnAbortedChange(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		abortedTS, err := f.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, f.Meta.RaiseCatalogWatermark(t.Context(), abortedTS))
+		f.first.requireResult(readBalance, "100")
+		time.Sleep(30 * time.Second)
+		f.first.requireResult(readBalance, "100")
+		for _, name := range f.ListNames("store") {
+			f.Isolate(name)
+		}
+		f.first.requireResult("SELECT tablename FROM pg_tables", "accounts")
+		f.first.requireError(readBalance, sqlerror.SystemError)
+	})
+}
+
+func TestSequenceValuesAreUniqueAcrossGateways(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		const insert = "INSERT INTO numbered (v) SELECT generate_series(1, 100)"
+		f.first.run("CREATE TABLE numbered (id serial PRIMARY KEY, v int); " + insert)
+		f.second.run(insert)
+		f.first.run(insert + "; SELECT setval('numbered_id_seq', 100000)")
+		f.second.requireResult("INSERT INTO numbered DEFAULT VALUES RETURNING id", "100001")
+		f.second.requireResult("SELECT count(*) FROM numbered", "301")
+	})
+}
+
+func TestUnsupportedStatementsAreNamed(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for sql, construct := range map[string]string{
+			"CREATE TABLE t (a int REFERENCES accounts)":   "FOREIGN KEY",
+			"CREATE TEMP TABLE t (a int)":                  "TEMPORARY",
+			"CREATE TABLE t (a int) PARTITION BY HASH (a)": "PARTITION",
+			"create schema other":                          "CREATE SCHEMA",
+			"LISTEN channel":                               "LISTEN",
+			"COPY accounts FROM 'accounts.csv'":            "COPY with a file",
+			"EXPLAIN (FORMAT json) SELECT 1":               "FORMAT json",
+			"SET DateStyle = 'German'":                     "DateStyle",
+		} {
+			_, err := f.first.Exec(t.Context(), sql)
+			require.Equal(t, sqlerror.FeatureNotSupported, getCode(err), sql)
+			require.ErrorContains(t, err, construct)
+		}
+	})
+}

@@ -1,0 +1,131 @@
+package gateway_test
+
+import (
+	"encoding/binary"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestStatementTimeout(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("SET statement_timeout = '1s'")
+		f.first.requireError(addToBalance+"; SELECT pg_sleep(2)", sqlerror.QueryCanceled)
+		f.first.requireResult("SELECT pg_sleep(0.7); SELECT pg_sleep(0.7); "+readBalance, "\n\n100")
+	})
+}
+
+func TestCancelRequest(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		cancelErrors := make(chan error, 1)
+		time.AfterFunc(time.Second, func() { cancelErrors <- f.first.PgConn().CancelRequest(t.Context()) })
+		f.first.requireError("SELECT pg_sleep(60)", sqlerror.QueryCanceled)
+		require.NoError(t, <-cancelErrors)
+
+		// A request for an idle connection, or with the wrong key, cancels nothing.
+		require.NoError(t, f.first.PgConn().CancelRequest(t.Context()))
+		f.first.PgConn().SecretKey()[0]++
+		time.AfterFunc(time.Second, func() { cancelErrors <- f.first.PgConn().CancelRequest(t.Context()) })
+		f.first.run("SELECT pg_sleep(2)")
+		require.NoError(t, <-cancelErrors)
+	})
+}
+
+func TestDisconnectCancelsTheStatement(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.PgConn().Frontend().Send(&pgproto3.Query{String: "SELECT pg_sleep(2); " + addToBalance})
+		require.NoError(t, f.first.PgConn().Frontend().Flush())
+		time.Sleep(time.Second)
+		require.NoError(t, f.first.Close(t.Context()))
+		time.Sleep(3 * time.Second)
+		f.second.requireResult(readBalance, "100")
+	})
+}
+
+func TestMessagesThatArriveDuringASlowStatementAreKept(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		frontend := f.first.PgConn().Frontend()
+		frontend.Send(&pgproto3.Parse{Query: "SELECT pg_sleep(2)"})
+		frontend.Send(&pgproto3.Bind{})
+		frontend.Send(&pgproto3.Execute{})
+		frontend.Send(&pgproto3.Flush{})
+		require.NoError(t, frontend.Flush())
+		time.Sleep(time.Second)
+		require.Contains(t, exchange(t, f.first.Conn, "", append(newExecution(readBalance), &pgproto3.Sync{})...), "100")
+	})
+}
+
+func requireFatalError(t *testing.T, c client, expected sqlerror.Code) {
+	message, err := c.PgConn().Frontend().Receive()
+	require.NoError(t, err)
+	require.Equal(t, "error "+string(expected), describeMessage(message))
+	_, err = c.PgConn().Frontend().Receive()
+	require.Error(t, err)
+}
+
+func TestIdleInTransactionTimeout(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("SET idle_in_transaction_session_timeout = '1s'")
+		time.Sleep(2 * time.Second)
+		f.first.run("BEGIN")
+		requireFatalError(t, f.first, sqlerror.IdleInTransactionSessionTimeout)
+	})
+}
+
+func TestMalformedMessagesEndTheConnection(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for message, expected := range map[string]sqlerror.Code{
+			string(binary.BigEndian.AppendUint32([]byte{'Q'}, 1<<30)): sqlerror.ProgramLimitExceeded,
+			"?\x00\x00\x00\x04":     sqlerror.ProtocolViolation,
+			"B\x00\x00\x00\x05\x00": sqlerror.ProtocolViolation,
+		} {
+			c := client{f.Connect("gateway-1"), t}
+			_, err := io.WriteString(c.PgConn().Conn(), message)
+			require.NoError(t, err)
+			requireFatalError(t, c, expected)
+		}
+		f.first.requireResult(readBalance, "100")
+	})
+}
+
+func TestLargeCopyAndResult(t *testing.T) {
+	const rowCount = 30_000
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		source := pgx.CopyFromSlice(rowCount, func(i int) ([]any, error) { return []any{i + 4, i}, nil })
+		copiedCount, err := f.first.CopyFrom(t.Context(), pgx.Identifier{"accounts"}, []string{"id", "balance"}, source)
+		require.NoError(t, err)
+		require.EqualValues(t, rowCount, copiedCount)
+		rows, _ := f.second.Query(t.Context(), "SELECT id FROM accounts ORDER BY id")
+		ids, err := pgx.CollectRows(rows, pgx.RowTo[int])
+		require.NoError(t, err)
+		require.Len(t, ids, rowCount+3)
+		for i, id := range ids {
+			require.Equal(t, i+1, id)
+		}
+	})
+}
+
+func TestIncompleteCopyLoadsNothing(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const copyAccounts = "COPY accounts FROM STDIN"
+		failing := io.MultiReader(strings.NewReader("4\t4\n"), iotest.ErrReader(iotest.ErrTimeout))
+		_, err := f.first.PgConn().CopyFrom(t.Context(), failing, copyAccounts)
+		require.Equal(t, sqlerror.QueryCanceled, getCode(err))
+
+		f.first.PgConn().Frontend().Send(&pgproto3.Query{String: copyAccounts})
+		f.first.PgConn().Frontend().Send(&pgproto3.CopyData{Data: []byte("4\t4\n")})
+		require.NoError(t, f.first.PgConn().Frontend().Flush())
+		time.Sleep(time.Second)
+		require.NoError(t, f.first.PgConn().Conn().Close())
+		time.Sleep(time.Second)
+		f.second.requireResult("SELECT count(*) FROM accounts", "3")
+	})
+}

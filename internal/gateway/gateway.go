@@ -1,0 +1,61 @@
+// Package gateway wires the SQL layer of a gateway node: the wire protocol, the
+// sessions, the catalog and the transaction client. A gateway has no durable state.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/pgwire"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session"
+	"tessel/internal/sql/session/system"
+	"tessel/internal/txn"
+)
+
+const (
+	// defaultQueryMemoryLimit applies on a node without a memory limit.
+	defaultQueryMemoryLimit = 2 << 30
+	// queryMemoryDivisor is the ratio of the node's memory limit to that of one query.
+	queryMemoryDivisor = 4
+)
+
+// Config holds what a gateway needs from its node.
+type Config struct {
+	Meta   *metaclient.Client
+	Router *routing.Router
+	// MemoryLimit is the node's limit in bytes, or 0 for none.
+	MemoryLimit int64
+	Logger      *slog.Logger
+	// Registerer may be nil.
+	Registerer prometheus.Registerer
+}
+
+// Serve answers SQL on listener until ctx ends. It closes listener, and returns once all its goroutines have ended.
+func Serve(ctx context.Context, config Config, listener net.Listener) error {
+	transactions := txn.NewClient(config.Meta, config.Router, config.Logger)
+	defer transactions.Close()
+
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	cluster := system.Cluster{Meta: config.Meta, Transactions: transactions, Catalog: catalog.New(config.Meta, transactions, config.Logger)}
+	background.Go(func() { cluster.Catalog.Run(ctx) })
+
+	engine := session.NewEngine(session.Config{
+		Cluster:          cluster,
+		Router:           config.Router,
+		QueryMemoryLimit: cmp.Or(config.MemoryLimit/queryMemoryDivisor, defaultQueryMemoryLimit),
+		Logger:           config.Logger,
+		Registerer:       config.Registerer,
+	})
+	return pgwire.NewServer(engine, config.Logger).Serve(ctx, listener)
+}

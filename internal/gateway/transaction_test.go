@@ -1,0 +1,124 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/sqlerror"
+)
+
+const (
+	readBalance   = "SELECT balance FROM accounts WHERE id = 1"
+	doubleBalance = "UPDATE accounts SET balance = balance * 2 WHERE id = 1"
+	addToBalance  = "UPDATE accounts SET balance = balance + 1 WHERE id = 1"
+)
+
+func TestConflictAfterOnlyCommandTagsIsRerun(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireResult("BEGIN; "+doubleBalance, "UPDATE 1")
+		f.second.run(addToBalance)
+		f.first.requireResult("COMMIT", "COMMIT")
+		f.second.requireResult(readBalance, "202")
+	})
+}
+
+func TestConflictThatTheClientCouldNoticeFails(t *testing.T) {
+	cases := map[string]struct{ begin, concurrent, expected string }{
+		"H13 rows were sent":       {"BEGIN; " + readBalance + "; UPDATE accounts SET balance = 0 WHERE id = 1", addToBalance, "101"},
+		"increment after a read":   {"BEGIN; " + readBalance + "; " + addToBalance, addToBalance, "101"},
+		"read after an increment":  {"BEGIN; " + addToBalance + "; " + readBalance, addToBalance, "101"},
+		"repeatable read":          {"BEGIN ISOLATION LEVEL REPEATABLE READ; " + addToBalance, addToBalance, "101"},
+		"row count changes":        {"BEGIN; UPDATE accounts SET balance = 0 WHERE balance = 100", addToBalance, "101"},
+		"incremented row is gone":  {"BEGIN; " + addToBalance, "DELETE FROM accounts WHERE id = 1", "SELECT 0"},
+		"for update":               {"BEGIN; " + readBalance + " FOR UPDATE", addToBalance, "101"},
+		"rolled back to savepoint": {"BEGIN; SAVEPOINT s; ROLLBACK TO s; " + doubleBalance, addToBalance, "101"},
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for name, c := range cases {
+			t.Log(name)
+			f.first.run("DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, 100)")
+			f.first.run(c.begin)
+			f.second.run(c.concurrent)
+			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+			f.first.requireResult(readBalance, c.expected)
+		}
+	})
+}
+
+func TestConcurrentInsertOfOneKey(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (4, 1)")
+		f.second.run("INSERT INTO accounts VALUES (4, 2)")
+		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+
+		const upsert = "INSERT INTO accounts VALUES (5, 1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1"
+		f.first.run("BEGIN; " + upsert)
+		f.second.run(upsert)
+		f.first.run("COMMIT")
+		f.first.requireResult("SELECT balance FROM accounts WHERE id > 3 ORDER BY id", "2\n2")
+	})
+}
+
+func TestTransactionReadsOneSnapshot(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireResult("BEGIN; "+readBalance, "100")
+		f.second.run(addToBalance + "; INSERT INTO accounts VALUES (4, 1)")
+		f.first.requireResult("SELECT sum(balance) FROM accounts", "300")
+		f.first.requireResult("COMMIT; SELECT sum(balance) FROM accounts", "302")
+	})
+}
+
+func TestSerializableRefusesWrites(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireResult("BEGIN ISOLATION LEVEL SERIALIZABLE; "+readBalance, "100")
+		f.first.requireError(addToBalance, sqlerror.FeatureNotSupported)
+	})
+}
+
+// Each batch reads the contended row, so its results must come from the attempt that commits.
+func TestContendedPipelinesReturnTheResultsOfTheirLastAttempt(t *testing.T) {
+	const connectionCount, batchCount = 8, 10
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		balances := make([]int, connectionCount*batchCount)
+		var group errgroup.Group
+		for i := range connectionCount {
+			connection := f.Connect(fmt.Sprintf("gateway-%d", i%2+1))
+			group.Go(func() error {
+				for j := range batchCount {
+					batch := &pgx.Batch{}
+					batch.Queue("BEGIN ISOLATION LEVEL REPEATABLE READ")
+					batch.Queue(readBalance).QueryRow(func(row pgx.Row) error { return row.Scan(&balances[i*batchCount+j]) })
+					batch.Queue(addToBalance)
+					batch.Queue("UPDATE accounts SET balance = balance - $1 WHERE id = $2", 1, 2)
+					batch.Queue("COMMIT")
+					if err := connection.SendBatch(t.Context(), batch).Close(); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		}
+		require.NoError(t, group.Wait())
+		slices.Sort(balances)
+		for i, balance := range balances {
+			require.Equal(t, 100+i, balance)
+		}
+		f.first.requireResult("SELECT balance FROM accounts ORDER BY id", "180\n20\n100")
+	})
+}
+
+func TestInteractiveIncrementsOfOneRowDoNotFail(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; " + addToBalance)
+		f.second.run("BEGIN; " + addToBalance)
+		f.first.run("INSERT INTO accounts VALUES (4, 0)")
+		f.second.run("COMMIT")
+		f.first.run("COMMIT")
+		f.first.requireResult(readBalance, "102")
+	})
+}

@@ -1,0 +1,188 @@
+package pgwire
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io"
+	"maps"
+	"net"
+	"os"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tessel/internal/sql/session"
+	"tessel/internal/sqlerror"
+)
+
+const (
+	// startupTimeout bounds the time from accepting a connection to its startup message.
+	startupTimeout = time.Minute
+	// fatalWriteTimeout bounds the attempt to tell a client why its connection ends.
+	fatalWriteTimeout = time.Second
+	// maxEncryptionRequestCount allows one request each for GSSAPI and TLS.
+	maxEncryptionRequestCount = 2
+)
+
+// connection is the protocol state of one client.
+type connection struct {
+	server    *Server
+	socket    net.Conn
+	reader    *socketReader
+	backend   *pgproto3.Backend
+	output    output
+	session   *session.Session
+	secretKey [4]byte
+
+	// queue holds the statements that were received and have not run. Each has a position in output.
+	queue []session.Request
+	// queuedBytes is the size of the parameters that were bound since queue was last empty.
+	queuedBytes int
+	// isSkipping is set from an error in the extended protocol until the next Sync.
+	isSkipping bool
+	// fatalError ends the connection.
+	fatalError error
+	// commandComplete is reused for each command tag.
+	commandComplete pgproto3.CommandComplete
+}
+
+func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	c := &connection{server: s, socket: socket, reader: newSocketReader(socket, cancel), output: output{socket: socket}}
+	c.backend = pgproto3.NewBackend(c.reader, socket)
+	c.backend.SetMaxBodyLen(maxMessageBytes)
+	defer c.reader.stopWatching()
+
+	if err := c.serve(ctx); err != nil && sqlerror.GetCode(err) != sqlerror.ConnectionFailure {
+		s.logger.Info("closing SQL connection", "client", socket.RemoteAddr().String(), "sqlstate", sqlerror.GetCode(err))
+		// Queued statements have not run, so no response after them is valid.
+		c.output = output{socket: socket}
+		c.output.send(newErrorResponse("FATAL", err))
+		_ = socket.SetWriteDeadline(time.Now().Add(fatalWriteTimeout))
+		_ = c.output.flush()
+	}
+}
+
+func (c *connection) serve(ctx context.Context) (err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.server.logger.Error("panic in SQL connection", "cause", cause, "stack", string(debug.Stack()))
+			err = sqlerror.New(sqlerror.InternalError, "internal error: %v", cause)
+		}
+	}()
+	parameters, err := c.receiveStartup()
+	if err != nil || parameters == nil {
+		return err
+	}
+	if c.session, err = c.server.engine.NewSession(ctx, parameters); err != nil {
+		return err
+	}
+	defer c.session.Close()
+	_, _ = rand.Read(c.secretKey[:]) // Documented never to fail.
+	if err := c.server.register(c); err != nil {
+		return err
+	}
+	defer c.server.unregister(c)
+
+	c.output.send(&pgproto3.AuthenticationOk{})
+	c.output.send(&pgproto3.BackendKeyData{ProcessID: c.session.ProcessID(), SecretKey: c.secretKey[:]})
+	c.sendReadyForQuery()
+	for c.fatalError == nil && c.output.err == nil {
+		message, err := c.receiveMessage()
+		if _, isTerminate := message.(*pgproto3.Terminate); err != nil || isTerminate {
+			return err
+		}
+		c.handleMessage(message)
+	}
+	return errors.Join(c.fatalError, c.output.err)
+}
+
+// receiveStartup returns the client's startup parameters, or nil if it only came to cancel a statement.
+func (c *connection) receiveStartup() (map[string]string, error) {
+	_ = c.socket.SetReadDeadline(time.Now().Add(startupTimeout))
+	defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	for range maxEncryptionRequestCount + 1 {
+		message, err := c.backend.ReceiveStartupMessage()
+		if err != nil {
+			return nil, convertReceiveError(err)
+		}
+		switch message := message.(type) {
+		case *pgproto3.CancelRequest:
+			c.server.handleCancelRequest(message)
+			return nil, nil
+		case *pgproto3.StartupMessage:
+			c.negotiateVersion(message)
+			return message.Parameters, nil
+		default:
+			// Decline encryption.
+			if _, err := c.socket.Write([]byte{'N'}); err != nil {
+				return nil, sqlerror.Wrap(sqlerror.ConnectionFailure, err)
+			}
+		}
+	}
+	return nil, sqlerror.New(sqlerror.ProtocolViolation, "expected a startup message after the encryption requests")
+}
+
+// negotiateVersion declines a newer minor version, and declines and removes protocol extensions.
+func (c *connection) negotiateVersion(startup *pgproto3.StartupMessage) {
+	var extensions []string
+	for _, name := range slices.Sorted(maps.Keys(startup.Parameters)) {
+		if strings.HasPrefix(name, "_pq_.") {
+			extensions = append(extensions, name)
+			delete(startup.Parameters, name)
+		}
+	}
+	if startup.ProtocolVersion != pgproto3.ProtocolVersion30 || len(extensions) > 0 {
+		c.output.send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
+	}
+}
+
+// receiveMessage returns the next message, which is valid until the next call. An error is fatal.
+func (c *connection) receiveMessage() (pgproto3.FrontendMessage, error) {
+	timeout := c.session.GetIdleTimeout()
+	if timeout > 0 {
+		c.reader.stopWatching()
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
+		defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	}
+	message, err := c.backend.Receive()
+	switch {
+	case err == nil:
+		return message, nil
+	case timeout > 0 && errors.Is(err, os.ErrDeadlineExceeded):
+		c.fatalError = sqlerror.New(sqlerror.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
+	default:
+		c.fatalError = convertReceiveError(err)
+	}
+	return nil, c.fatalError
+}
+
+func convertReceiveError(err error) error {
+	if tooLong, ok := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); ok {
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "message of %d bytes exceeds the limit of %d bytes",
+			tooLong.ActualBodyLen, tooLong.MaxExpectedBodyLen)
+	}
+	_, isNetworkError := errors.AsType[net.Error](err)
+	if isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		// The cause is not wrapped, so that COPY cannot mistake it for the end of its data.
+		return sqlerror.New(sqlerror.ConnectionFailure, "connection to client lost: %v", err)
+	}
+	return sqlerror.Wrap(sqlerror.ProtocolViolation, err)
+}
+
+func (c *connection) sendReadyForQuery() {
+	c.session.ReportChangedParameters(func(name, value string) {
+		c.output.send(&pgproto3.ParameterStatus{Name: name, Value: value})
+	})
+	c.output.send(&pgproto3.ReadyForQuery{TxStatus: byte(c.session.GetStatus())})
+	c.flushOutput()
+}
+
+// flushOutput sends all responses. A failure stays in output.err and ends the connection.
+func (c *connection) flushOutput() { _ = c.output.flush() }

@@ -1,0 +1,250 @@
+package pgwire
+
+import (
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tessel/internal/sql/session"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// The queue runs once it reaches either limit.
+const (
+	maxQueueLength = 1024
+	maxQueuedBytes = 4 << 20
+)
+
+func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
+	if _, isSync := message.(*pgproto3.Sync); isSync {
+		c.finishExchange()
+		return
+	}
+	if c.isSkipping {
+		return
+	}
+	var err error
+	switch message := message.(type) {
+	case *pgproto3.Query:
+		c.handleQuery(message.String)
+	case *pgproto3.Parse:
+		err = c.handleParse(message)
+	case *pgproto3.Bind:
+		err = c.handleBind(message)
+	case *pgproto3.Describe:
+		err = c.handleDescribe(message)
+	case *pgproto3.Execute:
+		err = c.handleExecute(message)
+	case *pgproto3.Close:
+		err = c.handleClose(message)
+	case *pgproto3.Flush:
+		c.runQueue(false)
+		c.flushOutput()
+	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
+		// The rest of a COPY that has failed.
+	case *pgproto3.FunctionCall:
+		c.reportError(sqlerror.Unsupported("the function call sub-protocol"))
+		c.finishExchange()
+	default:
+		c.fatalError = sqlerror.New(sqlerror.ProtocolViolation, "unexpected message %T", message)
+	}
+	if err != nil {
+		c.reportError(err)
+	}
+	if c.output.isFull() {
+		c.runQueue(false)
+		c.flushOutput()
+	}
+}
+
+// reportError fails the current message, unless a statement that was queued before it fails.
+func (c *connection) reportError(err error) {
+	if c.runQueue(false) {
+		c.session.FailTransaction()
+		c.sendError(err)
+	}
+}
+
+func (c *connection) sendError(err error) {
+	c.output.send(newErrorResponse("ERROR", err))
+	c.isSkipping = true
+	// A client that waits for this response may have sent a Flush, which is now skipped.
+	c.flushOutput()
+}
+
+// runQueue runs the queued statements and reports whether all succeeded. With
+// isFinal, it also commits the implicit transaction.
+func (c *connection) runQueue(isFinal bool) bool {
+	if len(c.queue) == 0 && !isFinal {
+		return true
+	}
+	c.reader.startWatching()
+	err := c.session.Execute(c.queue, isFinal)
+	clear(c.queue)
+	c.queue, c.queuedBytes = c.queue[:0], 0
+	if err != nil && c.fatalError == nil {
+		c.sendError(err)
+	}
+	return err == nil
+}
+
+// settleResults runs the queue and sends the results, so that a rerun of the
+// transaction cannot turn a message that has taken effect into a skipped one.
+func (c *connection) settleResults() bool {
+	if !c.runQueue(false) {
+		return false
+	}
+	if len(c.output.results) > 0 {
+		c.flushOutput()
+	}
+	return true
+}
+
+// finishExchange ends a simple query or an extended one.
+func (c *connection) finishExchange() {
+	c.runQueue(true)
+	c.isSkipping = false
+	if c.fatalError == nil {
+		c.sendReadyForQuery()
+	}
+}
+
+func (c *connection) enqueue(portal *session.Portal, rowLimit int, isSimpleQuery bool) {
+	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats}
+	c.output.reserve(writer)
+	c.queue = append(c.queue, session.Request{Portal: portal, RowLimit: rowLimit, Writer: writer})
+}
+
+func (c *connection) handleQuery(sql string) {
+	portals, err := c.session.ParseQuery(sql)
+	if err != nil {
+		c.reportError(err)
+	}
+	for _, portal := range portals {
+		c.enqueue(portal, 0, true)
+	}
+	c.finishExchange()
+}
+
+func (c *connection) handleParse(message *pgproto3.Parse) error {
+	if message.Name != "" && !c.settleResults() {
+		return nil
+	}
+	parameterTypes := make([]types.Type, len(message.ParameterOIDs))
+	for i, oid := range message.ParameterOIDs {
+		if oid == 0 {
+			continue
+		}
+		var isKnown bool
+		if parameterTypes[i], isKnown = types.LookupOID(oid); !isKnown {
+			return sqlerror.Unsupported("the type with OID %d of parameter $%d", oid, i+1)
+		}
+	}
+	c.reader.startWatching()
+	if err := c.session.Prepare(message.Name, message.Query, parameterTypes); err != nil {
+		return err
+	}
+	c.output.send(&pgproto3.ParseComplete{})
+	return nil
+}
+
+func (c *connection) handleBind(message *pgproto3.Bind) error {
+	prepared, err := c.session.LookupPrepared(message.PreparedStatement)
+	if err != nil {
+		return err
+	}
+	parameters, err := c.decodeParameters(message, prepared.ParameterTypes)
+	if err != nil {
+		return err
+	}
+	if prepared.Columns != nil {
+		if err := formatCodes(message.ResultFormatCodes).validate(len(prepared.Columns), "result columns"); err != nil {
+			return err
+		}
+	}
+	if err := c.session.Bind(message.DestinationPortal, prepared, parameters, message.ResultFormatCodes); err != nil {
+		return err
+	}
+	c.output.send(&pgproto3.BindComplete{})
+	return nil
+}
+
+func (c *connection) decodeParameters(message *pgproto3.Bind, parameterTypes []types.Type) ([]types.Datum, error) {
+	if len(message.Parameters) != len(parameterTypes) {
+		return nil, sqlerror.New(sqlerror.ProtocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d",
+			len(message.Parameters), message.PreparedStatement, len(parameterTypes))
+	}
+	formats := formatCodes(message.ParameterFormatCodes)
+	if err := formats.validate(len(parameterTypes), "parameters"); err != nil {
+		return nil, err
+	}
+	parameters := make([]types.Datum, len(parameterTypes))
+	for i, data := range message.Parameters {
+		var err error
+		switch {
+		case data == nil:
+		case formats.get(i) == pgproto3.BinaryFormat:
+			parameters[i], err = types.ParseBinary(parameterTypes[i], data)
+		default:
+			parameters[i], err = types.ParseText(parameterTypes[i], string(data), c.session.GetTimeZone())
+		}
+		if err != nil {
+			return nil, sqlerror.From(err).WithContext("parameter $%d", i+1)
+		}
+		c.queuedBytes += len(data)
+	}
+	return parameters, nil
+}
+
+func (c *connection) handleDescribe(message *pgproto3.Describe) error {
+	switch message.ObjectType {
+	case 'S':
+		prepared, err := c.session.LookupPrepared(message.Name)
+		if err != nil {
+			return err
+		}
+		oids := make([]uint32, len(prepared.ParameterTypes))
+		for i, parameterType := range prepared.ParameterTypes {
+			oids[i] = parameterType.OID()
+		}
+		c.output.send(&pgproto3.ParameterDescription{ParameterOIDs: oids})
+		c.output.send(describeRows(prepared.Columns, nil))
+	case 'P':
+		portal, err := c.session.LookupPortal(message.Name)
+		if err != nil {
+			return err
+		}
+		c.output.send(describeRows(portal.GetColumns(), portal.ResultFormats))
+	default:
+		return sqlerror.New(sqlerror.ProtocolViolation, "invalid DESCRIBE message subtype %d", message.ObjectType)
+	}
+	return nil
+}
+
+func (c *connection) handleExecute(message *pgproto3.Execute) error {
+	portal, err := c.session.LookupPortal(message.Portal)
+	if err != nil {
+		return err
+	}
+	rowLimit := max(int(int32(message.MaxRows)), 0)
+	c.enqueue(portal, rowLimit, false)
+	if rowLimit > 0 || !portal.IsDeferrable() || len(c.queue) >= maxQueueLength || c.queuedBytes >= maxQueuedBytes {
+		c.runQueue(false)
+	}
+	return nil
+}
+
+func (c *connection) handleClose(message *pgproto3.Close) error {
+	if !c.settleResults() {
+		return nil
+	}
+	switch message.ObjectType {
+	case 'S':
+		c.session.ClosePrepared(message.Name)
+	case 'P':
+		c.session.ClosePortal(message.Name)
+	default:
+		return sqlerror.New(sqlerror.ProtocolViolation, "invalid CLOSE message subtype %d", message.ObjectType)
+	}
+	c.output.send(&pgproto3.CloseComplete{})
+	return nil
+}

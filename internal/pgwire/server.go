@@ -1,0 +1,94 @@
+package pgwire
+
+import (
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tessel/internal/sql/session"
+	"tessel/internal/sqlerror"
+)
+
+const (
+	// maxConnectionCount bounds the sessions of one server.
+	maxConnectionCount = 10_000
+	// maxMessageBytes bounds the body of one client message.
+	maxMessageBytes = 64 << 20
+	// acceptRetryDelay follows a failed Accept, such as one without free file descriptors.
+	acceptRetryDelay = 100 * time.Millisecond
+)
+
+// Server runs a session for each client connection.
+type Server struct {
+	engine *session.Engine
+	logger *slog.Logger
+
+	mu sync.Mutex
+	// connections holds the connections that completed startup, by process ID. Guarded by mu.
+	connections map[uint32]*connection
+}
+
+// NewServer returns a server whose sessions run on engine.
+func NewServer(engine *session.Engine, logger *slog.Logger) *Server {
+	return &Server{engine: engine, logger: logger, connections: map[uint32]*connection{}}
+}
+
+// Serve accepts connections until ctx ends. It then closes listener and every
+// connection, and returns nil once their sessions have ended.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	handlers.Go(func() {
+		<-ctx.Done()
+		_ = listener.Close()
+	})
+	for {
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			handlers.Go(func() { s.serveConnection(ctx, socket) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return fmt.Errorf("accept SQL connection: %w", err)
+		default:
+			s.logger.Warn("cannot accept SQL connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) register(c *connection) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.connections) >= maxConnectionCount {
+		return sqlerror.New(sqlerror.TooManyConnections, "too many clients: the gateway accepts %d connections", maxConnectionCount)
+	}
+	s.connections[c.session.ProcessID()] = c
+	return nil
+}
+
+func (s *Server) unregister(c *connection) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.connections, c.session.ProcessID())
+}
+
+// handleCancelRequest cancels the running statement of the connection that request authenticates.
+func (s *Server) handleCancelRequest(request *pgproto3.CancelRequest) {
+	s.mu.Lock()
+	target := s.connections[request.ProcessID]
+	s.mu.Unlock()
+	if target != nil && subtle.ConstantTimeCompare(target.secretKey[:], request.SecretKey) == 1 {
+		target.session.Cancel()
+	}
+}

@@ -1,0 +1,194 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/txn"
+)
+
+const (
+	// maxCachedVersionCount bounds the snapshots kept for reads of older times.
+	maxCachedVersionCount = 8
+	// maxAttemptCount bounds the runs of one of the catalog's own transactions.
+	maxAttemptCount = 200
+)
+
+// ErrTableChanged fails the commit of a transaction whose table has a newer definition.
+var ErrTableChanged = errors.New("a concurrent transaction has dropped or altered a table that this one has written")
+
+// Catalog is a gateway's access to the catalog. It is safe for concurrent use.
+type Catalog struct {
+	meta         *metaclient.Client
+	transactions *txn.Client
+	logger       *slog.Logger
+
+	// versions holds the cached snapshots, newest first. It is replaced, never modified, under mu.
+	versions atomic.Pointer[[]cachedVersion]
+	mu       sync.Mutex
+	// loadPermit lets one caller at a time read all relations. The others then find its result.
+	loadPermit chan struct{}
+
+	// counters holds a *counter for each keys.TableID.
+	counters   sync.Map
+	statistics statistics
+	// dropSignal wakes the deletion of dropped spans.
+	dropSignal chan struct{}
+}
+
+// cachedVersion is a snapshot that is the catalog at every time in [firstRead, lastRead].
+type cachedVersion struct {
+	*Snapshot
+	firstRead, lastRead protocol.Timestamp
+}
+
+// New returns a catalog with an empty cache. Run does its background work.
+func New(meta *metaclient.Client, transactions *txn.Client, logger *slog.Logger) *Catalog {
+	c := &Catalog{meta: meta, transactions: transactions, logger: logger, loadPermit: make(chan struct{}, 1), dropSignal: make(chan struct{}, 1)}
+	c.statistics.estimates = map[keys.TableID]*estimate{}
+	c.versions.Store(&[]cachedVersion{})
+	return c
+}
+
+func getVersionKey() keys.Key { return newSystemKey(versionTableID, 0) }
+
+func readVersion(ctx context.Context, reader *txn.Transaction) (version protocol.Timestamp, err error) {
+	encoded, err := reader.Get(ctx, getVersionKey())
+	if err == nil {
+		err = decodeValue(encoded, &version)
+	}
+	return version, err
+}
+
+// GetSnapshot returns the catalog at readTS, which is at most a timestamp that this gateway has received.
+func (c *Catalog) GetSnapshot(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
+	watermark := c.meta.CatalogWatermark()
+	for _, cached := range *c.versions.Load() {
+		if cached.firstRead <= readTS && (cached.version == watermark || readTS <= cached.lastRead) {
+			return cached.Snapshot, nil
+		}
+	}
+	reader, err := c.transactions.BeginAt(readTS)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	version, err := readVersion(ctx, reader)
+	if err != nil {
+		return nil, err
+	}
+	if snapshot := c.recordRead(version, readTS, nil); snapshot != nil {
+		return snapshot, nil
+	}
+	select {
+	case c.loadPermit <- struct{}{}:
+		defer func() { <-c.loadPermit }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if snapshot := c.recordRead(version, readTS, nil); snapshot != nil {
+		return snapshot, nil
+	}
+	loaded, err := c.loadSnapshot(ctx, reader, version)
+	if err != nil {
+		return nil, err
+	}
+	return c.recordRead(version, readTS, loaded), nil
+}
+
+// recordRead notes that the catalog has version at readTS, and returns its snapshot. If none is
+// cached, it caches and returns loaded, which may be nil.
+func (c *Catalog) recordRead(version, readTS protocol.Timestamp, loaded *Snapshot) *Snapshot {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	versions := slices.Clone(*c.versions.Load())
+	index, isFound := slices.BinarySearchFunc(versions, version, func(cached cachedVersion, target protocol.Timestamp) int {
+		return cmp.Compare(target, cached.version)
+	})
+	if !isFound {
+		if loaded == nil {
+			return nil
+		}
+		versions = versions[:min(len(versions), maxCachedVersionCount-1)]
+		index = min(index, len(versions))
+		versions = slices.Insert(versions, index, cachedVersion{Snapshot: loaded, firstRead: readTS})
+	}
+	cached := &versions[index]
+	cached.firstRead, cached.lastRead = min(cached.firstRead, readTS), max(cached.lastRead, readTS)
+	c.versions.Store(&versions)
+	return cached.Snapshot
+}
+
+// getNewestSnapshot returns the newest cached snapshot, which may be out of date.
+func (c *Catalog) getNewestSnapshot() *Snapshot {
+	if versions := *c.versions.Load(); len(versions) > 0 {
+		return versions[0].Snapshot
+	}
+	return newSnapshot(0)
+}
+
+func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, version protocol.Timestamp) (*Snapshot, error) {
+	rows, err := reader.Scan(ctx, keys.TableSpan(relationsTableID))
+	if err != nil {
+		return nil, err
+	}
+	snapshot, previous := newSnapshot(version), c.getNewestSnapshot()
+	for _, row := range rows {
+		relation := previous.byID[getSystemKeyID(row.Key)]
+		if relation == nil || relation.encoded != string(row.Value) {
+			if relation, err = decodeRelation(row.Value); err != nil {
+				return nil, err
+			}
+		}
+		snapshot.add(relation)
+	}
+	return snapshot, nil
+}
+
+// CheckTablesUnchanged fails with ErrTableChanged if one of the tables that a transaction has
+// written, as defined in snapshot, is dropped or altered at commitTS.
+func (c *Catalog) CheckTablesUnchanged(ctx context.Context, snapshot *Snapshot, tables []*Relation, commitTS protocol.Timestamp) error {
+	if snapshot.HasUncommittedChanges() {
+		// The transaction holds the lock of the version key.
+		return nil
+	}
+	current, err := c.GetSnapshot(ctx, commitTS)
+	if err != nil || current.version == snapshot.version {
+		return err
+	}
+	for _, table := range tables {
+		if found := current.byID[table.ID]; found == nil || found.encoded != table.encoded {
+			return ErrTableChanged
+		}
+	}
+	return nil
+}
+
+// runTransaction commits what body writes, and runs it again after a conflict.
+func (c *Catalog) runTransaction(ctx context.Context, body func(*txn.Transaction) error) error {
+	transaction, err := c.transactions.Begin(ctx)
+	for attempt := 1; err == nil; attempt++ {
+		if err = body(transaction); err == nil {
+			_, err = transaction.Commit(ctx, nil)
+		}
+		transaction.Close()
+		if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
+			// The caller's own transaction has not committed, whatever became of this one.
+			return &txn.ConflictError{Key: keys.TablePrefix(countersTableID)}
+		}
+		conflict, isConflict := errors.AsType[*txn.ConflictError](err)
+		if !isConflict || attempt == maxAttemptCount {
+			break
+		}
+		transaction, err = c.transactions.BeginRerun(ctx, conflict)
+	}
+	return err
+}

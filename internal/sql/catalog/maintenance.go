@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/txn"
+)
+
+const (
+	// repairInterval is how long the watermark may name a change that has not committed.
+	repairInterval = 10 * time.Second
+	// dropInterval is the time between searches for spans that a failed gateway has dropped.
+	dropInterval = time.Minute
+)
+
+// Run does the background work until ctx ends.
+func (c *Catalog) Run(ctx context.Context) {
+	repairTicker, dropTicker, estimateTicker := time.NewTicker(repairInterval), time.NewTicker(dropInterval), time.NewTicker(minEstimateAge)
+	defer repairTicker.Stop()
+	defer dropTicker.Stop()
+	defer estimateTicker.Stop()
+	var previousWatermark protocol.Timestamp
+	for {
+		var err error
+		select {
+		case <-ctx.Done():
+			return
+		case <-repairTicker.C:
+			watermark := c.meta.CatalogWatermark()
+			if watermark == previousWatermark && c.getNewestSnapshot().version < watermark {
+				err = c.repairVersion(ctx, watermark)
+			}
+			previousWatermark = watermark
+		case <-dropTicker.C:
+			err = c.deleteDroppedSpans(ctx)
+		case <-c.dropSignal:
+			err = c.deleteDroppedSpans(ctx)
+		case <-estimateTicker.C:
+			err = c.refreshEstimates(ctx, false)
+		}
+		if err != nil && ctx.Err() == nil {
+			c.logger.Warn("catalog maintenance failed and will be repeated", "error", err)
+		}
+	}
+}
+
+// repairVersion commits an empty change if the one that raised the watermark has not committed.
+// Until the version equals the watermark again, every transaction reads the version key.
+func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestamp) error {
+	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
+		if err != nil || snapshot.version >= watermark {
+			return err
+		}
+		return c.PrepareCommit(ctx, transaction)
+	})
+}
+
+// deleteDroppedSpans hands the spans of dropped tables to meta.
+func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
+	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		rows, err := transaction.Scan(ctx, keys.TableSpan(droppedTableID))
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if err := c.meta.DropSpan(ctx, keys.TableSpan(getSystemKeyID(row.Key)), transaction.ReadTS()); err != nil {
+				return err
+			}
+			if err := transaction.Delete(row.Key); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}

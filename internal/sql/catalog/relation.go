@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/types"
+)
+
+// The system tables. Each key of the last three continues with a relation's ID.
+const (
+	versionTableID keys.TableID = iota + 1
+	relationsTableID
+	// droppedTableID lists the key spans that meta has not been told to delete yet.
+	droppedTableID
+	countersTableID
+)
+
+// formatVersion starts every value of the system tables.
+const formatVersion = 1
+
+// Relation is a table, a view or a sequence. Exactly one of these fields is set. It is immutable.
+type Relation struct {
+	// ID is the relation's object ID. Table.ID, its key prefix, starts equal and changes at TRUNCATE.
+	ID       keys.TableID
+	Name     string
+	Table    *schema.Table `cbor:",omitempty"`
+	View     *View         `cbor:",omitempty"`
+	Sequence *Sequence     `cbor:",omitempty"`
+
+	codec *rowcodec.Codec
+	// encoded is the stored form. Snapshots share a relation while it is unchanged.
+	encoded string
+}
+
+// View is a stored query.
+type View struct {
+	Query   string
+	Columns []ViewColumn
+	// Dependencies names the relations that Query uses, also through other views.
+	Dependencies []string
+}
+
+// ViewColumn is a result column of a view.
+type ViewColumn struct {
+	Name string
+	// QueryName is the name that the view's query gives to the column.
+	QueryName string
+	Type      types.Type
+}
+
+// Sequence generates Origin, Origin+Increment, and so on, within [Minimum, Maximum].
+type Sequence struct {
+	Start, Increment, Minimum, Maximum int64
+	// CounterID names the counter of generated values. It changes with Origin, which is Start until
+	// setval. IsOriginUsed omits Origin itself.
+	CounterID    keys.TableID
+	Origin       int64
+	IsOriginUsed bool
+	// OwnerID and OwnerColumnID name the column that the sequence is dropped with, if not 0.
+	OwnerID       keys.TableID
+	OwnerColumnID schema.ColumnID
+}
+
+// Codec returns the row codec of a table.
+func (r *Relation) Codec() *rowcodec.Codec { return r.codec }
+
+// GetKindName returns "table", "view" or "sequence".
+func (r *Relation) GetKindName() string {
+	switch {
+	case r.Table != nil:
+		return "table"
+	case r.View != nil:
+		return "view"
+	default:
+		return "sequence"
+	}
+}
+
+func newSystemKey(systemTableID, id keys.TableID) keys.Key {
+	return keys.AppendTablePrefix(keys.TablePrefix(systemTableID), id)
+}
+
+func getSystemKeyID(key keys.Key) keys.TableID {
+	return keys.DecodeTableID(key[keys.TablePrefixLength:])
+}
+
+func encodeValue(value any) ([]byte, error) {
+	encoded, err := cbor.Marshal(value)
+	return append([]byte{formatVersion}, encoded...), err
+}
+
+// decodeValue leaves target unchanged if encoded is nil, the value of an absent key.
+func decodeValue(encoded []byte, target any) error {
+	if encoded == nil {
+		return nil
+	}
+	if len(encoded) == 0 || encoded[0] != formatVersion {
+		return fmt.Errorf("catalog value does not have format version %d", formatVersion)
+	}
+	return cbor.Unmarshal(encoded[1:], target)
+}
+
+func decodeRelation(encoded []byte) (*Relation, error) {
+	relation := &Relation{encoded: string(encoded)}
+	if err := decodeValue(encoded, relation); err != nil {
+		return nil, fmt.Errorf("decode relation: %w", err)
+	}
+	if relation.Table != nil {
+		if err := relation.Table.Validate(); err != nil {
+			return nil, err
+		}
+		relation.codec = rowcodec.New(relation.Table)
+	}
+	return relation, nil
+}

@@ -1,0 +1,75 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// Snapshot is one state of the catalog. It is immutable.
+type Snapshot struct {
+	// version is the start timestamp of the last committed change, or 0 before the first.
+	version protocol.Timestamp
+	byName  map[string]*Relation
+	byID    map[keys.TableID]*Relation
+	// base is set if the snapshot has uncommitted changes, to the state without them.
+	base *Snapshot
+}
+
+func newSnapshot(version protocol.Timestamp) *Snapshot {
+	return &Snapshot{version: version, byName: map[string]*Relation{}, byID: map[keys.TableID]*Relation{}}
+}
+
+// Lookup returns the relation called name, or nil.
+func (s *Snapshot) Lookup(name string) *Relation { return s.byName[name] }
+
+// LookupID returns the relation with the object ID id, or nil.
+func (s *Snapshot) LookupID(id keys.TableID) *Relation { return s.byID[id] }
+
+// ListRelations returns all relations, sorted by ID.
+func (s *Snapshot) ListRelations() []*Relation {
+	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Relation) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// IndexTables returns the tables by their key prefix.
+func (s *Snapshot) IndexTables() map[keys.TableID]*Relation {
+	tables := map[keys.TableID]*Relation{}
+	for _, relation := range s.byID {
+		if relation.Table != nil {
+			tables[relation.Table.ID] = relation
+		}
+	}
+	return tables
+}
+
+// HasUncommittedChanges reports whether s is the result of an Editor.
+func (s *Snapshot) HasUncommittedChanges() bool { return s.base != nil }
+
+// IsNewTable reports whether the key span of relation was created by the uncommitted changes.
+func (s *Snapshot) IsNewTable(relation *Relation) bool {
+	if s.base == nil || relation.Table == nil {
+		return false
+	}
+	committed := s.base.byID[relation.ID]
+	return committed == nil || committed.Table.ID != relation.Table.ID
+}
+
+func (s *Snapshot) add(relation *Relation) {
+	s.byName[relation.Name], s.byID[relation.ID] = relation, relation
+}
+
+// without returns an uncommitted copy of s that lacks the relation with the ID id.
+func (s *Snapshot) without(id keys.TableID) *Snapshot {
+	changed := &Snapshot{version: s.version, byName: maps.Clone(s.byName), byID: maps.Clone(s.byID), base: s.WithoutUncommittedChanges()}
+	if relation := s.byID[id]; relation != nil {
+		delete(changed.byName, relation.Name)
+		delete(changed.byID, id)
+	}
+	return changed
+}
+
+// WithoutUncommittedChanges returns the committed state that s is derived from.
+func (s *Snapshot) WithoutUncommittedChanges() *Snapshot { return cmp.Or(s.base, s) }

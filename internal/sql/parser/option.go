@@ -1,0 +1,21 @@
+package parser
+
+import (
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// FormatOption returns the text of the argument of a COPY or EXPLAIN option. An absent one means true.
+func FormatOption(argument *pg.Node) string {
+	switch value := argument.GetNode().(type) {
+	case nil:
+		return "true"
+	case *pg.Node_Boolean:
+		return strconv.FormatBool(value.Boolean.Boolval)
+	case *pg.Node_Integer:
+		return strconv.Itoa(int(value.Integer.Ival))
+	default:
+		return argument.GetString_().GetSval()
+	}
+}

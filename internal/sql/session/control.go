@@ -1,0 +1,147 @@
+package session
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+)
+
+// savepoint is the state that ROLLBACK TO restores.
+type savepoint struct {
+	name                      string
+	settings, sessionSettings *settings.Values
+	writes                    txn.Savepoint
+	// snapshot is nil if the transaction had not read yet.
+	snapshot    *catalog.Snapshot
+	cursorCount int
+}
+
+func isBegin(kind pg.TransactionStmtKind) bool {
+	return kind == pg.TransactionStmtKind_TRANS_STMT_BEGIN || kind == pg.TransactionStmtKind_TRANS_STMT_START
+}
+
+func (x *execution) runTransactionControl(node *pg.TransactionStmt) (CommandTag, error) {
+	switch node.Kind {
+	case pg.TransactionStmtKind_TRANS_STMT_BEGIN:
+		return CommandTag{Command: "BEGIN"}, x.runBegin(node)
+	case pg.TransactionStmtKind_TRANS_STMT_START:
+		return CommandTag{Command: "START TRANSACTION"}, x.runBegin(node)
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		return x.runEnd(node)
+	case pg.TransactionStmtKind_TRANS_STMT_SAVEPOINT:
+		return CommandTag{Command: "SAVEPOINT"}, x.session.addSavepoint(node.SavepointName)
+	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
+		return CommandTag{Command: "RELEASE"}, x.session.releaseSavepoint(node.SavepointName)
+	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return CommandTag{Command: "ROLLBACK"}, x.session.rollBackToSavepoint(node.SavepointName)
+	default:
+		return CommandTag{}, sqlerror.Unsupported("PREPARE TRANSACTION")
+	}
+}
+
+func (x *execution) runBegin(node *pg.TransactionStmt) error {
+	t := &x.session.transaction
+	if t.state == stateExplicit {
+		x.sendNotice(Warning, sqlerror.New(sqlerror.ActiveSQLTransaction, "there is already a transaction in progress"))
+	}
+	t.state = stateExplicit
+	return x.applyTransactionModes(node.Options, "")
+}
+
+// runEnd runs COMMIT or ROLLBACK.
+func (x *execution) runEnd(node *pg.TransactionStmt) (tag CommandTag, err error) {
+	s := x.session
+	if s.transaction.state == stateImplicit {
+		if node.Chain {
+			return tag, s.requireTransactionBlock("AND CHAIN")
+		}
+		x.sendNotice(Warning, sqlerror.New(sqlerror.NoActiveSQLTransaction, "there is no transaction in progress"))
+	}
+	if node.Kind == pg.TransactionStmtKind_TRANS_STMT_COMMIT && s.transaction.state != stateFailed {
+		tag.Command, err = "COMMIT", s.commit(x.ctx)
+	} else {
+		tag.Command = "ROLLBACK"
+		s.endTransaction(false)
+	}
+	if err != nil || !node.Chain {
+		return tag, err
+	}
+	s.beginImplicitTransaction()
+	// x.settings is that of the transaction that has ended.
+	s.transaction.state, s.settings = stateExplicit, s.settings.WithTransactionModes(x.settings)
+	return tag, nil
+}
+
+func (s *Session) requireTransactionBlock(command string) error {
+	if s.GetStatus() == Idle {
+		return sqlerror.New(sqlerror.NoActiveSQLTransaction, "%s can only be used in transaction blocks", command)
+	}
+	return nil
+}
+
+func (s *Session) addSavepoint(name string) error {
+	if err := s.requireTransactionBlock("SAVEPOINT"); err != nil {
+		return err
+	}
+	t := &s.transaction
+	if len(t.savepoints) >= maxNamedObjectCount {
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxNamedObjectCount)
+	}
+	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot, cursorCount: len(t.declaredCursors)}
+	if t.snapshot != nil {
+		added.writes = t.buffer.Transaction.Savepoint()
+	}
+	t.savepoints = append(t.savepoints, added)
+	return nil
+}
+
+// findSavepoint returns the index of the newest savepoint called name.
+func (s *Session) findSavepoint(command, name string) (int, error) {
+	if err := s.requireTransactionBlock(command); err != nil {
+		return 0, err
+	}
+	for index, candidate := range slices.Backward(s.transaction.savepoints) {
+		if candidate.name == name {
+			return index, nil
+		}
+	}
+	return 0, sqlerror.New(sqlerror.InvalidSavepointSpecification, "savepoint %q does not exist", name)
+}
+
+func (s *Session) releaseSavepoint(name string) error {
+	index, err := s.findSavepoint("RELEASE SAVEPOINT", name)
+	if err == nil {
+		s.transaction.savepoints = slices.Delete(s.transaction.savepoints, index, len(s.transaction.savepoints))
+	}
+	return err
+}
+
+func (s *Session) rollBackToSavepoint(name string) error {
+	index, err := s.findSavepoint("ROLLBACK TO SAVEPOINT", name)
+	if err != nil {
+		return err
+	}
+	t := &s.transaction
+	target := t.savepoints[index]
+	t.savepoints = slices.Delete(t.savepoints, index+1, len(t.savepoints))
+	for _, cursorName := range t.declaredCursors[target.cursorCount:] {
+		s.ClosePortal(cursorName)
+	}
+	t.declaredCursors = t.declaredCursors[:target.cursorCount]
+	t.state, s.settings, t.sessionSettings = stateExplicit, target.settings, target.sessionSettings
+	// The client may have acted on what the undone statements told it.
+	t.forbidRerun()
+	if t.snapshot != nil {
+		t.buffer.RollbackTo(target.writes)
+		t.snapshot = cmp.Or(target.snapshot, t.snapshot.WithoutUncommittedChanges())
+		// A table that was created after the savepoint has no committed definition to check.
+		t.writtenTables = slices.DeleteFunc(t.writtenTables, func(table *catalog.Relation) bool { return t.snapshot.LookupID(table.ID) != table })
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/schema"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+)
+
+// changeTable stores the table that change builds from the named one, if that exists.
+func (e *Executor) changeTable(ctx context.Context, name *pg.RangeVar, isOptional, cascade bool, change func(*tableBuilder) error) error {
+	relation, err := e.lookupOptional(name, "table", isOptional)
+	if relation == nil {
+		return err
+	}
+	builder, err := e.beginChange(ctx, relation)
+	if err != nil {
+		return err
+	}
+	if err := change(builder); err != nil {
+		return err
+	}
+	if err := builder.finish(); err != nil {
+		return err
+	}
+	return e.checkDependentViews(relation.Name, cascade)
+}
+
+func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt) error {
+	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
+	}
+	for _, node := range statement.Cmds {
+		command := node.GetAlterTableCmd()
+		err := e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
+			func(builder *tableBuilder) error { return builder.applyCommand(ctx, command) })
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableCmd) error {
+	switch command.Subtype {
+	case pg.AlterTableType_AT_AddColumn:
+		return b.addColumnToRows(ctx, command.Def.GetColumnDef(), command.MissingOk)
+	case pg.AlterTableType_AT_DropConstraint:
+		return b.dropConstraint(command.Name, command.MissingOk)
+	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_DropNotNull:
+		ordinal, err := b.findColumn(command.Name)
+		if err != nil {
+			return b.skipOrFail(command.MissingOk, err)
+		}
+		return b.alterColumn(command, ordinal)
+	default:
+		return sqlerror.Unsupported("the ALTER TABLE action %s", strings.TrimPrefix(command.Subtype.String(), "AT_"))
+	}
+}
+
+func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err error) {
+	column := &b.table.Columns[ordinal]
+	switch {
+	case command.Subtype != pg.AlterTableType_AT_ColumnDefault && b.table.IsKeyColumn(ordinal), column.IsHidden:
+		return sqlerror.Unsupported("changing the primary key column %q", column.Name)
+	case command.Subtype == pg.AlterTableType_AT_DropColumn:
+		return b.dropColumn(ordinal)
+	case column.Identity != schema.IdentityNone:
+		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is an identity column", column.Name, b.table.Name)
+	case command.Subtype == pg.AlterTableType_AT_DropNotNull:
+		column.NotNull = false
+	case command.Def == nil:
+		column.Default = ""
+	default:
+		column.Default, err = parser.FormatExpression(command.Def)
+	}
+	return err
+}
+
+// addColumnToRows adds a column whose value in the existing rows is its default, evaluated once.
+func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.ColumnDef, ifNotExists bool) error {
+	if b.hasColumn(definition.Colname) {
+		return b.skipOrFail(ifNotExists, b.newColumnExistsError(definition.Colname))
+	}
+	checkCount := len(b.table.Checks)
+	if err := b.addColumn(ctx, definition); err != nil {
+		return err
+	}
+	ordinal := len(b.table.Columns) - 1
+	column := &b.table.Columns[ordinal]
+	defaultValue, err := planner.BindDefault(b.Catalog, b.table, ordinal)
+	if err != nil {
+		return err
+	}
+	if defaultValue.IsVolatile() || len(b.table.Checks) > checkCount {
+		return sqlerror.Unsupported("ADD COLUMN with a volatile default, a sequence or a CHECK")
+	}
+	if column.MissingValue, err = defaultValue.Evaluate(b.Environment, nil); err != nil {
+		return err
+	}
+	if column.NotNull && column.MissingValue.IsNull() {
+		return sqlerror.Unsupported("ADD COLUMN ... NOT NULL without a DEFAULT")
+	}
+	return nil
+}
+
+func (b *tableBuilder) newColumnExistsError(name string) *sqlerror.Error {
+	return sqlerror.New(sqlerror.DuplicateColumn, "column %q of relation %q already exists", name, b.table.Name)
+}
+
+// dropColumn also drops the column's CHECK constraints and sequence.
+func (b *tableBuilder) dropColumn(ordinal int) error {
+	checks, err := planner.BindChecks(b.Catalog, b.table)
+	if err != nil {
+		return err
+	}
+	for _, check := range checks {
+		if slices.Contains(check.Condition.Columns(), ordinal) {
+			b.removeCheck(check.Name)
+		}
+	}
+	for _, owned := range b.listOwnedSequences(b.relation.ID) {
+		if owned.Sequence.OwnerColumnID == b.table.Columns[ordinal].ID {
+			if err := b.Editor.Drop(owned); err != nil {
+				return err
+			}
+		}
+	}
+	b.table.Columns = slices.Delete(b.table.Columns, ordinal, ordinal+1)
+	for i, keyOrdinal := range b.table.PrimaryKey {
+		if keyOrdinal > ordinal {
+			b.table.PrimaryKey[i]--
+		}
+	}
+	return nil
+}
+
+func (b *tableBuilder) removeCheck(name string) {
+	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name })
+}
+
+func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
+	if name == b.table.PrimaryKeyName {
+		return sqlerror.Unsupported("dropping a primary key")
+	}
+	if !b.hasConstraint(name) {
+		return b.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "constraint %q of relation %q does not exist", name, b.table.Name))
+	}
+	b.removeCheck(name)
+	return nil
+}
+
+func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
+	switch statement.RenameType {
+	case pg.ObjectType_OBJECT_TABLE:
+		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
+			builder.relation.Name, builder.table.Name = statement.Newname, statement.Newname
+			_, err := e.checkNewName(&pg.RangeVar{Relname: statement.Newname}, false)
+			return err
+		})
+	case pg.ObjectType_OBJECT_COLUMN:
+		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
+			return builder.renameColumn(statement.Subname, statement.Newname)
+		})
+	default:
+		return sqlerror.Unsupported("renaming a %s", formatEnum(statement.RenameType.String(), "OBJECT_"))
+	}
+}
+
+func (b *tableBuilder) renameColumn(oldName, newName string) error {
+	ordinal, err := b.findColumn(oldName)
+	if err != nil {
+		return err
+	}
+	if b.hasColumn(newName) {
+		return b.newColumnExistsError(newName)
+	}
+	b.table.Columns[ordinal].Name = newName
+	if _, err := planner.BindChecks(b.Catalog, b.table); err != nil {
+		return sqlerror.Unsupported("renaming a column that a CHECK constraint uses")
+	}
+	return nil
+}

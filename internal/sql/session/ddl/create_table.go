@@ -1,0 +1,320 @@
+package ddl
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// RowIDFunction names the function that generates the hidden key of a table without a primary key.
+const RowIDFunction = "tessel_row_id"
+
+// maxKeyColumnCount is PostgreSQL's limit on the columns of an index.
+const maxKeyColumnCount = 32
+
+var serialTypes = map[string]types.Type{
+	"smallserial": types.Int2, "serial2": types.Int2,
+	"serial": types.Int4, "serial4": types.Int4,
+	"bigserial": types.Int8, "serial8": types.Int8,
+}
+
+// tableBuilder edits a table definition that is not shared yet.
+type tableBuilder struct {
+	*Executor
+	// relation.Table is table.
+	relation catalog.Relation
+	table    *schema.Table
+}
+
+func (e *Executor) beginTable(ctx context.Context, name string) (*tableBuilder, error) {
+	id, err := e.Editor.AllocateID(ctx)
+	table := &schema.Table{ID: id, Name: name, Version: schema.Version(id)}
+	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: id, Name: name, Table: table}, table: table}, err
+}
+
+// beginChange starts the next version of a table. Versions come from the ID counter, because
+// stores cache by (ID, Version) and see the versions of transactions that later roll back.
+func (e *Executor) beginChange(ctx context.Context, relation *catalog.Relation) (*tableBuilder, error) {
+	id, err := e.Editor.AllocateID(ctx)
+	table := relation.Table.Clone()
+	table.Version = schema.Version(id)
+	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table}, table: table}, err
+}
+
+// finish validates the table and stores it.
+func (b *tableBuilder) finish() error {
+	if len(b.table.PrimaryKey) == 0 {
+		name := RowIDFunction
+		if b.hasColumn(name) {
+			name = chooseName(name, "hidden", b.hasColumn)
+		}
+		b.table.PrimaryKey = []int{b.table.AddColumn(schema.Column{
+			Name: name, Type: types.Int8, NotNull: true, IsHidden: true, Default: RowIDFunction + "()",
+		})}
+	}
+	if b.table.LastColumnID > schema.MaxColumnID {
+		return sqlerror.New(sqlerror.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
+	}
+	for ordinal := range b.table.Columns {
+		if _, err := planner.BindDefault(b.Catalog, b.table, ordinal); err != nil {
+			return err
+		}
+	}
+	if _, err := planner.BindChecks(b.Catalog, b.table); err != nil {
+		return err
+	}
+	return b.Editor.Put(b.relation)
+}
+
+func (b *tableBuilder) hasColumn(name string) bool {
+	_, isFound := b.table.FindColumn(name)
+	return isFound
+}
+
+func (b *tableBuilder) findColumn(name string) (int, *sqlerror.Error) {
+	ordinal, isFound := b.table.FindColumn(name)
+	if !isFound {
+		return 0, sqlerror.New(sqlerror.UndefinedColumn, "column %q of relation %q does not exist", name, b.table.Name)
+	}
+	return ordinal, nil
+}
+
+func checkStorageOptions(options []*pg.Node, tablespace, accessMethod string) error {
+	if tablespace != "" || accessMethod != "" {
+		return sqlerror.Unsupported("TABLESPACE or USING")
+	}
+	for _, option := range options {
+		// fillfactor tunes heap pages and has no visible effect. pgbench sets it.
+		if name := option.GetDefElem().Defname; name != "fillfactor" {
+			return sqlerror.Unsupported("the storage parameter %q", name)
+		}
+	}
+	return nil
+}
+
+func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) error {
+	switch {
+	case statement.Partspec != nil || statement.Partbound != nil:
+		return sqlerror.Unsupported("PARTITION")
+	case len(statement.InhRelations) > 0:
+		return sqlerror.Unsupported("INHERITS")
+	case statement.OfTypename != nil:
+		return sqlerror.Unsupported("CREATE TABLE OF")
+	case statement.Oncommit != pg.OnCommitAction_ONCOMMIT_NOOP:
+		return sqlerror.Unsupported("ON COMMIT")
+	}
+	if err := checkStorageOptions(statement.Options, statement.Tablespacename, statement.AccessMethod); err != nil {
+		return err
+	}
+	if isFree, err := e.checkNewName(statement.Relation, statement.IfNotExists); !isFree {
+		return err
+	}
+	builder, err := e.beginTable(ctx, statement.Relation.Relname)
+	if err != nil {
+		return err
+	}
+	for _, element := range statement.TableElts {
+		if element.GetTableLikeClause() != nil {
+			return sqlerror.Unsupported("CREATE TABLE (LIKE ...)")
+		}
+		if definition := element.GetColumnDef(); definition != nil {
+			if err := builder.addColumn(ctx, definition); err != nil {
+				return err
+			}
+		}
+	}
+	for _, element := range statement.TableElts {
+		if constraint := element.GetConstraint(); constraint != nil {
+			if err := builder.addConstraint(constraint, parser.ListNames(constraint.Keys)); err != nil {
+				return err
+			}
+		}
+	}
+	return builder.finish()
+}
+
+// CreateTableAs creates the empty table of a CREATE TABLE AS, and reports whether it did.
+func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableAsStmt, columns []planner.Column) (bool, error) {
+	into := statement.Into
+	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return false, sqlerror.Unsupported("CREATE MATERIALIZED VIEW")
+	}
+	if err := checkStorageOptions(into.Options, into.TableSpaceName, into.AccessMethod); err != nil {
+		return false, err
+	}
+	if isFree, err := e.checkNewName(into.Rel, statement.IfNotExists); !isFree {
+		return false, err
+	}
+	names, err := nameColumns(columns, into.ColNames)
+	if err != nil {
+		return false, err
+	}
+	builder, err := e.beginTable(ctx, into.Rel.Relname)
+	if err != nil {
+		return false, err
+	}
+	for i, column := range columns {
+		builder.table.AddColumn(schema.Column{Name: names[i], Type: column.Type})
+	}
+	return true, builder.finish()
+}
+
+// nameColumns returns the names of a query's columns, of which aliases overrides the first.
+func nameColumns(columns []planner.Column, aliases []*pg.Node) ([]string, error) {
+	names := parser.ListNames(aliases)
+	if len(names) > len(columns) {
+		return nil, sqlerror.New(sqlerror.SyntaxError, "%d column names are specified for %d columns", len(names), len(columns))
+	}
+	for _, column := range columns[len(names):] {
+		names = append(names, column.Name)
+	}
+	for i, name := range names {
+		if slices.Contains(names[:i], name) {
+			return nil, newRepeatedColumnError(name)
+		}
+	}
+	return names, nil
+}
+
+func newRepeatedColumnError(name string) error {
+	return sqlerror.New(sqlerror.DuplicateColumn, "column %q specified more than once", name)
+}
+
+func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) (err error) {
+	if b.hasColumn(definition.Colname) {
+		return newRepeatedColumnError(definition.Colname)
+	}
+	if definition.Compression != "" || definition.StorageName != "" {
+		return sqlerror.Unsupported("COMPRESSION or STORAGE of a column")
+	}
+	if collation := parser.ListNames(definition.CollClause.GetCollname()); len(collation) > 0 {
+		if name := collation[len(collation)-1]; name != "C" && name != "POSIX" && name != "default" {
+			return sqlerror.Unsupported("the collation %q", name)
+		}
+	}
+	typeNames := parser.ListNames(definition.TypeName.Names)
+	columnType, isSerial := serialTypes[typeNames[0]]
+	if isSerial = isSerial && len(typeNames) == 1 && definition.TypeName.ArrayBounds == nil; !isSerial {
+		if columnType, err = planner.BindType(definition.TypeName); err != nil {
+			return err
+		}
+	}
+	if columnType.Kind == types.KindUnknown || columnType.Kind == types.KindVoid {
+		return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q has pseudo-type %s", definition.Colname, columnType)
+	}
+	ordinal := b.table.AddColumn(schema.Column{Name: definition.Colname, Type: columnType})
+	column := &b.table.Columns[ordinal]
+	if isSerial {
+		if err := b.attachSequence(ctx, column, nil); err != nil {
+			return err
+		}
+	}
+	for _, node := range definition.Constraints {
+		if err := b.addColumnConstraint(ctx, column, node.GetConstraint()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.Column, constraint *pg.Constraint) (err error) {
+	switch constraint.Contype {
+	case pg.ConstrType_CONSTR_NULL:
+		if column.NotNull {
+			return sqlerror.New(sqlerror.SyntaxError, "conflicting NULL/NOT NULL declarations for column %q", column.Name)
+		}
+	case pg.ConstrType_CONSTR_NOTNULL:
+		column.NotNull = true
+	case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
+		if column.Default != "" {
+			return sqlerror.New(sqlerror.SyntaxError, "multiple default values specified for column %q", column.Name)
+		}
+		if constraint.Contype == pg.ConstrType_CONSTR_DEFAULT {
+			column.Default, err = parser.FormatExpression(constraint.RawExpr)
+			return err
+		}
+		column.Identity = schema.IdentityByDefault
+		if constraint.GeneratedWhen == "a" {
+			column.Identity = schema.IdentityAlways
+		}
+		return b.attachSequence(ctx, column, constraint.Options)
+	default:
+		return b.addConstraint(constraint, []string{column.Name})
+	}
+	return nil
+}
+
+// addConstraint adds a table constraint, or that of the column in columnNames.
+func (b *tableBuilder) addConstraint(constraint *pg.Constraint, columnNames []string) error {
+	if constraint.Deferrable || len(constraint.Including) > 0 {
+		return sqlerror.Unsupported("DEFERRABLE or INCLUDE in a constraint")
+	}
+	switch constraint.Contype {
+	case pg.ConstrType_CONSTR_PRIMARY:
+		if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
+			return err
+		}
+		return b.setPrimaryKey(constraint.Conname, columnNames)
+	case pg.ConstrType_CONSTR_CHECK:
+		return b.addCheck(constraint, columnNames)
+	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
+		return nil
+	case pg.ConstrType_CONSTR_FOREIGN:
+		return sqlerror.Unsupported("FOREIGN KEY")
+	default:
+		return sqlerror.Unsupported("the constraint %s", formatEnum(constraint.Contype.String(), "CONSTR_"))
+	}
+}
+
+func (b *tableBuilder) setPrimaryKey(name string, columnNames []string) error {
+	if len(b.table.PrimaryKey) > 0 {
+		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
+	}
+	if len(columnNames) > maxKeyColumnCount {
+		return sqlerror.New(sqlerror.TooManyColumns, "cannot use more than %d columns in a primary key", maxKeyColumnCount)
+	}
+	for _, columnName := range columnNames {
+		ordinal, err := b.findColumn(columnName)
+		if err != nil {
+			return err
+		}
+		if b.table.IsKeyColumn(ordinal) {
+			return sqlerror.New(sqlerror.DuplicateColumn, "column %q appears twice in primary key constraint", columnName)
+		}
+		column := &b.table.Columns[ordinal]
+		if kind := column.Type.Kind; kind == types.KindJSON || kind == types.KindJSONB {
+			return sqlerror.Unsupported("a primary key column of type %s", column.Type)
+		}
+		column.NotNull = true
+		b.table.PrimaryKey = append(b.table.PrimaryKey, ordinal)
+	}
+	b.table.PrimaryKeyName = cmp.Or(name, chooseName(b.table.Name, "pkey", b.hasConstraint))
+	return nil
+}
+
+func (b *tableBuilder) hasConstraint(name string) bool {
+	return name == b.table.PrimaryKeyName || slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name })
+}
+
+func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string) error {
+	if constraint.Conname != "" && b.hasConstraint(constraint.Conname) {
+		return sqlerror.New(sqlerror.DuplicateObject, "constraint %q for relation %q already exists", constraint.Conname, b.table.Name)
+	}
+	base := b.table.Name
+	if len(columnNames) == 1 {
+		base += "_" + columnNames[0]
+	}
+	text, err := parser.FormatExpression(constraint.RawExpr)
+	name := cmp.Or(constraint.Conname, chooseName(base, "check", b.hasConstraint))
+	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text})
+	return err
+}

@@ -1,0 +1,76 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sqlerror"
+)
+
+func (e *Executor) dropRelations(statement *pg.DropStmt) error {
+	kindName := strings.ToLower(formatEnum(statement.RemoveType.String(), "OBJECT_"))
+	if !slices.Contains([]string{"table", "view", "sequence"}, kindName) {
+		return sqlerror.Unsupported("%s", GetCommand(e.Statement.Node))
+	}
+	var dropped []*catalog.Relation
+	for _, object := range statement.Objects {
+		names := append([]string{"", ""}, parser.ListNames(object.GetList().GetItems())...)
+		names = names[len(names)-3:]
+		relation, err := e.lookupOptional(&pg.RangeVar{Catalogname: names[0], Schemaname: names[1], Relname: names[2]}, kindName, statement.MissingOk)
+		if err != nil {
+			return err
+		}
+		if relation == nil {
+			continue
+		}
+		if relation.Sequence != nil && relation.Sequence.OwnerID != 0 {
+			return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because a column depends on it", relation.Name)
+		}
+		dropped = append(append(dropped, relation), e.listOwnedSequences(relation.ID)...)
+	}
+	for _, relation := range dropped {
+		if err := e.Editor.Drop(relation); err != nil {
+			return err
+		}
+	}
+	for _, relation := range dropped {
+		if err := e.checkDependentViews(relation.Name, statement.Behavior == pg.DropBehavior_DROP_CASCADE); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// truncateTables moves each table to a new key prefix. Older snapshots keep reading the old one.
+func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStmt) error {
+	for _, node := range statement.Relations {
+		relation, err := LookupRelation(e.Editor.Snapshot(), node.GetRangeVar(), "table")
+		if err != nil {
+			return err
+		}
+		builder, err := e.beginChange(ctx, relation)
+		if err != nil {
+			return err
+		}
+		// The new version is an unused ID.
+		builder.table.ID = keys.TableID(builder.table.Version)
+		if err := builder.finish(); err != nil {
+			return err
+		}
+		if !statement.RestartSeqs {
+			continue
+		}
+		for _, owned := range e.listOwnedSequences(relation.ID) {
+			if err := e.Editor.RestartSequence(ctx, *owned, owned.Sequence.Start, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

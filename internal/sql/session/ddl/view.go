@@ -1,0 +1,118 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+)
+
+func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt) (err error) {
+	if len(statement.Options) > 0 || statement.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
+		return sqlerror.Unsupported("a view with options or WITH CHECK OPTION")
+	}
+	name := statement.View.Relname
+	var replaced *catalog.Relation
+	if statement.Replace && e.Editor.Snapshot().Lookup(name) != nil {
+		replaced, err = LookupRelation(e.Editor.Snapshot(), statement.View, "view")
+	} else {
+		_, err = e.checkNewName(statement.View, false)
+	}
+	if err != nil {
+		return err
+	}
+	view, err := e.buildView(parser.Statement{Node: statement.Query, Source: e.Statement.Source}, statement.Aliases)
+	if err != nil {
+		return err
+	}
+	if view.Query, err = parser.FormatStatement(statement.Query); err != nil {
+		return err
+	}
+	if replaced == nil {
+		id, err := e.Editor.AllocateID(ctx)
+		if err != nil {
+			return err
+		}
+		return e.Editor.Put(catalog.Relation{ID: id, Name: name, View: view})
+	}
+	if slices.Contains(view.Dependencies, name) {
+		return sqlerror.New(sqlerror.InvalidObjectDefinition, "view %q would depend on itself", name)
+	}
+	for i, column := range replaced.View.Columns {
+		if i >= len(view.Columns) || view.Columns[i].Name != column.Name || view.Columns[i].Type != column.Type {
+			return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop, rename or change the type of view column %q", column.Name)
+		}
+	}
+	if err := e.Editor.Put(catalog.Relation{ID: replaced.ID, Name: name, View: view}); err != nil {
+		return err
+	}
+	return e.checkDependentViews(name, false)
+}
+
+// buildView plans query and returns its columns and dependencies.
+func (e *Executor) buildView(query parser.Statement, aliases []*pg.Node) (*catalog.View, error) {
+	planned, err := planner.Plan(e.Catalog, query, nil)
+	if err != nil {
+		return nil, err
+	}
+	if len(planned.ParameterTypes) > 0 || len(planned.Locks) > 0 {
+		return nil, sqlerror.Unsupported("a view with parameters or FOR UPDATE")
+	}
+	names, err := nameColumns(planned.Columns, aliases)
+	if err != nil {
+		return nil, err
+	}
+	view := &catalog.View{}
+	for i, column := range planned.Columns {
+		view.Columns = append(view.Columns, catalog.ViewColumn{Name: names[i], QueryName: column.Name, Type: column.Type})
+	}
+	for _, dependency := range planned.Dependencies {
+		if dependency.Schema == "public" {
+			view.Dependencies = append(view.Dependencies, dependency.Name)
+		}
+	}
+	return view, nil
+}
+
+// checkDependentViews plans the views that use the changed relation again. A view is stored as
+// text, so it breaks if it no longer binds or yields other columns. With cascade, it is dropped.
+func (e *Executor) checkDependentViews(changedName string, cascade bool) error {
+	for _, relation := range e.Editor.Snapshot().ListRelations() {
+		if relation.View == nil || !slices.Contains(relation.View.Dependencies, changedName) {
+			continue
+		}
+		statements, err := parser.Parse(relation.View.Query)
+		if err != nil {
+			return err
+		}
+		rebuilt, err := e.buildView(statements[0], listAliases(relation.View))
+		switch {
+		case err == nil && slices.Equal(rebuilt.Columns, relation.View.Columns):
+			rebuilt.Query = relation.View.Query
+			err = e.Editor.Put(catalog.Relation{ID: relation.ID, Name: relation.Name, View: rebuilt})
+		case cascade:
+			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to view %s", relation.Name))
+			err = e.Editor.Drop(relation)
+		default:
+			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop or change %s because view %s depends on it", changedName, relation.Name).
+				WithHint("Drop the view first, or use DROP ... CASCADE.")
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func listAliases(view *catalog.View) []*pg.Node {
+	aliases := make([]*pg.Node, len(view.Columns))
+	for i, column := range view.Columns {
+		aliases[i] = pg.MakeStrNode(column.Name)
+	}
+	return aliases
+}

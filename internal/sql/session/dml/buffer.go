@@ -1,0 +1,91 @@
+// Package dml runs INSERT, UPDATE and DELETE plans into a transaction's write buffer,
+// and enforces NOT NULL, CHECK and primary key constraints.
+//
+// A failed statement may leave some of its writes in the buffer. The session then
+// fails the transaction, which can only roll back, entirely or to a savepoint.
+package dml
+
+import (
+	"context"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/txn"
+)
+
+// Buffer is a transaction with the rows that were read ahead for its next statements.
+type Buffer struct {
+	Transaction *txn.Transaction
+	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their reads.
+	// The session sets it when the client cannot see a statement's result before the commit.
+	DefersChecks bool
+	// prefetched holds values by key, nil for an absent row. A write removes its key.
+	prefetched map[string][]byte
+}
+
+// Prefetch reads those of rowKeys that are not prefetched yet, with one request per store.
+// It takes ownership of rowKeys.
+func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
+	rowKeys = slices.DeleteFunc(rowKeys, func(key keys.Key) bool {
+		_, isPrefetched := b.prefetched[string(key)]
+		return isPrefetched
+	})
+	if len(rowKeys) == 0 {
+		return nil
+	}
+	values, err := b.Transaction.Peek(ctx, rowKeys)
+	if err != nil {
+		return err
+	}
+	if b.prefetched == nil {
+		b.prefetched = make(map[string][]byte, len(rowKeys))
+	}
+	for i, key := range rowKeys {
+		b.prefetched[string(key)] = values[i]
+	}
+	return nil
+}
+
+// RollbackTo undoes the writes since savepoint.
+func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
+	b.prefetched = nil
+	b.Transaction.RollbackTo(savepoint)
+}
+
+// get returns the value of key, or nil if it has no row.
+func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
+	b.Transaction.MarkRead()
+	if value, isPrefetched := b.prefetched[string(key)]; isPrefetched {
+		return value, nil
+	}
+	return b.Transaction.Get(ctx, key)
+}
+
+// checkPresence reports whether key has a row. The commit verifies the expected answer again, so
+// only the other one makes the transaction depend on its snapshot.
+func (b *Buffer) checkPresence(ctx context.Context, key keys.Key, isExpected bool) (isPresent bool, err error) {
+	value, isPrefetched := b.prefetched[string(key)]
+	switch {
+	case isPrefetched:
+		isPresent = value != nil
+	case isExpected:
+		found, err := b.Transaction.Exists(ctx, []keys.Key{key})
+		return err == nil && found[0], err
+	default:
+		values, err := b.Transaction.Peek(ctx, []keys.Key{key})
+		if err != nil {
+			return false, err
+		}
+		isPresent = values[0] != nil
+	}
+	if isPresent != isExpected {
+		b.Transaction.MarkRead()
+	}
+	return isPresent, nil
+}
+
+// beginWrite returns the transaction, in which the caller writes key.
+func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
+	delete(b.prefetched, string(key))
+	return b.Transaction
+}

@@ -1,0 +1,66 @@
+package dml
+
+import (
+	"fmt"
+	"strings"
+
+	"tessel/internal/keys"
+	"tessel/internal/rowcodec"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// maxDetailLength is the number of characters of each value that an error shows.
+const maxDetailLength = 64
+
+// checkRow enforces the NOT NULL and CHECK constraints.
+func (w *Writer) checkRow(row []types.Datum) error {
+	table := w.Write.Table
+	for ordinal := range table.Columns {
+		if column := &table.Columns[ordinal]; column.NotNull && row[ordinal].IsNull() {
+			violation := sqlerror.New(sqlerror.NotNullViolation, "null value in column %q of relation %q violates not-null constraint",
+				column.Name, table.Name)
+			violation.ColumnName = column.Name
+			return w.addFailingRow(violation, row)
+		}
+	}
+	for _, check := range w.Write.Checks {
+		holds, err := check.Condition.Evaluate(w.Environment, row)
+		if err != nil {
+			return err
+		}
+		if !holds.IsNull() && !holds.Bool() {
+			violation := sqlerror.New(sqlerror.CheckViolation, "new row for relation %q violates check constraint %q", table.Name, check.Name)
+			violation.ConstraintName = check.Name
+			return w.addFailingRow(violation, row)
+		}
+	}
+	return nil
+}
+
+func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) error {
+	var texts []string
+	for ordinal, column := range w.Write.Table.Columns {
+		switch {
+		case column.IsHidden:
+		case row[ordinal].IsNull():
+			texts = append(texts, "null")
+		default:
+			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatText(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
+		}
+	}
+	violation.TableName = w.Write.Table.Name
+	return violation.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
+}
+
+// NewUniqueViolation returns the error for inserting key, which exists in the table of codec.
+func NewUniqueViolation(codec *rowcodec.Codec, key keys.Key) *sqlerror.Error {
+	table := codec.Table()
+	names := make([]string, len(table.PrimaryKey))
+	for i, ordinal := range table.PrimaryKey {
+		names[i] = table.Columns[ordinal].Name
+	}
+	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", table.PrimaryKeyName)
+	violation.TableName, violation.ConstraintName = table.Name, table.PrimaryKeyName
+	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(names, ", "), codec.FormatKey(key))
+}

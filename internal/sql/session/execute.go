@@ -1,0 +1,226 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// execution is one run of one statement.
+type execution struct {
+	session *Session
+	ctx     context.Context
+	call
+	environment expr.Environment
+	writer      ResultWriter
+	// pipeline holds the statement's request and those that follow it. It is nil in a rerun.
+	pipeline []Request
+	// isFinal is set if the implicit transaction commits at the end of pipeline.
+	isFinal bool
+	// isMuted is set in the rerun of a statement whose response the client already has.
+	isMuted bool
+
+	// The rows of the statement go to cursor if that is set, otherwise to sink if that is set,
+	// and otherwise to writer.
+	cursor *cursor
+	sink   func(*vector.Batch) error
+	// isSuspendable is set for a query that runs between other statements, and so may not change the session.
+	isSuspendable bool
+	// hasRows is set once the statement has described a result.
+	hasRows bool
+	// snapshot is the catalog of the statement. It is nil until the transaction has one.
+	snapshot *catalog.Snapshot
+	// restarts holds the calls of setval, which take effect after the query.
+	restarts []sequenceRestart
+}
+
+// Execute runs requests in order. With isFinal, it then commits the implicit transaction. After an
+// error, the failed request's response is the last, and the transaction has failed.
+func (s *Session) Execute(requests []Request, isFinal bool) error {
+	ctx := s.beginWork()
+	defer s.endWork()
+	s.transaction.isPipelinePrefetched, s.transaction.buffer.DefersChecks = false, false
+	for i, request := range requests {
+		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
+			request.Writer.DiscardFollowing()
+			s.FailTransaction()
+			return err
+		}
+	}
+	if isFinal && s.transaction.state == stateImplicit {
+		return s.commitAtSync(ctx)
+	}
+	return nil
+}
+
+func (s *Session) commitAtSync(ctx context.Context) (err error) {
+	ctx, cancel := s.withStatementTimeout(ctx)
+	defer cancel()
+	defer s.FailTransaction()
+	defer s.finishStatement(ctx, &err)
+	return s.commit(ctx)
+}
+
+func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFinal bool) (err error) {
+	ctx, cancel := s.withStatementTimeout(ctx)
+	defer cancel()
+	defer s.finishStatement(ctx, &err)
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	request := pipeline[0]
+	portal := request.Portal
+	if s.transaction.state == stateFailed && !portal.prepared.statement.isAllowedAfterFailure() {
+		return errFailedTransaction
+	}
+	s.beginImplicitTransaction()
+	x := s.newExecution(ctx, call{portal.prepared, portal.parameters, s.settings}, request.Writer)
+	x.pipeline, x.isFinal = pipeline, isFinal
+	if err := x.runPortal(portal, request.RowLimit); err != nil {
+		return err
+	}
+	if isFinal && len(pipeline) == 1 && s.transaction.state == stateImplicit {
+		// The commit belongs to the last statement: it shares its timeout, and a failure replaces its result.
+		if err = s.commit(ctx); err != nil {
+			request.Writer.Reset()
+		}
+	}
+	return err
+}
+
+func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWriter) *execution {
+	x := &execution{session: s, ctx: ctx, call: inputs, writer: writer, snapshot: s.transaction.snapshot}
+	x.environment = expr.Environment{
+		Parameters:      inputs.parameters,
+		TransactionTime: s.transaction.startTime,
+		StatementTime:   types.TimestampFromTime(time.Now()),
+		TimeZone:        expr.TimeZone{Location: inputs.settings.TimeZone},
+		Session:         x,
+	}
+	return x
+}
+
+func (x *execution) runStatement() (CommandTag, error) {
+	switch node := x.prepared.statement.Node.GetNode().(type) {
+	case nil:
+		return CommandTag{}, nil
+	case *pg.Node_TransactionStmt:
+		return x.runTransactionControl(node.TransactionStmt)
+	case *pg.Node_VariableSetStmt:
+		return x.runSet(node.VariableSetStmt)
+	case *pg.Node_VariableShowStmt:
+		return CommandTag{Command: "SHOW"}, x.runShow(node.VariableShowStmt)
+	case *pg.Node_DiscardStmt:
+		return x.runDiscard(node.DiscardStmt)
+	case *pg.Node_PrepareStmt:
+		return CommandTag{Command: "PREPARE"}, x.runPrepare(node.PrepareStmt)
+	case *pg.Node_ExecuteStmt:
+		return x.runExecute(node.ExecuteStmt)
+	case *pg.Node_DeallocateStmt:
+		return x.runDeallocate(node.DeallocateStmt)
+	case *pg.Node_DeclareCursorStmt:
+		return CommandTag{Command: "DECLARE CURSOR"}, x.runDeclare(node.DeclareCursorStmt)
+	case *pg.Node_FetchStmt:
+		return x.runFetch(node.FetchStmt)
+	case *pg.Node_ClosePortalStmt:
+		return x.runClose(node.ClosePortalStmt)
+	case *pg.Node_CopyStmt:
+		return x.runCopy(node.CopyStmt)
+	case *pg.Node_CallStmt:
+		return CommandTag{Command: "CALL"}, x.runCall(node.CallStmt)
+	case *pg.Node_VacuumStmt:
+		return x.runVacuum(node.VacuumStmt)
+	default:
+		return x.runLogged()
+	}
+}
+
+// runLogged runs a statement that a rerun of the transaction repeats.
+func (x *execution) runLogged() (CommandTag, error) {
+	tag, err := x.runRepeatable()
+	if err == nil {
+		x.session.transaction.logStatement(x, tag)
+	}
+	return tag, err
+}
+
+func (x *execution) runRepeatable() (CommandTag, error) {
+	statement := x.prepared.statement
+	if statement.isData() {
+		return x.runQuery()
+	}
+	switch node := statement.Node.Node.(type) {
+	case *pg.Node_ExplainStmt:
+		return CommandTag{Command: "EXPLAIN"}, x.runExplain(node.ExplainStmt)
+	case *pg.Node_CreateTableAsStmt:
+		return x.runCreateTableAs(node.CreateTableAsStmt)
+	default:
+		return x.runDDL()
+	}
+}
+
+// checkColumns fails if the client was told of other result columns.
+func (x *execution) checkColumns(columns []planner.Column) error {
+	if x.prepared.isDescribed && !slices.Equal(x.prepared.Columns, columns) {
+		return errChangedResultType
+	}
+	return nil
+}
+
+// beginRows describes the result of the statement.
+func (x *execution) beginRows(columns []planner.Column) {
+	x.hasRows = true
+	if x.cursor != nil {
+		x.cursor.columns = columns
+	} else if x.sink == nil {
+		x.writer.BeginRows(columns, x.settings.TimeZone)
+	}
+}
+
+func (x *execution) emitRows(batch *vector.Batch) error {
+	switch {
+	case x.sink != nil:
+		return x.sink(batch)
+	case x.cursor != nil:
+		return x.cursor.bufferRows(batch, x.settings.QueryMemoryLimit)
+	default:
+		return x.writer.WriteRows(batch)
+	}
+}
+
+// returnTextRows makes rows, whose columns all have type text, the result of the statement.
+func (x *execution) returnTextRows(columns []planner.Column, rows [][]string) error {
+	batch := vector.NewBatch(slices.Repeat([]types.Type{types.Text}, len(columns)))
+	for _, row := range rows {
+		for i, text := range row {
+			batch.Columns[i].AppendDatum(types.NewString(text))
+		}
+	}
+	batch.RowCount = len(rows)
+	x.beginRows(columns)
+	return x.emitRows(batch)
+}
+
+func listTextColumns(names ...string) []planner.Column {
+	columns := make([]planner.Column, len(names))
+	for i, name := range names {
+		columns[i] = planner.Column{Name: name, Type: types.Text}
+	}
+	return columns
+}
+
+// sendNotice applies client_min_messages.
+func (x *execution) sendNotice(severity Severity, notice *sqlerror.Error) {
+	if lowest := x.settings.ClientMinMessages; !x.isMuted && lowest != "error" && (lowest != "warning" || severity == Warning) {
+		x.writer.SendNotice(severity, notice)
+	}
+}

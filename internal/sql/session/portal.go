@@ -1,0 +1,250 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"math"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/exec"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// The options of DECLARE in the syntax tree that are not supported.
+const (
+	cursorOptionBinary = 0x01
+	cursorOptionScroll = 0x02
+	cursorOptionHold   = 0x20
+)
+
+// Portal is a prepared statement with its parameter values, or a cursor. It ends with its transaction.
+type Portal struct {
+	// ResultFormats is what the protocol's Bind message asked for.
+	ResultFormats []int16
+
+	prepared   *Prepared
+	parameters []types.Datum
+	hasStarted bool
+	// cursor holds the rows that have not been fetched, once a fetch of only a part has begun.
+	cursor *cursor
+}
+
+// cursor yields the buffered batches, and then those of query.
+type cursor struct {
+	columns       []planner.Column
+	buffered      []*vector.Batch
+	bufferedBytes int64
+	// query is nil if the statement has run to completion, with the result tag.
+	query       *exec.Cursor
+	cancelQuery context.CancelCauseFunc
+	tag         CommandTag
+}
+
+// Bind creates a portal. It replaces the one with the empty name.
+func (s *Session) Bind(name string, prepared *Prepared, parameters []types.Datum, resultFormats []int16) error {
+	s.beginImplicitTransaction()
+	if name == "" {
+		s.ClosePortal(name)
+	}
+	return s.addPortal(name, &Portal{prepared: prepared, parameters: parameters, ResultFormats: resultFormats})
+}
+
+func (s *Session) addPortal(name string, portal *Portal) error {
+	if s.portals[name] != nil {
+		return sqlerror.New(sqlerror.DuplicateCursor, "cursor %q already exists", name)
+	}
+	if len(s.portals) >= maxNamedObjectCount {
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d portals", maxNamedObjectCount)
+	}
+	s.portals[name] = portal
+	return nil
+}
+
+// LookupPortal returns the portal or cursor called name.
+func (s *Session) LookupPortal(name string) (*Portal, error) {
+	if portal := s.portals[name]; portal != nil {
+		return portal, nil
+	}
+	return nil, sqlerror.New(sqlerror.InvalidCursorName, "cursor %q does not exist", name)
+}
+
+// ClosePortal removes the portal called name, if there is one.
+func (s *Session) ClosePortal(name string) {
+	if portal := s.portals[name]; portal != nil {
+		portal.cursor.closeQuery()
+		delete(s.portals, name)
+	}
+}
+
+func (s *Session) closePortals() {
+	for name := range s.portals {
+		s.ClosePortal(name)
+	}
+}
+
+// GetColumns returns the result columns, or nil if there are no rows.
+func (p *Portal) GetColumns() []planner.Column {
+	if p.cursor != nil {
+		return p.cursor.columns
+	}
+	return p.prepared.Columns
+}
+
+// IsDeferrable reports whether later Parse, Bind and Describe messages have the same effect
+// before and after the portal runs.
+func (p *Portal) IsDeferrable() bool {
+	statement := p.prepared.statement
+	return !p.hasStarted && (statement.isData() || isBegin(statement.getTransactionKind()))
+}
+
+// closeQuery stops the query of c, which may be nil.
+func (c *cursor) closeQuery() {
+	if c != nil && c.query != nil {
+		c.cancelQuery(nil)
+		c.query.Close()
+		c.query = nil
+	}
+}
+
+// bufferRows keeps rows of a statement that cannot be suspended.
+func (c *cursor) bufferRows(batch *vector.Batch, memoryLimit int64) error {
+	if c.bufferedBytes += batch.MemorySize(); c.bufferedBytes > memoryLimit {
+		return sqlerror.New(sqlerror.OutOfMemory, "the result of a suspended statement exceeds tessel.query_memory_limit of %d bytes", memoryLimit)
+	}
+	c.buffered = append(c.buffered, batch.Clone())
+	return nil
+}
+
+// fetch passes up to rowLimit rows to emit, and returns their number.
+func (c *cursor) fetch(ctx context.Context, rowLimit int64, emit func(*vector.Batch) error) (rowCount int64, err error) {
+	if cancel := c.cancelQuery; c.query != nil {
+		defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
+	}
+	for rowCount < rowLimit {
+		if len(c.buffered) == 0 {
+			if c.query == nil {
+				break
+			}
+			batch, err := c.query.Next()
+			if err != nil {
+				return 0, err
+			}
+			if batch == nil {
+				c.closeQuery()
+				break
+			}
+			c.buffered = append(c.buffered, batch)
+		}
+		batch := c.buffered[0]
+		if count := rowLimit - rowCount; count < int64(batch.RowCount) {
+			batch, c.buffered[0] = batch.Slice(0, int(count)), batch.Slice(int(count), batch.RowCount)
+		} else {
+			c.buffered = c.buffered[1:]
+		}
+		if err := emit(batch); err != nil {
+			return 0, err
+		}
+		rowCount += int64(batch.RowCount)
+	}
+	return rowCount, nil
+}
+
+// runPortal runs portal, or continues it, for up to rowLimit rows. It ends the response.
+func (x *execution) runPortal(portal *Portal, rowLimit int) error {
+	hasStarted := portal.hasStarted
+	portal.hasStarted = true
+	switch {
+	case hasStarted && portal.cursor == nil && portal.GetColumns() == nil:
+		return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a portal that has completed cannot be run again")
+	case hasStarted && portal.cursor == nil:
+		x.writer.Complete(newCountTag("SELECT", 0))
+		return nil
+	case !hasStarted && (rowLimit == 0 || portal.GetColumns() == nil):
+		tag, err := x.runStatement()
+		if err == nil {
+			x.writer.Complete(tag)
+		}
+		return err
+	case !hasStarted:
+		portal.cursor = &cursor{}
+		if err := x.openCursor(portal.cursor, x.runStatement); err != nil {
+			return err
+		}
+	}
+	limit := cmp.Or(int64(rowLimit), math.MaxInt64)
+	x.writer.BeginRows(portal.cursor.columns, x.settings.TimeZone)
+	rowCount, err := portal.cursor.fetch(x.ctx, limit, x.writer.WriteRows)
+	switch tag := portal.cursor.tag; {
+	case err != nil:
+		return err
+	case rowCount == limit:
+		x.writer.Suspend()
+	case tag.Command == "SELECT":
+		x.writer.Complete(newCountTag(tag.Command, rowCount))
+	default:
+		x.writer.Complete(tag)
+	}
+	return nil
+}
+
+// openCursor directs the rows of run to opened. A SELECT only starts; anything else runs to completion.
+func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
+	x.session.transaction.forbidRerun()
+	x.cursor = opened
+	opened.tag, err = run()
+	return err
+}
+
+func (x *execution) runDeclare(node *pg.DeclareCursorStmt) error {
+	if err := x.session.requireTransactionBlock("DECLARE CURSOR"); err != nil {
+		return err
+	}
+	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
+		return sqlerror.Unsupported("a BINARY, SCROLL or WITH HOLD cursor")
+	}
+	portal := &Portal{prepared: x.prepared, hasStarted: true, cursor: &cursor{}}
+	if err := x.session.addPortal(node.Portalname, portal); err != nil {
+		return err
+	}
+	x.session.transaction.declaredCursors = append(x.session.transaction.declaredCursors, node.Portalname)
+	return x.openCursor(portal.cursor, x.runQuery)
+}
+
+func (x *execution) runFetch(node *pg.FetchStmt) (CommandTag, error) {
+	portal, err := x.session.LookupPortal(node.Portalname)
+	if err != nil {
+		return CommandTag{}, err
+	}
+	if portal.cursor == nil {
+		return CommandTag{}, sqlerror.Unsupported("FETCH from a portal that has not been executed with a row limit")
+	}
+	if node.Direction != pg.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
+		return CommandTag{}, sqlerror.Unsupported("a FETCH or MOVE that does not go forward")
+	}
+	if node.Ismove {
+		rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, discardRows)
+		return newCountTag("MOVE", rowCount), err
+	}
+	if err := x.checkColumns(portal.cursor.columns); err != nil {
+		return CommandTag{}, err
+	}
+	x.beginRows(portal.cursor.columns)
+	rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, x.emitRows)
+	return newCountTag("FETCH", rowCount), err
+}
+
+func (x *execution) runClose(node *pg.ClosePortalStmt) (CommandTag, error) {
+	if node.Portalname == "" {
+		x.session.closePortals()
+		return CommandTag{Command: "CLOSE CURSOR ALL"}, nil
+	}
+	_, err := x.session.LookupPortal(node.Portalname)
+	x.session.ClosePortal(node.Portalname)
+	return CommandTag{Command: "CLOSE CURSOR"}, err
+}
+
+func discardRows(*vector.Batch) error { return nil }

@@ -1,0 +1,242 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// maxNamedObjectCount bounds the prepared statements of a session, and likewise its portals.
+const maxNamedObjectCount = 1 << 16
+
+// Prepared is a statement with the description that its client was given.
+type Prepared struct {
+	ParameterTypes []types.Type
+	// Columns is nil if the statement returns no rows.
+	Columns []planner.Column
+
+	statement *statement
+	// isDescribed is false for a statement of a simple query, which may return any columns.
+	isDescribed bool
+	// checkedPlan is the last plan that matched the description.
+	checkedPlan *cachedPlan
+}
+
+// ParseQuery returns a portal for each statement of a simple query.
+func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
+	statements, err := s.engine.statements.parse(sql, nil)
+	portals := make([]*Portal, len(statements))
+	for i, statement := range statements {
+		portals[i] = &Portal{prepared: &Prepared{statement: statement}}
+	}
+	return portals, err
+}
+
+// Prepare creates a prepared statement. It replaces the one with the empty name.
+func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) (err error) {
+	ctx, cancel := s.withStatementTimeout(s.beginWork())
+	defer s.endWork()
+	defer cancel()
+	defer s.finishStatement(ctx, &err)
+	statements, err := s.engine.statements.parse(sql, declaredTypes)
+	if err != nil {
+		return err
+	}
+	if len(statements) > 1 {
+		return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
+	}
+	return s.prepareStatement(ctx, name, statements[0])
+}
+
+func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement) error {
+	switch {
+	case s.transaction.state == stateFailed && !statement.isAllowedAfterFailure():
+		return errFailedTransaction
+	case name != "" && s.prepared[name] != nil:
+		return sqlerror.New(sqlerror.DuplicatePreparedStatement, "prepared statement %q already exists", name)
+	case len(s.prepared) >= maxNamedObjectCount:
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxNamedObjectCount)
+	}
+	prepared := &Prepared{ParameterTypes: statement.declaredTypes, statement: statement, isDescribed: true}
+	if err := s.describe(ctx, prepared); err != nil {
+		return err
+	}
+	s.prepared[name] = prepared
+	return nil
+}
+
+// describe sets the parameter types and result columns of prepared.
+func (s *Session) describe(ctx context.Context, prepared *Prepared) (err error) {
+	statement := prepared.statement
+	if statement.query != nil {
+		snapshot, err := s.getCatalogForPrepare(ctx)
+		if err != nil {
+			return err
+		}
+		planned, err := s.engine.getPlan(ctx, statement, snapshot)
+		if err != nil {
+			return err
+		}
+		if prepared.ParameterTypes = planned.ParameterTypes; statement.isData() {
+			prepared.Columns = planned.Columns
+		}
+	}
+	switch node := statement.Node.GetNode().(type) {
+	case *pg.Node_ExplainStmt:
+		prepared.Columns = listTextColumns(explainColumnName)
+	case *pg.Node_VariableShowStmt:
+		prepared.Columns, _, err = s.showSetting(node.VariableShowStmt.Name)
+	case *pg.Node_CallStmt:
+		_, _, prepared.ParameterTypes, err = s.bindCall(ctx, node.CallStmt, statement.declaredTypes)
+	case *pg.Node_FetchStmt:
+		if portal := s.portals[node.FetchStmt.Portalname]; portal != nil && !node.FetchStmt.Ismove {
+			prepared.Columns = portal.GetColumns()
+		}
+	case *pg.Node_ExecuteStmt:
+		if target := s.prepared[node.ExecuteStmt.Name]; target != nil {
+			prepared.Columns = target.Columns
+		}
+	}
+	return err
+}
+
+// getCatalogForPrepare returns the catalog that the next statement would see, without fixing the transaction's snapshot.
+func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot, err error) {
+	if s.transaction.snapshot != nil {
+		return s.transaction.snapshot, nil
+	}
+	readTS := s.settings.ReadTimestamp
+	if readTS == 0 {
+		if readTS, err = s.engine.config.Meta.GetTimestamp(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return s.engine.config.Catalog.GetSnapshot(ctx, readTS)
+}
+
+// getPreparedPlan returns the plan of prepared in the transaction's catalog, which may have changed since it was described.
+func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared) (*cachedPlan, error) {
+	planned, err := s.engine.getPlan(ctx, prepared.statement, s.transaction.snapshot)
+	if err != nil || planned == prepared.checkedPlan {
+		return planned, err
+	}
+	if !prepared.isDescribed {
+		if count := len(planned.ParameterTypes); count > 0 {
+			return nil, sqlerror.New(sqlerror.UndefinedParameter, "there is no parameter $%d", count)
+		}
+		return planned, nil
+	}
+	if !slices.Equal(planned.ParameterTypes, prepared.ParameterTypes) {
+		// The client keeps sending the types that were inferred at first.
+		prepared.statement = newStatement(prepared.statement.Statement, prepared.ParameterTypes)
+		if planned, err = s.engine.getPlan(ctx, prepared.statement, s.transaction.snapshot); err != nil {
+			return nil, err
+		}
+	}
+	if prepared.statement.isData() && !slices.Equal(planned.Columns, prepared.Columns) {
+		return nil, errChangedResultType
+	}
+	prepared.checkedPlan = planned
+	return planned, nil
+}
+
+// errChangedResultType has the message by which drivers know to prepare the statement again.
+var errChangedResultType = sqlerror.New(sqlerror.FeatureNotSupported, "cached plan must not change result type")
+
+// LookupPrepared returns the prepared statement called name.
+func (s *Session) LookupPrepared(name string) (*Prepared, error) {
+	if prepared := s.prepared[name]; prepared != nil {
+		return prepared, nil
+	}
+	return nil, sqlerror.New(sqlerror.InvalidSQLStatementName, "prepared statement %q does not exist", name)
+}
+
+// ClosePrepared removes the prepared statement called name, if there is one.
+func (s *Session) ClosePrepared(name string) { delete(s.prepared, name) }
+
+func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
+	declaredTypes := make([]types.Type, len(node.Argtypes))
+	for i, typeName := range node.Argtypes {
+		if declaredTypes[i], err = planner.BindType(typeName.GetTypeName()); err != nil {
+			return err
+		}
+	}
+	inner := parser.Statement{Node: node.Query, Source: x.prepared.statement.Source}
+	return x.session.prepareStatement(x.ctx, node.Name, newStatement(inner, declaredTypes))
+}
+
+// runExecute continues the execution as that of the named statement.
+func (x *execution) runExecute(node *pg.ExecuteStmt) (CommandTag, error) {
+	target, err := x.session.LookupPrepared(node.Name)
+	if err != nil {
+		return CommandTag{}, err
+	}
+	if !target.statement.isData() {
+		return CommandTag{}, sqlerror.Unsupported("EXECUTE of a statement other than SELECT, INSERT, UPDATE or DELETE")
+	}
+	if len(node.Params) != len(target.ParameterTypes) {
+		return CommandTag{}, sqlerror.New(sqlerror.SyntaxError, "wrong number of parameters for prepared statement %q", node.Name).
+			WithDetail("Expected %d parameters but got %d.", len(target.ParameterTypes), len(node.Params))
+	}
+	arguments, parameterTypes, err := x.session.bindArguments(x.ctx, node.Params, target.ParameterTypes, x.prepared.ParameterTypes)
+	if err != nil {
+		return CommandTag{}, err
+	}
+	parameters, err := x.evaluateArguments(arguments, parameterTypes)
+	if err != nil {
+		return CommandTag{}, err
+	}
+	if err := x.checkColumns(target.Columns); err != nil {
+		return CommandTag{}, err
+	}
+	x.prepared, x.parameters, x.environment.Parameters = target, parameters, parameters
+	return x.runLogged()
+}
+
+// bindArguments converts the arguments of a CALL or EXECUTE to targetTypes, and infers the types of their parameters.
+func (s *Session) bindArguments(ctx context.Context, nodes []*pg.Node, targetTypes, declaredTypes []types.Type) (
+	arguments []*expr.Expr, parameterTypes []types.Type, err error,
+) {
+	names := &nameResolver{ctx: ctx, engine: s.engine, getSnapshot: func() *catalog.Snapshot { return &catalog.Snapshot{} }}
+	arguments, parameterTypes = make([]*expr.Expr, len(nodes)), declaredTypes
+	for i, node := range nodes {
+		if arguments[i], parameterTypes, err = planner.BindScalar(names, node, targetTypes[i], parameterTypes); err != nil {
+			return nil, nil, err
+		}
+	}
+	return arguments, parameterTypes, nil
+}
+
+func (x *execution) evaluateArguments(arguments []*expr.Expr, parameterTypes []types.Type) (values []types.Datum, err error) {
+	if len(parameterTypes) > len(x.environment.Parameters) {
+		return nil, sqlerror.New(sqlerror.UndefinedParameter, "there is no parameter $%d", len(parameterTypes))
+	}
+	if err := x.acquireSnapshot(); err != nil {
+		return nil, err
+	}
+	values = make([]types.Datum, len(arguments))
+	for i, argument := range arguments {
+		if values[i], err = argument.Evaluate(&x.environment, nil); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+func (x *execution) runDeallocate(node *pg.DeallocateStmt) (CommandTag, error) {
+	if node.Isall {
+		clear(x.session.prepared)
+		return CommandTag{Command: "DEALLOCATE ALL"}, nil
+	}
+	_, err := x.session.LookupPrepared(node.Name)
+	x.session.ClosePrepared(node.Name)
+	return CommandTag{Command: "DEALLOCATE"}, err
+}

@@ -1,0 +1,176 @@
+package session
+
+import (
+	"context"
+	"time"
+
+	"tessel/internal/exec"
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/distributor"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+var writeCommands = [...]string{planner.Insert: "INSERT", planner.Update: "UPDATE", planner.Delete: "DELETE"}
+
+// getPlan acquires the snapshot and returns the plan of the statement's query in it.
+func (x *execution) getPlan() (*cachedPlan, error) {
+	if err := x.acquireSnapshot(); err != nil {
+		return nil, err
+	}
+	return x.session.getPreparedPlan(x.ctx, x.prepared)
+}
+
+// runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.
+func (x *execution) runQuery() (CommandTag, error) {
+	planned, err := x.getPlan()
+	if err != nil {
+		return CommandTag{}, err
+	}
+	if planned.Columns != nil {
+		x.beginRows(planned.Columns)
+	}
+	return x.runPlan(planned, nil)
+}
+
+// runPlan emits the rows of planned. statistics is nil except for EXPLAIN ANALYZE.
+func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
+	if planned.Write != nil {
+		tag, err = x.runWrite(planned, statistics)
+	} else {
+		tag, err = x.runSelect(planned, statistics)
+	}
+	if err == nil && len(x.restarts) > 0 {
+		err = x.restartSequences()
+	}
+	return tag, err
+}
+
+// newOptions makes a query read the transaction's writes as they are now. So a statement does not
+// see its own writes, and a cursor does not see those of later statements.
+func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
+	reader := &distributor.Reader{
+		Router:      x.session.engine.config.Router,
+		Transaction: x.session.transaction.buffer.Transaction.Freeze(),
+		MemoryLimit: x.settings.QueryMemoryLimit,
+	}
+	return exec.Options{Environment: &x.environment, Tables: reader, VirtualTables: x, MemoryLimit: x.settings.QueryMemoryLimit, Statistics: statistics}
+}
+
+func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
+	tag := newCountTag("SELECT", 0)
+	if x.cursor != nil && x.sink == nil && len(planned.Locks) == 0 {
+		// The query outlives this execution, so it gets a copy with a context of its own.
+		suspended := *x
+		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
+		suspended.environment.Session, suspended.isSuspendable = &suspended, true
+		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(nil))
+		return tag, nil
+	}
+	lockedTables := make([]*catalog.Relation, len(planned.Locks))
+	for i, lock := range planned.Locks {
+		lockedTables[i] = x.snapshot.Lookup(lock.Table.Name)
+		if err := x.beginWrite("SELECT FOR UPDATE", lockedTables[i]); err != nil {
+			return tag, err
+		}
+	}
+	defer observeDuration(x.session.engine.queryDurations, time.Now())
+	err := exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error {
+		for i, lock := range planned.Locks {
+			if err := dml.LockRows(x.ctx, &x.session.transaction.buffer, lockedTables[i].Codec(), lock, batch); err != nil {
+				return err
+			}
+		}
+		tag.RowCount += int64(batch.RowCount)
+		return x.emitRows(batch)
+	})
+	return tag, err
+}
+
+func (s *Session) newWriter(write *planner.Write, table *catalog.Relation, environment *expr.Environment) dml.Writer {
+	t := &s.transaction
+	return dml.Writer{Buffer: &t.buffer, Write: write, Codec: table.Codec(), Environment: environment, IsNewTable: t.snapshot.IsNewTable(table)}
+}
+
+func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
+	command := writeCommands[planned.Write.Kind]
+	if err := x.beginWrite(command, planned.target); err != nil {
+		return tag, err
+	}
+	if promisesSnapshot(x.settings.Isolation) {
+		x.session.transaction.buffer.Transaction.MarkRead()
+	}
+	if err := x.prefetchPipeline(); err != nil {
+		return tag, err
+	}
+	writer := x.session.newWriter(planned.Write, planned.target, &x.environment)
+	writer.Emit = x.emitRows
+	if planned.Query == nil {
+		err = writer.WriteDirect(x.ctx)
+	} else {
+		err = exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error { return writer.WriteBatch(x.ctx, batch) })
+	}
+	if err == nil {
+		err = writer.Finish(x.ctx)
+	}
+	return newCountTag(command, writer.RowCount), err
+}
+
+// prefetchPipeline reads the keys of the pipeline's point writes, up to the commit, in one batch.
+// It runs at the first write of each pipeline.
+func (x *execution) prefetchPipeline() error {
+	t := &x.session.transaction
+	if x.pipeline == nil || t.isPipelinePrefetched {
+		return nil
+	}
+	requests, isCommitted := x.listUntilCommit()
+	t.isPipelinePrefetched, t.buffer.DefersChecks = true, isCommitted && t.canRerun()
+	if len(requests) == 1 {
+		return nil
+	}
+	calls := make([]call, len(requests))
+	for i, request := range requests {
+		calls[i] = call{request.Portal.prepared, request.Portal.parameters, x.settings}
+	}
+	return x.session.prefetchKeys(x.ctx, calls)
+}
+
+// call is a statement with the inputs of its execution.
+type call struct {
+	prepared   *Prepared
+	parameters []types.Datum
+	settings   *settings.Values
+}
+
+// prefetchKeys reads the keys that the point writes among calls will read. A statement that cannot
+// be planned is left to report that when it runs.
+func (s *Session) prefetchKeys(ctx context.Context, calls []call) error {
+	buffer := &s.transaction.buffer
+	plans := make([]*cachedPlan, len(calls))
+	for i, call := range calls {
+		if statement := call.prepared.statement; statement.isData() && !statement.isReadOnly() {
+			plans[i], _ = s.getPreparedPlan(ctx, call.prepared)
+		}
+		if buffer.DefersChecks && (plans[i] == nil || !dml.IsWriteOnly(plans[i].Write)) {
+			// A later read would meet increments of rows that may not exist.
+			buffer.Transaction.MarkRead()
+		}
+	}
+	if buffer.DefersChecks && !buffer.Transaction.HasRead() {
+		return nil
+	}
+	var readKeys []keys.Key
+	for i, call := range calls {
+		if planned := plans[i]; planned != nil && planned.Query == nil {
+			x := s.newExecution(ctx, call, nil)
+			writer := s.newWriter(planned.Write, planned.target, &x.environment)
+			readKeys = writer.AppendReadKeys(readKeys)
+		}
+	}
+	return buffer.Prefetch(ctx, readKeys)
+}

@@ -1,0 +1,163 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
+)
+
+// Session is the SQL state of one connection. Only Cancel may be called concurrently with other methods.
+type Session struct {
+	engine    *Engine
+	processID uint32
+	// ctx ends with the connection.
+	ctx context.Context
+
+	// settings is in effect. RESET returns to startupSettings. The client knows reportedSettings.
+	settings, startupSettings, reportedSettings *settings.Values
+	transaction                                 transaction
+	prepared                                    map[string]*Prepared
+	portals                                     map[string]*Portal
+	lastReadTS, lastCommitTS                    protocol.Timestamp
+
+	// mu guards the fields below.
+	mu sync.Mutex
+	// workCtx is the parent of each statement's context. It is replaced only after a cancellation.
+	workCtx    context.Context
+	cancelWork context.CancelCauseFunc
+	isWorking  bool
+	// lastSequenceValues holds the results of currval.
+	lastSequenceValues map[keys.TableID]int64
+}
+
+// NewSession returns a session with the startup parameters of a connection. Its statements end with ctx.
+func (e *Engine) NewSession(ctx context.Context, parameters map[string]string) (*Session, error) {
+	values, err := applyStartupParameters(e.defaults, parameters)
+	if err != nil {
+		return nil, err
+	}
+	s := &Session{
+		engine: e, processID: e.lastProcessID.Add(1), ctx: ctx, settings: values, startupSettings: values,
+		prepared: map[string]*Prepared{}, portals: map[string]*Portal{}, lastSequenceValues: map[keys.TableID]int64{},
+	}
+	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
+		return nil, convertError(ctx, err)
+	}
+	e.sessionCount.Inc()
+	return s, nil
+}
+
+func applyStartupParameters(values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
+	user := parameters["user"]
+	if user == "" {
+		return nil, sqlerror.New(sqlerror.InvalidAuthorizationSpecification, "no user name specified in startup packet")
+	}
+	values = values.WithIdentity(user, cmp.Or(parameters["database"], user))
+	assignments := parseStartupOptions(parameters["options"])
+	for _, name := range slices.Sorted(maps.Keys(parameters)) {
+		if name != "user" && name != "database" && name != "options" {
+			assignments = append(assignments, name+"="+parameters[name])
+		}
+	}
+	for _, assignment := range assignments {
+		name, text, _ := strings.Cut(assignment, "=")
+		if values, err = values.With(strings.ReplaceAll(name, "-", "_"), text); err != nil {
+			return nil, err
+		}
+	}
+	return values.WithTransactionDefaults(), nil
+}
+
+// parseStartupOptions returns the assignments of "-c a=1 --b=2". A backslash escapes a space.
+func parseStartupOptions(options string) (assignments []string) {
+	for _, word := range strings.Fields(strings.ReplaceAll(options, `\ `, "\x00")) {
+		if word != "-c" {
+			word = strings.TrimPrefix(strings.TrimPrefix(word, "-c"), "--")
+			assignments = append(assignments, strings.ReplaceAll(word, "\x00", " "))
+		}
+	}
+	return assignments
+}
+
+// Close rolls back the open transaction.
+func (s *Session) Close() {
+	s.endTransaction(false)
+	s.engine.sessionCount.Dec()
+}
+
+// ProcessID identifies the session on its gateway.
+func (s *Session) ProcessID() uint32 { return s.processID }
+
+// Cancel fails the running statement, if there is one.
+func (s *Session) Cancel() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isWorking {
+		s.cancelWork(errCanceled)
+	}
+}
+
+// beginWork returns the context that Cancel ends, until endWork.
+func (s *Session) beginWork() context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.workCtx == nil || s.workCtx.Err() != nil {
+		s.workCtx, s.cancelWork = context.WithCancelCause(s.ctx)
+	}
+	s.isWorking = true
+	return s.workCtx
+}
+
+func (s *Session) endWork() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isWorking = false
+}
+
+// withStatementTimeout applies statement_timeout.
+func (s *Session) withStatementTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if s.settings.StatementTimeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithTimeoutCause(ctx, s.settings.StatementTimeout, errStatementTimeout)
+}
+
+// GetStatus returns the transaction status.
+func (s *Session) GetStatus() Status {
+	switch s.transaction.state {
+	case stateExplicit:
+		return InTransaction
+	case stateFailed:
+		return InFailedTransaction
+	default:
+		return Idle
+	}
+}
+
+// GetTimeZone returns the zone in which parameters are read.
+func (s *Session) GetTimeZone() *time.Location { return s.settings.TimeZone }
+
+// GetIdleTimeout returns how long the client may take to send its next message, or 0 for no limit.
+func (s *Session) GetIdleTimeout() time.Duration {
+	if s.GetStatus() == Idle {
+		return 0
+	}
+	return s.settings.IdleInTransactionTimeout
+}
+
+// ReportChangedParameters calls report for each ParameterStatus message that the client is due.
+func (s *Session) ReportChangedParameters(report func(name, value string)) {
+	if s.reportedSettings != s.settings {
+		s.settings.ReportChanges(s.reportedSettings, report)
+		s.reportedSettings = s.settings
+	}
+}

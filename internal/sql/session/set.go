@@ -1,0 +1,219 @@
+package session
+
+import (
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
+)
+
+// The read-only settings whose values the session keeps itself.
+const (
+	lastReadTimestampName   = "tessel.last_read_timestamp"
+	lastCommitTimestampName = "tessel.last_commit_timestamp"
+)
+
+func (s *Session) getSetting(values *settings.Values, name string) (settings.Setting, error) {
+	switch name = strings.ToLower(name); name {
+	case lastReadTimestampName:
+		return settings.Setting{Name: name, Value: strconv.FormatUint(uint64(s.lastReadTS), 10)}, nil
+	case lastCommitTimestampName:
+		return settings.Setting{Name: name, Value: strconv.FormatUint(uint64(s.lastCommitTS), 10)}, nil
+	default:
+		return values.Get(name)
+	}
+}
+
+func (s *Session) showSetting(name string) (columns []planner.Column, rows [][]string, err error) {
+	if name != "all" {
+		setting, err := s.getSetting(s.settings, name)
+		return listTextColumns(setting.Name), [][]string{{setting.Value}}, err
+	}
+	for setting := range s.settings.All() {
+		rows = append(rows, []string{setting.Name, setting.Value, setting.Description})
+	}
+	return listTextColumns("name", "setting", "description"), rows, nil
+}
+
+func (x *execution) runShow(node *pg.VariableShowStmt) error {
+	columns, rows, err := x.session.showSetting(node.Name)
+	if err != nil {
+		return err
+	}
+	if t := &x.session.transaction; columns[0].Name == lastReadTimestampName && t.snapshot != nil {
+		// A rerun would read at another time than the client is told.
+		t.forbidRerun()
+	}
+	return x.returnTextRows(columns, rows)
+}
+
+// ChangeSetting sets a setting until the end of the session, or with isLocal of the transaction.
+func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
+	if x.isSuspendable {
+		return sqlerror.Unsupported("set_config() in a cursor or with a row limit")
+	}
+	s, t := x.session, &x.session.transaction
+	changed, err := s.settings.With(name, text)
+	if err != nil {
+		return err
+	}
+	if err := x.checkSettingsChange(changed); err != nil {
+		return err
+	}
+	if !isLocal {
+		if t.sessionSettings, err = t.sessionSettings.With(name, text); err != nil {
+			return err
+		}
+	}
+	s.settings, x.settings = changed, changed
+	return nil
+}
+
+// checkSettingsChange refuses settings that contradict the snapshot that the transaction already reads.
+func (x *execution) checkSettingsChange(changed *settings.Values) error {
+	s, t := x.session, &x.session.transaction
+	if t.snapshot != nil && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
+		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query")
+	}
+	if changed.ReadTimestamp == s.settings.ReadTimestamp {
+		return nil
+	}
+	if t.snapshot != nil {
+		if x.prepared.statement.query != nil || t.state != stateImplicit || t.buffer.Transaction.HasWrites() {
+			return sqlerror.New(sqlerror.ActiveSQLTransaction, "%s must be set by SET, before any query of the transaction", settings.ReadTimestamp)
+		}
+		// In a query string such as "SET ...; SELECT ...; RESET ...", the next statement starts a new snapshot.
+		s.closePortals()
+		t.releaseSnapshot()
+		t.log, t.isPipelinePrefetched = nil, false
+	}
+	return s.checkReadTimestamp(x.ctx, changed.ReadTimestamp)
+}
+
+func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
+	tag := CommandTag{Command: "SET"}
+	if isTransactional := node.IsLocal || node.Name == "TRANSACTION"; isTransactional && x.session.GetStatus() == Idle && len(x.pipeline) == 1 {
+		x.sendNotice(Warning, sqlerror.New(sqlerror.NoActiveSQLTransaction, "SET LOCAL and SET TRANSACTION can only be used in transaction blocks"))
+	}
+	switch node.Kind {
+	case pg.VariableSetKind_VAR_SET_VALUE:
+		text, err := formatSettingValue(node)
+		if err != nil {
+			return tag, err
+		}
+		return tag, x.ChangeSetting(node.Name, text, node.IsLocal)
+	case pg.VariableSetKind_VAR_SET_DEFAULT:
+		return tag, x.resetSetting(node.Name, node.IsLocal)
+	case pg.VariableSetKind_VAR_RESET:
+		return CommandTag{Command: "RESET"}, x.resetSetting(node.Name, false)
+	case pg.VariableSetKind_VAR_RESET_ALL:
+		return CommandTag{Command: "RESET"}, x.resetSettings()
+	}
+	switch node.Name {
+	case "TRANSACTION":
+		return tag, x.applyTransactionModes(node.Args, "")
+	case "SESSION CHARACTERISTICS":
+		return tag, x.applyTransactionModes(node.Args, "default_")
+	default:
+		return tag, sqlerror.Unsupported("this form of SET %s", node.Name)
+	}
+}
+
+func (x *execution) resetSetting(name string, isLocal bool) error {
+	if strings.EqualFold(name, "session_authorization") {
+		return nil
+	}
+	// An application's setting without a startup value becomes empty, and any other unknown name fails below.
+	initial, _ := x.session.startupSettings.Get(name)
+	return x.ChangeSetting(name, initial.Value, isLocal)
+}
+
+func (x *execution) resetSettings() error {
+	s := x.session
+	changed := s.startupSettings.WithTransactionModes(s.settings)
+	if err := x.checkSettingsChange(changed); err != nil {
+		return err
+	}
+	s.settings, s.transaction.sessionSettings = changed, s.startupSettings
+	return nil
+}
+
+// applyTransactionModes applies options such as ISOLATION LEVEL. Each is named after its setting, to which prefix is added.
+func (x *execution) applyTransactionModes(options []*pg.Node, prefix string) error {
+	for _, node := range options {
+		option := node.GetDefElem()
+		if err := x.ChangeSetting(prefix+option.Defname, formatConstant(option.Arg.GetAConst()), prefix == ""); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func formatConstant(constant *pg.A_Const) string {
+	switch value := constant.Val.(type) {
+	case *pg.A_Const_Ival:
+		return strconv.Itoa(int(value.Ival.Ival))
+	case *pg.A_Const_Fval:
+		return value.Fval.Fval
+	default:
+		return constant.GetSval().GetSval()
+	}
+}
+
+func formatSettingValue(node *pg.VariableSetStmt) (string, error) {
+	texts := make([]string, len(node.Args))
+	for i, argument := range node.Args {
+		constant := argument.GetAConst()
+		if constant == nil {
+			return "", sqlerror.Unsupported("SET %s to an expression", node.Name)
+		}
+		texts[i] = formatConstant(constant)
+		if hours, err := strconv.ParseFloat(texts[i], 64); err == nil && strings.EqualFold(node.Name, "timezone") {
+			texts[i] = formatOffsetZone(hours)
+		} else if node.Name == "search_path" {
+			texts[i] = expr.QuoteIdentifier(texts[i])
+		}
+	}
+	return strings.Join(texts, ", "), nil
+}
+
+// formatOffsetZone returns the POSIX name of the zone that is hours east of UTC. POSIX offsets count westward.
+func formatOffsetZone(hours float64) string {
+	minutes := int(math.Round(math.Abs(hours) * 60))
+	offset := fmt.Sprintf("%02d", minutes/60)
+	if minutes%60 != 0 {
+		offset += fmt.Sprintf(":%02d", minutes%60)
+	}
+	if hours < 0 {
+		return "<-" + offset + ">+" + offset
+	}
+	return "<+" + offset + ">-" + offset
+}
+
+func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
+	s := x.session
+	tag := CommandTag{Command: "DISCARD " + strings.TrimPrefix(node.Target.String(), "DISCARD_")}
+	if node.Target != pg.DiscardMode_DISCARD_ALL && node.Target != pg.DiscardMode_DISCARD_SEQUENCES {
+		return tag, nil
+	}
+	if node.Target == pg.DiscardMode_DISCARD_ALL {
+		if s.GetStatus() != Idle {
+			return tag, sqlerror.New(sqlerror.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
+		}
+		clear(s.prepared)
+		if err := x.resetSettings(); err != nil {
+			return tag, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	clear(s.lastSequenceValues)
+	return tag, nil
+}

@@ -1,0 +1,195 @@
+package settings
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Names of the settings that other code refers to.
+const (
+	transactionIsolation = "transaction_isolation"
+	transactionReadOnly  = "transaction_read_only"
+	ReadTimestamp        = "tessel.read_timestamp"
+	queryMemoryLimitName = "tessel.query_memory_limit"
+)
+
+// ServerVersion is the PostgreSQL version whose behavior clients should expect.
+const ServerVersion = "15.0"
+
+// applyFunc validates text, stores it in the typed fields of values, and returns its canonical form.
+type applyFunc func(values *Values, text string) (canonical string, err error)
+
+type definition struct {
+	name        string
+	defaultText string
+	// apply is nil for a read-only setting.
+	apply       applyFunc
+	description string
+	// isReported makes the protocol send the value at startup and after each change.
+	isReported bool
+}
+
+var isolationNames = []string{string(ReadUncommitted), string(ReadCommitted), string(RepeatableRead), string(Serializable)}
+
+// definitions is sorted by name, ignoring case.
+var definitions = []definition{
+	{"application_name", "", acceptAny, "Name of the client application.", true},
+	{"bytea_output", "hex", acceptOnly("hex"), "Output format of bytea.", false},
+	{"check_function_bodies", "on", applyBool(nil), "Has no effect.", false},
+	{"client_encoding", "UTF8", acceptOnly("UTF8", "utf-8", "unicode", "sql_ascii", "'utf-8'"), "Character set of the client.", true},
+	{"client_min_messages", "notice", applyEnum(func(v *Values, text string) { v.ClientMinMessages = text },
+		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error"),
+		"Lowest severity of the messages sent to the client.", false},
+	{"DateStyle", "ISO, MDY", acceptList("ISO, MDY", "iso", "mdy", "us"), "Format of dates.", true},
+	{"default_table_access_method", "heap", acceptOnly("heap"), "Has no effect.", false},
+	{"default_tablespace", "", acceptOnly(""), "Has no effect.", false},
+	{"default_transaction_deferrable", "off", applyBool(nil), "Has no effect.", false},
+	{"default_transaction_isolation", string(ReadCommitted), applyEnum(nil, isolationNames...), "Isolation level of new transactions.", false},
+	{"default_transaction_read_only", "off", applyBool(nil), "Whether new transactions are read-only.", true},
+	{"extra_float_digits", "1", acceptOnly("1", "2", "3"), "Floats are always printed in their shortest exact form.", false},
+	{"idle_in_transaction_session_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
+		"Closes a connection that is idle in a transaction for this long. 0 disables it.", false},
+	{"in_hot_standby", "off", nil, "Always off.", true},
+	{"integer_datetimes", "on", nil, "Times are integers.", true},
+	{"IntervalStyle", "postgres", acceptOnly("postgres"), "Format of intervals.", true},
+	{"is_superuser", "on", nil, "Every user has all privileges.", true},
+	{"jit", "off", applyBool(nil), "Has no effect.", false},
+	{"lc_collate", "C", nil, "Text sorts by byte.", false},
+	{"lc_ctype", "C", nil, "Character classification.", false},
+	{"lock_timeout", "0", acceptOnly("0"), "Only COMMIT waits for locks; statement_timeout limits it.", false},
+	{"max_identifier_length", "63", nil, "Maximum length of an identifier in bytes.", false},
+	{"max_index_keys", "32", nil, "Maximum number of key columns.", false},
+	{"row_security", "on", applyBool(nil), "Has no effect.", false},
+	{"search_path", `"$user", public`, acceptList("", "$user", "public", "pg_catalog", ""), "Unqualified names resolve in pg_catalog and public.", false},
+	{"server_encoding", "UTF8", nil, "Character set of the database.", true},
+	{"server_version", ServerVersion, nil, "PostgreSQL version whose dialect the server speaks.", true},
+	{"server_version_num", "150000", nil, "server_version as an integer.", false},
+	{"session_authorization", "", nil, "User name of the session.", true},
+	{"standard_conforming_strings", "on", acceptOnly("on", "true"), "Backslashes in string literals are ordinary characters.", true},
+	{"statement_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
+		"Cancels a statement that runs for this long. 0 disables it.", false},
+	{"synchronous_commit", "on", applyEnum(nil, "on", "off", "local", "remote_write", "remote_apply"), "Has no effect: every commit is durable.", false},
+	{"tessel.max_staleness", "0", applyDuration(func(v *Values) *time.Duration { return &v.MaxStaleness }),
+		"How old the snapshot of a read-only transaction may be. 0 reads fresh.", false},
+	{queryMemoryLimitName, "1GB", applyQueryMemoryLimit, "Memory budget of one query on each node.", false},
+	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
+	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
+	{"TimeZone", "UTC", applyTimeZone, "Time zone in which timestamps are read and shown.", true},
+	{"transaction_deferrable", "off", applyBool(nil), "Has no effect.", false},
+	{transactionIsolation, string(ReadCommitted), applyEnum(func(v *Values, text string) { v.Isolation = Isolation(text) }, isolationNames...),
+		"Isolation level of the current transaction.", false},
+	{transactionReadOnly, "off", applyBool(func(v *Values, isOn bool) { v.IsReadOnly = isOn }), "Whether the current transaction is read-only.", false},
+	{"xmloption", "content", applyEnum(nil, "content", "document"), "Has no effect.", false},
+}
+
+func acceptAny(_ *Values, text string) (string, error) { return text, nil }
+
+// acceptOnly accepts the spellings of the one behavior that is implemented.
+func acceptOnly(canonical string, synonyms ...string) applyFunc {
+	return func(_ *Values, text string) (string, error) {
+		if strings.EqualFold(text, canonical) || slices.Contains(synonyms, strings.ToLower(text)) {
+			return canonical, nil
+		}
+		return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported value is %q.", canonical)
+	}
+}
+
+// acceptList accepts a comma-separated list of elements. An empty canonical keeps the text.
+func acceptList(canonical string, elements ...string) applyFunc {
+	return func(_ *Values, text string) (string, error) {
+		for element := range strings.SplitSeq(strings.ToLower(text), ",") {
+			if !slices.Contains(elements, strings.Trim(element, ` "`)) {
+				return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported elements are %q.", elements)
+			}
+		}
+		return cmp.Or(canonical, text), nil
+	}
+}
+
+func applyEnum(store func(*Values, string), names ...string) applyFunc {
+	return func(values *Values, text string) (string, error) {
+		text = strings.ToLower(text)
+		if !slices.Contains(names, text) {
+			return "", errors.New("expected one of: " + strings.Join(names, ", "))
+		}
+		if store != nil {
+			store(values, text)
+		}
+		return text, nil
+	}
+}
+
+func applyBool(store func(*Values, bool)) applyFunc {
+	return func(values *Values, text string) (string, error) {
+		value, err := types.ParseText(types.Bool, text, time.UTC)
+		if err != nil {
+			return "", errors.New("expected on or off")
+		}
+		if store != nil {
+			store(values, value.Bool())
+		}
+		if value.Bool() {
+			return "on", nil
+		}
+		return "off", nil
+	}
+}
+
+func applyDuration(getField func(*Values) *time.Duration) applyFunc {
+	return func(values *Values, text string) (string, error) {
+		milliseconds, err := parseQuantity(text, millisecondUnits, math.MaxInt32)
+		*getField(values) = time.Duration(milliseconds) * time.Millisecond
+		return formatQuantity(milliseconds, millisecondUnits), err
+	}
+}
+
+func applyQueryMemoryLimit(values *Values, text string) (string, error) {
+	const minBytes, maxBytes = 64 << 10, 1 << 50
+	size, err := parseQuantity(text, byteUnits, maxBytes)
+	if err == nil && size < minBytes {
+		err = errors.New("expected at least " + formatQuantity(minBytes, byteUnits))
+	}
+	values.QueryMemoryLimit = size
+	return formatQuantity(size, byteUnits), err
+}
+
+func setReplicaRead(values *Values, text string) {
+	values.ReplicaRead = protocol.ReplicaRead(protocol.ReplicaRead_value["REPLICA_READ_"+strings.ToUpper(text)])
+}
+
+func applyTimeZone(values *Values, text string) (string, error) {
+	zone, err := types.LoadTimeZone(text)
+	if err != nil {
+		return "", err
+	}
+	values.TimeZone = zone
+	return zone.String(), nil
+}
+
+// applyReadTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for none.
+func applyReadTimestamp(values *Values, text string) (string, error) {
+	values.ReadTimestamp = 0
+	if text == "" {
+		return "", nil
+	}
+	timestamp, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
+		if err != nil {
+			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
+		}
+		timestamp = uint64(protocol.NewTimestamp(types.TimestampToTime(instant.Int())))
+	}
+	// A time before 1970 is too old rather than unset.
+	values.ReadTimestamp = max(protocol.Timestamp(timestamp), 1)
+	return strconv.FormatUint(timestamp, 10), nil
+}

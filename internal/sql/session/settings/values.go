@@ -1,0 +1,178 @@
+// Package settings defines the configuration parameters of a session.
+//
+// A Values is immutable, and With returns a changed copy. A transaction or a
+// savepoint therefore restores its settings by keeping a pointer, and a rerun
+// statement runs with the settings of its first run.
+package settings
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
+)
+
+// Isolation is a transaction isolation level, by its SQL name.
+type Isolation string
+
+// The isolation levels.
+const (
+	ReadUncommitted Isolation = "read uncommitted"
+	ReadCommitted   Isolation = "read committed"
+	RepeatableRead  Isolation = "repeatable read"
+	Serializable    Isolation = "serializable"
+)
+
+// Values holds the value of every setting.
+type Values struct {
+	User, Database string
+	TimeZone       *time.Location
+	// StatementTimeout and IdleInTransactionTimeout are 0 for no timeout.
+	StatementTimeout         time.Duration
+	IdleInTransactionTimeout time.Duration
+	// MaxStaleness is 0 for fresh reads.
+	MaxStaleness time.Duration
+	// ReadTimestamp is 0 unless the session reads at a fixed time.
+	ReadTimestamp    protocol.Timestamp
+	ReplicaRead      protocol.ReplicaRead
+	QueryMemoryLimit int64
+	// Isolation and IsReadOnly describe the current transaction.
+	Isolation  Isolation
+	IsReadOnly bool
+	// ClientMinMessages is the lowest severity that the client receives, in lower case.
+	ClientMinMessages string
+
+	// texts holds the canonical text of each of definitions.
+	texts []string
+	// custom holds the settings with a dot in their name that applications define.
+	custom map[string]string
+}
+
+// Setting describes one setting with its value.
+type Setting struct {
+	Name, Value, Description string
+}
+
+// NewDefaults returns the default values.
+func NewDefaults(queryMemoryLimit int64) *Values {
+	values := &Values{texts: make([]string, len(definitions))}
+	for i, definition := range definitions {
+		values.texts[i] = definition.defaultText
+		if definition.apply != nil {
+			if _, err := definition.apply(values, definition.defaultText); err != nil {
+				panic("invalid default of setting " + definition.name + ": " + err.Error())
+			}
+		}
+	}
+	values.QueryMemoryLimit = queryMemoryLimit
+	values.texts[findDefinition(queryMemoryLimitName)] = formatQuantity(queryMemoryLimit, byteUnits)
+	return values
+}
+
+func findDefinition(name string) int {
+	return slices.IndexFunc(definitions, func(d definition) bool { return strings.EqualFold(d.name, name) })
+}
+
+func newUnrecognizedError(name string) error {
+	return sqlerror.New(sqlerror.UndefinedObject, "unrecognized configuration parameter %q", name)
+}
+
+// Get returns the setting called name, in any letter case.
+func (v *Values) Get(name string) (Setting, error) {
+	if index := findDefinition(name); index >= 0 {
+		return v.getSetting(index), nil
+	}
+	if value, ok := v.custom[strings.ToLower(name)]; ok {
+		return Setting{Name: name, Value: value}, nil
+	}
+	return Setting{}, newUnrecognizedError(name)
+}
+
+func (v *Values) getSetting(index int) Setting {
+	return Setting{Name: definitions[index].name, Value: v.texts[index], Description: definitions[index].description}
+}
+
+// All yields the built-in settings, sorted by name.
+func (v *Values) All() iter.Seq[Setting] {
+	return func(yield func(Setting) bool) {
+		for index := range definitions {
+			if !yield(v.getSetting(index)) {
+				return
+			}
+		}
+	}
+}
+
+// ReportChanges calls report for each setting that the protocol reports to clients
+// and whose value differs in previous, which is nil for a new connection.
+func (v *Values) ReportChanges(previous *Values, report func(name, value string)) {
+	for index, definition := range definitions {
+		if definition.isReported && (previous == nil || previous.texts[index] != v.texts[index]) {
+			report(definition.name, v.texts[index])
+		}
+	}
+}
+
+// WithIdentity returns a copy of v for a connection of user to database.
+func (v *Values) WithIdentity(user, database string) *Values {
+	changed := v.clone()
+	changed.User, changed.Database = user, database
+	changed.texts[findDefinition("session_authorization")] = user
+	return changed
+}
+
+func (v *Values) clone() *Values {
+	changed := *v
+	changed.texts = slices.Clone(v.texts)
+	return &changed
+}
+
+// With returns a copy of v in which the setting called name has the value text.
+func (v *Values) With(name, text string) (*Values, error) {
+	changed := v.clone()
+	index := findDefinition(name)
+	if index < 0 {
+		name = strings.ToLower(name)
+		if !strings.Contains(name, ".") || strings.HasPrefix(name, "tessel.") {
+			return nil, newUnrecognizedError(name)
+		}
+		changed.custom = map[string]string{}
+		maps.Copy(changed.custom, v.custom)
+		changed.custom[name] = text
+		return changed, nil
+	}
+	definition := definitions[index]
+	if definition.apply == nil {
+		return nil, sqlerror.New(sqlerror.CantChangeRuntimeParameter, "parameter %q cannot be changed", definition.name)
+	}
+	canonical, err := definition.apply(changed, text)
+	if err != nil {
+		if sqlerror.GetCode(err) == sqlerror.FeatureNotSupported {
+			return nil, sqlerror.Unsupported("the value %q of parameter %q", text, definition.name).WithHint("%s", err.Error())
+		}
+		return nil, sqlerror.New(sqlerror.InvalidParameterValue, "invalid value for parameter %q: %q", definition.name, text).
+			WithHint("%s", err.Error())
+	}
+	changed.texts[index] = canonical
+	return changed, nil
+}
+
+// WithTransactionDefaults returns v with the isolation level and access mode of a new transaction.
+func (v *Values) WithTransactionDefaults() *Values { return v.copyModes(v, "default_") }
+
+// WithTransactionModes returns v with the isolation level and access mode of source.
+func (v *Values) WithTransactionModes(source *Values) *Values { return v.copyModes(source, "") }
+
+func (v *Values) copyModes(source *Values, sourcePrefix string) *Values {
+	for _, name := range []string{transactionIsolation, transactionReadOnly} {
+		if text := source.texts[findDefinition(sourcePrefix+name)]; text != v.texts[findDefinition(name)] {
+			// The two settings accept the same values.
+			v, _ = v.With(name, text)
+		}
+	}
+	return v
+}

@@ -1,0 +1,198 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/system"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+const (
+	// maxCachedTextBytes is the longest SQL text that the gateway caches.
+	maxCachedTextBytes = 16 << 10
+	// cacheGenerationBytes is the SQL text in one generation of the cache. Trees and plans take about 30 times as much.
+	cacheGenerationBytes = 512 << 10
+)
+
+// statement is a parsed statement with its last plan. Sessions share it.
+type statement struct {
+	parser.Statement
+	// declaredTypes holds the parameter types that the client gave. The zero type is inferred.
+	declaredTypes []types.Type
+	// query is what the planner plans: the statement itself, or the query of an EXPLAIN, DECLARE,
+	// COPY or CREATE TABLE AS. It is nil if there is nothing to plan.
+	query    *pg.Node
+	lastPlan atomic.Pointer[cachedPlan]
+}
+
+// cachedPlan is valid for one catalog snapshot.
+type cachedPlan struct {
+	*planner.Statement
+	snapshot             *catalog.Snapshot
+	statisticsGeneration uint64
+	// target is the table that the statement writes, or nil.
+	target *catalog.Relation
+}
+
+func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statement {
+	created := &statement{Statement: parsed, declaredTypes: declaredTypes}
+	switch node := parsed.Node.GetNode().(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
+		created.query = parsed.Node
+	case *pg.Node_ExplainStmt:
+		created.query = node.ExplainStmt.Query
+	case *pg.Node_DeclareCursorStmt:
+		created.query = node.DeclareCursorStmt.Query
+	case *pg.Node_CreateTableAsStmt:
+		created.query = node.CreateTableAsStmt.Query
+	case *pg.Node_CopyStmt:
+		created.query = getCopyQuery(node.CopyStmt)
+	}
+	return created
+}
+
+// isData reports whether the statement is a SELECT, INSERT, UPDATE or DELETE.
+func (s *statement) isData() bool { return s.query != nil && s.query == s.Node }
+
+// isReadOnly reports whether the statement is certain not to write rows.
+func (s *statement) isReadOnly() bool {
+	if query := s.query.GetSelectStmt(); query != nil {
+		return len(query.LockingClause) == 0 && s.Node.GetCreateTableAsStmt() == nil
+	}
+	return s.Node.GetVariableShowStmt() != nil || s.Node.GetVariableSetStmt() != nil
+}
+
+func (s *statement) getTransactionKind() pg.TransactionStmtKind {
+	return s.Node.GetTransactionStmt().GetKind()
+}
+
+// isAllowedAfterFailure reports whether the statement may run in a failed transaction.
+func (s *statement) isAllowedAfterFailure() bool {
+	switch s.getTransactionKind() {
+	case pg.TransactionStmtKind_TRANS_STMT_COMMIT, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK, pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return true
+	default:
+		return s.Node == nil
+	}
+}
+
+// getPlan returns the plan of statement.query in snapshot.
+func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot) (*cachedPlan, error) {
+	generation := e.config.Catalog.GetStatisticsGeneration()
+	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot == snapshot && cached.statisticsGeneration == generation {
+		return cached, nil
+	}
+	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
+	planned, err := planner.Plan(names, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
+	if err != nil {
+		return nil, err
+	}
+	cached := &cachedPlan{Statement: planned, snapshot: snapshot, statisticsGeneration: generation}
+	if planned.Write != nil {
+		cached.target = snapshot.Lookup(planned.Write.Table.Name)
+	}
+	statement.lastPlan.Store(cached)
+	return cached, nil
+}
+
+// nameResolver implements planner.Catalog.
+type nameResolver struct {
+	ctx         context.Context
+	engine      *Engine
+	getSnapshot func() *catalog.Snapshot
+}
+
+func (r *nameResolver) GetFunctions() map[string][]*expr.Function {
+	return r.engine.registry.Functions()
+}
+
+func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
+	if table := r.engine.registry.LookupTable(schemaName, name); table != nil {
+		return &table.Relation, nil
+	}
+	stored := r.getSnapshot().Lookup(name)
+	if stored == nil || (schemaName != "" && schemaName != system.UserSchema) {
+		return nil, nil
+	}
+	relation := &planner.Relation{Schema: system.UserSchema, Name: name, Table: stored.Table}
+	switch {
+	case stored.Table != nil:
+		relation.RowCount = r.engine.config.Catalog.EstimateRowCount(r.ctx, stored.Table)
+	case stored.View != nil:
+		relation.ViewQuery = stored.View.Query
+		for _, column := range stored.View.Columns {
+			relation.Columns = append(relation.Columns, planner.Column{Name: column.Name, Type: column.Type})
+		}
+	default:
+		return nil, sqlerror.Unsupported("using the sequence %q as a table", name)
+	}
+	return relation, nil
+}
+
+// statementCache maps SQL text to statements. It keeps what was used during the current or the
+// previous generation, which approximates LRU without a list to update on each hit.
+type statementCache struct {
+	mu                sync.Mutex
+	current, previous map[statementKey][]*statement
+	currentBytes      int
+}
+
+type statementKey struct{ sql, declaredTypes string }
+
+// parse returns the statements of sql. Text without one yields an empty statement, whose Node is nil.
+func (c *statementCache) parse(sql string, declaredTypes []types.Type) ([]*statement, error) {
+	key := statementKey{sql: sql}
+	if len(declaredTypes) > 0 {
+		key.declaredTypes = fmt.Sprint(declaredTypes)
+	}
+	if statements := c.get(key); statements != nil {
+		return statements, nil
+	}
+	parsed, err := parser.Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	if len(parsed) == 0 {
+		parsed = []parser.Statement{{}}
+	}
+	statements := make([]*statement, len(parsed))
+	for i := range parsed {
+		statements[i] = newStatement(parsed[i], declaredTypes)
+	}
+	if len(key.sql)+len(key.declaredTypes) <= maxCachedTextBytes {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.addLocked(key, statements)
+	}
+	return statements, nil
+}
+
+func (c *statementCache) get(key statementKey) []*statement {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	statements := c.current[key]
+	if statements == nil {
+		if statements = c.previous[key]; statements != nil {
+			c.addLocked(key, statements)
+		}
+	}
+	return statements
+}
+
+func (c *statementCache) addLocked(key statementKey, statements []*statement) {
+	if c.current == nil || c.currentBytes > cacheGenerationBytes {
+		c.previous, c.current, c.currentBytes = c.current, map[statementKey][]*statement{}, 0
+	}
+	c.current[key] = statements
+	c.currentBytes += len(key.sql) + len(key.declaredTypes)
+}

@@ -1,0 +1,168 @@
+package system
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/types"
+)
+
+func defineCatalogFunctions() []*expr.Function {
+	formatType := defineFunctions("format_type(oid, int4) text", formatType)
+	formatType[0].AcceptsNull = true
+	return slices.Concat(
+		formatType,
+		defineFunctions("regclass(text) regclass", func(state State, arguments []types.Datum) (any, error) {
+			if oid, err := strconv.ParseUint(arguments[0].Text(), 10, 32); err == nil {
+				return int64(oid), nil
+			}
+			return resolveRelationName(state, arguments[0].Text())
+		}),
+		defineFunctions("to_regclass(text) regclass", func(state State, arguments []types.Datum) (any, error) {
+			if oid, err := resolveRelationName(state, arguments[0].Text()); err == nil {
+				return oid, nil
+			}
+			return nil, nil
+		}),
+		defineFunctions("text(regclass) text",
+			func(state State, arguments []types.Datum) (any, error) {
+				return formatRelationName(state, arguments[0].Int()), nil
+			}),
+		defineFunctions("to_regtype(text) regtype", resolveTypeName),
+		defineFunctions("pg_table_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
+			if found, ok := findClass(state, arguments[0].Int()); ok {
+				return found.isVisible(), nil
+			}
+			return nil, nil
+		}),
+		defineFunctions(`pg_type_is_visible(oid) bool; pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
+			pg_relation_is_publishable(oid) bool; has_table_privilege(text, text) bool; has_table_privilege(oid, text) bool;
+			has_table_privilege(name, text, text) bool; has_schema_privilege(text, text) bool; has_schema_privilege(oid, text) bool;
+			has_schema_privilege(name, text, text) bool; has_database_privilege(text, text) bool;
+			has_any_column_privilege(name, text, text) bool`, returnConstant(true)),
+		// These describe objects that cannot exist.
+		defineFunctions(`obj_description(oid) text; obj_description(oid, name) text; shobj_description(oid, name) text;
+			col_description(oid, int4) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
+			pg_get_triggerdef(oid) text; pg_get_triggerdef(oid, bool) text; pg_get_ruledef(oid, bool) text;
+			pg_get_function_result(oid) text; pg_get_function_arguments(oid) text; pg_tablespace_location(oid) text`, returnConstant(nil)),
+		// The catalog stores expressions as text.
+		defineFunctions("pg_get_expr(text, oid) text; pg_get_expr(text, oid, bool) text",
+			func(_ State, arguments []types.Datum) (any, error) { return arguments[0], nil }),
+		defineFunctions("pg_get_indexdef(oid) text; pg_get_indexdef(oid, int4, bool) text", getIndexDefinition),
+		defineFunctions("pg_get_constraintdef(oid) text; pg_get_constraintdef(oid, bool) text", getConstraintDefinition),
+		defineFunctions("pg_get_viewdef(oid) text; pg_get_viewdef(oid, bool) text", func(state State, arguments []types.Datum) (any, error) {
+			if relation := findRelation(state, arguments[0].Int()); relation != nil && relation.View != nil {
+				return " " + relation.View.Query + ";", nil
+			}
+			return nil, nil
+		}),
+		defineFunctions("pg_get_serial_sequence(text, text) text", getSerialSequence),
+		defineFunctions("pg_table_size(regclass) int8; pg_relation_size(regclass) int8; pg_total_relation_size(regclass) int8", getTableSize),
+		defineFunctions("pg_size_pretty(int8) text", formatSize),
+	)
+}
+
+func formatRelationName(state State, oid int64) string {
+	found, ok := findClass(state, oid)
+	switch {
+	case !ok:
+		return strconv.FormatInt(oid, 10)
+	case found.isVisible():
+		return expr.QuoteIdentifier(found.name)
+	default:
+		return found.schemaName + "." + expr.QuoteIdentifier(found.name)
+	}
+}
+
+func formatType(_ State, arguments []types.Datum) (any, error) {
+	if arguments[0].IsNull() {
+		return nil, nil
+	}
+	found, ok := types.LookupOID(uint32(arguments[0].Int()))
+	if !ok {
+		return "???", nil
+	}
+	if typmod := arguments[1]; !typmod.IsNull() && typmod.Int() >= 0 {
+		found.Modifier = int32(typmod.Int()) + 1
+	}
+	return found.String(), nil
+}
+
+func resolveTypeName(_ State, arguments []types.Datum) (any, error) {
+	node, err := parser.ParseExpression("NULL::" + arguments[0].Text())
+	if err != nil || node.GetTypeCast() == nil {
+		return nil, err
+	}
+	if found, err := planner.BindType(node.GetTypeCast().TypeName); err == nil {
+		return int64(found.OID()), nil
+	}
+	return nil, nil
+}
+
+func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
+	index, ok := findClass(state, arguments[0].Int())
+	switch {
+	case !ok || index.kind != "i":
+		return nil, nil
+	case len(arguments) == 1 || arguments[1].Int() == 0:
+		return formatIndexDefinition(findOwner(state, index.oid).Table), nil
+	case arguments[1].Int() < 0 || arguments[1].Int() > int64(len(index.columns)):
+		return "", nil
+	default:
+		return expr.QuoteIdentifier(index.columns[arguments[1].Int()-1].Name), nil
+	}
+}
+
+func getConstraintDefinition(state State, arguments []types.Datum) (any, error) {
+	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
+		for _, candidate := range listConstraints(describeRelation(relation)[0]) {
+			if candidate.oid == arguments[0].Int() {
+				return candidate.definition, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func getSerialSequence(state State, arguments []types.Datum) (any, error) {
+	owner, err := resolveTable(state, arguments[0].Text())
+	if err != nil {
+		return nil, err
+	}
+	ordinal, isFound := owner.Table.FindColumn(arguments[1].Text())
+	for _, relation := range state.Snapshot().ListRelations() {
+		sequence := relation.Sequence
+		if isFound && sequence != nil && sequence.OwnerID == owner.ID && sequence.OwnerColumnID == owner.Table.Columns[ordinal].ID {
+			return UserSchema + "." + expr.QuoteIdentifier(relation.Name), nil
+		}
+	}
+	return nil, nil
+}
+
+// getTableSize returns the approximate size of one replica of the table's regions.
+func getTableSize(state State, arguments []types.Datum) (any, error) {
+	relation := findRelation(state, arguments[0].Int())
+	if relation == nil || relation.Table == nil {
+		return 0, nil
+	}
+	regions, err := state.Cluster().Meta.ListRegions(state.Context(), keys.TableSpan(relation.Table.ID))
+	var size int64
+	for _, region := range regions {
+		size += int64(region.SizeBytes)
+	}
+	return size, err
+}
+
+// formatSize uses the smallest unit in which the size is below 10240.
+func formatSize(_ State, arguments []types.Datum) (any, error) {
+	size, units := float64(arguments[0].Int()), []string{"bytes", "kB", "MB", "GB", "TB", "PB"}
+	for math.Abs(math.Round(size)) >= 10<<10 && len(units) > 1 {
+		size, units = size/(1<<10), units[1:]
+	}
+	return strconv.FormatFloat(math.Round(size), 'f', 0, 64) + " " + units[0], nil
+}

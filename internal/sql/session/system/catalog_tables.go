@@ -1,0 +1,269 @@
+package system
+
+import (
+	"maps"
+	"slices"
+
+	"tessel/internal/schema"
+	"tessel/internal/types"
+)
+
+const defaultCollationOID = 100
+
+// identityCodes holds pg_attribute.attidentity.
+var identityCodes = map[schema.Identity]string{schema.IdentityByDefault: "d", schema.IdentityAlways: "a"}
+
+func listFixedRows(rows ...row) func(State) ([]row, error) {
+	return func(State) ([]row, error) { return rows, nil }
+}
+
+// listForClasses returns a row source that calls describe for each class that list returns.
+func listForClasses(list func(State) []class, describe func(State, class) []row) func(State) ([]row, error) {
+	return func(state State) (rows []row, err error) {
+		for _, described := range list(state) {
+			rows = append(rows, describe(state, described)...)
+		}
+		return rows, nil
+	}
+}
+
+func defineCatalogTables() []*Table {
+	define := func(name, columnList string, listRows func(State) ([]row, error)) *Table {
+		return defineTable(catalogSchema, name, columnList, listRows)
+	}
+	return []*Table{
+		define("pg_namespace", `oid oid, nspname name, nspowner oid=10, nspacl _text`, listNamespaces),
+		define("pg_class", `oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid=10, relam oid=0,
+			relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, relallvisible int4=0, reltoastrelid oid=0,
+			relhasindex bool=f, relisshared bool=f, relpersistence char=p, relkind char, relnatts int2, relchecks int2=0,
+			relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, relforcerowsecurity bool=f,
+			relispopulated bool=t, relreplident char=d, relispartition bool=f, relrewrite oid=0, relfrozenxid oid=0, relminmxid oid=0,
+			relacl _text, reloptions _text, relpartbound text`, listForClasses(listClasses, describeClass)),
+		define("pg_attribute", `attrelid oid, attname name, atttypid oid, attstattarget int4=-1, attlen int2, attnum int2, attndims int4=0,
+			attcacheoff int4=-1, atttypmod int4, attbyval bool=f, attalign char=i, attstorage char, attcompression char=, attnotnull bool,
+			atthasdef bool, atthasmissing bool, attidentity char, attgenerated char=, attisdropped bool=f, attislocal bool=t,
+			attinhcount int4=0, attcollation oid, attacl _text, attoptions _text, attfdwoptions _text, attmissingval _text`,
+			listForClasses(listClasses, describeAttributes)),
+		define("pg_attrdef", `oid oid, adrelid oid, adnum int2, adbin text`, listForClasses(listTables, describeDefaults)),
+		define("pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t, indnullsnotdistinct bool=f,
+			indisprimary bool=t, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indcheckxmin bool=f,
+			indisready bool=t, indislive bool=t, indisreplident bool=f, indkey _int2, indcollation _oid, indclass _oid, indoption _int2,
+			indexprs text, indpred text`, listForClasses(listTables, describeIndexes)),
+		define("pg_constraint", `oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f, condeferred bool=f,
+			convalidated bool=t, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
+			confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=f, conkey _int2, confkey _int2,
+			conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text`,
+			listForClasses(listTables, describeConstraints)),
+		define("pg_type", `oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool=f, typtype char=b,
+			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
+			typinput text, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
+			typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, typdefaultbin text, typdefault text, typacl _text`, listTypes),
+		define("pg_sequence", `seqrelid oid, seqtypid oid=20, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8=1,
+			seqcycle bool=f`, listSequences),
+		define("pg_am", `oid oid, amname name, amhandler text, amtype char`, listFixedRows(
+			row{"oid": heapOID, "amname": "heap", "amtype": "t"}, row{"oid": btreeOID, "amname": "btree", "amtype": "i"})),
+		define("pg_collation", `oid oid, collname name, collnamespace oid=11, collowner oid=10, collprovider char=d,
+			collisdeterministic bool=t, collencoding int4=-1, collcollate text, collctype text, colliculocale text, collversion text`,
+			listFixedRows(row{"oid": defaultCollationOID, "collname": "default"})),
+		define("pg_tablespace", `oid oid=1663, spcname name=pg_default, spcowner oid=10, spcacl _text, spcoptions _text`, listFixedRows(row{})),
+		define("pg_database", `oid oid, datname name, datdba oid=10, encoding int4=6, datlocprovider char=c, datistemplate bool=f,
+			datallowconn bool=t, datconnlimit int4=-1, datfrozenxid oid=0, datminmxid oid=0, dattablespace oid=1663, datcollate text=C,
+			datctype text=C, daticulocale text, datcollversion text, datacl _text`, func(state State) ([]row, error) {
+			return []row{{"oid": databaseOID, "datname": state.Settings().Database}}, nil
+		}),
+		define("pg_roles", `rolname name, rolsuper bool=t, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f, rolcanlogin bool=t,
+			rolreplication bool=f, rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz, rolbypassrls bool=f, rolconfig _text,
+			oid oid`, func(state State) ([]row, error) {
+			return []row{{"oid": ownerOID, "rolname": state.Settings().User}}, nil
+		}),
+		define("pg_settings", `name text, setting text, unit text, category text, short_desc text, extra_desc text, context text=user,
+			vartype text=string, source text=default`, listSettings),
+		define("pg_tables", `schemaname name=public, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
+			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
+			return []row{{"tablename": table.name, "tableowner": state.Settings().User, "hasindexes": table.table.PrimaryKeyName != ""}}
+		})),
+		define("pg_indexes", `schemaname name=public, tablename name, indexname name, tablespace name, indexdef text`,
+			listForClasses(listTables, describeIndexes)),
+		define("pg_views", `schemaname name=public, viewname name, viewowner name, definition text`, listViews),
+		define("pg_stat_user_tables", `relid oid, schemaname name=public, relname name, n_live_tup int8`,
+			listForClasses(listTables, func(state State, table class) []row {
+				rowCount := state.Cluster().Catalog.EstimateRowCount(state.Context(), table.table)
+				return []row{{"relid": table.oid, "relname": table.name, "n_live_tup": int64(rowCount)}}
+			})),
+	}
+}
+
+// defineEmptyTables covers features that do not exist, but that clients ask about.
+func defineEmptyTables() []*Table {
+	columnLists := map[string]string{
+		"pg_auth_members": `roleid oid, member oid, grantor oid, admin_option bool`,
+		"pg_depend":       `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
+		"pg_description":  `objoid oid, classoid oid, objsubid int4, description text`,
+		"pg_enum":         `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
+		"pg_extension": `oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text, extconfig _oid,
+			extcondition _text`,
+		"pg_foreign_table":     `ftrelid oid, ftserver oid, ftoptions _text`,
+		"pg_inherits":          `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
+		"pg_language":          `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool`,
+		"pg_matviews":          `schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text`,
+		"pg_opclass":           `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid`,
+		"pg_partitioned_table": `partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs _int2, partclass _oid, partcollation _oid, partexprs text`,
+		"pg_policy":            `oid oid, polname name, polrelid oid, polcmd char, polpermissive bool, polroles _oid, polqual text, polwithcheck text`,
+		"pg_proc": `oid oid, proname name, pronamespace oid, proowner oid, prolang oid, prokind char, prosecdef bool, proisstrict bool,
+			proretset bool, provolatile char, pronargs int2, prorettype oid, proargtypes _oid, proallargtypes _oid, proargmodes _char,
+			proargnames _text, prosrc text, proacl _text`,
+		"pg_publication": `oid oid, pubname name, pubowner oid, puballtables bool, pubinsert bool, pubupdate bool, pubdelete bool,
+			pubtruncate bool, pubviaroot bool`,
+		"pg_publication_namespace": `oid oid, pnpubid oid, pnnspid oid`,
+		"pg_publication_rel":       `oid oid, prpubid oid, prrelid oid, prqual text, prattrs _int2`,
+		"pg_range":                 `rngtypid oid, rngsubtype oid, rngmultitypid oid, rngcollation oid, rngsubopc oid`,
+		"pg_rewrite":               `oid oid, rulename name, ev_class oid, ev_type char, ev_enabled char, is_instead bool, ev_qual text, ev_action text`,
+		"pg_shdescription":         `objoid oid, classoid oid, description text`,
+		"pg_statistic_ext": `oid oid, stxrelid oid, stxname name, stxnamespace oid, stxowner oid, stxstattarget int4, stxkeys _int2,
+			stxkind _char, stxexprs text`,
+		"pg_trigger": `oid oid, tgrelid oid, tgparentid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, tgisinternal bool, tgconstraint oid`,
+	}
+	var tables []*Table
+	for _, name := range slices.Sorted(maps.Keys(columnLists)) {
+		tables = append(tables, defineTable(catalogSchema, name, columnLists[name], nil))
+	}
+	return tables
+}
+
+func listNamespaces(State) (rows []row, err error) {
+	for _, name := range slices.Sorted(maps.Keys(schemaOIDs)) {
+		rows = append(rows, row{"oid": schemaOIDs[name], "nspname": name})
+	}
+	return rows, nil
+}
+
+func describeClass(_ State, described class) []row {
+	values := row{"oid": described.oid, "relname": described.name, "relnamespace": schemaOIDs[described.schemaName],
+		"relkind": described.kind, "relnatts": len(described.columns)}
+	if table := described.table; table != nil {
+		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, table.PrimaryKeyName != "", len(table.Checks)
+	} else if described.kind == "i" {
+		values["relam"] = btreeOID
+	}
+	return []row{values}
+}
+
+func getCollationOID(valueType types.Type) int {
+	if valueType.Element().Category() == types.CategoryString {
+		return defaultCollationOID
+	}
+	return 0
+}
+
+func getStorageCode(valueType types.Type) string {
+	if valueType.Size() < 0 {
+		return "x"
+	}
+	return "p"
+}
+
+// getVisibleDefault hides the default that implements an identity column.
+func getVisibleDefault(column schema.Column) string {
+	if column.Identity != schema.IdentityNone {
+		return ""
+	}
+	return column.Default
+}
+
+func describeAttributes(_ State, described class) (rows []row) {
+	for _, column := range described.columns {
+		rows = append(rows, row{
+			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": int64(column.Type.OID()),
+			"attlen": int(column.Type.Size()), "atttypmod": int(column.Type.Typmod()), "attstorage": getStorageCode(column.Type),
+			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
+			"attidentity": identityCodes[column.Identity], "attcollation": getCollationOID(column.Type),
+		})
+	}
+	return rows
+}
+
+func describeDefaults(_ State, table class) (rows []row) {
+	for _, column := range table.columns {
+		if text := getVisibleDefault(column); text != "" {
+			rows = append(rows, row{"oid": table.oid + defaultPart, "adrelid": table.oid, "adnum": int(column.ID), "adbin": text})
+		}
+	}
+	return rows
+}
+
+func listKeyAttributes(table *schema.Table) types.Datum {
+	numbers := make([]types.Datum, len(table.PrimaryKey))
+	for i, ordinal := range table.PrimaryKey {
+		numbers[i] = types.NewInt(int64(table.Columns[ordinal].ID))
+	}
+	return types.NewArray(numbers)
+}
+
+// describeIndexes serves both pg_index and pg_indexes.
+func describeIndexes(_ State, described class) []row {
+	table := described.table
+	if table.PrimaryKeyName == "" {
+		return nil
+	}
+	keyCount := len(table.PrimaryKey)
+	zeros := types.NewArray(slices.Repeat([]types.Datum{types.NewInt(0)}, keyCount))
+	return []row{{
+		"indexrelid": described.oid + indexPart, "indrelid": described.oid, "indnatts": keyCount, "indnkeyatts": keyCount,
+		"indkey": listKeyAttributes(table), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
+		"tablename": table.Name, "indexname": table.PrimaryKeyName, "indexdef": formatIndexDefinition(table),
+	}}
+}
+
+func describeConstraints(_ State, table class) (rows []row) {
+	for _, described := range listConstraints(table) {
+		values := row{"oid": described.oid, "conname": described.name, "contype": described.kind, "conrelid": table.oid,
+			"conbin": nullIfEmpty(described.expression)}
+		if described.kind == "p" {
+			values["conindid"], values["conkey"] = table.oid+indexPart, listKeyAttributes(table.table)
+		}
+		rows = append(rows, values)
+	}
+	return rows
+}
+
+func listTypes(State) (rows []row, err error) {
+	for _, listed := range types.ListTypes() {
+		values := row{"oid": int64(listed.OID()), "typname": listed.CatalogName(), "typlen": int(listed.Size()), "typdelim": ",",
+			"typcategory": string(rune(listed.Category())), "typstorage": getStorageCode(listed), "typcollation": getCollationOID(listed)}
+		if listed.IsArray {
+			values["typelem"], values["typinput"] = int64(listed.Element().OID()), "array_in"
+		} else {
+			values["typarray"], values["typinput"] = int64(listed.Array().OID()), listed.CatalogName()+"in"
+		}
+		rows = append(rows, values)
+	}
+	return rows, nil
+}
+
+func listSequences(state State) (rows []row, err error) {
+	for _, relation := range state.Snapshot().ListRelations() {
+		if sequence := relation.Sequence; sequence != nil {
+			rows = append(rows, row{"seqrelid": getOID(relation), "seqstart": sequence.Start, "seqincrement": sequence.Increment,
+				"seqmax": sequence.Maximum, "seqmin": sequence.Minimum})
+		}
+	}
+	return rows, nil
+}
+
+// listViews serves both pg_views and information_schema.views.
+func listViews(state State) (rows []row, err error) {
+	for _, relation := range state.Snapshot().ListRelations() {
+		if view := relation.View; view != nil {
+			rows = append(rows, row{"viewname": relation.Name, "viewowner": state.Settings().User, "definition": view.Query,
+				"table_catalog": state.Settings().Database, "table_name": relation.Name, "view_definition": view.Query})
+		}
+	}
+	return rows, nil
+}
+
+func listSettings(state State) (rows []row, err error) {
+	for setting := range state.Settings().All() {
+		rows = append(rows, row{"name": setting.Name, "setting": setting.Value, "short_desc": setting.Description})
+	}
+	return rows, nil
+}

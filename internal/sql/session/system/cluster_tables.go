@@ -1,0 +1,112 @@
+package system
+
+import (
+	"strconv"
+	"strings"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/types"
+)
+
+func defineClusterTables() []*Table {
+	return []*Table{
+		defineTable(clusterSchema, "regions", `region_id int8, table_name text, start_key text, end_key text, epoch int8,
+			leader_node text, replica_nodes _text, size_bytes int8`, listRegions),
+		defineTable(clusterSchema, "nodes", `name text, role text, zone text, is_live bool, region_count int8, leader_count int8,
+			cpu_seconds float8, memory_bytes int8, node_id int8, address text`, listNodes),
+		defineTable(clusterSchema, "locks", `table_name text, key text, start_ts int8, age interval, primary_key text`, listLocks),
+		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
+	}
+}
+
+// keyFormatter describes keys in terms of the tables, indexed by key prefix.
+type keyFormatter map[keys.TableID]*catalog.Relation
+
+func (f keyFormatter) getTableName(key keys.Key) any {
+	if table := f[keys.DecodeTableID(key)]; table != nil {
+		return table.Name
+	}
+	return nil
+}
+
+func (f keyFormatter) formatKey(key keys.Key) string {
+	if table := f[keys.DecodeTableID(key)]; table != nil && len(key) > keys.TablePrefixLength {
+		return table.Codec().FormatKey(key)
+	}
+	return keys.Format(key)
+}
+
+func listRegions(state State) ([]row, error) {
+	meta := state.Cluster().Meta
+	regions, err := meta.ListRegions(state.Context(), keys.FullSpan())
+	if err != nil {
+		return nil, err
+	}
+	getNodeName := func(id protocol.NodeID) string {
+		if node := meta.FindStore(id); node != nil {
+			return node.Name
+		}
+		return strconv.FormatUint(uint64(id), 10)
+	}
+	formatter := keyFormatter(state.Snapshot().IndexTables())
+	rows := make([]row, len(regions))
+	for i, status := range regions {
+		region := status.Route.Region
+		var replicaNodes []types.Datum
+		for _, replica := range region.Replicas {
+			replicaNodes = append(replicaNodes, types.NewString(getNodeName(replica.Node())))
+		}
+		rows[i] = row{
+			"region_id": int64(region.RegionId), "epoch": int64(region.Epoch), "size_bytes": int64(status.SizeBytes),
+			"table_name": formatter.getTableName(region.StartKey), "replica_nodes": types.NewArray(replicaNodes),
+			"start_key": formatter.formatKey(region.StartKey), "end_key": formatter.formatKey(region.EndKey),
+		}
+		if leader := status.Route.LeaderNodeId; leader != 0 {
+			rows[i]["leader_node"] = getNodeName(protocol.NodeID(leader))
+		}
+	}
+	return rows, nil
+}
+
+func listNodes(state State) (rows []row, err error) {
+	cluster, err := state.Cluster().Meta.GetClusterStatus(state.Context())
+	for _, status := range cluster.GetNodes() {
+		node := status.Node
+		rows = append(rows, row{
+			"name": node.Name, "role": strings.ToLower(strings.TrimPrefix(node.Role.String(), "NODE_ROLE_")), "zone": node.Zone,
+			"is_live": node.IsLive, "region_count": int64(status.RegionCount), "leader_count": int64(status.LeaderCount),
+			"cpu_seconds": status.Usage.GetCpuSeconds(), "memory_bytes": int64(status.Usage.GetMemoryBytes()),
+			"node_id": int64(node.NodeId), "address": node.Address,
+		})
+	}
+	return rows, err
+}
+
+func listRegionChanges(state State) ([]row, error) {
+	cluster, err := state.Cluster().Meta.GetClusterStatus(state.Context())
+	counts := cluster.GetChangeCounts()
+	return []row{
+		{"kind": "split", "completed_count": int64(counts.GetSplitCount())},
+		{"kind": "merge", "completed_count": int64(counts.GetMergeCount())},
+		{"kind": "move", "completed_count": int64(counts.GetMoveCount())},
+	}, err
+}
+
+func listLocks(state State) (rows []row, err error) {
+	now, err := state.Cluster().Meta.GetTimestamp(state.Context())
+	if err != nil {
+		return nil, err
+	}
+	locks, err := state.Cluster().Transactions.ListLocks(state.Context(), keys.FullSpan(), now)
+	formatter := keyFormatter(state.Snapshot().IndexTables())
+	for _, lock := range locks {
+		age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
+		rows = append(rows, row{
+			"table_name": formatter.getTableName(lock.Key), "key": formatter.formatKey(lock.Key), "start_ts": int64(lock.StartTS),
+			"age": types.NewInterval(age), "primary_key": formatter.formatKey(lock.PrimaryKey),
+		})
+	}
+	return rows, err
+}

@@ -1,0 +1,203 @@
+package system
+
+import (
+	"slices"
+	"strings"
+
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sqlerror"
+)
+
+// The schemas.
+const (
+	catalogSchema     = "pg_catalog"
+	informationSchema = "information_schema"
+	clusterSchema     = "tessel"
+	// UserSchema holds every stored relation.
+	UserSchema = "public"
+)
+
+// Object IDs. Those that PostgreSQL fixes have its values.
+const (
+	ownerOID            = 10
+	databaseOID         = 5
+	heapOID             = 2
+	btreeOID            = 403
+	firstSystemTableOID = 12_000
+)
+
+var schemaOIDs = map[string]int64{catalogSchema: 11, UserSchema: 2200, informationSchema: 11_000, clusterSchema: 11_001}
+
+// The object ID of a stored relation is its ID shifted left. The low bits number its parts.
+const (
+	partBits       = 8
+	indexPart      = 1
+	primaryKeyPart = 2
+	defaultPart    = 3
+	firstCheckPart = 4
+)
+
+func getOID(relation *catalog.Relation) int64 { return int64(relation.ID) << partBits }
+
+// findOwner returns the stored relation that the object with the ID oid is or belongs to, or nil.
+func findOwner(state State, oid int64) *catalog.Relation {
+	return state.Snapshot().LookupID(keys.TableID(oid >> partBits))
+}
+
+// findRelation returns the stored relation with the object ID oid, or nil.
+func findRelation(state State, oid int64) *catalog.Relation {
+	if relation := findOwner(state, oid); relation != nil && getOID(relation) == oid {
+		return relation
+	}
+	return nil
+}
+
+// class is what pg_class lists: a stored relation, a primary key index or a virtual table.
+type class struct {
+	oid              int64
+	schemaName, name string
+	// kind is pg_class.relkind.
+	kind string
+	// columns omits hidden ones. Their IDs are the attribute numbers.
+	columns []schema.Column
+	// table is set for a stored table.
+	table *schema.Table
+}
+
+func listClasses(state State) []class {
+	var classes []class
+	for _, table := range state.Registry().tables {
+		classes = append(classes, describeVirtualTable(table))
+	}
+	for _, relation := range state.Snapshot().ListRelations() {
+		classes = append(classes, describeRelation(relation)...)
+	}
+	return classes
+}
+
+// findClass returns the class with the object ID oid.
+func findClass(state State, oid int64) (class, bool) {
+	if index := oid - firstSystemTableOID; index >= 0 && index < int64(len(state.Registry().tables)) {
+		return describeVirtualTable(state.Registry().tables[index]), true
+	}
+	if relation := findOwner(state, oid); relation != nil {
+		for _, candidate := range describeRelation(relation) {
+			if candidate.oid == oid {
+				return candidate, true
+			}
+		}
+	}
+	return class{}, false
+}
+
+func (c *class) addColumn(column schema.Column) {
+	column.ID = schema.ColumnID(len(c.columns) + 1)
+	c.columns = append(c.columns, column)
+}
+
+func (c *class) isVisible() bool { return c.schemaName == UserSchema || c.schemaName == catalogSchema }
+
+func describeVirtualTable(table *Table) class {
+	described := class{oid: table.oid, schemaName: table.Schema, name: table.Name, kind: "v"}
+	for _, column := range table.Columns {
+		described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
+	}
+	return described
+}
+
+// describeRelation returns the class of relation, and that of its primary key if it declares one.
+func describeRelation(relation *catalog.Relation) []class {
+	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: relation.Table}
+	if relation.View != nil {
+		described.kind = "v"
+		for _, column := range relation.View.Columns {
+			described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
+		}
+	}
+	table := relation.Table
+	if table == nil {
+		return []class{described}
+	}
+	described.kind = "r"
+	described.columns = slices.DeleteFunc(slices.Clone(table.Columns), func(column schema.Column) bool { return column.IsHidden })
+	if table.PrimaryKeyName == "" {
+		return []class{described}
+	}
+	index := class{oid: described.oid + indexPart, schemaName: UserSchema, name: table.PrimaryKeyName, kind: "i"}
+	for _, ordinal := range table.PrimaryKey {
+		index.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+	}
+	return []class{described, index}
+}
+
+// listTables returns the classes of the stored tables.
+func listTables(state State) []class {
+	return slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.table == nil })
+}
+
+// resolveRelationName returns the object ID of a relation whose name is written as in SQL.
+func resolveRelationName(state State, text string) (int64, error) {
+	if relation := state.Snapshot().Lookup(text); relation != nil && text == strings.ToLower(text) {
+		// nextval takes this path for every row.
+		return getOID(relation), nil
+	}
+	names, err := splitName(text)
+	if err != nil {
+		return 0, err
+	}
+	name := names[len(names)-1]
+	for _, candidate := range listClasses(state) {
+		if candidate.name == name && ((len(names) == 1 && candidate.isVisible()) || (len(names) == 2 && candidate.schemaName == names[0])) {
+			return candidate.oid, nil
+		}
+	}
+	return 0, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", strings.Join(names, "."))
+}
+
+// splitName parses a dotted name. The prefix makes the parser accept keywords as its parts.
+func splitName(text string) ([]string, error) {
+	node, err := parser.ParseExpression("prefix." + text)
+	if err != nil || node.GetColumnRef() == nil {
+		return nil, sqlerror.New(sqlerror.InvalidName, "invalid name syntax: %q", text)
+	}
+	return parser.ListNames(node.GetColumnRef().Fields[1:]), nil
+}
+
+func formatKeyColumns(table *schema.Table) string {
+	names := make([]string, len(table.PrimaryKey))
+	for i, ordinal := range table.PrimaryKey {
+		names[i] = expr.QuoteIdentifier(table.Columns[ordinal].Name)
+	}
+	return "(" + strings.Join(names, ", ") + ")"
+}
+
+func formatIndexDefinition(table *schema.Table) string {
+	return "CREATE UNIQUE INDEX " + expr.QuoteIdentifier(table.PrimaryKeyName) + " ON public." +
+		expr.QuoteIdentifier(table.Name) + " USING btree " + formatKeyColumns(table)
+}
+
+// constraint is a primary key or a CHECK.
+type constraint struct {
+	oid int64
+	// kind is pg_constraint.contype.
+	name, kind, definition string
+	// expression is set for a CHECK.
+	expression string
+}
+
+func listConstraints(table class) []constraint {
+	var constraints []constraint
+	if name := table.table.PrimaryKeyName; name != "" {
+		constraints = append(constraints, constraint{oid: table.oid + primaryKeyPart, name: name, kind: "p",
+			definition: "PRIMARY KEY " + formatKeyColumns(table.table)})
+	}
+	for i, check := range table.table.Checks {
+		constraints = append(constraints, constraint{oid: table.oid + firstCheckPart + int64(i), name: check.Name, kind: "c",
+			definition: "CHECK (" + check.Expression + ")", expression: check.Expression})
+	}
+	return constraints
+}

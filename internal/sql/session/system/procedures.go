@@ -1,0 +1,95 @@
+package system
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Procedure is the target of a CALL. It returns once its change is complete, and is not transactional.
+type Procedure struct {
+	ArgumentTypes []types.Type
+	// TakesKeyValues allows further arguments of type text: leading primary key values.
+	TakesKeyValues bool
+	// Run is never called with a NULL.
+	Run func(state State, arguments []types.Datum) error
+}
+
+// LookupProcedure returns the procedure with a qualified name that takes argumentCount arguments.
+func (r *Registry) LookupProcedure(qualifiedName []string, argumentCount int) (*Procedure, error) {
+	name := strings.Join(qualifiedName, ".")
+	procedure := r.procedures[name]
+	if procedure == nil {
+		return nil, sqlerror.New(sqlerror.UndefinedFunction, "procedure %s does not exist", name).
+			WithHint("The procedures are %s.", strings.Join(slices.Sorted(maps.Keys(r.procedures)), ", "))
+	}
+	if extraCount := argumentCount - len(procedure.ArgumentTypes); extraCount < 0 || (extraCount > 0) != procedure.TakesKeyValues {
+		return nil, sqlerror.New(sqlerror.UndefinedFunction, "procedure %s does not take %d arguments", name, argumentCount)
+	}
+	return procedure, nil
+}
+
+func defineProcedures() map[string]*Procedure {
+	changeRegion := func(change func(*metaclient.Client, context.Context, protocol.RegionID) error) *Procedure {
+		return &Procedure{ArgumentTypes: []types.Type{types.Int8}, Run: func(state State, arguments []types.Datum) error {
+			return change(state.Cluster().Meta, state.Context(), protocol.RegionID(arguments[0].Int()))
+		}}
+	}
+	return map[string]*Procedure{
+		"tessel.split_region":    changeRegion((*metaclient.Client).SplitRegion),
+		"tessel.merge_region":    changeRegion((*metaclient.Client).MergeRegion),
+		"tessel.move_region":     changeRegion((*metaclient.Client).MoveRegion),
+		"tessel.transfer_leader": {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: transferLeader},
+		"tessel.split_at":        {ArgumentTypes: []types.Type{types.Text}, TakesKeyValues: true, Run: splitAt},
+		"tessel.scatter":         {ArgumentTypes: []types.Type{types.Text}, Run: scatterTable},
+	}
+}
+
+func transferLeader(state State, arguments []types.Datum) error {
+	return state.Cluster().Meta.TransferLeader(state.Context(), protocol.RegionID(arguments[0].Int()), arguments[1].Text())
+}
+
+func resolveTable(state State, name string) (*catalog.Relation, error) {
+	oid, err := resolveRelationName(state, name)
+	if err != nil {
+		return nil, err
+	}
+	if relation := findRelation(state, oid); relation != nil && relation.Table != nil {
+		return relation, nil
+	}
+	return nil, sqlerror.New(sqlerror.WrongObjectType, "%q is not a table", name)
+}
+
+func splitAt(state State, arguments []types.Datum) error {
+	relation, err := resolveTable(state, arguments[0].Text())
+	if err != nil {
+		return err
+	}
+	table, keyValues := relation.Table, slices.Clone(arguments[1:])
+	if len(keyValues) > len(table.PrimaryKey) {
+		return sqlerror.New(sqlerror.InvalidParameterValue, "%d key values are given, but the primary key of %q has %d columns",
+			len(keyValues), table.Name, len(table.PrimaryKey))
+	}
+	for i, value := range keyValues {
+		if keyValues[i], err = types.ParseText(table.Columns[table.PrimaryKey[i]].Type, value.Text(), state.Settings().TimeZone); err != nil {
+			return err
+		}
+	}
+	return state.Cluster().Meta.SplitAt(state.Context(), relation.Codec().AppendKeyPrefix(nil, keyValues))
+}
+
+func scatterTable(state State, arguments []types.Datum) error {
+	relation, err := resolveTable(state, arguments[0].Text())
+	if err != nil {
+		return err
+	}
+	return state.Cluster().Meta.Scatter(state.Context(), keys.TableSpan(relation.Table.ID))
+}

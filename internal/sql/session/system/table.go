@@ -1,0 +1,167 @@
+// Package system defines the virtual tables of the schemas tessel, pg_catalog and
+// information_schema, the functions that read the session or the catalog, and the
+// administrative procedures.
+//
+// The tables are ordinary relations to the planner. Their rows are computed from the
+// transaction's catalog snapshot, or from the cluster, whenever a query scans them.
+package system
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"tessel/internal/expr"
+	"tessel/internal/metaclient"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+)
+
+// Cluster holds the services of a gateway.
+type Cluster struct {
+	Meta         *metaclient.Client
+	Transactions *txn.Client
+	Catalog      *catalog.Catalog
+}
+
+// State is the running statement. It is the Session of an expr.Environment.
+type State interface {
+	Context() context.Context
+	Cluster() *Cluster
+	Registry() *Registry
+	Snapshot() *catalog.Snapshot
+	Settings() *settings.Values
+	GetSetting(name string) (settings.Setting, error)
+	ChangeSetting(name, value string, isLocal bool) error
+	ProcessID() uint32
+	// NextValue and GetLastValue implement nextval and currval.
+	NextValue(sequence *catalog.Relation) (int64, error)
+	GetLastValue(sequence *catalog.Relation) (int64, error)
+	// SetValue implements setval.
+	SetValue(sequence *catalog.Relation, value int64, isCalled bool) error
+}
+
+// Registry holds the definitions. It is immutable.
+type Registry struct {
+	tables     []*Table
+	functions  map[string][]*expr.Function
+	procedures map[string]*Procedure
+}
+
+// NewRegistry returns all definitions.
+func NewRegistry() *Registry {
+	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
+	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema())
+	for i, table := range registry.tables {
+		table.oid = firstSystemTableOID + int64(i)
+	}
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions()) {
+		registry.functions[function.Name] = append(registry.functions[function.Name], function)
+	}
+	return registry
+}
+
+// Functions returns the overloads by name.
+func (r *Registry) Functions() map[string][]*expr.Function { return r.functions }
+
+// LookupTable returns a virtual table, or nil. An empty schemaName means pg_catalog.
+func (r *Registry) LookupTable(schemaName, name string) *Table {
+	for _, table := range r.tables {
+		if table.Name == name && (table.Schema == schemaName || (schemaName == "" && table.Schema == catalogSchema)) {
+			return table
+		}
+	}
+	return nil
+}
+
+// row holds values by column name. A value is nil, a bool, an int, an int64, a float64,
+// a types.Datum, or a string in the text format of the column's type.
+type row map[string]any
+
+// Table is a virtual table.
+type Table struct {
+	planner.Relation
+	oid int64
+	// defaults holds the value of each column in a row that lacks it.
+	defaults []types.Datum
+	// listRows is nil for a table that is always empty.
+	listRows func(State) ([]row, error)
+}
+
+// defineTable parses columnList, in which a column is "name type" or "name type=default".
+func defineTable(schemaName, name, columnList string, listRows func(State) ([]row, error)) *Table {
+	table := &Table{Relation: planner.Relation{Schema: schemaName, Name: name}, listRows: listRows}
+	for definition := range strings.SplitSeq(columnList, ",") {
+		definition, defaultText, hasDefault := strings.Cut(strings.TrimSpace(definition), "=")
+		columnName, typeName, _ := strings.Cut(definition, " ")
+		column := planner.Column{Name: columnName, Type: lookupType(typeName)}
+		table.Columns = append(table.Columns, column)
+		table.defaults = append(table.defaults, types.Null)
+		if hasDefault {
+			table.defaults[len(table.defaults)-1] = newDatum(column.Type, defaultText)
+		}
+	}
+	return table
+}
+
+// lookupType panics on an unknown name, which is a mistake in a definition.
+func lookupType(catalogName string) types.Type {
+	found, ok := types.LookupName(catalogName)
+	if !ok {
+		panic(fmt.Sprintf("unknown type %q in a system definition", catalogName))
+	}
+	return found
+}
+
+func newDatum(valueType types.Type, value any) types.Datum {
+	switch value := value.(type) {
+	case nil:
+		return types.Null
+	case types.Datum:
+		return value
+	case bool:
+		return types.NewBool(value)
+	case int:
+		return types.NewInt(int64(value))
+	case int64:
+		return types.NewInt(value)
+	case float64:
+		return types.NewFloat(value)
+	case string:
+		if parsed, err := types.ParseText(valueType, value, time.UTC); err == nil {
+			return parsed
+		}
+	}
+	panic(fmt.Sprintf("cannot convert a %T to %s", value, valueType))
+}
+
+// Read returns all rows of the table.
+func (t *Table) Read(state State) ([][]types.Datum, error) {
+	if t.listRows == nil {
+		return nil, nil
+	}
+	rows, err := t.listRows(state)
+	converted := make([][]types.Datum, len(rows))
+	for index, values := range rows {
+		converted[index] = slices.Clone(t.defaults)
+		for i, column := range t.Columns {
+			if value, isSet := values[column.Name]; isSet {
+				converted[index][i] = newDatum(column.Type, value)
+			}
+		}
+	}
+	return converted, err
+}
+
+// nullIfEmpty returns text as a row value.
+func nullIfEmpty(text string) any {
+	if text == "" {
+		return nil
+	}
+	return text
+}

@@ -1,0 +1,208 @@
+package session
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+)
+
+type transactionState uint8
+
+const (
+	stateNone transactionState = iota
+	// stateImplicit ends with the simple query, or at the next Sync.
+	stateImplicit
+	// stateExplicit is inside BEGIN.
+	stateExplicit
+	// stateFailed is an explicit transaction after an error.
+	stateFailed
+)
+
+// transaction is the SQL side of the session's transaction.
+type transaction struct {
+	state transactionState
+	// startTime is the result of now().
+	startTime int64
+	// initialSettings is restored by a rollback. sessionSettings, which lacks SET LOCAL, remains after a commit.
+	initialSettings, sessionSettings *settings.Values
+	savepoints                       []savepoint
+	declaredCursors                  []string
+
+	// buffer.Transaction and snapshot are nil until the first statement that reads.
+	buffer   dml.Buffer
+	snapshot *catalog.Snapshot
+	// writtenTables must have the same definitions when the transaction commits.
+	writtenTables []*catalog.Relation
+
+	// log holds every statement that has read or written, unless isRerunForbidden.
+	log              []loggedStatement
+	isRerunForbidden bool
+	// isPipelinePrefetched is set from the first write of a call of Execute until that call returns.
+	isPipelinePrefetched bool
+	// lastCopy names the line of a duplicate key that only the commit finds.
+	lastCopy *copyLines
+}
+
+func (s *Session) beginImplicitTransaction() {
+	if t := &s.transaction; t.state == stateNone {
+		t.state, t.startTime = stateImplicit, types.TimestampFromTime(time.Now())
+		t.initialSettings, t.sessionSettings = s.settings, s.settings
+	}
+}
+
+// endTransaction releases the transaction. Whatever it has not committed is discarded.
+func (s *Session) endTransaction(isCommitted bool) {
+	t := &s.transaction
+	if t.state == stateNone {
+		return
+	}
+	s.closePortals()
+	t.releaseSnapshot()
+	s.settings = t.initialSettings
+	if isCommitted && t.sessionSettings != t.initialSettings {
+		s.settings = t.sessionSettings.WithTransactionDefaults()
+	}
+	clear(t.log)
+	*t = transaction{log: t.log[:0]}
+}
+
+func (t *transaction) releaseSnapshot() {
+	if t.buffer.Transaction != nil {
+		t.buffer.Transaction.Close()
+	}
+	t.buffer, t.snapshot, t.writtenTables = dml.Buffer{}, nil, nil
+}
+
+// FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
+func (s *Session) FailTransaction() {
+	t := &s.transaction
+	if t.state == stateNone || t.state == stateImplicit {
+		s.endTransaction(false)
+		return
+	}
+	t.state = stateFailed
+	t.forbidRerun()
+	if len(t.savepoints) == 0 {
+		// Nothing can read again, so garbage collection need not wait for the ROLLBACK.
+		s.closePortals()
+		t.releaseSnapshot()
+	}
+}
+
+// acquireSnapshot fixes the time at which the transaction reads, unless an earlier statement has.
+func (x *execution) acquireSnapshot() error {
+	s := x.session
+	if s.transaction.snapshot == nil {
+		opened, err := x.openTransaction()
+		if err != nil {
+			return err
+		}
+		if err := s.adoptTransaction(x.ctx, opened); err != nil {
+			return err
+		}
+	}
+	x.snapshot = s.transaction.snapshot
+	s.transaction.buffer.Transaction.ReplicaRead = x.settings.ReplicaRead
+	return nil
+}
+
+func (x *execution) openTransaction() (*txn.Transaction, error) {
+	cluster := x.Cluster()
+	switch {
+	case x.settings.ReadTimestamp != 0:
+		return cluster.Transactions.BeginAt(x.settings.ReadTimestamp)
+	case x.settings.MaxStaleness > 0 && x.isTransactionReadOnly():
+		// A bound beyond the retention window would yield snapshots that are too old.
+		readTS, err := cluster.Meta.GetStaleTimestamp(x.ctx, min(x.settings.MaxStaleness, cluster.Meta.Retention()/2))
+		if err != nil {
+			return nil, err
+		}
+		return cluster.Transactions.BeginAt(readTS)
+	default:
+		return cluster.Transactions.Begin(x.ctx)
+	}
+}
+
+// isTransactionReadOnly reports whether the transaction is declared read-only, or ends within the pipeline without a write.
+func (x *execution) isTransactionReadOnly() bool {
+	remaining, isCommitted := x.listUntilCommit()
+	return x.settings.IsReadOnly ||
+		(isCommitted && !slices.ContainsFunc(remaining, func(request Request) bool { return !request.Portal.prepared.statement.isReadOnly() }))
+}
+
+// listUntilCommit returns the requests from the current one up to the next transaction control
+// statement or the end of the pipeline, and whether the transaction commits there.
+func (x *execution) listUntilCommit() (requests []Request, isCommitted bool) {
+	for i, request := range x.pipeline {
+		if statement := request.Portal.prepared.statement; statement.Node.GetTransactionStmt() != nil {
+			return x.pipeline[:i], statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+		}
+	}
+	return x.pipeline, x.isFinal && x.session.transaction.state == stateImplicit
+}
+
+// adoptTransaction makes opened the transaction's snapshot.
+func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction) error {
+	snapshot, err := s.engine.config.Catalog.GetSnapshot(ctx, opened.ReadTS())
+	if err != nil {
+		opened.Close()
+		return err
+	}
+	s.transaction.buffer, s.transaction.snapshot, s.lastReadTS = dml.Buffer{Transaction: opened}, snapshot, opened.ReadTS()
+	return nil
+}
+
+// checkReadTimestamp validates a value of tessel.read_timestamp, which is 0 for none.
+func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timestamp) error {
+	if readTS == 0 {
+		return nil
+	}
+	meta := s.engine.config.Meta
+	now, err := meta.GetTimestamp(ctx)
+	switch {
+	case err != nil:
+		return err
+	case readTS > now:
+		// A later commit could get a lower timestamp, so the read would not be repeatable.
+		return sqlerror.New(sqlerror.InvalidParameterValue, "%s %d is in the future: the cluster's time is %d", settings.ReadTimestamp, readTS, now)
+	case meta.Retention() > 0 && readTS < now.Add(-meta.Retention()):
+		return sqlerror.New(sqlerror.SnapshotTooOld, "snapshot too old: %s %d (%s) is beyond the retention of %s",
+			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339), meta.Retention())
+	default:
+		return nil
+	}
+}
+
+// checkWritable fails if the transaction may not run command.
+func (x *execution) checkWritable(command string) error {
+	switch {
+	case x.settings.ReadTimestamp != 0:
+		return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s while %s is set", command, settings.ReadTimestamp).
+			WithHint("Run RESET %s.", settings.ReadTimestamp)
+	case x.settings.IsReadOnly:
+		return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
+	case x.settings.Isolation == settings.Serializable:
+		return sqlerror.Unsupported("%s under SERIALIZABLE isolation", command).
+			WithHint("Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that the write depends on.")
+	default:
+		return nil
+	}
+}
+
+// beginWrite checks that command may write table, and has the commit check the table's definition.
+func (x *execution) beginWrite(command string, table *catalog.Relation) error {
+	if t := &x.session.transaction; !slices.Contains(t.writtenTables, table) {
+		t.writtenTables = append(t.writtenTables, table)
+	}
+	return x.checkWritable(command)
+}
