@@ -1,0 +1,113 @@
+package replication
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// The counter machine stores each key under two prefixes, to exercise several engine spans.
+const (
+	counterPrefix = MinStateMachinePrefix
+	paddingPrefix = MinStateMachinePrefix + 1
+)
+
+// counter is the value of a key: how often it was incremented, and the last increment's commit timestamp.
+type counter struct {
+	count    uint64
+	commitTS protocol.Timestamp
+}
+
+func decodeCounter(value []byte) counter {
+	return counter{binary.BigEndian.Uint64(value), protocol.Timestamp(binary.BigEndian.Uint64(value[8:]))}
+}
+
+func makeKey(number int) keys.Key { return binary.BigEndian.AppendUint32(nil, uint32(number)) }
+
+// encodeIncrement returns a command that increments key and stores paddingSize bytes beside it.
+func encodeIncrement(key keys.Key, paddingSize int) []byte {
+	return append(appendBytes(nil, key), make([]byte, paddingSize)...)
+}
+
+func getCounter(reader pebble.Reader, key keys.Key) (counter, error) {
+	value, closer, err := reader.Get(append([]byte{counterPrefix}, key...))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return counter{}, nil
+	} else if err != nil {
+		return counter{}, err
+	}
+	return decodeCounter(value), closer.Close()
+}
+
+// counterStore is a StateMachine whose machines mirror their counters in memory.
+type counterStore struct{ engine *Engine }
+
+func (counterStore) EngineSpans(span keys.Span) (spans []keys.Span) {
+	for _, prefix := range []byte{counterPrefix, paddingPrefix} {
+		spans = append(spans, keys.Span{Start: append([]byte{prefix}, span.Start...), End: append([]byte{prefix}, span.End...)})
+	}
+	return spans
+}
+
+func (s counterStore) Load(region *protocol.RegionDescriptor) (RegionMachine, error) {
+	machine := &counterMachine{counters: make(map[string]counter)}
+	err := scanSpan(s.engine.DB, s.EngineSpans(region.Span())[0], func(key, value []byte) error {
+		machine.counters[string(key[1:])] = decodeCounter(value)
+		return nil
+	})
+	machine.Publish()
+	return machine, err
+}
+
+type counterMachine struct {
+	counters  map[string]counter
+	published atomic.Pointer[map[string]counter]
+}
+
+func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) {
+	input := decoder{input: command.Data}
+	key := input.readBytes()
+	if !batch.Region.Span().ContainsKey(key) {
+		return nil, errors.New("key is outside the region")
+	}
+	value, err := getCounter(batch, key)
+	value = counter{value.count + 1, command.MinCommitTimestamp}
+	m.counters[string(key)] = value
+	batch.Attributes.SizeBytes += int64(len(command.Data))
+	batch.Attributes.GCSafePoint = max(batch.Attributes.GCSafePoint, command.MinCommitTimestamp)
+	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, value.count), uint64(value.commitTS))
+	return value, errors.Join(err, batch.Set(append([]byte{counterPrefix}, key...), encoded, nil),
+		batch.Set(append([]byte{paddingPrefix}, key...), input.input, nil))
+}
+
+func (m *counterMachine) Publish() { m.published.Store(new(maps.Clone(m.counters))) }
+
+func (m *counterMachine) Split(_ *ApplyBatch, regions []*protocol.RegionDescriptor) ([]RegionMachine, error) {
+	var children []RegionMachine
+	for _, region := range slices.Backward(regions[1:]) {
+		child := &counterMachine{counters: make(map[string]counter)}
+		for key, value := range m.counters {
+			if region.Span().ContainsKey([]byte(key)) {
+				child.counters[key] = value
+				delete(m.counters, key)
+			}
+		}
+		children = append(children, child)
+	}
+	slices.Reverse(children)
+	return children, nil
+}
+
+func (m *counterMachine) Merge(_ *ApplyBatch, _ *protocol.RegionDescriptor, right RegionMachine) error {
+	maps.Copy(m.counters, right.(*counterMachine).counters)
+	return nil
+}
+
+func (m *counterMachine) Discard() error { return nil }
