@@ -37,7 +37,7 @@ func isNumber(t types.Type) bool {
 }
 
 func isObjectID(t types.Type) bool {
-	return t == types.OID || t == types.RegClass || t == types.RegType
+	return t == types.OID || t == types.RegType || IsCatalogReference(t)
 }
 
 func isJSON(t types.Type) bool { return t == types.JSON || t == types.JSONB }
@@ -326,3 +326,6 @@ func checkTimestamp(timestamp int64) (types.Datum, error) {
 }
 
 func wrapInt(value int64, err error) (types.Datum, error) { return types.NewInt(value), err }
+
+// IsCatalogReference reports whether t is an object ID whose text form is a name in the catalog.
+func IsCatalogReference(t types.Type) bool { return t == types.RegClass || t == types.RegNamespace }

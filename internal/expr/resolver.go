@@ -18,7 +18,8 @@ type Resolver struct {
 	// types.Unknown until a coercion determines it.
 	ParameterTypes []types.Type
 	// Functions adds overloads by name, such as those that read the session or the
-	// catalog. "regclass"(text) and "text"(regclass) also implement those casts.
+	// catalog. "regclass"(text) and "text"(regclass) also implement those casts,
+	// and likewise for regnamespace.
 	Functions map[string][]*Function
 }
 
@@ -66,10 +67,10 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 		}
 		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "expected type %s but expression is of type %s", target, e.Type)
 	}
-	if target == types.RegClass && isTextual(e.Type) && r.Functions["regclass"] != nil {
-		return r.Call("regclass", e)
+	if IsCatalogReference(target) && isTextual(e.Type) && r.Functions[target.CatalogName()] != nil {
+		return r.Call(target.CatalogName(), e)
 	}
-	if e.Type == types.RegClass && isTextual(target) && r.Functions["text"] != nil {
+	if IsCatalogReference(e.Type) && isTextual(target) && r.Functions["text"] != nil {
 		name, err := r.Call("text", e)
 		if err != nil {
 			return nil, err

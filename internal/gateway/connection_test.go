@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -25,17 +26,25 @@ func TestStatementTimeout(t *testing.T) {
 
 func TestCancelRequest(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		cancelErrors := make(chan error, 1)
-		time.AfterFunc(time.Second, func() { cancelErrors <- f.first.PgConn().CancelRequest(t.Context()) })
+		sendCancelRequest := func(secretKey []byte) {
+			config := f.NewConnConfig("gateway-1")
+			socket, err := config.DialFunc(t.Context(), "tcp", fmt.Sprintf("%s:%d", config.Host, config.Port))
+			require.NoError(t, err)
+			frontend := pgproto3.NewFrontend(socket, socket)
+			frontend.Send(&pgproto3.CancelRequest{ProcessID: f.first.PgConn().PID(), SecretKey: secretKey})
+			require.NoError(t, frontend.Flush())
+			_, err = frontend.Receive()
+			require.Error(t, err, "the server closes the connection without a response")
+			require.NoError(t, socket.Close())
+		}
+		secretKey := f.first.PgConn().SecretKey()
+		time.AfterFunc(time.Second, func() { sendCancelRequest(secretKey) })
 		f.first.requireError("SELECT pg_sleep(60)", sqlerror.QueryCanceled)
-		require.NoError(t, <-cancelErrors)
 
 		// A request for an idle connection, or with the wrong key, cancels nothing.
-		require.NoError(t, f.first.PgConn().CancelRequest(t.Context()))
-		f.first.PgConn().SecretKey()[0]++
-		time.AfterFunc(time.Second, func() { cancelErrors <- f.first.PgConn().CancelRequest(t.Context()) })
+		sendCancelRequest(secretKey)
+		time.AfterFunc(time.Second, func() { sendCancelRequest(append([]byte{^secretKey[0]}, secretKey[1:]...)) })
 		f.first.run("SELECT pg_sleep(2)")
-		require.NoError(t, <-cancelErrors)
 	})
 }
 

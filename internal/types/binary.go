@@ -100,7 +100,7 @@ func checkBinaryInt(t Type, value int64) (d Datum, err error) {
 	switch t.Kind {
 	case KindBool:
 		return NewBool(value != 0), nil
-	case KindOID, KindRegClass, KindRegType:
+	case KindOID, KindRegClass, KindRegType, KindRegNamespace:
 		value = int64(uint32(value))
 	case KindDate:
 		if !IsInfiniteDate(value) {

@@ -57,7 +57,7 @@ func (t Type) IntRange() (minimum, maximum int64) {
 		return math.MinInt16, math.MaxInt16
 	case KindInt4:
 		return math.MinInt32, math.MaxInt32
-	case KindOID, KindRegClass, KindRegType:
+	case KindOID, KindRegClass, KindRegType, KindRegNamespace:
 		return 0, math.MaxUint32
 	default:
 		return math.MinInt64, math.MaxInt64

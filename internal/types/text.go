@@ -38,7 +38,7 @@ func parseUnmodifiedText(t Type, text string, zone *time.Location) (Datum, error
 			return oid, nil
 		}
 		return Null, sqlerror.New(sqlerror.UndefinedObject, "type %q does not exist", text)
-	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass:
+	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass, KindRegNamespace:
 		return parseInt(t, text)
 	case KindFloat4, KindFloat8:
 		return parseFloat(t, text)
@@ -213,7 +213,7 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 			return append(buffer, named.String()...)
 		}
 		return strconv.AppendInt(buffer, d.bits, 10)
-	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass:
+	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass, KindRegNamespace:
 		return strconv.AppendInt(buffer, d.bits, 10)
 	case KindFloat4:
 		return appendFloat(buffer, d.Float(), 32, 1e6)

@@ -40,6 +40,7 @@ const (
 	KindRegClass
 	KindRegType
 	KindVoid
+	KindRegNamespace
 	kindCount
 )
 
@@ -94,6 +95,7 @@ var (
 	InternalChar = Type{Kind: KindInternalChar}
 	RegClass     = Type{Kind: KindRegClass}
 	RegType      = Type{Kind: KindRegType}
+	RegNamespace = Type{Kind: KindRegNamespace}
 	Void         = Type{Kind: KindVoid}
 )
 
@@ -148,6 +150,7 @@ var kinds = [kindCount]kindProperties{
 	KindInternalChar: {"char", `"char"`, 18, 1002, 1, ClassString, CategoryInternal},
 	KindRegClass:     {"regclass", "regclass", 2205, 2210, 4, ClassInt, CategoryNumeric},
 	KindRegType:      {"regtype", "regtype", 2206, 2211, 4, ClassInt, CategoryNumeric},
+	KindRegNamespace: {"regnamespace", "regnamespace", 4089, 4090, 4, ClassInt, CategoryNumeric},
 	KindVoid:         {"void", "void", 2278, 0, 4, ClassString, CategoryPseudo},
 }
 

@@ -102,7 +102,7 @@ func (b *binder) bindStatement(node *pg.Node) boundStatement {
 
 func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 	query, state := b.bindQuery(nil, statement)
-	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveUnknown)}
+	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveOutput)}
 	result.Columns = describeColumns(query.columns, result.outputs)
 	for _, entry := range listLockedEntries(statement, state) {
 		lock := Lock{Table: entry.table}
@@ -112,6 +112,14 @@ func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 		result.Locks = append(result.Locks, lock)
 	}
 	return result
+}
+
+// resolveOutput converts a regclass or regnamespace to text, because the wire formats have no catalog to name it.
+func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
+	if expr.IsCatalogReference(value.Type) {
+		return must(b.resolver.Coerce(value, types.Text, expr.Explicit))
+	}
+	return b.resolveUnknown(value)
 }
 
 // describeColumns returns the names of columns with the types of values.

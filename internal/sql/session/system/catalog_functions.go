@@ -9,6 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -33,6 +34,8 @@ func defineCatalogFunctions() []*expr.Function {
 			func(state State, arguments []types.Datum) (any, error) {
 				return formatRelationName(state, arguments[0].Int()), nil
 			}),
+		defineFunctions("regnamespace(text) regnamespace", resolveSchemaName),
+		defineFunctions("text(regnamespace) text", formatSchemaName),
 		defineFunctions("to_regtype(text) regtype", resolveTypeName),
 		defineFunctions("pg_table_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
 			if found, ok := findClass(state, arguments[0].Int()); ok {
@@ -77,6 +80,22 @@ func formatRelationName(state State, oid int64) string {
 	default:
 		return found.schemaName + "." + expr.QuoteIdentifier(found.name)
 	}
+}
+
+func resolveSchemaName(_ State, arguments []types.Datum) (any, error) {
+	if oid, isFound := schemaOIDs[arguments[0].Text()]; isFound {
+		return oid, nil
+	}
+	return nil, sqlerror.New(sqlerror.InvalidSchemaName, "schema %q does not exist", arguments[0].Text())
+}
+
+func formatSchemaName(_ State, arguments []types.Datum) (any, error) {
+	for name, oid := range schemaOIDs {
+		if oid == arguments[0].Int() {
+			return name, nil
+		}
+	}
+	return strconv.FormatInt(arguments[0].Int(), 10), nil
 }
 
 func formatType(_ State, arguments []types.Datum) (any, error) {
