@@ -31,10 +31,12 @@ type FragmentRequest struct {
 	// The plan with its parameters and broadcast inputs, as package exec encodes it.
 	Fragment []byte `protobuf:"bytes,4,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// The transaction's own writes within spans, in key order.
-	Patches       []*RowPatch `protobuf:"bytes,5,rep,name=patches,proto3" json:"patches,omitempty"`
-	MemoryLimit   int64       `protobuf:"varint,6,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Patches     []*RowPatch `protobuf:"bytes,5,rep,name=patches,proto3" json:"patches,omitempty"`
+	MemoryLimit int64       `protobuf:"varint,6,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
+	// Makes the store read only the row store.
+	BypassesSegments bool `protobuf:"varint,7,opt,name=bypasses_segments,json=bypassesSegments,proto3" json:"bypasses_segments,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FragmentRequest) Reset() {
@@ -107,6 +109,13 @@ func (x *FragmentRequest) GetMemoryLimit() int64 {
 		return x.MemoryLimit
 	}
 	return 0
+}
+
+func (x *FragmentRequest) GetBypassesSegments() bool {
+	if x != nil {
+		return x.BypassesSegments
+	}
+	return false
 }
 
 // RowPatch overrides the stored state of one row.
@@ -400,14 +409,15 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xf1\x01\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\x9e\x02\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
 	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1a\n" +
 	"\bfragment\x18\x04 \x01(\fR\bfragment\x12*\n" +
 	"\apatches\x18\x05 \x03(\v2\x10.tessel.RowPatchR\apatches\x12!\n" +
-	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\"Q\n" +
+	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\x12+\n" +
+	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\"Q\n" +
 	"\bRowPatch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +

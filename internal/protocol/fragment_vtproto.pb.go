@@ -27,6 +27,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.ReadTs = m.ReadTs
 	r.ReplicaRead = m.ReplicaRead
 	r.MemoryLimit = m.MemoryLimit
+	r.BypassesSegments = m.BypassesSegments
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -185,6 +186,16 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BypassesSegments {
+		i--
+		if m.BypassesSegments {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MemoryLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimit))
@@ -524,6 +535,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.MemoryLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryLimit))
 	}
+	if m.BypassesSegments {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -820,6 +834,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassesSegments", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassesSegments = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,7 +61,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
-	fragment.Register(server, regions)
+	fragment.Register(server, regions, segments)
 	storeAgent, err := agent.Start(agent.Config{
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
 	}, joined)

@@ -78,11 +78,12 @@ func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []ke
 
 func (g *gather) newRequest(spans []keys.Span) *protocol.FragmentRequest {
 	request := &protocol.FragmentRequest{
-		ReadTs:      uint64(g.Transaction.ReadTS()),
-		ReplicaRead: g.Transaction.ReplicaRead,
-		Spans:       protocol.NewSpans(spans),
-		Fragment:    g.request.Fragment,
-		MemoryLimit: g.MemoryLimit,
+		ReadTs:           uint64(g.Transaction.ReadTS()),
+		ReplicaRead:      g.Transaction.ReplicaRead,
+		Spans:            protocol.NewSpans(spans),
+		Fragment:         g.request.Fragment,
+		MemoryLimit:      g.MemoryLimit,
+		BypassesSegments: g.BypassesSegments,
 	}
 	for _, span := range spans {
 		for _, patch := range mvcc.SelectPatches(g.patches, span) {

@@ -15,6 +15,8 @@ type Reader struct {
 	Transaction *txn.Transaction
 	// MemoryLimit is the query's memory budget on each store, in bytes. With 0, exec's default applies.
 	MemoryLimit int64
+	// BypassesSegments makes fragments read only the row store.
+	BypassesSegments bool
 }
 
 // Get returns the row of each key, or nil where there is none.

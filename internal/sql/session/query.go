@@ -55,9 +55,10 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 // see its own writes, and a cursor does not see those of later statements.
 func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
-		Router:      x.session.engine.config.Router,
-		Transaction: x.session.transaction.buffer.Transaction.Freeze(),
-		MemoryLimit: x.settings.QueryMemoryLimit,
+		Router:           x.session.engine.config.Router,
+		Transaction:      x.session.transaction.buffer.Transaction.Freeze(),
+		MemoryLimit:      x.settings.QueryMemoryLimit,
+		BypassesSegments: !x.settings.UsesSegments,
 	}
 	return exec.Options{Environment: &x.environment, Tables: reader, VirtualTables: x, MemoryLimit: x.settings.QueryMemoryLimit, Statistics: statistics}
 }

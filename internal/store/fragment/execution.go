@@ -74,6 +74,7 @@ func (e *execution) runWorker(ctx context.Context) (err error) {
 			}
 			if w == nil {
 				w = &worker{execution: e, scanner: e.scan.NewScanner(), pipeline: e.fragment.NewWorker()}
+				w.scanner.GetBound = e.fragment.GetBound
 			}
 			return w.runMorsel(ctx, &e.morsels[index])
 		})

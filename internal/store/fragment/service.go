@@ -16,6 +16,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/scan"
+	"tessel/internal/segment"
 	"tessel/internal/sqlerror"
 	"tessel/internal/store"
 	"tessel/internal/transport"
@@ -24,16 +25,17 @@ import (
 
 // Service serves protocol.StoreRunFragment.
 type Service struct {
-	store *store.Store
+	store    *store.Store
+	segments *segment.Store
 	// slots is a semaphore for running a morsel. Its queue is first in, first out, so concurrent
 	// requests share the cores, and it is smaller than the core count, so that writes find an idle core.
 	slots chan struct{}
 }
 
 // Register serves fragments from the store's replicas on server.
-func Register(server *transport.Server, rows *store.Store) {
+func Register(server *transport.Server, rows *store.Store, segments *segment.Store) {
 	coreCount := runtime.GOMAXPROCS(0)
-	service := &Service{store: rows, slots: make(chan struct{}, coreCount-coreCount/4)}
+	service := &Service{store: rows, segments: segments, slots: make(chan struct{}, coreCount-coreCount/4)}
 	protocol.StoreRunFragment.Handle(server, service.handleRequest)
 }
 
@@ -68,10 +70,13 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	}
 	defer result.Close()
 
-	description := fragment.Scan()
+	description, segments := fragment.Scan(), s.segments
+	if request.BypassesSegments {
+		segments = nil
+	}
 	e := &execution{slots: s.slots, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
-		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()),
+		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()), Segments: segments,
 	})}
 	views := result.Views
 	if description.IsOrdered {

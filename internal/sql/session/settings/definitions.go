@@ -83,6 +83,8 @@ var definitions = []definition{
 	{queryMemoryLimitName, "1GB", applyQueryMemoryLimit, "Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
+	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
+		"Whether scans may read column segments. The answer is the same.", false},
 	{"TimeZone", "UTC", applyTimeZone, "Time zone in which timestamps are read and shown.", true},
 	{"transaction_deferrable", "off", applyBool(nil), "Has no effect.", false},
 	{transactionIsolation, string(ReadCommitted), applyEnum(func(v *Values, text string) { v.Isolation = Isolation(text) }, isolationNames...),

@@ -40,6 +40,7 @@ type Values struct {
 	ReadTimestamp    protocol.Timestamp
 	ReplicaRead      protocol.ReplicaRead
 	QueryMemoryLimit int64
+	UsesSegments     bool
 	// Isolation and IsReadOnly describe the current transaction.
 	Isolation  Isolation
 	IsReadOnly bool
