@@ -2,7 +2,9 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -10,6 +12,8 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/transport"
 )
+
+var errRejectedTooLong = errors.New("its commands were rejected until their deadline")
 
 // commandSender sends commands to the leaders of their items' regions, with one request per store,
 // until each has a result. Every command tolerates duplicates, so any failed attempt is repeated.
@@ -22,6 +26,9 @@ type commandSender[Item any] struct {
 	isOnePerItem bool
 	// accept, if not nil, receives each result, concurrently. Its error ends the sending.
 	accept func(region *routing.Region, items []Item, result *protocol.CommandResult) error
+	// rejectionDeadline, if not zero, is when a failed attempt ends the sending with a *routing.UnavailableError.
+	// Unlike a context's deadline, it does not cancel a request that is only slow.
+	rejectionDeadline time.Time
 }
 
 func (s commandSender[Item]) send(ctx context.Context, router *routing.Router, items []Item) error {
@@ -29,7 +36,19 @@ func (s commandSender[Item]) send(ctx context.Context, router *routing.Router, i
 		return nil
 	}
 	return routing.DispatchKeys(ctx, router, toLeader, items, s.getKey, func(ctx context.Context, batch routing.KeyBatch[Item]) ([]Item, error) {
-		return s.sendBatch(ctx, router, batch)
+		rejected, err := s.sendBatch(ctx, router, batch)
+		if s.rejectionDeadline.IsZero() || time.Now().Before(s.rejectionDeadline) {
+			return rejected, err
+		}
+		if _, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError {
+			rejected = batch.Regions[0].Items
+		}
+		for _, group := range batch.Regions {
+			if len(rejected) > 0 && group.Region.Span.ContainsKey(s.getKey(rejected[0])) {
+				return nil, &routing.UnavailableError{Span: group.Region.Span, Cause: errRejectedTooLong}
+			}
+		}
+		return rejected, err
 	})
 }
 

@@ -63,8 +63,8 @@ type committer struct {
 	client    *Client
 	priority  protocol.Timestamp
 	startTime time.Time
-	// prewriteTimeout, if not 0, bounds the prewrite of the first chunk.
-	prewriteTimeout time.Duration
+	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
+	rejectionDeadline time.Time
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
@@ -134,12 +134,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 // timestamp could pass a key whose lock is still on its way.
 func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
-	firstCtx, cancel := ctx, func() {}
-	if c.prewriteTimeout != 0 {
-		firstCtx, cancel = context.WithTimeout(ctx, c.prewriteTimeout)
-	}
-	defer cancel()
-	if err := c.prewrite(firstCtx, c.chunks[0]); err != nil {
+	if err := c.prewrite(ctx, c.chunks[0]); err != nil {
 		return 0, err
 	}
 	if len(c.chunks) > 1 {
@@ -166,6 +161,7 @@ func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
 func (c *committer) prewrite(ctx context.Context, mutations []mvcc.Mutation) error {
 	sender := commandSender[mvcc.Mutation]{
 		method: protocol.StoreWrite, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
+		rejectionDeadline: c.rejectionDeadline,
 	}
 	if len(c.chunks) > 1 {
 		sender.method = protocol.StoreWriteBulk
