@@ -56,6 +56,8 @@ type history struct {
 	random schematest.Random
 	totals *coverage
 	table  *schema.Table
+	// counterOrdinal is the column that takes increments.
+	counterOrdinal int
 	// rows is the pool from which keys and filter operands are drawn.
 	rows [][]types.Datum
 	// unresolved holds the start_ts of the transactions that may have locks.
@@ -76,6 +78,7 @@ func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
 		config.MemoryLimit = 40 << 10
 	}
 	h.fixture, h.table = newFixture(t, config), h.random.NextTable(keys.FirstUserTableID)
+	h.counterOrdinal = h.table.AddColumn(schema.Column{Type: types.Int8, NotNull: true})
 	for range rowCount {
 		h.rows = append(h.rows, h.random.NextRow(h.table))
 	}
@@ -86,9 +89,9 @@ func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
 
 func (h *history) run() {
 	defer h.readers.Wait()
-	frequentSteps := []func(){h.beginTransaction, h.commitTransaction, h.resolveTransaction, h.sleep, h.startScan}
+	frequentSteps := []func(){h.beginTransaction, h.beginIncrements, h.commitTransaction, h.resolveTransaction, h.sleep, h.startScan}
 	rareSteps := []func(){h.split, h.merge, h.collectGarbage, h.reloadReplica, h.addColumn, h.restart}
-	for range 400 {
+	for range 480 {
 		steps := frequentSteps
 		if h.random.IntN(25) == 0 {
 			steps = rareSteps
@@ -147,6 +150,22 @@ func (h *history) beginTransaction() {
 	}
 }
 
+// beginIncrements starts transactions that share a few rows, and so resolve out of commit order.
+func (h *history) beginIncrements() {
+	const sharedRowCount = 3
+	codec := rowcodec.New(h.table)
+	for range 2 {
+		increment := mvcc.Mutation{
+			Kind:  mvcc.KindIncrement,
+			Key:   codec.AppendKey(nil, h.rows[len(h.rows)/2+h.random.IntN(sharedRowCount)]),
+			Value: codec.AppendDeltas(nil, []int{h.counterOrdinal}, []types.Datum{types.NewInt(h.random.Int64N(1000))}),
+		}
+		if startTS := h.issueTimestamp(); h.prewrite(startTS, []mvcc.Mutation{increment}) {
+			h.unresolved = append(h.unresolved, startTS)
+		}
+	}
+}
+
 func (h *history) commitTransaction() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -159,7 +178,7 @@ func (h *history) commitTransaction() {
 }
 
 func (h *history) resolveTransaction() {
-	if len(h.unresolved) > 0 {
+	for count := 1 + len(h.unresolved)/3; count > 0 && len(h.unresolved) > 0; count-- {
 		i := h.random.IntN(len(h.unresolved))
 		h.resolve(h.unresolved[i])
 		h.unresolved = slices.Delete(h.unresolved, i, i+1)
