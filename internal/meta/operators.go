@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// The scheduler runs when an operator has ended, but within these intervals.
+	// The scheduler runs when an operator has ended or a route has changed, but within these intervals.
 	minScheduleInterval = 5 * time.Millisecond
 	maxScheduleInterval = 100 * time.Millisecond
 	// stepTimeout bounds one attempt at a step, which may copy a region.
@@ -33,7 +33,7 @@ type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.Exec
 
 func (l *leader) runScheduler() {
 	for timeutil.Sleep(l.ctx, minScheduleInterval) {
-		hasEnded := l.operatorEnds.subscribe()
+		hasEnded, hasChanged := l.operatorEnds.subscribe(), l.state.routeChanges.subscribe()
 		var operators []*placement.Operator
 		l.state.inspect(func() { operators = l.state.scheduler.Schedule(time.Now()) })
 		for _, operator := range operators {
@@ -45,6 +45,7 @@ func (l *leader) runScheduler() {
 		}
 		select {
 		case <-hasEnded:
+		case <-hasChanged:
 		case <-time.After(maxScheduleInterval):
 		case <-l.ctx.Done():
 		}

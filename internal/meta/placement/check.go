@@ -13,6 +13,9 @@ import (
 // split leaves halves, so the gap between the two keeps a region from alternating.
 const mergeSizeDivisor = 4
 
+// growthWindow is how long after a split the last region of a table counts as growing.
+const growthWindow = time.Second
+
 // checkRegion starts the repair or merge that the region needs, if any.
 func (s *Scheduler) checkRegion(region *region, now time.Time) {
 	if region.operator != nil {
@@ -36,9 +39,34 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 	if !region.isHealthy() || len(region.stores) < ReplicaCount {
 		s.blocked[region] = struct{}{}
 	}
+	if s.checkGrowingEnd(region, now) {
+		return
+	}
 	if !s.checkMerge(region, s.findRegion(s.table.Find(region.Region.Span.End)), now) {
 		s.checkMerge(s.findRegion(s.table.FindEndingAt(region.Region.Span.Start)), region, now)
 	}
+}
+
+// checkGrowingEnd moves the last region of a table right after a split, if its stores have too much
+// of the table, and reports whether it does. A table with increasing keys grows there, so this one
+// move spares the moves of all regions that will split off it. It does not wait for the limits, which
+// those moves would use up.
+func (s *Scheduler) checkGrowingEnd(region *region, now time.Time) bool {
+	isLast := region.Region.Span.Contains(keys.Span{Start: region.Region.Span.Start, End: keys.TableSpan(region.table).End})
+	if !isLast || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) {
+		return false
+	}
+	lightest := s.findLightestCopyset(region.table)
+	if lightest == nil {
+		return false
+	}
+	stores := selectStores(lightest.stores, region.table)
+	pass := balancePass{scheduler: s, kind: replicaLoad, table: region.table, now: now}
+	if !pass.isBetterPlacement(region, region.stores, stores, stores) {
+		return false
+	}
+	s.started = append(s.started, s.reserve(newOperator(PurposeBalanceReplica, newTarget(region, stores))))
+	return true
 }
 
 func (s *Scheduler) findRegion(route *routing.Region) *region {

@@ -36,6 +36,8 @@ type Agent struct {
 	reports, splits *regionQueue
 	// unsplittableSizes maps a protocol.RegionID to the size at which the region had no split key.
 	unsplittableSizes sync.Map
+	// moveTimes maps a protocol.RegionID to when its replicas last changed.
+	moveTimes sync.Map
 
 	// fingerprint is the sum of the fingerprints of the local replicas, of which there are replicaCount.
 	fingerprint  atomic.Uint64
@@ -84,7 +86,7 @@ func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
 }
 
 func (a *Agent) followChanges(ctx context.Context) {
-	fingerprints := map[protocol.RegionID]uint64{}
+	descriptors := map[protocol.RegionID]*protocol.RegionDescriptor{}
 	for {
 		select {
 		case <-a.Host.Changes():
@@ -93,21 +95,36 @@ func (a *Agent) followChanges(ctx context.Context) {
 		}
 		for _, change := range a.Host.TakeChanges() {
 			id := change.Region.ID()
-			a.fingerprint.Add(-fingerprints[id])
-			delete(fingerprints, id)
+			previous := descriptors[id]
 			// The change may be that of a handle which a snapshot has replaced.
 			if replica := a.Host.GetReplica(id); replica != nil {
-				fingerprints[id] = replica.Region().Fingerprint()
-				a.fingerprint.Add(fingerprints[id])
+				descriptors[id] = replica.Region()
 			} else {
-				a.unsplittableSizes.Delete(id)
+				delete(descriptors, id)
 			}
+			a.recordDescriptorChange(id, previous, descriptors[id])
 			if change.IsLeader {
 				a.reports.add(id)
 				a.splits.add(id)
 			}
 		}
-		a.replicaCount.Store(int64(len(fingerprints)))
+		a.replicaCount.Store(int64(len(descriptors)))
+	}
+}
+
+// recordDescriptorChange takes nil for a replica that did not exist, or no longer does.
+func (a *Agent) recordDescriptorChange(id protocol.RegionID, previous, current *protocol.RegionDescriptor) {
+	if previous != nil {
+		a.fingerprint.Add(-previous.Fingerprint())
+	}
+	if current == nil {
+		a.unsplittableSizes.Delete(id)
+		a.moveTimes.Delete(id)
+		return
+	}
+	a.fingerprint.Add(current.Fingerprint())
+	if previous != nil && previous.Epoch != current.Epoch && previous.Span().Equal(current.Span()) {
+		a.moveTimes.Store(id, time.Now())
 	}
 }
 

@@ -15,14 +15,20 @@ import (
 
 const (
 	splitWorkerCount = 4
-	splitRetryDelay  = 100 * time.Millisecond
+	splitRetryDelay  = 50 * time.Millisecond
+	// moveGapTime covers the pause between two moves of one operator. A split there, or during a move,
+	// would leave the new regions with a part of the change.
+	moveGapTime = 100 * time.Millisecond
 	// maxPieceCount bounds the regions that one split by size creates.
 	maxPieceCount = 512
 	// middleResolution is the number of pieces among whose boundaries a middle key is chosen.
 	middleResolution = 32
 )
 
-var errTooFewRows = errors.New("the region has fewer than two rows")
+var (
+	errTooFewRows = errors.New("the region has fewer than two rows")
+	errMoving     = errors.New("the region's replicas are being moved")
+)
 
 func (a *Agent) runSplits(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -32,7 +38,7 @@ func (a *Agent) runSplits(ctx context.Context) {
 		}
 		err := a.splitIfNeeded(ctx, ids[0])
 		if _, isRejected := errors.AsType[*replication.RejectionError](err); err != nil {
-			if !isRejected && ctx.Err() == nil {
+			if !isRejected && !errors.Is(err, errMoving) && ctx.Err() == nil {
 				a.Logger.Warn("could not split a region", "region_id", ids[0], "error", err)
 			}
 			timeutil.Sleep(ctx, splitRetryDelay)
@@ -55,6 +61,9 @@ func (a *Agent) splitIfNeeded(ctx context.Context, id protocol.RegionID) error {
 	}
 	if sizeBytes <= limitBytes {
 		return a.splitOffLaterTable(ctx, status.Region)
+	}
+	if moveTime, ok := a.moveTimes.Load(id); status.Region.HasUnfinishedChange() || (ok && time.Since(moveTime.(time.Time)) < moveGapTime) {
+		return errMoving
 	}
 	pieces, err := a.Rows.CutSpan(span, max(a.regionSizeBytes.Load()/2, sizeBytes/maxPieceCount))
 	if err != nil {
