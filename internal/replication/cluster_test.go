@@ -50,6 +50,8 @@ type testNode struct {
 	disk *vfs.MemFS
 	// syncGate, while not nil, blocks every sync of the write-ahead log.
 	syncGate atomic.Pointer[chan struct{}]
+	// beforeSync, if not nil, is called before every sync of a file or a directory.
+	beforeSync atomic.Pointer[func()]
 	// mutex is held for reading to use the engine from outside the host.
 	mutex  sync.RWMutex
 	host   atomic.Pointer[Host]
@@ -117,14 +119,19 @@ func openGate(gate *atomic.Pointer[chan struct{}]) {
 	}
 }
 
+func discardLogger() *slog.Logger { return slog.New(slog.DiscardHandler) }
+
 func (c *testCluster) start(index int) {
 	node := c.nodes[index]
-	logger := slog.New(slog.DiscardHandler)
+	logger := discardLogger()
 	if os.Getenv("TESSEL_TEST_LOG") != "" {
 		logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", index)
 	}
 	fs := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSync := operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync
+		if observe := node.beforeSync.Load(); observe != nil && isSync {
+			(*observe)()
+		}
 		if gate := node.syncGate.Load(); gate != nil && isSync && strings.HasSuffix(operation.Path, ".log") {
 			<-*gate
 		}

@@ -132,7 +132,7 @@ func (r *Replica) finishRecoveryLocked() {
 // raiseTermLocked makes the replica a follower in term, unless its term is at least that.
 func (r *Replica) raiseTermLocked(term uint64) {
 	if term > r.term {
-		r.stepLocalLocked(r.newLocalMessage(raftpb.MsgUnreachable, 0, term))
+		r.stepLocalLocked(r.newLocalMessage(raftpb.MsgHeartbeatResp, uint64(r.replicaID), term))
 	}
 }
 

@@ -112,7 +112,7 @@ func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.Snapsho
 	chunk := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), Header: header}
 	for spanIndex, span := range s.host.config.StateMachine.EngineSpans(header.State.Region.Span()) {
 		err := scanSpan(view, span, func(key, value []byte) error {
-			chunk.Records = appendBytes(appendBytes(appendUvarints(chunk.Records, uint64(spanIndex)), key), value)
+			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
 			if len(chunk.Records) < snapshotChunkSize {
 				return nil
 			}
@@ -124,6 +124,10 @@ func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.Snapsho
 	}
 	chunk.IsLast = true
 	return s.sendChunk(receiver, chunk)
+}
+
+func appendSnapshotRecord(records []byte, spanIndex int, key, value []byte) []byte {
+	return appendBytes(appendBytes(appendUvarints(records, uint64(spanIndex)), key), value)
 }
 
 // sendChunk sends chunk and resets it to be the next one.

@@ -1,0 +1,221 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+func TestH21NewLeaderWaitsForItsOwnTerm(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		expected := c.increment(key)
+		c.isolate(0) // The followers have the entry, but never learn from node 0 that it is committed.
+		r := c.getHost(1).GetReplica(firstRegionID)
+		go c.forceElection(1, firstRegionID)
+		for !r.Status().IsLeader {
+			time.Sleep(networkDelay / 4)
+		}
+		c.stallDisk(2) // Node 2 confirms the term, but the new leader commits nothing.
+		_, err := c.tryRead(1, key, c.getTimestamp())
+		requireRejection(t, err, codeUnavailable)
+		_, err = c.getHost(1).ConfirmLeadership(t.Context(), firstRegionID)
+		requireRejection(t, err, codeUnavailable)
+		openGate(&c.nodes[2].syncGate)
+		require.Equal(t, expected, c.read(1, key))
+	})
+}
+
+func TestH22BarrierDoesNotJoinEarlierRound(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		c.increment(key)
+		resume := c.pause(2, firstRegionID)
+		c.network.Block("node0", "node2")
+		var earlier []<-chan readResult
+		for range maxBarrierCalls {
+			earlier = append(earlier, c.startRead(2, key))
+		}
+		expected := c.increment(key)
+		later := c.startRead(2, key)
+		c.network.Heal()
+		for _, results := range earlier {
+			require.NoError(t, (<-results).err)
+		}
+		time.Sleep(settleTime)
+		resume()
+		require.Equal(t, readResult{value: expected}, <-later)
+	})
+}
+
+func TestH23FollowerWaitsUntilItHasApplied(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		resume := c.pause(2, firstRegionID)
+		expected := c.increment(makeKey(0))
+		requireRejection(t, (<-c.startRead(2, makeKey(0))).err, codeUnavailable)
+		results := c.startRead(2, makeKey(0))
+		resume()
+		require.Equal(t, readResult{value: expected}, <-results)
+	})
+}
+
+func TestH23RemovedReplicaServesNothing(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		host := c.getHost(2)
+		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
+		require.NoError(t, reads[0].Err)
+		c.move(makeKey(0), 2, 3)
+		time.Sleep(settleTime)
+		host.Capture(reads, func() { requireRejection(t, reads[0].Err, codeNotFound) })
+	})
+}
+
+func TestBarrierCoversCommitInFlight(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		c.increment(key)
+		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
+		written := c.submitIncrement(0, c.getRegion(0, key), key)
+		results := c.startRead(0, key)
+		resumeFirst()
+		resumeSecond()
+		require.Equal(t, readResult{value: (<-written).Value.(counter)}, <-results)
+	})
+}
+
+func TestBarrierIsRepeatedAfterTermChange(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		c.increment(key)
+		// Node 0 takes the index of an entry that the next leader overwrites with its own first entry.
+		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
+		lost := c.submitIncrement(0, c.getRegion(0, key), key)
+		results := c.startRead(0, key)
+		resumeOldLeader := c.pause(0, firstRegionID)
+		for _, index := range []int{1, 2} {
+			c.getHost(index).GetReplica(firstRegionID).inbox.take(nil)
+		}
+		resumeFirst()
+		resumeSecond()
+		c.forceElection(1, firstRegionID)
+		c.network.Block("node1", "node0")
+		expected, err := c.tryIncrement(1, key, 0)
+		require.NoError(t, err)
+		resumeOldLeader()
+		time.Sleep(settleTime)
+		require.Empty(t, results, "an index of the old term must not pass")
+		c.network.Heal()
+		require.Equal(t, readResult{value: expected}, <-results)
+		requireRejection(t, (<-lost).Err, codeNotLeader)
+	})
+}
+
+func TestH24SplitDuringWaitRejectsRead(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(5)
+		resume := c.pause(2, firstRegionID)
+		c.split(makeKey(1))
+		expected := c.increment(key)
+		readTS := c.getTimestamp()
+		results := c.startRead(2, key)
+		resume()
+		requireRejection(t, (<-results).err, codeStaleEpoch)
+		// The child did not inherit that barrier's timestamp.
+		c.waitUntil("the child serves", func() bool {
+			value, err := c.tryRead(2, key, readTS)
+			require.True(t, err != nil || value == expected, "child returned %v", value)
+			return err == nil
+		})
+	})
+}
+
+func TestH24SplitAfterBarrierRejectsCapture(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		host := c.getHost(0)
+		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
+		c.split(makeKey(1))
+		host.Capture(reads, func() { requireRejection(t, reads[0].Err, codeStaleEpoch) })
+	})
+}
+
+func TestH26DeposedLeaderAndItsMinorityServeNothing(t *testing.T) {
+	runCluster(t, clusterOptions{nodeCount: 5, voterCount: 5}, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		c.increment(key)
+		require.EqualValues(t, 1, c.read(1, key).count)
+		defer c.pause(0, firstRegionID)()
+		defer c.pause(1, firstRegionID)()
+		c.forceElection(2, firstRegionID)
+		_, err := c.tryIncrement(2, key, 0)
+		require.NoError(t, err)
+		require.True(t, c.getHost(0).GetReplica(firstRegionID).Status().IsLeader)
+		for index := range 2 {
+			_, err = c.tryRead(index, key, c.getTimestamp())
+			requireRejection(t, err, codeUnavailable)
+		}
+		_, err = c.getHost(0).ConfirmLeadership(t.Context(), firstRegionID)
+		requireRejection(t, err, codeUnavailable)
+	})
+}
+
+func TestH27SafeTimestampIsInheritedMergedAndReset(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		left, right := makeKey(0), makeKey(1)
+		isSafe := func(key keys.Key, readTS protocol.Timestamp) bool {
+			r := c.getHost(2).FindReplica(key)
+			return r.isSafeAt(readTS, r.Region())
+		}
+		c.read(2, left)
+		beforeSplit := protocol.Timestamp(c.clock.Load())
+		c.split(right)
+		time.Sleep(settleTime)
+		require.True(t, isSafe(right, beforeSplit))
+
+		c.read(2, left)
+		afterSplit := protocol.Timestamp(c.clock.Load())
+		require.True(t, isSafe(left, afterSplit))
+		_, err := c.tryMerge(0, left)
+		require.NoError(t, err)
+		time.Sleep(settleTime)
+		require.True(t, isSafe(left, beforeSplit))
+		require.False(t, isSafe(left, afterSplit))
+
+		c.restart(2)
+		require.False(t, isSafe(left, beforeSplit))
+	})
+}
+
+func TestH28SafeTimestampNeedsNoMessageUnlessIgnored(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		host, readTS := c.getHost(2), c.getTimestamp()
+		_, err := c.tryRead(2, makeKey(0), readTS)
+		require.NoError(t, err)
+		c.isolate(2)
+		_, err = c.tryRead(2, makeKey(0), readTS)
+		require.NoError(t, err)
+		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		host.PassBarrier(t.Context(), readTS, reads, BarrierOptions{IgnoreSafeTimestamp: true})
+		requireRejection(t, reads[0].Err, codeUnavailable)
+	})
+}
+
+func TestSlowRegionDoesNotHoldUpBatch(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		regions := c.splitEvenly(3)
+		defer c.pause(2, regions[1].ID())()
+		c.increment(makeKey(1))
+		host, start := c.getHost(2), time.Now()
+		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
+		require.Less(t, time.Since(start), barrierTimeout)
+		require.NoError(t, reads[0].Err)
+		requireRejection(t, reads[1].Err, codeUnavailable)
+		require.NoError(t, reads[2].Err)
+	})
+}

@@ -1,0 +1,237 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+)
+
+// failoverTime is the virtual time within which commits resume after the loss of a leader.
+const failoverTime = 1500 * time.Millisecond
+
+func (c *testCluster) countLeaders(indexes ...int) (count int) {
+	for _, index := range indexes {
+		for _, r := range c.getHost(index).index.listReplicas() {
+			if r.Status().IsLeader {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func TestH46IdleRegionsSendNothingEvenDuringReads(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.splitEvenly(100)
+		c.waitUntilIdle()
+		messageCount := c.sumMetric(selectMessages)
+		for index := range 3 {
+			host, start := c.getHost(index), time.Now()
+			reads := NewReads(host.FindReplicas(keys.FullSpan()))
+			host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
+			require.Equal(t, 2*networkDelay, time.Since(start), "one round trip")
+			host.Capture(reads, func() {
+				for _, read := range reads {
+					require.NoError(t, read.Err)
+				}
+			})
+		}
+		time.Sleep(time.Minute)
+		require.Equal(t, messageCount, c.sumMetric(selectMessages))
+	})
+}
+
+func TestH47IdleRegionsElectAfterLeaderFails(t *testing.T) {
+	for name, fail := range map[string]func(*testCluster){
+		"crash":     func(c *testCluster) { c.crash(0) },
+		"restart":   func(c *testCluster) { c.restart(0) },
+		"partition": func(c *testCluster) { c.isolate(0) },
+		"leader receives nothing": func(c *testCluster) {
+			c.network.Block("node1", "node0")
+			c.network.Block("node2", "node0")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runVoters(t, func(t *testing.T, c *testCluster) {
+				regions := c.splitEvenly(20)
+				c.waitUntilIdle()
+				fail(c)
+				time.Sleep(failoverTime)
+				for i := range regions {
+					index, _ := c.findLeader(makeKey(i))
+					_, err := c.tryIncrement(index, makeKey(i), 0)
+					require.NoError(t, err)
+				}
+			})
+		})
+	}
+}
+
+func TestH47StaleFollowerMakesCurrentOneCampaign(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.crash(1)
+		expected := c.increment(makeKey(0))
+		c.waitUntilIdle()
+		c.start(1)
+		c.waitUntil("node 1 has recovered", func() bool { return c.getHost(1).GetReplica(firstRegionID).Status().LeaderNodeID != 0 })
+		c.isolate(0)
+		time.Sleep(failoverTime)
+		require.Equal(t, 1, c.countLeaders(2))
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestH48ElectionsArePaced(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		const regionCount = 3 * tickBudget
+		c.splitEvenly(regionCount)
+		c.waitUntilIdle()
+		initialCount := c.sumMetric(selectElections)
+		c.crash(0)
+		for previousCount := initialCount; c.countLeaders(1, 2) < regionCount; {
+			time.Sleep(tickInterval)
+			count := c.sumMetric(selectElections)
+			require.LessOrEqual(t, count-previousCount, 2*tickBudget)
+			require.Less(t, count-initialCount, 2*regionCount)
+			previousCount = count
+		}
+	})
+}
+
+func TestFollowerThatIsCutOffDoesNotDeposeLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		_, before := c.waitForLeader(makeKey(0))
+		c.network.Partition([]string{"node0"}, []string{"node2"})
+		for range 100 {
+			c.increment(makeKey(0))
+			time.Sleep(tickInterval)
+		}
+		c.network.Heal()
+		require.EqualValues(t, 100, c.read(2, makeKey(0)).count)
+		_, after := c.waitForLeader(makeKey(0))
+		require.Equal(t, before.Term, after.Term)
+	})
+}
+
+func TestH44LeaderWithStalledDiskIsReplaced(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.waitUntilIdle()
+		c.stallDisk(0)
+		time.Sleep((diskProbeTicks+diskStallTicks)*tickInterval + failoverTime)
+		require.Equal(t, 1, c.countLeaders(1, 2))
+		expected := c.increment(makeKey(0))
+		openGate(&c.nodes[0].syncGate)
+		require.Equal(t, expected, c.read(0, makeKey(0)))
+	})
+}
+
+func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.isolate(2)
+		expected := c.increment(makeKey(0))
+		c.crash(0)
+		c.crash(1)
+		oldID, node := c.nodes[1].id, c.nodes[1]
+		node.disk, node.id = vfs.NewCrashableMem(), oldID+100
+		c.start(1)
+		c.network.Reset("node2")
+		c.network.Heal()
+		time.Sleep(2 * recoveryTimeoutTicks * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+
+		c.start(0)
+		c.waitUntil("the voter is replaced", func() bool {
+			_, err := c.getHost(0).MoveReplica(t.Context(), firstRegionID, oldID, node.id)
+			return err == nil
+		})
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestOpenRefusesEngineOfAnotherNode(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		config := c.nodes[3].config
+		config.NodeID++
+		_, err := Open(config)
+		require.ErrorContains(t, err, "engine belongs to node 103")
+	})
+}
+
+// loseAcknowledgedWrite commits an increment on nodes 0 and 1 only, and stops node 1 with a disk that lacks it.
+func (c *testCluster) loseAcknowledgedWrite() counter {
+	c.increment(makeKey(0))
+	c.waitUntilIdle()
+	oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
+	c.isolate(2)
+	expected := c.increment(makeKey(0))
+	c.crash(1)
+	c.nodes[1].disk = oldDisk
+	c.network.Reset("node2")
+	return expected
+}
+
+func TestOldDiskWaitsForUnreachableVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		c.crash(0)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep((recoveryTimeoutTicks - 10) * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.start(0)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestOldDiskNeverVotesBelowReportedCommit(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		// Node 0 reports its log, but replicates nothing before it fails.
+		resume := c.pause(0, firstRegionID)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep(time.Second)
+		c.isolate(0)
+		resume()
+		c.crash(0)
+		c.network.Reset("node0")
+		c.network.Heal()
+		time.Sleep(3 * recoveryTimeoutTicks * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.start(0)
+		require.Equal(t, expected, c.read(2, makeKey(0)))
+	})
+}
+
+func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		c.network.Heal()
+		c.start(1)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestRestartDoesNotWaitForVoterThatWasAlreadyDown(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.crash(2)
+		time.Sleep(failoverTime)
+		c.restart(1)
+		start := time.Now()
+		c.increment(makeKey(0))
+		require.Less(t, time.Since(start), failoverTime)
+	})
+}
+
+func TestRestartStopsWaitingForLostVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.increment(makeKey(0))
+		c.crash(0)
+		c.restart(1)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}

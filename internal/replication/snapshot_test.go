@@ -1,0 +1,240 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// largeKeyCount keys with largePaddingSize make a snapshot of several chunks.
+const (
+	largeKeyCount    = 12
+	largePaddingSize = snapshotChunkSize / 4
+)
+
+func (c *testCluster) writeLargeRegion() {
+	for i := range largeKeyCount {
+		c.incrementWithPadding(makeKey(i), largePaddingSize)
+	}
+}
+
+func (c *testCluster) requireLargeRegion(index int, expectedCount uint64) {
+	c.t.Helper()
+	for i := range largeKeyCount {
+		require.Equal(c.t, expectedCount, c.read(index, makeKey(i)).count)
+		padding, closer, err := c.nodes[index].config.Engine.Get(append([]byte{paddingPrefix}, makeKey(i)...))
+		require.NoError(c.t, err)
+		require.Len(c.t, padding, largePaddingSize)
+		require.NoError(c.t, closer.Close())
+	}
+	names, err := c.nodes[index].disk.List(c.getHost(index).receiver.directory)
+	require.NoError(c.t, err)
+	require.Empty(c.t, names)
+}
+
+// captureChunk returns a snapshot of one chunk, from a replica on node 0 for the one on node index.
+func (c *testCluster) captureChunk(regionID protocol.RegionID, index int) *protocol.SnapshotChunk {
+	r := c.getHost(0).GetReplica(regionID)
+	r.mutex.Lock()
+	receiver := r.findMemberOnPeer(r.host.peers.getPeer(c.nodes[index].id))
+	r.mutex.Unlock()
+	header, view := r.captureSnapshot(receiver)
+	chunk := &protocol.SnapshotChunk{Header: header, IsLast: true}
+	for spanIndex, span := range (counterStore{}).EngineSpans(header.State.Region.Span()) {
+		require.NoError(c.t, scanSpan(view, span, func(key, value []byte) error {
+			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
+			return nil
+		}))
+	}
+	require.NoError(c.t, view.Close())
+	return chunk
+}
+
+func (c *testCluster) deliverChunk(index int, chunk *protocol.SnapshotChunk) error {
+	_, err := c.getHost(index).receiver.handleChunk(c.t.Context(), chunk)
+	return err
+}
+
+func TestSnapshotOverSplitsRestoresAllChildren(t *testing.T) {
+	runWithShortLog(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(2))
+		c.crash(2)
+		c.splitEvenly(3)
+		expected := []counter{c.overflowLog(makeKey(0)), c.increment(makeKey(1)), c.increment(makeKey(2))}
+		// The children have only one replica left, so a replica that does not lead must send their snapshots.
+		time.Sleep(time.Second)
+		c.start(2)
+		c.waitUntil("the parent is replaced", func() bool { return c.sumMetric(selectSnapshots) > 0 })
+		c.crash(0)
+		for i := range expected {
+			require.Equal(t, expected[i], c.read(2, makeKey(i)))
+		}
+	})
+}
+
+func TestH33SnapshotOfChildIsRejectedUntilParentSplits(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		resume := c.pause(2, firstRegionID)
+		child := c.split(makeKey(1))[1]
+		expected := c.increment(makeKey(1))
+		chunk := c.captureChunk(child.ID(), 2)
+		require.ErrorContains(t, c.deliverChunk(2, chunk), "overlaps")
+		resume()
+		require.Equal(t, expected, c.read(2, makeKey(1)))
+		c.move(makeKey(1), 2, 3)
+		time.Sleep(settleTime)
+		require.NoError(t, c.getHost(2).logWriter.sync(t.Context()))
+		c.restart(2)
+		require.ErrorContains(t, c.deliverChunk(2, chunk), "was removed")
+	})
+}
+
+func TestH33LateSplitDoesNotReviveRemovedChild(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(1))
+		c.isolate(2)
+		child := c.split(makeKey(1))[1]
+		// The state after a delayed snapshot of the parent has arrived on a node that removed the child.
+		host := c.getHost(2)
+		host.index.update(func() { host.index.tombstones[child.ID()] = child.FindReplica(c.nodes[2].id).ID() + 1 })
+		c.network.Heal()
+		c.read(2, makeKey(0))
+		require.Nil(t, host.FindReplica(makeKey(1)))
+		c.requireNoData(2, makeKey(1))
+	})
+}
+
+func TestMalformedSnapshotChangesNothing(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.splitEvenly(2)
+		time.Sleep(settleTime)
+		c.isolate(2)
+		expected := c.increment(makeKey(0))
+		valid := c.captureChunk(firstRegionID, 2)
+		for _, corrupt := range []func(*protocol.SnapshotChunk){
+			func(chunk *protocol.SnapshotChunk) { chunk.Records = chunk.Records[:len(chunk.Records)-3] },
+			func(chunk *protocol.SnapshotChunk) {
+				chunk.Records = appendSnapshotRecord(nil, 0, append([]byte{counterPrefix}, makeKey(1)...), nil)
+			},
+			func(chunk *protocol.SnapshotChunk) { chunk.Header.ToReplicaId++ },
+			func(chunk *protocol.SnapshotChunk) { chunk.Header.State = nil },
+			func(chunk *protocol.SnapshotChunk) { chunk.Header = nil },
+		} {
+			chunk := valid.CloneVT()
+			corrupt(chunk)
+			require.Error(t, c.deliverChunk(2, chunk))
+		}
+		c.network.Heal()
+		require.Equal(t, expected, c.read(2, makeKey(0)))
+		require.Zero(t, c.sumMetric(selectSnapshots))
+	})
+}
+
+func TestH43AcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {
+	runWithShortLog(t, func(t *testing.T, c *testCluster) {
+		c.splitEvenly(2)
+		c.move(makeKey(1), 2, 3)
+		for range 3 {
+			expected := []counter{c.overflowLog(makeKey(0)), c.overflowLog(makeKey(1))}
+			for i := range c.nodes {
+				c.crash(i)
+			}
+			for i := range c.nodes {
+				c.start(i)
+			}
+			require.Equal(t, expected, []counter{c.read(2, makeKey(0)), c.read(3, makeKey(1))})
+		}
+	})
+}
+
+func TestH43InstallationSurvivesCrashAtEveryStep(t *testing.T) {
+	runWithShortLog(t, func(t *testing.T, c *testCluster) {
+		c.writeLargeRegion()
+		c.crash(2)
+		c.writeLargeRegion()
+		c.start(2)
+		node, disk := c.nodes[2], c.nodes[2].disk
+		var crashedDisks workQueue[*vfs.MemFS]
+		node.beforeSync.Store(new(func() { crashedDisks.push(disk.CrashClone(vfs.CrashCloneCfg{})) }))
+		c.waitUntil("the snapshot is installed", func() bool { return c.sumMetric(selectSnapshots) > 0 })
+		node.beforeSync.Store(nil)
+		hasResumed := false
+		for _, crashedDisk := range crashedDisks.takeAll() {
+			c.crash(2)
+			node.disk = crashedDisk
+			hasResumed = hasResumed || hasPendingIngestion(t, crashedDisk)
+			c.start(2)
+			c.requireLargeRegion(2, 2)
+		}
+		require.True(t, hasResumed)
+	})
+}
+
+func hasPendingIngestion(t *testing.T, disk *vfs.MemFS) bool {
+	db, err := pebble.Open("engine", &pebble.Options{FS: disk, ReadOnly: true, Logger: libraryLogger{discardLogger()}})
+	require.NoError(t, err)
+	pending := &protocol.PendingIngestion{}
+	require.NoError(t, getRecord(&Engine{DB: db}, []byte{hostPrefix, ingestionTag}, pending))
+	require.NoError(t, db.Close())
+	return len(pending.FileNames) > 0
+}
+
+func TestH50LogIsRetainedDuringRateLimitedSnapshot(t *testing.T) {
+	options := clusterOptions{4, 3, func(config *Config) { config.SnapshotRate = snapshotChunkSize }}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		c.writeLargeRegion()
+		start, moved := time.Now(), make(chan struct{})
+		go func() {
+			c.move(makeKey(0), 2, 3)
+			close(moved)
+		}()
+		var expected counter
+		for isMoving := true; isMoving; {
+			expected = c.incrementWithPadding(makeKey(largeKeyCount), 1000)
+			select {
+			case <-moved:
+				isMoving = false
+			default:
+			}
+		}
+		require.GreaterOrEqual(t, time.Since(start), 2*time.Second, "3 MiB at 1 MiB/s, with a burst of 1 MiB")
+		require.Equal(t, 1, c.sumMetric(selectSnapshots))
+		require.Equal(t, expected, c.read(3, makeKey(largeKeyCount)))
+		c.requireLargeRegion(3, 1)
+	})
+}
+
+func TestH50InterruptedSnapshotIsSentAgain(t *testing.T) {
+	options := clusterOptions{3, 3, func(config *Config) { config.SnapshotRate, config.MaxLogSize = snapshotChunkSize, 256 }}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		c.crash(2)
+		c.writeLargeRegion()
+		c.start(2)
+		time.Sleep(1500 * time.Millisecond)
+		require.Zero(t, c.sumMetric(selectSnapshots))
+		c.network.Reset("node2")
+		c.crash(0)
+		time.Sleep(3 * snapshotSessionTicks * tickInterval)
+		c.requireLargeRegion(2, 1)
+	})
+}
+
+func TestLogIsTruncatedOnceAllReplicasHaveIt(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.writeLargeRegion()
+		c.waitUntilIdle()
+		for index := range 3 {
+			require.NoError(t, scanSpan(c.nodes[index].config.Engine.DB, keys.PrefixSpan(makeRecordKey(firstRegionID, logEntrySuffix)),
+				func(key, _ []byte) error {
+					t.Errorf("node %d still has log entry %x", index, key)
+					return nil
+				}))
+		}
+	})
+}
