@@ -46,13 +46,16 @@ type completeAggregation struct {
 	memory   reservation
 	// filter is nil until partitioning starts, and then immutable.
 	filter     atomic.Pointer[residentFilter]
-	partitions *partitionSet
+	partitions *PartitionSet
 	routers    []*rowRouter
 }
 
 func (x *execution) runAggregate(node *plan.Node, out consumer) error {
 	if node.Aggregate.PartitionKeyCount > 0 && node.Inputs[0].Kind == plan.KindGather {
 		return x.runFinalAggregate(node, out)
+	}
+	if node.Inputs[0].Kind == plan.KindExchange {
+		return x.aggregatePartitions(node, x.exchanged, out)
 	}
 	isSerializable := node.IsSerializable()
 	a := &completeAggregation{

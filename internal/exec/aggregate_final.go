@@ -9,85 +9,92 @@ import (
 // maxSerialByteCount is the size of partial results up to which one table merges them.
 const maxSerialByteCount = 256 << 10
 
-// finalAggregation collects the partial results of a Gather. The stores have already
+// partialResults collects the chunks of a partial aggregate. The workers have already
 // partitioned large results, whose chunks it retains without decoding them.
-type finalAggregation struct {
+type partialResults struct {
 	execution *execution
-	node      *plan.Node
+	// node is the partial aggregate.
+	node *plan.Node
 	// pending holds the encoded batches that are not partitioned, with pendingSize bytes.
 	pending     [][]byte
 	pendingSize int
-	partitions  *partitionSet
+	partitions  *PartitionSet
 }
 
-func (x *execution) runFinalAggregate(node *plan.Node, out consumer) error {
-	a := finalAggregation{execution: x, node: node, partitions: x.newPartitionSet()}
-	defer a.partitions.release()
-	if err := a.gather(); err != nil {
-		return err
+func (x *execution) newPartialResults(node *plan.Node) *partialResults {
+	return &partialResults{execution: x, node: node, partitions: x.newPartitionSet()}
+}
+
+func (r *partialResults) addChunks(chunks []byte) error { return visitChunks(chunks, r.addChunk) }
+
+func (r *partialResults) addChunk(c chunk) error {
+	if c.partition != notPartitioned {
+		return r.partitions.add(c)
 	}
-	if a.partitions.batches != nil {
-		if err := a.partitionPending(); err != nil {
+	r.pending = append(r.pending, c.batches)
+	if r.pendingSize += len(c.batches); r.pendingSize <= maxSerialByteCount {
+		return nil
+	}
+	return r.partitionPending()
+}
+
+// readPending removes the pending rows and passes them to next.
+func (r *partialResults) readPending(next sink) error {
+	read := r.execution.newChunkReader(r.node, next)
+	for _, batches := range r.pending {
+		if err := read(batches); err != nil {
 			return err
 		}
-		return x.aggregatePartitions(node, a.partitions, out)
+	}
+	r.pending, r.pendingSize = nil, 0
+	return nil
+}
+
+func (r *partialResults) partitionPending() error {
+	writer := r.partitions.newWriter(r.node.Types)
+	err := r.readPending(func(batch *vector.Batch) error { return writer.addByKey(batch, r.node.Aggregate.PartitionKeyCount) })
+	return getFirstError(err, writer.close())
+}
+
+// runFinalAggregate runs an aggregate whose input is a Gather of partitioned partial results.
+func (x *execution) runFinalAggregate(node *plan.Node, out consumer) error {
+	gather := node.Inputs[0]
+	spans, err := x.evaluateRanges(gather.FindScan())
+	if err != nil {
+		return err
+	}
+	results := x.newPartialResults(gather.Inputs[0])
+	defer results.partitions.release()
+	reduction := &reduction{results: results, aggregate: node, out: out}
+	stopTimer := x.statistics.observeGather(gather)
+	err = x.gatherChunks(gather, spans, reduction, results.addChunks)
+	stopTimer()
+	if err != nil || reduction.isStarted() {
+		return err
+	}
+	if results.partitions.Size() > 0 {
+		if err := results.partitionPending(); err != nil {
+			return err
+		}
+		return x.aggregatePartitions(node, results.partitions, out)
 	}
 	table, memory := aggregate.NewTable(node.Aggregate, x.environment), x.budget.newReservation("aggregate")
 	defer memory.release()
-	if err := a.readPending(func(batch *vector.Batch) error { return addWithinBudget(table, &memory, batch) }); err != nil {
+	if err := results.readPending(func(batch *vector.Batch) error { return addWithinBudget(table, &memory, batch) }); err != nil {
 		return err
 	}
 	return table.Emit(out.newSink())
 }
 
-func (a *finalAggregation) gather() error {
-	x, input := a.execution, a.node.Inputs[0]
-	spans, err := x.evaluateRanges(input.FindScan())
-	if err != nil {
-		return err
-	}
-	defer x.statistics.observeGather(input)()
-	return x.gatherChunks(input, spans, func(chunks []byte) error { return visitChunks(chunks, a.addChunk) })
-}
-
-func (a *finalAggregation) addChunk(c chunk) error {
-	if c.partition != notPartitioned {
-		return a.partitions.add(c)
-	}
-	a.pending = append(a.pending, c.batches)
-	if a.pendingSize += len(c.batches); a.pendingSize <= maxSerialByteCount {
-		return nil
-	}
-	return a.partitionPending()
-}
-
-// readPending removes the pending rows and passes them to next.
-func (a *finalAggregation) readPending(next sink) error {
-	read := a.execution.newChunkReader(a.node.Inputs[0], next)
-	for _, batches := range a.pending {
-		if err := read(batches); err != nil {
-			return err
-		}
-	}
-	a.pending, a.pendingSize = nil, 0
-	return nil
-}
-
-func (a *finalAggregation) partitionPending() error {
-	writer := a.partitions.newWriter(a.node.Inputs[0].Types)
-	err := a.readPending(func(batch *vector.Batch) error { return writer.addByKey(batch, a.node.Aggregate.PartitionKeyCount) })
-	return getFirstError(err, writer.close())
-}
-
 // aggregatePartitions runs the aggregate node on each partition of its input, in parallel.
-func (x *execution) aggregatePartitions(node *plan.Node, partitions *partitionSet, out consumer) error {
+func (x *execution) aggregatePartitions(node *plan.Node, partitions *PartitionSet, out consumer) error {
 	var workers []*partitionAggregator
 	defer func() {
 		for _, worker := range workers {
 			worker.memory.release()
 		}
 	}()
-	return x.runTasks(partitionCount, out, func(next sink) func(int) error {
+	return x.runPerPartition(partitions, out, func(next sink) func(int) error {
 		worker := &partitionAggregator{
 			table: aggregate.NewTable(node.Aggregate, x.environment), memory: x.budget.newReservation("partition of an aggregate"),
 			coalesced: vector.NewBatch(node.Inputs[0].Types),
@@ -95,7 +102,7 @@ func (x *execution) aggregatePartitions(node *plan.Node, partitions *partitionSe
 		workers = append(workers, worker)
 		read := x.newChunkReader(node.Inputs[0], worker.add)
 		return func(partition int) error {
-			if err := partitions.drain(partition, read); err != nil {
+			if err := partitions.visit(partition, func(c chunk) error { return read(c.batches) }); err != nil {
 				return err
 			}
 			return worker.finishPartition(next)

@@ -22,6 +22,8 @@ type consumer struct {
 	// isConcurrent lets several sinks run at once, which gives up the row order.
 	// Otherwise they run one at a time.
 	isConcurrent bool
+	// pushdown is nil, or describes operators in front of which stores may deliver their output.
+	pushdown *pushdown
 }
 
 func newSerialConsumer(receive sink) consumer {
@@ -33,10 +35,12 @@ type stage func(next sink) sink
 
 // prepend returns the consumer that applies the stage of node before c.
 func (c consumer) prepend(node *plan.Node, newInstance stage) consumer {
-	return consumer{
-		newSink:      func() sink { return newInstance(c.newSink()) },
-		isConcurrent: c.isConcurrent && node.IsSerializable(),
+	isSerializable := node.IsSerializable()
+	extended := consumer{newSink: func() sink { return newInstance(c.newSink()) }, isConcurrent: c.isConcurrent && isSerializable}
+	if isSerializable && node.Kind != plan.KindJoin {
+		extended.pushdown = c.pushdown.extend(node, c)
 	}
+	return extended
 }
 
 // execution is the scope in which a subtree runs. An operator that sets parameters
@@ -51,6 +55,8 @@ type execution struct {
 	workTables    map[int]*vector.Batch
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
+	// exchanged holds the rows of the Exchange node of a reduction.
+	exchanged *PartitionSet
 }
 
 // run passes the whole output of node to out.

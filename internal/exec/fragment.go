@@ -44,10 +44,8 @@ type Fragment struct {
 	outputs []*fragmentOutput
 }
 
-// PrepareFragment decodes GatherRequest.Fragment and builds its hash tables.
-// A memoryLimit of 0 means DefaultMemoryLimit.
-func PrepareFragment(ctx context.Context, encoded []byte, memoryLimit int64) (_ *Fragment, err error) {
-	defer recoverAsError(&err)
+// decodeFragment returns a fragment whose operators are not prepared.
+func decodeFragment(ctx context.Context, encoded []byte, memoryLimit int64) (*Fragment, error) {
 	var message fragmentMessage
 	if err := message.decode(encoded); err != nil {
 		return nil, err
@@ -60,11 +58,21 @@ func PrepareFragment(ctx context.Context, encoded []byte, memoryLimit int64) (_ 
 		execution: &execution{ctx: ctx, environment: message.Environment, budget: newBudget(memoryLimit), broadcasts: message.Broadcasts},
 		nodes:     []*plan.Node{root},
 	}
-	for node := root; node.Scan == nil; node = node.Inputs[0] {
+	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
 		f.nodes = append(f.nodes, node.Inputs[0])
 	}
 	if message.CountsRows {
 		f.rowCounts = make([]atomic.Int64, len(f.nodes))
+	}
+	return f, nil
+}
+
+// PrepareFragment decodes GatherRequest.Fragment and builds its hash tables.
+// A memoryLimit of 0 means DefaultMemoryLimit.
+func PrepareFragment(ctx context.Context, encoded []byte, memoryLimit int64) (f *Fragment, err error) {
+	defer recoverAsError(&err)
+	if f, err = decodeFragment(ctx, encoded, memoryLimit); err != nil {
+		return nil, err
 	}
 	f.stages = make([]stage, len(f.nodes))
 	for i := range f.nodes {
@@ -262,14 +270,24 @@ func (w *Worker) Finish() (err error) {
 // Finish returns the page for TableReader.Gather to deliver.
 func (f *Fragment) Finish() (page []byte, err error) {
 	defer recoverAsError(&err)
-	if f.aggregation != nil {
-		err = f.aggregation.emit(f.newOutput().add)
-	} else if f.topN != nil {
-		err = f.topN.emit(f.newOutput().add)
-	}
-	if err != nil {
+	if err := f.emitRoot(); err != nil {
 		return nil, err
 	}
+	return f.joinPage(), nil
+}
+
+// emitRoot outputs the rows of a root that collects its input.
+func (f *Fragment) emitRoot() error {
+	switch {
+	case f.aggregation != nil:
+		return f.aggregation.emit(f.newOutput().add)
+	case f.topN != nil:
+		return f.topN.emit(f.newOutput().add)
+	}
+	return nil
+}
+
+func (f *Fragment) joinPage() []byte {
 	rowCounts := make([]int64, len(f.rowCounts))
 	for i := range rowCounts {
 		rowCounts[i] = f.rowCounts[i].Load()
@@ -278,5 +296,5 @@ func (f *Fragment) Finish() (page []byte, err error) {
 	for _, output := range f.outputs {
 		parts = append(parts, output.chunks...)
 	}
-	return bytes.Join(parts, nil), nil
+	return bytes.Join(parts, nil)
 }

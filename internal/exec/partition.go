@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -10,54 +12,88 @@ import (
 )
 
 const (
-	partitionBitCount = 7
-	partitionCount    = 1 << partitionBitCount
+	// PartitionCount is the number of hash partitions of a large aggregate.
+	PartitionCount    = 1 << partitionBitCount
+	partitionBitCount = 8
 	// maxBufferedRowCount and maxBufferedSize bound the rows that a writer sorts by
 	// partition at once. They keep the buffer in the cache and the chunks long.
 	maxBufferedRowCount = 1 << 15
 	maxBufferedSize     = 4 << 20
 )
 
-// partitionSet holds rows by partition, in the compact wire format. It must be released.
-type partitionSet struct {
+// PartitionSet holds encoded rows by hash partition. Once it is filled, its exported
+// methods are safe for concurrent use.
+type PartitionSet struct {
 	mutex sync.Mutex
-	// batches and memory are guarded by mutex. batches is nil while the set is empty.
-	batches *[partitionCount][][]byte
-	memory  reservation
+	// chunks and memory are guarded by mutex. chunks is nil while the set is empty.
+	chunks *[PartitionCount][][]byte
+	memory reservation
 }
 
-func (x *execution) newPartitionSet() *partitionSet {
-	return &partitionSet{memory: x.budget.newReservation("partitioned input of an aggregate")}
+// newPartitionSet returns a set that must be released.
+func (x *execution) newPartitionSet() *PartitionSet {
+	return &PartitionSet{memory: x.budget.newReservation("partitioned input of an aggregate")}
 }
 
-func (s *partitionSet) release() { s.memory.release() }
+func (s *PartitionSet) release() { s.memory.release() }
+
+// Size returns the bytes of all partitions.
+func (s *PartitionSet) Size() int64 { return s.memory.size }
 
 // add retains a partitioned chunk.
-func (s *partitionSet) add(c chunk) error {
+func (s *PartitionSet) add(c chunk) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.batches == nil {
-		s.batches = new([partitionCount][][]byte)
+	if s.chunks == nil {
+		s.chunks = new([PartitionCount][][]byte)
 	}
-	s.batches[c.partition] = append(s.batches[c.partition], c.batches)
-	return s.memory.grow(int64(len(c.batches)))
+	s.chunks[c.partition] = append(s.chunks[c.partition], c.encoded)
+	return s.memory.grow(int64(len(c.encoded)))
 }
 
-func (s *partitionSet) newWriter(columnTypes []types.Type) *partitionWriter {
+func (s *PartitionSet) newWriter(columnTypes []types.Type) *partitionWriter {
 	return newPartitionWriter(columnTypes, func(chunks []byte, _ int) error { return visitChunks(chunks, s.add) })
 }
 
-// drain passes the encoded batches of one partition to read, after every writer has been closed.
-func (s *partitionSet) drain(partition int, read func([]byte) error) error {
-	if s.batches == nil {
+// listPartitions returns the partitions that have rows.
+func (s *PartitionSet) listPartitions() (partitions []int) {
+	for partition := 0; s.chunks != nil && partition < PartitionCount; partition++ {
+		if len(s.chunks[partition]) > 0 {
+			partitions = append(partitions, partition)
+		}
+	}
+	return partitions
+}
+
+// visit passes the chunks of one partition to read, in the order of their addition.
+func (s *PartitionSet) visit(partition int, read func(chunk) error) error {
+	if s.chunks == nil {
 		return nil
 	}
-	for _, batches := range s.batches[partition] {
-		if err := read(batches); err != nil {
+	for _, chunks := range s.chunks[partition] {
+		if err := visitChunks(chunks, read); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// Read returns the chunks of the partitions [start, end), as an input of Reduce.
+func (s *PartitionSet) Read(start, end int) ([]byte, error) {
+	if start < 0 || end > PartitionCount {
+		return nil, fmt.Errorf("partitions [%d, %d) are not within [0, %d)", start, end, PartitionCount)
+	}
+	var parts [][]byte
+	for partition := start; partition < end; partition++ {
+		err := s.visit(partition, func(c chunk) error {
+			parts = append(parts, c.encoded)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return bytes.Join(parts, nil), nil
 }
 
 // partitionWriter encodes the rows of one goroutine as partitioned chunks. It retains
@@ -118,9 +154,9 @@ func (w *partitionWriter) flush() error {
 	if rowCount == 0 {
 		return nil
 	}
-	var offsets [partitionCount + 1]uint32
+	var offsets [PartitionCount + 1]uint32
 	w.sortedRows, w.encoded = sortByBucket(w.sortedRows, offsets[:], w.partitions), w.encoded[:0]
-	for partition := range uint8(partitionCount) {
+	for partition := range PartitionCount {
 		if rows := w.sortedRows[offsets[partition]:offsets[partition+1]]; len(rows) > 0 {
 			w.gathered.Gather(&w.buffered, rows)
 			w.encoded = appendChunk(w.encoded, partition, &w.gathered)

@@ -16,18 +16,18 @@ type workerPool[T any] struct {
 	group *errgroup.Group
 	tasks chan T
 	// newWorker returns the function that runs the tasks of one goroutine.
-	newWorker   func() func(T) error
-	workerCount int
+	newWorker                   func() func(T) error
+	workerCount, maxWorkerCount int
 }
 
 func newWorkerPool[T any](ctx context.Context, queueLength int, newWorker func() func(T) error) *workerPool[T] {
 	group, ctx := errgroup.WithContext(ctx)
-	return &workerPool[T]{ctx: ctx, group: group, tasks: make(chan T, queueLength), newWorker: newWorker}
+	return &workerPool[T]{ctx: ctx, group: group, tasks: make(chan T, queueLength), newWorker: newWorker, maxWorkerCount: runtime.GOMAXPROCS(0)}
 }
 
 // submit blocks while the queue is full, and fails once a task has failed.
 func (p *workerPool[T]) submit(task T) error {
-	if p.workerCount < runtime.GOMAXPROCS(0) && (p.workerCount == 0 || len(p.tasks) > 0) {
+	if p.workerCount < p.maxWorkerCount && (p.workerCount == 0 || len(p.tasks) > 0) {
 		p.workerCount++
 		runTask := p.newWorker()
 		p.group.Go(func() error { return p.runWorker(runTask) })
@@ -59,18 +59,23 @@ func (p *workerPool[T]) wait() error {
 	return p.group.Wait()
 }
 
-// runTasks runs taskCount tasks in parallel and passes their output to out, in no
-// particular order. newWorker returns the function that runs one goroutine's tasks.
-func (x *execution) runTasks(taskCount int, out consumer, newWorker func(next sink) func(index int) error) error {
+// minPartitionsPerWorker lets a worker amortize the allocation of its hash table.
+const minPartitionsPerWorker = 4
+
+// runPerPartition runs one task for each partition with rows, in parallel, and passes
+// their output to out. newWorker returns the function that runs one goroutine's tasks.
+func (x *execution) runPerPartition(set *PartitionSet, out consumer, newWorker func(next sink) func(partition int) error) error {
 	if !out.isConcurrent {
 		return x.serializeOutput(out.newSink(), func(scope *execution, out consumer) error {
-			return scope.runTasks(taskCount, out, newWorker)
+			return scope.runPerPartition(set, out, newWorker)
 		})
 	}
-	pool := newWorkerPool(x.ctx, taskCount, func() func(int) error { return newWorker(out.newSink()) })
+	partitions := set.listPartitions()
+	pool := newWorkerPool(x.ctx, len(partitions), func() func(int) error { return newWorker(out.newSink()) })
+	pool.maxWorkerCount = min(pool.maxWorkerCount, len(partitions)/minPartitionsPerWorker+1)
 	var err error
-	for index := 0; index < taskCount && err == nil; index++ {
-		err = pool.submit(index)
+	for i := 0; i < len(partitions) && err == nil; i++ {
+		err = pool.submit(partitions[i])
 	}
 	return getFirstError(pool.wait(), err)
 }

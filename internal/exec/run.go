@@ -35,6 +35,8 @@ type GatherRequest struct {
 	IsOrdered, IsReverse bool
 	// RowLimit, if positive, is the number of rows after which the query stops reading.
 	RowLimit int64
+	// Reduction is not nil if stores may retain their results and finish the aggregate.
+	Reduction Reduction
 	// Annotate adds a line to the node in EXPLAIN ANALYZE, and is nil otherwise.
 	Annotate func(line string)
 }

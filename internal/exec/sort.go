@@ -67,15 +67,19 @@ func (x *execution) runSort(node *plan.Node, out consumer) error {
 		return err
 	}
 	defer t.buffer.release()
-	if err := t.load(); err != nil {
+	input := t.asConsumer()
+	if input.isConcurrent && t.selected.end != noLimit {
+		// The top-N of the stores' top-N rows is the result.
+		input.pushdown = &pushdown{root: node, last: node, out: input}
+	}
+	if err := x.run(node.Inputs[0], input); err != nil {
 		return err
 	}
 	return t.emit(out.newSink())
 }
 
-// load runs the input.
-func (t *topN) load() error {
-	return t.execution.run(t.layout.Inputs[0], consumer{newSink: t.newSink, isConcurrent: t.layout.IsSerializable()})
+func (t *topN) asConsumer() consumer {
+	return consumer{newSink: t.newSink, isConcurrent: t.layout.IsSerializable()}
 }
 
 func (t *topN) newSink() sink {

@@ -91,7 +91,7 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 	canRunInParallel := out.isConcurrent && !scan.IsOrdered && !scan.IsReverse
 	var pool *workerPool[[]byte]
 	byteCount := 0
-	err := x.gatherChunks(node, spans, func(chunks []byte) error {
+	err := x.gatherChunks(node, spans, nil, func(chunks []byte) error {
 		if byteCount += len(chunks); pool == nil && byteCount >= minParallelByteCount && canRunInParallel {
 			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
 			readChunk = pool.submit
@@ -105,7 +105,7 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 }
 
 // gatherChunks runs the fragment of node over spans, and passes the chunks of each page to receive.
-func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive func(chunks []byte) error) error {
+func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, reduction Reduction, receive func(chunks []byte) error) error {
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil
 	}
@@ -115,15 +115,8 @@ func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive fun
 	if err != nil {
 		return err
 	}
-	request.Spans = spans
-	return x.tables.Gather(x.ctx, request, func(page []byte) (err error) {
-		defer recoverAsError(&err)
-		chunks, err := x.readPage(node.Inputs[0], page)
-		if err != nil {
-			return err
-		}
-		return receive(chunks)
-	})
+	request.Spans, request.Reduction = spans, reduction
+	return x.tables.Gather(x.ctx, request, func(page []byte) error { return x.readPage(node.Inputs[0], page, receive) })
 }
 
 // newChunkReader returns a function that passes encoded batches of node's types to next.
@@ -155,7 +148,7 @@ func (x *execution) newGatherRequest(node *plan.Node, memory *reservation) (*Gat
 	if x.statistics != nil {
 		request.Annotate = func(line string) { x.statistics.addNote(node, line) }
 	}
-	message := fragmentMessage{Version: wireVersion, Environment: x.environment, CountsRows: x.statistics != nil}
+	message := x.newFragmentMessage()
 	for _, input := range node.Inputs[1:] {
 		var encoded []byte
 		err := x.run(input, newSerialConsumer(func(batch *vector.Batch) error {

@@ -18,7 +18,7 @@ func (x *execution) runWindow(node *plan.Node, out consumer) error {
 	}
 	sorter := x.newSorter(input, append(keys, node.Window.OrderBy...))
 	defer sorter.buffer.release()
-	if err := sorter.load(); err != nil {
+	if err := x.run(input, sorter.asConsumer()); err != nil {
 		return err
 	}
 	order, err := sorter.sortRows()

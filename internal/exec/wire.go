@@ -26,6 +26,10 @@ type fragmentMessage struct {
 	CountsRows bool `cbor:"5,keyasint,omitempty"`
 }
 
+func (x *execution) newFragmentMessage() fragmentMessage {
+	return fragmentMessage{Version: wireVersion, Environment: x.environment, CountsRows: x.statistics != nil}
+}
+
 func (m *fragmentMessage) encode() ([]byte, error) { return cbor.Marshal(m) }
 
 func (m *fragmentMessage) decode(data []byte) error {
@@ -38,23 +42,28 @@ func (m *fragmentMessage) decode(data []byte) error {
 	return nil
 }
 
-// A page is the result of a fragment. All integers are 64-bit little endian:
+// A page is the result of a fragment. Integers are little endian, with 16 bits for a
+// partition and otherwise 64:
 //
 //	page  = versionByte nodeCount rowCount* chunk*
-//	chunk = byteLength partitionByte encodedBatch*
+//	chunk = byteLength partition encodedBatch*
 //
 // The row counts belong to the fragment's nodes from its root along first inputs.
 // Chunks let the gateway distribute a page over goroutines without decoding it.
-const wireIntSize = 8
+const (
+	wireIntSize       = 8
+	wirePartitionSize = 2
+)
 
 // chunk is encoded batches whose rows all belong to one partition, or are not partitioned.
 type chunk struct {
-	partition uint8
-	batches   []byte
+	partition int
+	// encoded is the whole chunk, of which batches is the end.
+	encoded, batches []byte
 }
 
 // notPartitioned is the partition of a chunk with arbitrary rows.
-const notPartitioned = partitionCount
+const notPartitioned = PartitionCount
 
 func appendPageHeader(page []byte, rowCounts []int64) []byte {
 	page = binary.LittleEndian.AppendUint64(append(page, wireVersion), uint64(len(rowCounts)))
@@ -64,9 +73,9 @@ func appendPageHeader(page []byte, rowCounts []int64) []byte {
 	return page
 }
 
-func appendChunk(page []byte, partition uint8, batch *vector.Batch) []byte {
+func appendChunk(page []byte, partition int, batch *vector.Batch) []byte {
 	start := len(page) + wireIntSize
-	page = batch.AppendEncoded(append(binary.LittleEndian.AppendUint64(page, 0), partition))
+	page = batch.AppendEncoded(binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint64(page, 0), uint16(partition)))
 	binary.LittleEndian.PutUint64(page[start-wireIntSize:], uint64(len(page)-start))
 	return page
 }
@@ -82,19 +91,23 @@ func cutField(data []byte, elementSize int) (field, rest []byte, err error) {
 	return nil, nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page is truncated, %d bytes remain", len(data))
 }
 
-// readPage records the row counts of a page of fragment, and returns its chunks.
-func (x *execution) readPage(fragment *plan.Node, page []byte) (chunks []byte, err error) {
+// readPage records the row counts of a page of fragment, and passes its chunks to receive.
+func (x *execution) readPage(fragment *plan.Node, page []byte, receive func(chunks []byte) error) (err error) {
+	defer recoverAsError(&err)
 	if len(page) == 0 || page[0] != wireVersion {
-		return nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
+		return sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
 	}
 	rowCounts, chunks, err := cutField(page[1:], wireIntSize)
+	if err != nil {
+		return err
+	}
 	for node := fragment; len(rowCounts) > 0 && x.statistics != nil; node = node.Inputs[0] {
 		x.statistics.getNode(node).rowCount.Add(int64(binary.LittleEndian.Uint64(rowCounts)))
-		if rowCounts = rowCounts[wireIntSize:]; node.Scan != nil {
+		if rowCounts = rowCounts[wireIntSize:]; len(node.Inputs) == 0 {
 			break
 		}
 	}
-	return chunks, err
+	return receive(chunks)
 }
 
 // visitChunks passes each chunk in data to visit.
@@ -104,10 +117,11 @@ func visitChunks(data []byte, visit func(chunk) error) error {
 		if err != nil {
 			return err
 		}
-		if len(field) == 0 || field[0] > notPartitioned {
+		if len(field) < wirePartitionSize || binary.LittleEndian.Uint16(field) > notPartitioned {
 			return sqlerror.New(sqlerror.DataCorrupted, "chunk of %d bytes has no valid partition", len(field))
 		}
-		if err := visit(chunk{partition: field[0], batches: field[1:]}); err != nil {
+		c := chunk{partition: int(binary.LittleEndian.Uint16(field)), encoded: data[:len(data)-len(rest)], batches: field[wirePartitionSize:]}
+		if err := visit(c); err != nil {
 			return err
 		}
 		data = rest

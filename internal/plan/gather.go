@@ -68,9 +68,9 @@ func DecodeFragment(data []byte) (*Node, error) {
 	if err := mode.Unmarshal(data, &fragment); err != nil {
 		return nil, fmt.Errorf("decoding a plan fragment: %w", err)
 	}
-	for node := &fragment; node.Scan == nil; node = node.Inputs[0] {
+	for node := &fragment; node.Scan == nil && node.Kind != KindExchange; node = node.Inputs[0] {
 		if len(node.Inputs) == 0 || node.Inputs[0] == nil {
-			return nil, fmt.Errorf("plan fragment ends at a node of kind %d, expected a scan", node.Kind)
+			return nil, fmt.Errorf("plan fragment ends at a node of kind %d, expected a scan or an exchange", node.Kind)
 		}
 	}
 	return &fragment, nil

@@ -33,6 +33,9 @@ const (
 	KindWindow
 	KindRecursiveUnion
 	KindWorkTable
+	// KindExchange is the leaf of a fragment that runs on hash partitions of partial
+	// results. Only package exec creates it.
+	KindExchange
 )
 
 // Node is one operator. Only the fields that its constructor sets are used.

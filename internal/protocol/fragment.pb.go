@@ -35,8 +35,10 @@ type FragmentRequest struct {
 	MemoryLimit int64       `protobuf:"varint,6,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
 	// Makes the store read only the row store.
 	BypassesSegments bool `protobuf:"varint,7,opt,name=bypasses_segments,json=bypassesSegments,proto3" json:"bypasses_segments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not 0, the store may retain the rows of a large page for this exchange.
+	ExchangeId    uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FragmentRequest) Reset() {
@@ -118,6 +120,13 @@ func (x *FragmentRequest) GetBypassesSegments() bool {
 	return false
 }
 
+func (x *FragmentRequest) GetExchangeId() uint64 {
+	if x != nil {
+		return x.ExchangeId
+	}
+	return 0
+}
+
 // RowPatch overrides the stored state of one row.
 type RowPatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,8 +197,11 @@ type FragmentResponse struct {
 	Covered   []*Span        `protobuf:"bytes,2,rep,name=covered,proto3" json:"covered,omitempty"`
 	Rejection *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
 	// If set, the query fails and the other fields are unset.
-	Error         *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
-	Statistics    *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	Error      *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Statistics *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	// If not 0, the page has no rows, and the store retains them as this output of output_size bytes.
+	OutputId      uint64 `protobuf:"varint,6,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
+	OutputSize    int64  `protobuf:"varint,7,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +269,20 @@ func (x *FragmentResponse) GetStatistics() *FragmentStatistics {
 		return x.Statistics
 	}
 	return nil
+}
+
+func (x *FragmentResponse) GetOutputId() uint64 {
+	if x != nil {
+		return x.OutputId
+	}
+	return 0
+}
+
+func (x *FragmentResponse) GetOutputSize() int64 {
+	if x != nil {
+		return x.OutputSize
+	}
+	return 0
 }
 
 // QueryError is an error with a SQLSTATE.
@@ -405,11 +431,402 @@ func (x *FragmentStatistics) GetRowStoreRowCount() int64 {
 	return 0
 }
 
+// ReduceRequest finishes an aggregate on a range of hash partitions of its partial results.
+type ReduceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The plan with its parameters, as package exec encodes it.
+	Fragment    []byte `protobuf:"bytes,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	MemoryLimit int64  `protobuf:"varint,2,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
+	// The partitions are [start_partition, end_partition).
+	StartPartition uint32 `protobuf:"varint,3,opt,name=start_partition,json=startPartition,proto3" json:"start_partition,omitempty"`
+	EndPartition   uint32 `protobuf:"varint,4,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
+	// The rows of those partitions that the gateway has.
+	Chunks []byte `protobuf:"bytes,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	// The other rows.
+	Sources       []*RetainedOutputs `protobuf:"bytes,6,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReduceRequest) Reset() {
+	*x = ReduceRequest{}
+	mi := &file_fragment_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReduceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReduceRequest) ProtoMessage() {}
+
+func (x *ReduceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReduceRequest.ProtoReflect.Descriptor instead.
+func (*ReduceRequest) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReduceRequest) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *ReduceRequest) GetMemoryLimit() int64 {
+	if x != nil {
+		return x.MemoryLimit
+	}
+	return 0
+}
+
+func (x *ReduceRequest) GetStartPartition() uint32 {
+	if x != nil {
+		return x.StartPartition
+	}
+	return 0
+}
+
+func (x *ReduceRequest) GetEndPartition() uint32 {
+	if x != nil {
+		return x.EndPartition
+	}
+	return 0
+}
+
+func (x *ReduceRequest) GetChunks() []byte {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+func (x *ReduceRequest) GetSources() []*RetainedOutputs {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// RetainedOutputs names partial results that one store holds for an exchange.
+type RetainedOutputs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	OutputIds     []uint64               `protobuf:"varint,2,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedOutputs) Reset() {
+	*x = RetainedOutputs{}
+	mi := &file_fragment_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedOutputs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedOutputs) ProtoMessage() {}
+
+func (x *RetainedOutputs) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedOutputs.ProtoReflect.Descriptor instead.
+func (*RetainedOutputs) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RetainedOutputs) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *RetainedOutputs) GetOutputIds() []uint64 {
+	if x != nil {
+		return x.OutputIds
+	}
+	return nil
+}
+
+// ReduceResponse has exactly one of its fields.
+type ReduceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Page  []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	Error *QueryError            `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The sources that were unreachable or no longer had an output.
+	LostStoreIds  []uint64 `protobuf:"varint,3,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReduceResponse) Reset() {
+	*x = ReduceResponse{}
+	mi := &file_fragment_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReduceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReduceResponse) ProtoMessage() {}
+
+func (x *ReduceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReduceResponse.ProtoReflect.Descriptor instead.
+func (*ReduceResponse) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ReduceResponse) GetPage() []byte {
+	if x != nil {
+		return x.Page
+	}
+	return nil
+}
+
+func (x *ReduceResponse) GetError() *QueryError {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *ReduceResponse) GetLostStoreIds() []uint64 {
+	if x != nil {
+		return x.LostStoreIds
+	}
+	return nil
+}
+
+// FetchPartitionsRequest reads the partitions [start_partition, end_partition) of retained outputs.
+type FetchPartitionsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	OutputIds      []uint64               `protobuf:"varint,1,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
+	StartPartition uint32                 `protobuf:"varint,2,opt,name=start_partition,json=startPartition,proto3" json:"start_partition,omitempty"`
+	EndPartition   uint32                 `protobuf:"varint,3,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FetchPartitionsRequest) Reset() {
+	*x = FetchPartitionsRequest{}
+	mi := &file_fragment_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchPartitionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchPartitionsRequest) ProtoMessage() {}
+
+func (x *FetchPartitionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchPartitionsRequest.ProtoReflect.Descriptor instead.
+func (*FetchPartitionsRequest) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FetchPartitionsRequest) GetOutputIds() []uint64 {
+	if x != nil {
+		return x.OutputIds
+	}
+	return nil
+}
+
+func (x *FetchPartitionsRequest) GetStartPartition() uint32 {
+	if x != nil {
+		return x.StartPartition
+	}
+	return 0
+}
+
+func (x *FetchPartitionsRequest) GetEndPartition() uint32 {
+	if x != nil {
+		return x.EndPartition
+	}
+	return 0
+}
+
+type FetchPartitionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One element per output, in order. The call fails if an output is absent.
+	Chunks        [][]byte `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchPartitionsResponse) Reset() {
+	*x = FetchPartitionsResponse{}
+	mi := &file_fragment_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchPartitionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchPartitionsResponse) ProtoMessage() {}
+
+func (x *FetchPartitionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchPartitionsResponse.ProtoReflect.Descriptor instead.
+func (*FetchPartitionsResponse) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FetchPartitionsResponse) GetChunks() [][]byte {
+	if x != nil {
+		return x.Chunks
+	}
+	return nil
+}
+
+// ReleaseOutputsRequest drops the outputs that a store has retained for an exchange.
+type ReleaseOutputsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ExchangeId    uint64                 `protobuf:"varint,1,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseOutputsRequest) Reset() {
+	*x = ReleaseOutputsRequest{}
+	mi := &file_fragment_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseOutputsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseOutputsRequest) ProtoMessage() {}
+
+func (x *ReleaseOutputsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseOutputsRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseOutputsRequest) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReleaseOutputsRequest) GetExchangeId() uint64 {
+	if x != nil {
+		return x.ExchangeId
+	}
+	return 0
+}
+
+type ReleaseOutputsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseOutputsResponse) Reset() {
+	*x = ReleaseOutputsResponse{}
+	mi := &file_fragment_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseOutputsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseOutputsResponse) ProtoMessage() {}
+
+func (x *ReleaseOutputsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseOutputsResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseOutputsResponse) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{11}
+}
+
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\x9e\x02\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xbf\x02\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
@@ -417,12 +834,14 @@ const file_fragment_proto_rawDesc = "" +
 	"\bfragment\x18\x04 \x01(\fR\bfragment\x12*\n" +
 	"\apatches\x18\x05 \x03(\v2\x10.tessel.RowPatchR\apatches\x12!\n" +
 	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\x12+\n" +
-	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\"Q\n" +
+	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\x12\x1f\n" +
+	"\vexchange_id\x18\b \x01(\x04R\n" +
+	"exchangeId\"Q\n" +
 	"\bRowPatch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xe9\x01\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xa7\x02\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12&\n" +
 	"\acovered\x18\x02 \x03(\v2\f.tessel.SpanR\acovered\x123\n" +
@@ -430,7 +849,10 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\v2\x12.tessel.QueryErrorR\x05error\x12:\n" +
 	"\n" +
 	"statistics\x18\x05 \x01(\v2\x1a.tessel.FragmentStatisticsR\n" +
-	"statistics\"f\n" +
+	"statistics\x12\x1b\n" +
+	"\toutput_id\x18\x06 \x01(\x04R\boutputId\x12\x1f\n" +
+	"\voutput_size\x18\a \x01(\x03R\n" +
+	"outputSize\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -443,7 +865,33 @@ const file_fragment_proto_rawDesc = "" +
 	"lock_count\x18\x02 \x01(\x03R\tlockCount\x128\n" +
 	"\x18barrier_wait_nanoseconds\x18\x03 \x01(\x03R\x16barrierWaitNanoseconds\x12*\n" +
 	"\x11segment_row_count\x18\x04 \x01(\x03R\x0fsegmentRowCount\x12-\n" +
-	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCountB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCount\"\xe7\x01\n" +
+	"\rReduceRequest\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\fR\bfragment\x12!\n" +
+	"\fmemory_limit\x18\x02 \x01(\x03R\vmemoryLimit\x12'\n" +
+	"\x0fstart_partition\x18\x03 \x01(\rR\x0estartPartition\x12#\n" +
+	"\rend_partition\x18\x04 \x01(\rR\fendPartition\x12\x16\n" +
+	"\x06chunks\x18\x05 \x01(\fR\x06chunks\x121\n" +
+	"\asources\x18\x06 \x03(\v2\x17.tessel.RetainedOutputsR\asources\"K\n" +
+	"\x0fRetainedOutputs\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
+	"\n" +
+	"output_ids\x18\x02 \x03(\x04R\toutputIds\"t\n" +
+	"\x0eReduceResponse\x12\x12\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12(\n" +
+	"\x05error\x18\x02 \x01(\v2\x12.tessel.QueryErrorR\x05error\x12$\n" +
+	"\x0elost_store_ids\x18\x03 \x03(\x04R\flostStoreIds\"\x85\x01\n" +
+	"\x16FetchPartitionsRequest\x12\x1d\n" +
+	"\n" +
+	"output_ids\x18\x01 \x03(\x04R\toutputIds\x12'\n" +
+	"\x0fstart_partition\x18\x02 \x01(\rR\x0estartPartition\x12#\n" +
+	"\rend_partition\x18\x03 \x01(\rR\fendPartition\"1\n" +
+	"\x17FetchPartitionsResponse\x12\x16\n" +
+	"\x06chunks\x18\x01 \x03(\fR\x06chunks\"8\n" +
+	"\x15ReleaseOutputsRequest\x12\x1f\n" +
+	"\vexchange_id\x18\x01 \x01(\x04R\n" +
+	"exchangeId\"\x18\n" +
+	"\x16ReleaseOutputsResponseB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_fragment_proto_rawDescOnce sync.Once
@@ -457,30 +905,39 @@ func file_fragment_proto_rawDescGZIP() []byte {
 	return file_fragment_proto_rawDescData
 }
 
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fragment_proto_goTypes = []any{
-	(*FragmentRequest)(nil),    // 0: tessel.FragmentRequest
-	(*RowPatch)(nil),           // 1: tessel.RowPatch
-	(*FragmentResponse)(nil),   // 2: tessel.FragmentResponse
-	(*QueryError)(nil),         // 3: tessel.QueryError
-	(*FragmentStatistics)(nil), // 4: tessel.FragmentStatistics
-	(ReplicaRead)(0),           // 5: tessel.ReplicaRead
-	(*Span)(nil),               // 6: tessel.Span
-	(*ReadRejection)(nil),      // 7: tessel.ReadRejection
+	(*FragmentRequest)(nil),         // 0: tessel.FragmentRequest
+	(*RowPatch)(nil),                // 1: tessel.RowPatch
+	(*FragmentResponse)(nil),        // 2: tessel.FragmentResponse
+	(*QueryError)(nil),              // 3: tessel.QueryError
+	(*FragmentStatistics)(nil),      // 4: tessel.FragmentStatistics
+	(*ReduceRequest)(nil),           // 5: tessel.ReduceRequest
+	(*RetainedOutputs)(nil),         // 6: tessel.RetainedOutputs
+	(*ReduceResponse)(nil),          // 7: tessel.ReduceResponse
+	(*FetchPartitionsRequest)(nil),  // 8: tessel.FetchPartitionsRequest
+	(*FetchPartitionsResponse)(nil), // 9: tessel.FetchPartitionsResponse
+	(*ReleaseOutputsRequest)(nil),   // 10: tessel.ReleaseOutputsRequest
+	(*ReleaseOutputsResponse)(nil),  // 11: tessel.ReleaseOutputsResponse
+	(ReplicaRead)(0),                // 12: tessel.ReplicaRead
+	(*Span)(nil),                    // 13: tessel.Span
+	(*ReadRejection)(nil),           // 14: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	5, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	6, // 1: tessel.FragmentRequest.spans:type_name -> tessel.Span
-	1, // 2: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	6, // 3: tessel.FragmentResponse.covered:type_name -> tessel.Span
-	7, // 4: tessel.FragmentResponse.rejection:type_name -> tessel.ReadRejection
-	3, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	4, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	12, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	13, // 1: tessel.FragmentRequest.spans:type_name -> tessel.Span
+	1,  // 2: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	13, // 3: tessel.FragmentResponse.covered:type_name -> tessel.Span
+	14, // 4: tessel.FragmentResponse.rejection:type_name -> tessel.ReadRejection
+	3,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	4,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	6,  // 7: tessel.ReduceRequest.sources:type_name -> tessel.RetainedOutputs
+	3,  // 8: tessel.ReduceResponse.error:type_name -> tessel.QueryError
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -496,7 +953,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,6 +15,7 @@ import (
 // The shares of a store's memory limit. The rest is for Raft, locks, queries and the garbage collector.
 const (
 	engineCachePercent = 25
+	exchangePercent    = 10
 	segmentPercent     = 35
 )
 
@@ -61,7 +62,10 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
-	fragment.Register(server, regions, segments)
+	fragment.Register(fragment.Config{
+		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
+		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
+	})
 	storeAgent, err := agent.Start(agent.Config{
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
 	}, joined)

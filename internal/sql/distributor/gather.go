@@ -19,6 +19,8 @@ type gather struct {
 	request    *exec.GatherRequest
 	patches    []mvcc.Patch
 	statistics statistics
+	// exchangeID is 0 unless stores may retain their results.
+	exchangeID uint64
 
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page
@@ -29,18 +31,43 @@ type gather struct {
 	advanced chan struct{}
 }
 
-// page is the fragment's result for the covered spans.
+// page is a store's result for the covered spans.
 type page struct {
-	rows    []byte
-	covered []keys.Span
+	store    *routing.Store
+	response *protocol.FragmentResponse
+	covered  []keys.Span
 }
 
-// run sends the pages of all spans to g.pages.
-func (g *gather) run(ctx context.Context) error {
-	if g.request.IsOrdered {
-		return g.runOrdered(ctx)
+// cover passes pages that cover the sorted spans exactly once to accept, on the calling goroutine.
+func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page) error) error {
+	g.pending, g.pages = newPendingSpans(spans), make(chan page)
+	ctx, cancel := context.WithCancel(ctx)
+	var err error
+	go func() {
+		defer close(g.pages)
+		if g.request.IsOrdered {
+			err = g.runOrdered(ctx, spans)
+		} else {
+			err = g.Router.DispatchSpans(ctx, g.Transaction.ReplicaRead, spans, g.readUnordered)
+		}
+	}()
+	defer func() {
+		cancel()
+		for range g.pages { // Wait for the goroutine to return.
+		}
+	}()
+	for page := range g.pages {
+		if err := g.markCovered(page.covered); err != nil {
+			return err
+		}
+		if err := accept(page); err != nil {
+			return err
+		}
 	}
-	return g.Router.DispatchSpans(ctx, g.Transaction.ReplicaRead, g.request.Spans, g.readUnordered)
+	if err != nil {
+		return err
+	}
+	return g.pending.checkEmpty()
 }
 
 // readUnordered reads the pages of one store's batch. It returns the spans to route again.
@@ -58,14 +85,14 @@ func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []ke
 		if err != nil {
 			return remaining.Spans(), err
 		}
-		if failure := response.Error; failure != nil {
-			return nil, &sqlerror.Error{Code: sqlerror.Code(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
+		if response.Error != nil {
+			return nil, convertQueryError(response.Error)
 		}
 		covered := keys.NewSpanSet(protocol.KeySpans(response.Covered)...)
 		if !remaining.ContainsSet(covered) || covered.IsEmpty() && !isRejected {
 			return nil, fmt.Errorf("store %d covered %v in response to a request for %v", store.ID, covered.Spans(), remaining.Spans())
 		}
-		if err := g.submitPage(ctx, response.Page, covered.Spans()); err != nil {
+		if err := g.submitPage(ctx, page{store: store, response: response, covered: covered.Spans()}); err != nil {
 			return nil, err
 		}
 		if remaining = remaining.Subtract(covered); isRejected {
@@ -76,6 +103,10 @@ func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []ke
 	return nil, nil
 }
 
+func convertQueryError(failure *protocol.QueryError) error {
+	return &sqlerror.Error{Code: sqlerror.Code(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
+}
+
 func (g *gather) newRequest(spans []keys.Span) *protocol.FragmentRequest {
 	request := &protocol.FragmentRequest{
 		ReadTs:           uint64(g.Transaction.ReadTS()),
@@ -84,6 +115,7 @@ func (g *gather) newRequest(spans []keys.Span) *protocol.FragmentRequest {
 		Fragment:         g.request.Fragment,
 		MemoryLimit:      g.MemoryLimit,
 		BypassesSegments: g.BypassesSegments,
+		ExchangeId:       g.exchangeID,
 	}
 	for _, span := range spans {
 		for _, patch := range mvcc.SelectPatches(g.patches, span) {
@@ -93,18 +125,18 @@ func (g *gather) newRequest(spans []keys.Span) *protocol.FragmentRequest {
 	return request
 }
 
-// submitPage passes the result for the sorted spans of covered to the consumer.
-func (g *gather) submitPage(ctx context.Context, rows []byte, covered []keys.Span) error {
-	if len(covered) == 0 {
+// submitPage passes result to the consumer.
+func (g *gather) submitPage(ctx context.Context, result page) error {
+	if len(result.covered) == 0 {
 		return nil
 	}
 	if g.request.IsOrdered {
-		if err := g.waitForPrecedingPages(ctx, getBounds(covered)); err != nil {
+		if err := g.waitForPrecedingPages(ctx, getBounds(result.covered)); err != nil {
 			return err
 		}
 	}
 	select {
-	case g.pages <- page{rows: rows, covered: covered}:
+	case g.pages <- result:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

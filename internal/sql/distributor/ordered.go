@@ -13,8 +13,8 @@ const windowGrowthFactor = 4
 
 // runOrdered delivers pages in scan order. It dispatches windows of a growing number of regions, so
 // that a scan that a LIMIT stops early touches few of them, while a long one uses all stores.
-func (g *gather) runOrdered(ctx context.Context) error {
-	remaining := keys.NewSpanSet(g.request.Spans...)
+func (g *gather) runOrdered(ctx context.Context, spans []keys.Span) error {
+	remaining := keys.NewSpanSet(spans...)
 	for regionCount := 1; !remaining.IsEmpty(); regionCount *= windowGrowthFactor {
 		rest := remaining.Subtract(keys.NewSpanSet(g.findWindow(getBounds(remaining.Spans()), regionCount)))
 		if err := g.Router.DispatchSpans(ctx, g.Transaction.ReplicaRead, remaining.Subtract(rest).Spans(), g.readOrdered); err != nil {

@@ -30,7 +30,7 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 	if len(request.Spans) == 0 {
 		return nil
 	}
-	g := &gather{Reader: r, request: request, pending: newPendingSpans(request.Spans), pages: make(chan page)}
+	g := &gather{Reader: r, request: request}
 	var err error
 	if g.patches, err = r.Transaction.GetPatches(ctx, getBounds(request.Spans)); err != nil {
 		return err
@@ -38,28 +38,10 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 	if request.Annotate != nil {
 		defer g.statistics.annotate(request.Annotate)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	go func() {
-		defer close(g.pages)
-		err = g.run(ctx)
-	}()
-	defer func() {
-		cancel()
-		for range g.pages { // Wait for run to return.
-		}
-	}()
-	for page := range g.pages {
-		if err := g.markCovered(page.covered); err != nil {
-			return err
-		}
-		if err := deliver(page.rows); err != nil {
-			return err
-		}
+	if request.Reduction != nil {
+		return g.runExchange(ctx, deliver)
 	}
-	if err != nil {
-		return err
-	}
-	return g.pending.checkEmpty()
+	return g.cover(ctx, request.Spans, func(accepted page) error { return deliver(accepted.response.Page) })
 }
 
 // getBounds returns the smallest span that contains the sorted spans.

@@ -2,7 +2,10 @@
 //
 // A request passes the read barrier for its spans, cuts the resulting views into morsels, and runs
 // them on several workers. The response is one page, with exactly the spans whose rows are in it. The
-// store keeps nothing between pages, so the gateway may ask any replica for the next one.
+// store keeps no scan state between pages, so the gateway may ask any replica for the next one.
+//
+// In an exchange, the store retains the rows of a large page in memory instead of returning them,
+// and stores fetch hash partitions of them from each other. Losing them only repeats the scan.
 package fragment
 
 import (
@@ -15,6 +18,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/scan"
 	"tessel/internal/segment"
 	"tessel/internal/sqlerror"
@@ -23,20 +27,42 @@ import (
 	"tessel/internal/txn"
 )
 
-// Service serves protocol.StoreRunFragment.
+// Config holds the dependencies of a Service.
+type Config struct {
+	NodeID   protocol.NodeID
+	Server   *transport.Server
+	Store    *store.Store
+	Segments *segment.Store
+	// Router reaches the other stores of an exchange.
+	Router *routing.Router
+	// OutputMemoryLimit bounds the bytes that the store retains for exchanges.
+	OutputMemoryLimit int64
+}
+
+// Service serves protocol.StoreRunFragment and the methods of an exchange.
 type Service struct {
+	nodeID   protocol.NodeID
 	store    *store.Store
 	segments *segment.Store
+	router   *routing.Router
+	outputs  outputRegistry
 	// slots is a semaphore for running a morsel. Its queue is first in, first out, so concurrent
 	// requests share the cores, and it is smaller than the core count, so that writes find an idle core.
 	slots chan struct{}
 }
 
-// Register serves fragments from the store's replicas on server.
-func Register(server *transport.Server, rows *store.Store, segments *segment.Store) {
+// Register serves fragments from the store's replicas.
+func Register(config Config) {
 	coreCount := runtime.GOMAXPROCS(0)
-	service := &Service{store: rows, segments: segments, slots: make(chan struct{}, coreCount-coreCount/4)}
-	protocol.StoreRunFragment.Handle(server, service.handleRequest)
+	service := &Service{
+		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
+		slots:   make(chan struct{}, coreCount-coreCount/4),
+		outputs: outputRegistry{limit: config.OutputMemoryLimit, byID: map[uint64]*retainedOutput{}},
+	}
+	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
+	protocol.StoreReduce.Handle(config.Server, service.handleReduce)
+	protocol.StoreFetchPartitions.Handle(config.Server, service.outputs.fetch)
+	protocol.StoreReleaseOutputs.Handle(config.Server, service.outputs.release)
 }
 
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
@@ -51,10 +77,12 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
 		err = sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
 	}
+	return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
+}
+
+func newQueryError(err error) *protocol.QueryError {
 	failure := sqlerror.From(err)
-	return &protocol.FragmentResponse{
-		Error: &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint},
-	}, nil
+	return &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
 }
 
 func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
@@ -104,6 +132,9 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	}
 	response.Covered = protocol.NewSpans(covered.Spans())
 	response.Statistics.RegionCount = countFinishedRegions(views, covered)
+	if request.ExchangeId != 0 && fragment.OutputSize() >= minRetainedSize && s.outputs.hasCapacity(fragment.OutputSize()) {
+		return response, s.retainOutput(request.ExchangeId, fragment, response)
+	}
 	response.Page, err = fragment.Finish()
 	return response, err
 }
