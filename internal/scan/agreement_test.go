@@ -212,12 +212,7 @@ func (h *history) collectGarbage() {
 	h.mutex.Lock()
 	h.safePoint = h.lastTS
 	h.mutex.Unlock()
-	for _, r := range h.replicas {
-		require.NoError(h, h.engine.CollectGarbage(r.descriptor.ID(), mvcc.Collection{SafePoint: h.safePoint}, func(collect *protocol.Collect) error {
-			require.Equal(h, mvcc.StatusOK, h.applyCommand(r, &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}))
-			return nil
-		}))
-	}
+	h.collectVersions(h.safePoint)
 }
 
 // reloadReplica changes the rows of a region without reporting them, as a Raft snapshot does.

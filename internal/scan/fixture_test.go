@@ -172,6 +172,15 @@ func (f *fixture) resolve(startTS protocol.Timestamp) {
 	}
 }
 
+func (f *fixture) collectVersions(safePoint protocol.Timestamp) {
+	for _, r := range f.replicas {
+		require.NoError(f, f.engine.CollectGarbage(r.descriptor.ID(), mvcc.Collection{SafePoint: safePoint}, func(collect *protocol.Collect) error {
+			require.Equal(f, mvcc.StatusOK, f.applyCommand(r, &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}))
+			return nil
+		}))
+	}
+}
+
 // writeRows commits rows at commitTS.
 func (f *fixture) writeRows(table *schema.Table, commitTS protocol.Timestamp, rows [][]types.Datum) {
 	codec, mutations := rowcodec.New(table), make([]mvcc.Mutation, len(rows))

@@ -151,6 +151,22 @@ func TestReadOlderThanSegmentUsesRowStore(t *testing.T) {
 	})
 }
 
+func TestSegmentBuiltAfterCollectionDoesNotServeEarlierViewH18(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		views := c.takeTableViews(c.options.Table, loadTS)
+		key := rowcodec.New(c.options.Table).AppendKeyPrefix(nil, []types.Datum{types.NewInt(0)})
+		require.True(t, c.prewrite(loadTS+1, []mvcc.Mutation{{Key: key, Kind: mvcc.KindDelete}}))
+		c.commitTimestamps[loadTS+1] = loadTS + 2
+		c.resolve(loadTS + 1)
+		c.collectVersions(loadTS + 3)
+		c.segments.InvalidateSpan(keys.FullSpan())
+		time.Sleep(time.Second)
+		rows, _, err := readRows(c.options, views)
+		require.NoError(t, err)
+		require.Equal(t, counterRowCount, len(rows))
+	})
+}
+
 func TestLateVersionsKeepCommitOrder(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
 		codec := rowcodec.New(c.options.Table)

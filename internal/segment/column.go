@@ -125,9 +125,9 @@ func decodeFloat(encoded int64) float64 {
 }
 
 func decodeDatum(data []byte) types.Datum {
-	value, _, err := types.DecodeDatum(data)
-	if err != nil {
-		panic(fmt.Sprintf("a segment holds an invalid datum of %d bytes: %v", len(data), err))
+	value, isValid := types.ViewDatum(data)
+	if !isValid {
+		panic(fmt.Sprintf("a segment holds an invalid datum of %d bytes", len(data)))
 	}
 	return value
 }

@@ -35,6 +35,13 @@ func DecodeDatum(data []byte) (Datum, []byte, error) {
 	return d.Clone(), rest, nil
 }
 
+// ViewDatum decodes what AppendDatum wrote in this process. The datum references
+// data, which must never change. ok is false if data is truncated.
+func ViewDatum(data []byte) (d Datum, ok bool) {
+	d, _, ok = decodeDatumView(data)
+	return d, ok
+}
+
 func newCorruptDatumError() error {
 	return sqlerror.New(sqlerror.DataCorrupted, "invalid datum encoding")
 }

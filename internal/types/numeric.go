@@ -2,6 +2,7 @@ package types
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/big"
 
@@ -95,6 +96,27 @@ func (n Numeric) Fixed() (coefficient int64, scale int, ok bool) {
 	return n.coefficient, int(n.scale), n.magnitude == "" && !n.IsNaN()
 }
 
+// FixedWords returns the coefficient as high*2^64 + low. ok is false if n is NaN or
+// the magnitude of its coefficient has more than 120 bits.
+func (n Numeric) FixedWords() (high, low int64, ok bool) {
+	if n.magnitude == "" {
+		return 0, n.coefficient, !n.IsNaN()
+	}
+	var words [16]byte
+	if len(n.magnitude) >= len(words) {
+		return 0, 0, false
+	}
+	copy(words[len(words)-len(n.magnitude):], n.magnitude)
+	high, low = int64(binary.BigEndian.Uint64(words[:])), int64(binary.BigEndian.Uint64(words[8:]))
+	if n.coefficient < 0 {
+		if high, low = ^high, -low; low == 0 {
+			high++
+		}
+	}
+	// low was unsigned; if it reads as negative, it has lost 2^64.
+	return high - low>>63, low, true
+}
+
 // ToFixed returns n * 10^scale. ok is false unless that is exactly an int64.
 func (n Numeric) ToFixed(scale int) (coefficient int64, ok bool) {
 	coefficient, ownScale, ok := n.Fixed()
@@ -141,6 +163,11 @@ func (n Numeric) Compare(other Numeric) int {
 }
 
 func (n Numeric) compareWide(other Numeric) int {
+	if n.scale == other.scale && n.magnitude != other.magnitude && n.coefficient != math.MinInt64 && other.coefficient != math.MinInt64 {
+		// A magnitude has no leading zeros, and exceeds that of any coefficient but the least.
+		order := cmp.Or(cmp.Compare(len(n.magnitude), len(other.magnitude)), cmp.Compare(n.magnitude, other.magnitude))
+		return cmp.Or(cmp.Compare(n.Sign(), other.Sign()), n.Sign()*order)
+	}
 	a, b, _ := alignWide(n, other)
 	return a.Cmp(b)
 }

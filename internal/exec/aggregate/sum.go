@@ -37,7 +37,11 @@ type exactSum struct {
 	sums       []int64
 	// carries is nil until a low word overflows.
 	carries []int64
-	// numerics is nil until an input is wide or has another scale. From then on it
+	// highWords and lowWords are the coefficients of a batch of wide inputs. highWordTotal
+	// is the sum of the magnitudes of all high words, which bounds the carries.
+	highWords, lowWords []int64
+	highWordTotal       int64
+	// numerics is nil until an input is too wide or has another scale. From then on it
 	// holds the sums.
 	numerics []types.Numeric
 }
@@ -45,7 +49,7 @@ type exactSum struct {
 func (a *exactSum) resize(groupCount int) {
 	a.sums = extend(a.sums, groupCount, 0)
 	if groupCount == 0 {
-		a.scale, a.carries, a.numerics = unknownScale, nil, nil
+		a.scale, a.carries, a.numerics, a.highWordTotal = unknownScale, nil, nil, 0
 	}
 	if a.carries != nil {
 		a.carries = extend(a.carries, groupCount, 0)
@@ -58,7 +62,11 @@ func (a *exactSum) resize(groupCount int) {
 func (a *exactSum) add(groups []uint32, inputs []*vector.Vector, counts []int64) error {
 	values := inputs[0]
 	if a.scale == unknownScale {
-		a.scale = values.Scale
+		a.scale = values.Get(0).Numeric().Scale()
+	}
+	if a.numerics == nil && values.Storage() == vector.StorageDatums && a.splitWords(values.Datums[:len(groups)]) {
+		a.addWords(groups)
+		return nil
 	}
 	if a.numerics == nil && values.Storage() == vector.StorageInts && values.Scale == a.scale {
 		batchSums, summedCount := kernel.SumFewGroups(len(a.sums), groups, values.Ints)
@@ -79,6 +87,36 @@ func (a *exactSum) add(groups []uint32, inputs []*vector.Vector, counts []int64)
 		a.numerics[group] = a.numerics[group].Add(values.Get(row).Numeric())
 	}
 	return nil
+}
+
+// splitWords sets highWords and lowWords, and reports whether they can be added without overflow.
+func (a *exactSum) splitWords(values []types.Datum) (fits bool) {
+	const maxHighWordTotal = 1 << 62
+	a.highWords, a.lowWords = vector.ResizeSlice(a.highWords, len(values)), vector.ResizeSlice(a.lowWords, len(values))
+	for row, value := range values {
+		high, low, ok := value.Numeric().FixedWords()
+		if a.highWordTotal += max(high, -high); !ok || value.Numeric().Scale() != a.scale || a.highWordTotal > maxHighWordTotal {
+			return false
+		}
+		a.highWords[row], a.lowWords[row] = high, low
+	}
+	return true
+}
+
+func (a *exactSum) addWords(groups []uint32) {
+	if a.carries == nil {
+		a.carries = make([]int64, len(a.sums))
+	}
+	for row, group := range groups {
+		low := a.lowWords[row]
+		sum, ok := types.AddInts(a.sums[group], low)
+		var carry int64
+		if !ok {
+			carry = low>>63 | 1
+		}
+		a.sums[group] = sum
+		a.carries[group] += a.highWords[row] + carry
+	}
 }
 
 func (a *exactSum) addInts(groups []uint32, values []int64) {
