@@ -316,7 +316,15 @@ func (r *Resolver) NullIf(left, right *Expr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Expr{Kind: KindCall, Type: operands[0].Type, Function: builtins.byName["nullif"][0], Arguments: operands}, nil
+	call := &Expr{Kind: KindCall, Type: operands[0].Type, Function: builtins.byName["nullif"][0], Arguments: operands}
+	// The result has the left type of PostgreSQL's = operator, which exists for
+	// mixed date and timestamp types but not for varchar.
+	if leftType := r.getType(left); isDated(leftType) {
+		return r.Coerce(call, leftType, Assignment)
+	} else if call.Type.WithoutModifier() == types.Varchar {
+		return r.Coerce(call, types.Text, Implicit)
+	}
+	return call, nil
 }
 
 // Array resolves ARRAY[elements]. arrayType is the target of a directly

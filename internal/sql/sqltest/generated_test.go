@@ -1,0 +1,48 @@
+package sqltest
+
+import (
+	"flag"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	seed       = flag.Uint64("seed", 1, "seed of the generated queries, estimates and region boundaries")
+	queryCount = flag.Uint64("queries", 3000, "number of generated queries")
+)
+
+// compareGeneratedQueries runs the queries with indexes from first to first+count-1.
+func compareGeneratedQueries(t *testing.T, reference, subject engine, first, count uint64) {
+	t.Helper()
+	const maxDifferenceCount = 10
+	var differenceCount, rejectedCount, nonEmptyCount uint64
+	for index := first; index < first+count && differenceCount < maxDifferenceCount; index++ {
+		s := generateQuery(*seed, index)
+		expected := reference.execute(t.Context(), s)
+		if expected.err != nil {
+			rejectedCount++ // For example, a FULL JOIN without a hashable condition.
+			continue
+		}
+		if len(expected.rows) > 0 {
+			nonEmptyCount++
+		}
+		actual := subject.execute(t.Context(), s)
+		expected.trimScales()
+		actual.trimScales()
+		if difference := describeDifference(s, expected, actual); difference != "" {
+			differenceCount++
+			t.Errorf("query %d of -seed %d: %s", index, *seed, difference)
+		}
+	}
+	t.Logf("%d queries: %d have rows, PostgreSQL rejected %d", count, nonEmptyCount, rejectedCount)
+	require.Less(t, rejectedCount, count/10, "queries that PostgreSQL rejects")
+	require.Greater(t, nonEmptyCount, count/2, "queries with rows")
+}
+
+func TestGeneratedQueriesInMemory(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), newMemoryEngine(*seed)
+	runScript(t, "testdata/schema.sql", reference, subject)
+	compareGeneratedQueries(t, reference, subject, 0, *queryCount)
+}

@@ -1,0 +1,146 @@
+package sqltest
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/exec"
+	"tessel/internal/exec/exectest"
+	"tessel/internal/expr"
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// memoryEngine runs CREATE TABLE, CREATE VIEW, INSERT and SELECT without a cluster.
+type memoryEngine struct {
+	database  *exectest.Database
+	relations map[string]*planner.Relation
+	random    *rand.Rand
+	// lastRowID is the last hidden key of a table without a primary key.
+	lastRowID int64
+}
+
+func newMemoryEngine(seed uint64) *memoryEngine {
+	return &memoryEngine{database: exectest.NewDatabase(seed), relations: map[string]*planner.Relation{}, random: rand.New(rand.NewPCG(seed, 1))}
+}
+
+// LookupRelation returns a relation with a random estimate between 1 and 10^8 rows.
+func (e *memoryEngine) LookupRelation(schemaName, name string) (*planner.Relation, error) {
+	found := e.relations[name]
+	if found == nil || (schemaName != "" && schemaName != found.Schema) {
+		return nil, nil
+	}
+	found.RowCount = math.Pow(10, 8*e.random.Float64())
+	return found, nil
+}
+
+func (e *memoryEngine) GetFunctions() map[string][]*expr.Function {
+	return map[string][]*expr.Function{"next_row_id": {{
+		Name: "next_row_id", Signature: expr.Signature{Result: types.Int8}, Volatility: expr.Volatile,
+		Evaluate: func(*expr.Call, []types.Datum) (types.Datum, error) {
+			e.lastRowID++
+			return types.NewInt(e.lastRowID), nil
+		},
+	}}}
+}
+
+func (e *memoryEngine) execute(ctx context.Context, s statement) result {
+	r, err := e.run(ctx, s)
+	if err != nil {
+		return result{err: sqlerror.From(err)}
+	}
+	return r
+}
+
+func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err error) {
+	parsed, err := parser.Parse(s.sql)
+	if err != nil {
+		return r, err
+	}
+	switch node := parsed[0].Node.Node.(type) {
+	case *pg.Node_CreateStmt:
+		return r, e.createTable(node.CreateStmt)
+	case *pg.Node_ViewStmt:
+		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname}
+		e.relations[view.Name] = view
+		view.ViewQuery, err = parser.FormatStatement(node.ViewStmt.Query)
+		return r, err
+	}
+	planned, err := planner.Plan(e, parsed[0], nil)
+	if err != nil {
+		return r, err
+	}
+	rows, err := e.computeRows(ctx, planned, s.parameters)
+	if planned.Write != nil {
+		e.database.Put(planned.Write.Table, rows...)
+		return r, err
+	}
+	for _, column := range planned.Columns {
+		r.columns = append(r.columns, resultColumn{column.Name, column.Type.OID()})
+	}
+	for _, row := range rows {
+		texts := make([]string, len(planned.Columns))
+		for i, column := range planned.Columns {
+			if texts[i] = nullText; !row[i].IsNull() {
+				texts[i] = types.FormatText(column.Type, row[i], time.UTC)
+			}
+		}
+		r.rows = append(r.rows, texts)
+	}
+	return r, err
+}
+
+func (e *memoryEngine) computeRows(ctx context.Context, planned *planner.Statement, parameters []string) (rows [][]types.Datum, err error) {
+	environment := &expr.Environment{Parameters: make([]types.Datum, len(planned.ParameterTypes))}
+	for i, parameterType := range planned.ParameterTypes {
+		if parameters[i] != nullText {
+			if environment.Parameters[i], err = types.ParseText(parameterType, parameters[i], time.UTC); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if planned.Query != nil {
+		return e.database.Query(ctx, planned.Query, exec.Options{Environment: environment})
+	}
+	for _, values := range planned.Write.Rows {
+		row := make([]types.Datum, len(values))
+		for i, value := range values {
+			if row[i], err = value.Evaluate(environment, nil); err != nil {
+				return nil, err
+			}
+		}
+		rows = append(rows, row)
+	}
+	return rows, nil
+}
+
+// createTable supports column types and a PRIMARY KEY (...) clause.
+func (e *memoryEngine) createTable(create *pg.CreateStmt) error {
+	table := &schema.Table{ID: keys.TableID(100 + len(e.relations)), Name: create.Relation.Relname}
+	for _, element := range create.TableElts {
+		if column := element.GetColumnDef(); column != nil {
+			columnType, err := planner.BindType(column.TypeName)
+			if err != nil {
+				return err
+			}
+			table.AddColumn(schema.Column{Name: column.Colname, Type: columnType})
+		}
+		for _, name := range parser.ListNames(element.GetConstraint().GetKeys()) {
+			ordinal, _ := table.FindColumn(name)
+			table.PrimaryKey, table.Columns[ordinal].NotNull = append(table.PrimaryKey, ordinal), true
+		}
+	}
+	if table.PrimaryKey == nil {
+		table.PrimaryKey = []int{table.AddColumn(schema.Column{Name: "row_id", Type: types.Int8, NotNull: true, IsHidden: true, Default: "next_row_id()"})}
+	}
+	e.relations[table.Name] = &planner.Relation{Schema: "public", Name: table.Name, Table: table}
+	return nil
+}

@@ -1,0 +1,40 @@
+SELECT id FROM a WHERE id = 3;
+SELECT id FROM a WHERE id = 5000000000;
+SELECT id FROM a WHERE id < 5000000000 AND -5000000000 < id;
+SELECT id FROM a WHERE id = 3 AND id = 4;
+SELECT id FROM a WHERE id > 2 AND id > 5 AND id <= 9 AND id < 9;
+SELECT id FROM a WHERE id > 7 AND id < 3;
+SELECT id FROM a WHERE id IN (5, 1, 5, NULL, 40) ORDER BY id DESC;
+SELECT id FROM a WHERE id = 2.5 OR id = 3.0;
+SELECT id FROM a WHERE id = 2.5;
+SELECT id FROM a WHERE id >= 2.4 AND id < 6.5;
+SELECT id FROM a WHERE id < 1e30 AND id > -1e30;
+SELECT id FROM a WHERE id < 'NaN'::numeric;
+SELECT id FROM a WHERE id <= 2.5::float8;
+SELECT id FROM a WHERE id < 0 OR id > 9 OR id BETWEEN 4 AND 5 OR id = 5 ORDER BY id;
+SELECT id FROM a WHERE NOT (id >= 0 AND id <= 9);
+SELECT id FROM a WHERE id = NULL;
+-- parameters: NULL
+SELECT id FROM a WHERE id > $1;
+-- parameters: NULL
+SELECT id FROM a WHERE id > $1::numeric;
+SELECT * FROM b WHERE k = 3 ORDER BY ts DESC, id DESC LIMIT 3;
+SELECT * FROM b WHERE k = 3 ORDER BY k DESC, ts, id, t LIMIT 3 OFFSET 1;
+SELECT * FROM b WHERE k = 3 ORDER BY ts DESC, id LIMIT 3;
+SELECT * FROM b WHERE k IN (1, 4) AND ts > '2024-01-01 18:00' ORDER BY k, ts, id;
+SELECT * FROM b WHERE k IN (1, 4) ORDER BY ts, id, k LIMIT 5;
+SELECT * FROM b WHERE ts = '2024-01-01 18:00' ORDER BY k DESC, id DESC;
+-- parameters: 2 | 2024-01-01 18:00 | 0
+SELECT * FROM b WHERE (k, ts, id) > ($1, $2, $3) ORDER BY k, ts, id LIMIT 6;
+SELECT * FROM b WHERE k = 1 AND (ts, id) <= ('2024-01-02 12:00', 2) ORDER BY ts DESC, id DESC;
+SELECT * FROM b WHERE (k, ts) > (2, NULL) AND k < 4;
+SELECT * FROM b WHERE k = 0 AND ts >= date '2024-01-02';
+SELECT * FROM c WHERE t = 'ab' AND d > timestamptz '2024-01-02 00:00:01';
+SELECT * FROM c WHERE t = 'ab' AND d = timestamp '2024-01-02';
+SELECT * FROM c WHERE t = 'ab' AND d < timestamptz 'infinity';
+SELECT * FROM c WHERE t LIKE 'a%' ORDER BY t DESC, d DESC, s DESC;
+SELECT * FROM c WHERE t IN ('a', 'b') AND d IN ('2024-01-01', '2024-01-03') AND s IN (-1, 1, 70000);
+SELECT min(id), max(id) FROM a;
+SELECT max(ts) FROM b WHERE k = 2 AND f;
+SELECT min(n) FROM empty;
+SELECT max(k) FROM a WHERE id = 4;

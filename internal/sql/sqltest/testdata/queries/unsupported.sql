@@ -1,0 +1,46 @@
+-- unsupported
+SELECT a FROM a;
+-- unsupported
+SELECT ROW(1, 2);
+-- unsupported
+SELECT B'01';
+-- unsupported
+SELECT '1.2.3.4'::inet;
+-- unsupported
+SELECT t COLLATE "en_US" FROM a;
+-- unsupported
+SELECT ARRAY[ARRAY[1]];
+-- unsupported
+SELECT interval '1:30' hour to minute;
+-- unsupported
+SELECT make_interval(days => 1);
+-- unsupported
+SELECT xmlelement(name x);
+-- unsupported
+SELECT * INTO copy FROM a;
+-- unsupported
+SELECT * FROM a TABLESAMPLE SYSTEM (10);
+-- unsupported
+SELECT * FROM a ORDER BY id USING <;
+-- unsupported
+SELECT * FROM a ORDER BY k FETCH FIRST 2 ROWS WITH TIES;
+-- unsupported
+SELECT * FROM a FOR UPDATE SKIP LOCKED;
+-- unsupported
+SELECT * FROM (SELECT * FROM a FOR UPDATE) x;
+-- unsupported
+SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
+-- unsupported
+SELECT generate_series(1, 2), generate_series(1, 3);
+-- unsupported
+SELECT count(*) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM a;
+-- unsupported
+WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x;
+-- unsupported
+WITH x AS (SELECT random()) SELECT * FROM x, x y;
+-- unsupported
+UPDATE a SET k = b.k FROM b WHERE a.id = b.id RETURNING b.s;
+-- unsupported
+DELETE FROM totals;
+-- unsupported
+MERGE INTO a USING b ON a.id = b.id WHEN MATCHED THEN DELETE;
