@@ -48,6 +48,7 @@ func (b *binder) bindFrom(outer *scope, initial source, items []*pg.Node) source
 func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) source {
 	enclosing := b.current
 	b.current = item
+	b.countRelation()
 	lateral := &scope{parent: outer, namespace: preceding}
 	var bound source
 	switch n := item.Node.(type) {

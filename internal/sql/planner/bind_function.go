@@ -1,7 +1,9 @@
 package planner
 
 import (
+	_ "embed"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -12,9 +14,25 @@ import (
 	"tessel/internal/types"
 )
 
+// postgreSQLFunctions lists the names in PostgreSQL 15's pg_proc, except those that
+// implement operators, types, aggregates and index methods.
+//
+//go:embed postgresql_functions.txt
+var postgreSQLFunctions string
+
+// rejectMissingFunction tells a function that Tessel lacks (0A000) from a misspelled one (42883).
+func (b *binder) rejectMissingFunction(name string) {
+	if b.resolver.HasFunction(name) || plan.IsAggregate(name) || plan.IsWindowFunction(name) || plan.IsTableFunction(name) {
+		return
+	}
+	_, isCast := types.LookupName(name)
+	rejectIf(!isCast && slices.Contains(strings.Fields(postgreSQLFunctions), name), "function "+name)
+}
+
 func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	rejectIf(call.FuncVariadic, "VARIADIC")
 	name := getBuiltinName(call.Funcname)
+	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
 		fail(sqlerror.UndefinedFunction, "function %s() does not exist", name)
 	}
@@ -44,8 +62,10 @@ func requireScalarSyntax(name string, call *pg.FuncCall) {
 	}
 }
 
+const aggregateArguments = "the arguments of an aggregate function"
+
 func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.Expr {
-	inner := s.enterClause("the arguments of an aggregate function", s.clause.allows&subqueries)
+	inner := s.enterClause(aggregateArguments, s.clause.allows&subqueries)
 	arguments := b.bindExpressions(inner, node.Args)
 	orderBy := b.bindSortKeys(node.AggOrder, func(key *pg.Node) *expr.Expr { return b.bindTyped(inner, key) })
 	if node.AggWithinGroup != plan.AggregateFunction(name).IsOrderedSet() {

@@ -63,6 +63,7 @@ func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
 
 // bindQuery binds any form of SELECT. state is nil for VALUES and set operations.
 func (b *binder) bindQuery(outer *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
+	b.countRelation()
 	rejectIf(statement.IntoClause != nil, "SELECT INTO")
 	outer = b.bindWith(outer, statement.WithClause)
 	var result selection
@@ -88,7 +89,7 @@ func (b *binder) bindResultOrder(outer *scope, query relation, sortClause []*pg.
 func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection {
 	state := s.query
 	const allFeatures = subqueries | aggregates | windowFunctions | setFunctions
-	state.defineWindows(statement.WindowClause)
+	b.defineWindows(s, statement.WindowClause)
 	var result selection
 	result.columns = b.bindTargets(s.enterClause("SELECT", allFeatures), statement.TargetList)
 	result.node = b.addFilter(state.from.node, b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.WhereClause))

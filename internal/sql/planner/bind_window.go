@@ -36,7 +36,9 @@ type window struct {
 	columns  []*expr.Expr
 }
 
-func (w *windowing) defineWindows(definitions []*pg.Node) {
+// defineWindows validates and records a WINDOW clause.
+func (b *binder) defineWindows(s *scope, definitions []*pg.Node) {
+	w := &s.query.windowing
 	w.namedWindows = map[string]*pg.WindowDef{}
 	for _, node := range definitions {
 		definition := node.GetWindowDef()
@@ -44,6 +46,7 @@ func (w *windowing) defineWindows(definitions []*pg.Node) {
 			fail(sqlerror.WindowingError, "window %q is already defined", definition.Name)
 		}
 		w.namedWindows[definition.Name] = w.inheritWindow(definition)
+		b.bindWindow(s, w.namedWindows[definition.Name])
 	}
 }
 
@@ -70,6 +73,9 @@ func (w *windowing) inheritWindow(definition *pg.WindowDef) *pg.WindowDef {
 }
 
 func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.Expr {
+	if s.clause.name == aggregateArguments {
+		fail(sqlerror.GroupingError, "aggregate function calls cannot contain window function calls")
+	}
 	if !s.allows(windowFunctions) {
 		fail(sqlerror.WindowingError, "window functions are not allowed in %s", s.clause.name)
 	}
@@ -87,11 +93,19 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	if definition.Name != "" {
 		definition = s.query.lookupWindow(definition.Name)
 	}
-	bindKey := func(key *pg.Node) *expr.Expr { return b.bindTyped(inner, key) }
+	operator, frame := b.bindWindow(s, definition)
+	call.Frame = frame
+	return s.query.addWindowCall(b.columns, operator, call)
+}
+
+// bindWindow returns the partitioning, order and frame of definition.
+func (b *binder) bindWindow(s *scope, definition *pg.WindowDef) (logical.Window, plan.Frame) {
+	bindKey := func(key *pg.Node) *expr.Expr {
+		return b.bindTyped(s.enterClause("window definitions", subqueries|aggregates), key)
+	}
 	operator := logical.Window{PartitionBy: mapSlice(definition.PartitionClause, bindKey), OrderBy: b.bindSortKeys(definition.OrderClause, bindKey)}
 	requireComparable(operator.PartitionBy...)
-	call.Frame = b.bindFrame(&scope{parent: s.parent, clause: clause{"a window frame", subqueries}}, definition, operator.OrderBy)
-	return s.query.addWindowCall(b.columns, operator, call)
+	return operator, b.bindFrame(&scope{parent: s.parent, clause: clause{"a window frame", subqueries}}, definition, operator.OrderBy)
 }
 
 func (w *windowing) addWindowCall(columns *logical.ColumnAllocator, operator logical.Window, call plan.WindowCall) *expr.Expr {

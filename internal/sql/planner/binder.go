@@ -12,9 +12,13 @@ import (
 )
 
 // maxExpansionSize limits the nodes that a statement gains where one piece of
-// syntax is used several times (views, CTEs, BETWEEN, grouping sets). Nesting
+// syntax is used several times (BETWEEN, row comparisons, grouping sets, views). Nesting
 // these constructs would otherwise take exponential time.
 const maxExpansionSize = 200_000
+
+// maxRelationCount limits the SELECTs and FROM items of a statement. Lists of them
+// are flat in the syntax tree, but become nested joins.
+const maxRelationCount = 2_000
 
 // binder resolves the names and types of one statement and builds its logical
 // plan. Its methods report an invalid statement by panicking with a bindFailure,
@@ -37,6 +41,7 @@ type binder struct {
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
 	expansionSize  int
+	relationCount  int
 }
 
 type bindFailure struct{ err error }
@@ -119,6 +124,12 @@ func must[T any](value T, err error) T {
 func (b *binder) chargeExpansion(nodeCount int) {
 	if b.expansionSize += nodeCount; b.expansionSize > maxExpansionSize {
 		fail(sqlerror.StatementTooComplex, "statement expands to more than %d nodes", maxExpansionSize)
+	}
+}
+
+func (b *binder) countRelation() {
+	if b.relationCount++; b.relationCount > maxRelationCount {
+		fail(sqlerror.StatementTooComplex, "statement has more than %d SELECTs and FROM items", maxRelationCount)
 	}
 }
 

@@ -171,6 +171,28 @@ func (n *Node) ListKeyColumns() []*expr.Expr {
 	return columns
 }
 
+// IsNeverNull reports whether e is an output of n that comes from a NOT NULL column
+// and that no outer join or grouping set extends with NULLs.
+func (n *Node) IsNeverNull(e *expr.Expr) bool {
+	if e.Kind != expr.KindColumn || !n.Outputs.Contains(e.Index) {
+		return false
+	}
+	inputs := n.Inputs
+	switch operator := n.Operator.(type) {
+	case Scan:
+		return operator.Table.Columns[FindColumn(n.Defined, e.Index)].NotNull
+	case SetOperation:
+		return false
+	case Join:
+		if operator.Kind == plan.FullJoin {
+			return false
+		} else if operator.Kind != plan.InnerJoin {
+			inputs = inputs[:1]
+		}
+	}
+	return slices.ContainsFunc(inputs, func(input *Node) bool { return input.IsNeverNull(e) })
+}
+
 func (n *Node) deriveAtMostOneRow() bool {
 	switch operator := n.Operator.(type) {
 	case Values:

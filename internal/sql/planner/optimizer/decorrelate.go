@@ -9,9 +9,6 @@ import (
 	"tessel/internal/types"
 )
 
-// roundTripCost is the cost of starting a subquery, in rows scanned.
-const roundTripCost = 5_000
-
 type decorrelator struct {
 	columns *logical.ColumnAllocator
 }

@@ -10,9 +10,17 @@ import (
 	"tessel/internal/types"
 )
 
+// Costs are in units of one row that a store scans and aggregates.
 const (
-	// lookupCost is the cost of reading one key in a lookup join, in rows scanned.
-	lookupCost = 100
+	// transferCost is the cost of sending one row to the gateway.
+	transferCost = 30
+	// lookupCost is the cost of reading one key or key prefix.
+	lookupCost = 500
+	// roundTripCost is the cost of starting a fragment.
+	roundTripCost = 5_000
+)
+
+const (
 	// A join runs on the stores if its right input has at most maxBroadcastRowCount
 	// rows and its left input at least minBroadcastRatio times as many.
 	maxBroadcastRowCount = 1_000_000
@@ -30,9 +38,9 @@ type lookup struct {
 
 // planLookup returns the lookup of right for the rows of left, or nil if there is
 // none or scanning right is cheaper.
-func planLookup(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup {
+func planLookup(kind plan.JoinKind, left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup {
 	scan, filter := right.SplitScan()
-	if scan == nil || !expr.NewAnd(filter...).IsSerializable() || (!left.HasAtMostOneRow && left.RowCount*lookupCost > right.EstimateReadCount()) {
+	if scan == nil || !expr.NewAnd(filter...).IsSerializable() {
 		return nil
 	}
 	result := &lookup{scan: scan, filter: filter}
@@ -53,8 +61,26 @@ func planLookup(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lo
 		return nil
 	}
 	result.keyCount = len(result.leftKeys)
+	if !result.isCheaperThanScan(kind, left, right) {
+		return nil
+	}
 	result.leftKeys, result.rightKeys = append(result.leftKeys, leftKeys...), append(result.rightKeys, rightKeys...)
 	return result
+}
+
+// isCheaperThanScan compares the lookup, which sends every match to the gateway,
+// with a scan of right. An inner join can run on the stores that scan right.
+func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node) bool {
+	equalities := make([]*expr.Expr, k.keyCount)
+	for i := range equalities {
+		equalities[i] = expr.NewCompare(expr.Equal, k.leftKeys[i], k.rightKeys[i])
+	}
+	matchCount := logical.NewJoin(plan.InnerJoin, left, right, equalities...).RowCount
+	scanCost := roundTripCost + right.EstimateReadCount()
+	if kind != plan.InnerJoin || left.RowCount > maxBroadcastRowCount || left.RowCount*minBroadcastRatio > right.RowCount {
+		scanCost += right.RowCount * transferCost
+	}
+	return left.RowCount*lookupCost+matchCount*transferCost <= scanCost
 }
 
 // joinInputs holds the inputs of a join, and the join with logical expressions.
@@ -73,7 +99,7 @@ func (j *joinInputs) planLookup() *lookup {
 	if !j.join.Kind.CanBroadcast() || j.join.IsNullAware {
 		return nil
 	}
-	return planLookup(j.left, j.right, j.join.LeftKeys, j.join.RightKeys)
+	return planLookup(j.join.Kind, j.left, j.right, j.join.LeftKeys, j.join.RightKeys)
 }
 
 // splitJoin separates the keys of a join from its other conditions.
@@ -119,8 +145,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	if node.IsCorrelatedJoin() {
 		return l.lowerApply(j, r)
 	}
-	// Only an inner join may lose the order of its left input: a select list's
-	// subqueries are joined above ORDER BY.
+	// An inner join looks up the larger input if it can, and otherwise probes with it.
 	if operator.Kind == plan.InnerJoin {
 		if j.left.RowCount > j.right.RowCount {
 			j.swap()
@@ -133,12 +158,16 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 		return l.lowerLookupJoin(j, lookup, r)
 	}
 
-	if operator.Kind == plan.FullJoin {
+	if operator.Kind == plan.LeftJoin && j.left.RowCount*minBroadcastRatio <= j.right.RowCount && !hasOrder(j.left) {
+		j.swap() // The hash table holds the smaller input.
+		j.join.Kind = plan.RightJoin
+	}
+	if !j.join.Kind.CanBroadcast() {
 		r.order = nil
 	}
 	left := l.lower(j.left, r)
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
-	isBroadcast := operator.Kind.CanBroadcast() && canRunOnStores(operator) &&
+	isBroadcast := j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		j.right.RowCount <= maxBroadcastRowCount && j.right.RowCount*minBroadcastRatio <= j.left.RowCount
 	if !isBroadcast {
 		left = left.gather(r.columns)
@@ -146,6 +175,13 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	join, layout := l.compileJoin(j, left, right)
 	left.node, left.layout = plan.NewJoin(left.node, right.node, join), layout
 	return left
+}
+
+// hasOrder reports whether the rows of node may have the order of an ORDER BY. An
+// outer join must keep it, because the subqueries of a select list are joined last.
+func hasOrder(node *logical.Node) bool {
+	_, isSort := node.Operator.(logical.Sort)
+	return isSort || (len(node.Inputs) > 0 && hasOrder(node.Inputs[0]))
 }
 
 func (l *lowering) lowerLookupJoin(j joinInputs, lookup *lookup, r request) stream {

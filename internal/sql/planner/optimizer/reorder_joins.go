@@ -78,11 +78,11 @@ func deduplicateSemiJoin(node *logical.Node) *logical.Node {
 	leftKeys, rightKeys, remaining := logical.SplitEqualities(conditions, left.Outputs, right.Outputs)
 	isComputed := func(key *expr.Expr) bool { return key.Kind != expr.KindColumn }
 	if len(rightKeys) == 0 || len(remaining) > 0 || slices.ContainsFunc(rightKeys, isComputed) ||
-		(join.Test == nil && planLookup(left, right, leftKeys, rightKeys) != nil) {
+		(join.Test == nil && planLookup(join.Kind, left, right, leftKeys, rightKeys) != nil) {
 		return node
 	}
 	grouped := logical.New(logical.Aggregate{GroupBy: rightKeys}, nil, right)
-	if join.Kind == plan.SemiJoin && planLookup(grouped, left, rightKeys, leftKeys) != nil {
+	if join.Kind == plan.SemiJoin && planLookup(plan.InnerJoin, grouped, left, rightKeys, leftKeys) != nil {
 		return logical.NewJoin(plan.InnerJoin, grouped, left, join.Condition)
 	}
 	if grouped.RowCount < right.RowCount {

@@ -15,7 +15,22 @@ func simplify(node *logical.Node) *logical.Node {
 	if union, isUnion := asUnion(operator); isUnion {
 		operator, inputs = flattenUnion(union, inputs)
 	}
+	if join, isJoin := operator.(logical.Join); isJoin && join.Test != nil {
+		operator = simplifyTest(join, inputs)
+	}
 	return logical.New(operator, node.Defined, inputs...)
+}
+
+// simplifyTest moves the comparisons of an ANY subquery that are never NULL to the
+// join condition, where they can be hash keys or lookup keys.
+func simplifyTest(join logical.Join, inputs []*logical.Node) logical.Join {
+	definite, nullable := partition(join.Test.Conjuncts(), func(test *expr.Expr) bool {
+		return test.Kind == expr.KindCompare && !slices.ContainsFunc(test.Arguments, func(operand *expr.Expr) bool {
+			return !inputs[0].IsNeverNull(operand) && !inputs[1].IsNeverNull(operand)
+		})
+	})
+	join.Condition, join.Test = expr.NewAnd(append(definite, join.Condition)...), expr.NewAnd(nullable...)
+	return join
 }
 
 func asUnion(operator logical.Operator) (logical.SetOperation, bool) {

@@ -107,8 +107,6 @@ SELECT id FROM a LIMIT -1;
 -- fails
 SELECT id FROM a OFFSET -1;
 -- fails
-SELECT id FROM a LIMIT id;
--- fails
 SELECT id FROM a LIMIT true;
 -- fails
 SELECT rank() FROM a;
@@ -134,8 +132,6 @@ SELECT count(*) OVER (ORDER BY id ROWS -1 PRECEDING) FROM a;
 SELECT 1 UNION SELECT 1, 2;
 -- fails
 SELECT id FROM a UNION SELECT t FROM a;
--- fails
-SELECT id FROM a UNION SELECT k FROM a ORDER BY id + 1;
 -- fails
 VALUES (1), (1, 2);
 -- fails

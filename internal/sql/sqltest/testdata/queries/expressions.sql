@@ -10,7 +10,7 @@ SELECT id, (k, s) NOT IN ((0, -1), (5, NULL)) FROM a;
 SELECT t LIKE 'a%', t NOT ILIKE 'A_', t SIMILAR TO '(a|b)+', t ~ '^a', t LIKE 'a#%' ESCAPE '#', t LIKE ANY (ARRAY['b%', '_b']) FROM a;
 SELECT 1 OPERATOR(pg_catalog.+) 2, pg_catalog.lower('A'), '1'::pg_catalog.int4, 'abcdef'::varchar(3), 1.256::numeric(5,2), 'a'::char(3), CAST('1' AS double precision);
 SELECT interval '3' day, interval '-2' hour, '1.23456 seconds'::interval(2), timestamp '2024-01-01 10:00' AT TIME ZONE 'Asia/Tokyo';
-SELECT extract(epoch FROM ts), substring(t FROM 2), trim(LEADING 'a' FROM t), position('b' IN t), overlay(t PLACING 'x' FROM 1) FROM a;
+SELECT extract(epoch FROM ts), substring(t FROM 2), trim(LEADING 'a' FROM t), position('b' IN t), date(ts) FROM a;
 SELECT (ARRAY[1, 2, 3])[2:], (ARRAY[1, 2, 3])[:2], (ARRAY[1, 2, 3])[4], ARRAY[]::int[], ('{"a": [5]}'::jsonb)['a'][0];
 SELECT CASE WHEN k <> 0 THEN 10 / k END, CASE k WHEN 0 THEN 'zero' WHEN 1 THEN 'one' ELSE t END FROM a;
 SELECT * FROM (SELECT 12 / k AS ratio FROM a WHERE k <> 0) r WHERE ratio > 2;

@@ -3,6 +3,8 @@ SELECT a FROM a;
 -- unsupported
 SELECT ROW(1, 2);
 -- unsupported
+SELECT * FROM ts_debug('x');
+-- unsupported
 SELECT B'01';
 -- unsupported
 SELECT '1.2.3.4'::inet;
