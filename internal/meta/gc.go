@@ -61,11 +61,11 @@ func (l *leader) runGC() {
 // the whole key space may the next round delete the outcomes that those locks needed. Coverage is
 // by key range, since a list of regions misses one that merges into a region that is done.
 func (l *leader) collectGarbage() error {
-	now, err := l.issueTimestamps(l.ctx, 1)
+	now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1})
 	if err != nil {
 		return err
 	}
-	limit := uint64(now.Add(-l.config.Retention))
+	limit := uint64(protocol.Timestamp(now.FirstTimestamp).Add(-l.config.Retention))
 	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
 		return err
 	}

@@ -21,7 +21,10 @@ const (
 	reserveHeadroom = 100 * time.Millisecond
 )
 
-var errReservationExhausted = errors.New("the oracle has used all timestamps that it has reserved")
+var (
+	errReservationExhausted = errors.New("the oracle has used all timestamps that it has reserved")
+	errTermNotConfirmed     = errors.New("this meta node cannot confirm the term")
+)
 
 // oracle allocates the timestamps of one term.
 type oracle struct {
@@ -86,16 +89,6 @@ func (l *leader) runReservations() {
 	}
 }
 
-// issueTimestamps allocates timestamps and then has a quorum confirm the term. Without that, a
-// leader that was paused would issue timestamps below those of its successor.
-func (l *leader) issueTimestamps(ctx context.Context, count uint32) (protocol.Timestamp, error) {
-	first, err := l.oracle.allocate(count, time.Now())
-	if err != nil {
-		return 0, err
-	}
-	return first, l.confirmTerm(ctx)
-}
-
 func (l *leader) confirmTerm(ctx context.Context) error {
 	term, err := l.host.ConfirmLeadership(ctx, firstRegionID)
 	if err == nil && term != l.term {
@@ -105,12 +98,41 @@ func (l *leader) confirmTerm(ctx context.Context) error {
 }
 
 func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimestampsRequest) (*protocol.GetTimestampsResponse, error) {
-	first, err := l.issueTimestamps(ctx, request.Count)
+	response := &protocol.GetTimestampsResponse{}
+	first, err := l.oracle.allocate(request.Count, time.Now())
+	if err == nil && request.WitnessedTerm != 0 {
+		response.FollowerNodeIds, err = l.listWitnesses(request.WitnessedTerm)
+	} else if err == nil {
+		// Without this, a leader that was paused would issue timestamps below those of its successor.
+		err = l.confirmTerm(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
 	l.metrics.timestamps.Add(float64(request.Count))
-	return &protocol.GetTimestampsResponse{FirstTimestamp: uint64(first), CatalogWatermark: l.state.catalogWatermark.Load()}, nil
+	response.FirstTimestamp, response.CatalogWatermark = uint64(first), l.state.catalogWatermark.Load()
+	return response, nil
+}
+
+// listWitnesses confirms term for this node, and returns the other voters.
+func (l *leader) listWitnesses(term uint64) (nodeIDs []uint64, err error) {
+	group := l.replica.Region()
+	if term != l.term || group.HasUnfinishedChange() || !l.replica.ConfirmsTerm(term) {
+		return nil, errTermNotConfirmed
+	}
+	for _, member := range group.Replicas {
+		if member.NodeId != l.config.Node.NodeId {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs, nil
+}
+
+func (s *Service) witnessTerm(_ context.Context, request *protocol.WitnessTermRequest) (*protocol.WitnessTermResponse, error) {
+	if replica := s.host.GetReplica(firstRegionID); replica == nil || !replica.ConfirmsTerm(request.Term) {
+		return nil, errTermNotConfirmed
+	}
+	return &protocol.WitnessTermResponse{NodeId: s.config.Node.NodeId}, nil
 }
 
 func (l *leader) raiseCatalogWatermark(ctx context.Context, request *protocol.RaiseCatalogWatermarkRequest) (*protocol.MetaAck, error) {

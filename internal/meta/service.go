@@ -105,6 +105,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			return nil, err
 		}
 	}
+	protocol.WitnessTerm.Handle(config.Server, service.witnessTerm)
 	service.router = routing.NewRouter(config.Meta, config.Client)
 	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	service.goroutines.Go(func() { service.followLeadership(ctx) })

@@ -44,6 +44,30 @@ func TestH01LeaderWithoutQuorumIssuesNothing(t *testing.T) {
 	})
 }
 
+func TestH01FollowersRefuseToWitnessFormerLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{StoreCount: 1})
+		former := cluster.GetMetaLeaderName()
+		announced, err := protocol.AwaitLeadership.Call(t.Context(), cluster.Transport, cluster.Meta.LeaderAddress(), &protocol.AwaitLeadershipRequest{})
+		require.NoError(t, err)
+		cluster.Isolate(former)
+		getTimestamp(t, cluster.Meta)
+		listed, err := cluster.Meta.GetClusterStatus(t.Context())
+		require.NoError(t, err)
+		for _, status := range listed.Nodes {
+			if node := status.Node; node.Role == protocol.NodeRole_NODE_ROLE_META && node.Name != former {
+				_, err = protocol.WitnessTerm.Call(t.Context(), cluster.Transport, node.Address, &protocol.WitnessTermRequest{Term: announced.Term})
+				require.ErrorContains(t, err, "cannot confirm the term")
+			}
+		}
+
+		// This client knows only the former leader, which still believes that it leads.
+		cluster.Network.Partition([]string{"minority"}, cluster.ListOtherHosts(former))
+		_, err = cluster.NewClient("minority").Meta.GetTimestamp(t.Context())
+		require.ErrorIs(t, err, metaclient.ErrUnavailable)
+	})
+}
+
 func TestH02TimestampsIncreaseAcrossLeaders(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{StoreCount: 1})

@@ -59,7 +59,7 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	for _, address := range addresses {
 		client.goroutines.Go(func() { client.watchLeadership(address) })
 	}
-	client.goroutines.Go(client.sendTimestampBatches)
+	client.goroutines.Go(func() { client.sendTimestampBatches(addresses) })
 	client.goroutines.Go(client.watchNodes)
 	return client
 }

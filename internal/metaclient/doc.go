@@ -9,4 +9,8 @@
 // A timestamp from GetTimestamp is greater than every timestamp that any client had received when
 // the call began. Concurrent callers share a request, but only one that has not been sent yet: a
 // request in flight may have been answered before a write that the caller has seen acknowledged.
+//
+// A paused former leader must issue nothing, so a majority confirms the term of each request. The
+// client asks the followers itself, in parallel with the leader, which takes one round trip instead
+// of two. If they have voted in no later term, no successor existed when the request began.
 package metaclient

@@ -2,6 +2,7 @@ package metaclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,7 +100,8 @@ func (b *timestampBatcher) takePendingBatch() *timestampBatch {
 	return batch
 }
 
-func (c *Client) sendTimestampBatches() {
+func (c *Client) sendTimestampBatches(addresses []string) {
+	requester := timestampRequester{client: c, addresses: addresses, rotation: rand.N(max(len(addresses), 1))}
 	for {
 		select {
 		case <-c.timestamps.hasPending:
@@ -107,7 +109,7 @@ func (c *Client) sendTimestampBatches() {
 			return
 		}
 		batch := c.timestamps.takePendingBatch()
-		response, err := Call(c.ctx, c, protocol.GetTimestamps, &protocol.GetTimestampsRequest{Count: batch.count})
+		response, err := requester.request(batch.count)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
 		if response.GetCatalogWatermark() > c.timestamps.catalogWatermark.Load() {
 			c.timestamps.catalogWatermark.Store(response.CatalogWatermark)

@@ -694,8 +694,11 @@ func (x *AwaitLeadershipResponse) GetTerm() uint64 {
 }
 
 type GetTimestampsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// If not 0, the term that the caller has other voters confirm. The leader then asks none itself,
+	// and refuses the request in any other term.
+	WitnessedTerm uint64 `protobuf:"varint,2,opt,name=witnessed_term,json=witnessedTerm,proto3" json:"witnessed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -737,14 +740,24 @@ func (x *GetTimestampsRequest) GetCount() uint32 {
 	return 0
 }
 
+func (x *GetTimestampsRequest) GetWitnessedTerm() uint64 {
+	if x != nil {
+		return x.WitnessedTerm
+	}
+	return 0
+}
+
 type GetTimestampsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first of count consecutive timestamps.
 	FirstTimestamp uint64 `protobuf:"varint,1,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
 	// Read after the timestamps were allocated.
 	CatalogWatermark uint64 `protobuf:"varint,2,opt,name=catalog_watermark,json=catalogWatermark,proto3" json:"catalog_watermark,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For a witnessed_term, the other voters. The timestamps are valid only if enough of them have
+	// confirmed the term to form a majority with the leader.
+	FollowerNodeIds []uint64 `protobuf:"varint,3,rep,packed,name=follower_node_ids,json=followerNodeIds,proto3" json:"follower_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetTimestampsResponse) Reset() {
@@ -791,6 +804,102 @@ func (x *GetTimestampsResponse) GetCatalogWatermark() uint64 {
 	return 0
 }
 
+func (x *GetTimestampsResponse) GetFollowerNodeIds() []uint64 {
+	if x != nil {
+		return x.FollowerNodeIds
+	}
+	return nil
+}
+
+type WitnessTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessTermRequest) Reset() {
+	*x = WitnessTermRequest{}
+	mi := &file_meta_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessTermRequest) ProtoMessage() {}
+
+func (x *WitnessTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessTermRequest.ProtoReflect.Descriptor instead.
+func (*WitnessTermRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *WitnessTermRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+// WitnessTermResponse confirms that a meta node has not voted in a later term.
+type WitnessTermResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessTermResponse) Reset() {
+	*x = WitnessTermResponse{}
+	mi := &file_meta_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessTermResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessTermResponse) ProtoMessage() {}
+
+func (x *WitnessTermResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessTermResponse.ProtoReflect.Descriptor instead.
+func (*WitnessTermResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *WitnessTermResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
 type RaiseCatalogWatermarkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -800,7 +909,7 @@ type RaiseCatalogWatermarkRequest struct {
 
 func (x *RaiseCatalogWatermarkRequest) Reset() {
 	*x = RaiseCatalogWatermarkRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +921,7 @@ func (x *RaiseCatalogWatermarkRequest) String() string {
 func (*RaiseCatalogWatermarkRequest) ProtoMessage() {}
 
 func (x *RaiseCatalogWatermarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +934,7 @@ func (x *RaiseCatalogWatermarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseCatalogWatermarkRequest.ProtoReflect.Descriptor instead.
 func (*RaiseCatalogWatermarkRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaiseCatalogWatermarkRequest) GetTimestamp() uint64 {
@@ -852,7 +961,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +973,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +986,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeartbeatRequest) GetNode() *Node {
@@ -933,7 +1042,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1054,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1067,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeartbeatResponse) GetVerdict() HeartbeatVerdict {
@@ -1019,7 +1128,7 @@ type WatchNodesRequest struct {
 
 func (x *WatchNodesRequest) Reset() {
 	*x = WatchNodesRequest{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1140,7 @@ func (x *WatchNodesRequest) String() string {
 func (*WatchNodesRequest) ProtoMessage() {}
 
 func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1153,7 @@ func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNodesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchNodesRequest) GetKnownVersion() uint64 {
@@ -1065,7 +1174,7 @@ type WatchNodesResponse struct {
 
 func (x *WatchNodesResponse) Reset() {
 	*x = WatchNodesResponse{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1186,7 @@ func (x *WatchNodesResponse) String() string {
 func (*WatchNodesResponse) ProtoMessage() {}
 
 func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1199,7 @@ func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNodesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchNodesResponse) GetNodes() []*Node {
@@ -1116,7 +1225,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1237,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1250,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRoutesRequest) GetKnownVersion() uint64 {
@@ -1162,7 +1271,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1283,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1296,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*RegionRoute {
@@ -1214,7 +1323,7 @@ type ListRegionsRequest struct {
 
 func (x *ListRegionsRequest) Reset() {
 	*x = ListRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1335,7 @@ func (x *ListRegionsRequest) String() string {
 func (*ListRegionsRequest) ProtoMessage() {}
 
 func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1348,7 @@ func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRegionsRequest) GetSpans() []*Span {
@@ -1261,7 +1370,7 @@ type ListRegionsResponse struct {
 
 func (x *ListRegionsResponse) Reset() {
 	*x = ListRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1382,7 @@ func (x *ListRegionsResponse) String() string {
 func (*ListRegionsResponse) ProtoMessage() {}
 
 func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1395,7 @@ func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRegionsResponse) GetRegions() []*RegionStatus {
@@ -1312,7 +1421,7 @@ type ReportRegionsRequest struct {
 
 func (x *ReportRegionsRequest) Reset() {
 	*x = ReportRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1433,7 @@ func (x *ReportRegionsRequest) String() string {
 func (*ReportRegionsRequest) ProtoMessage() {}
 
 func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1446,7 @@ func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportRegionsRequest) GetRegions() []*RegionStatus {
@@ -1356,7 +1465,7 @@ type AllocateRegionIDsRequest struct {
 
 func (x *AllocateRegionIDsRequest) Reset() {
 	*x = AllocateRegionIDsRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1477,7 @@ func (x *AllocateRegionIDsRequest) String() string {
 func (*AllocateRegionIDsRequest) ProtoMessage() {}
 
 func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1490,7 @@ func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AllocateRegionIDsRequest) GetCount() uint32 {
@@ -1401,7 +1510,7 @@ type AllocateRegionIDsResponse struct {
 
 func (x *AllocateRegionIDsResponse) Reset() {
 	*x = AllocateRegionIDsResponse{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1522,7 @@ func (x *AllocateRegionIDsResponse) String() string {
 func (*AllocateRegionIDsResponse) ProtoMessage() {}
 
 func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1535,7 @@ func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AllocateRegionIDsResponse) GetFirstRegionId() uint64 {
@@ -1447,7 +1556,7 @@ type DropSpanRequest struct {
 
 func (x *DropSpanRequest) Reset() {
 	*x = DropSpanRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1568,7 @@ func (x *DropSpanRequest) String() string {
 func (*DropSpanRequest) ProtoMessage() {}
 
 func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1581,7 @@ func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSpanRequest.ProtoReflect.Descriptor instead.
 func (*DropSpanRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DropSpanRequest) GetSpan() *Span {
@@ -1497,7 +1606,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1618,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1631,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 type GetClusterStatusResponse struct {
@@ -1535,7 +1644,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1656,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1669,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*NodeStatus {
@@ -1594,7 +1703,7 @@ type ChangeRegionsRequest struct {
 
 func (x *ChangeRegionsRequest) Reset() {
 	*x = ChangeRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1606,7 +1715,7 @@ func (x *ChangeRegionsRequest) String() string {
 func (*ChangeRegionsRequest) ProtoMessage() {}
 
 func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1619,7 +1728,7 @@ func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeRegionsRequest) GetKind() RegionChangeKind {
@@ -1667,7 +1776,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1788,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1801,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -1710,7 +1819,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1831,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1844,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 type PingStoreResponse struct {
@@ -1747,7 +1856,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1868,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1881,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -1802,7 +1911,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1923,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1936,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -1893,7 +2002,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2014,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2027,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -1951,7 +2060,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1963,7 +2072,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1976,7 +2085,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2002,7 +2111,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2014,7 +2123,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2027,7 +2136,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2099,12 +2208,18 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"known_term\x18\x01 \x01(\x04R\tknownTerm\"-\n" +
 	"\x17AwaitLeadershipResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\",\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"S\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"m\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12%\n" +
+	"\x0ewitnessed_term\x18\x02 \x01(\x04R\rwitnessedTerm\"\x99\x01\n" +
 	"\x15GetTimestampsResponse\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12+\n" +
-	"\x11catalog_watermark\x18\x02 \x01(\x04R\x10catalogWatermark\"<\n" +
+	"\x11catalog_watermark\x18\x02 \x01(\x04R\x10catalogWatermark\x12*\n" +
+	"\x11follower_node_ids\x18\x03 \x03(\x04R\x0ffollowerNodeIds\"(\n" +
+	"\x12WitnessTermRequest\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\".\n" +
+	"\x13WitnessTermResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc6\x01\n" +
 	"\x10HeartbeatRequest\x12 \n" +
@@ -2218,7 +2333,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(HeartbeatVerdict)(0),                // 1: tessel.HeartbeatVerdict
@@ -2234,56 +2349,58 @@ var file_meta_proto_goTypes = []any{
 	(*AwaitLeadershipResponse)(nil),      // 11: tessel.AwaitLeadershipResponse
 	(*GetTimestampsRequest)(nil),         // 12: tessel.GetTimestampsRequest
 	(*GetTimestampsResponse)(nil),        // 13: tessel.GetTimestampsResponse
-	(*RaiseCatalogWatermarkRequest)(nil), // 14: tessel.RaiseCatalogWatermarkRequest
-	(*HeartbeatRequest)(nil),             // 15: tessel.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 16: tessel.HeartbeatResponse
-	(*WatchNodesRequest)(nil),            // 17: tessel.WatchNodesRequest
-	(*WatchNodesResponse)(nil),           // 18: tessel.WatchNodesResponse
-	(*WatchRoutesRequest)(nil),           // 19: tessel.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),          // 20: tessel.WatchRoutesResponse
-	(*ListRegionsRequest)(nil),           // 21: tessel.ListRegionsRequest
-	(*ListRegionsResponse)(nil),          // 22: tessel.ListRegionsResponse
-	(*ReportRegionsRequest)(nil),         // 23: tessel.ReportRegionsRequest
-	(*AllocateRegionIDsRequest)(nil),     // 24: tessel.AllocateRegionIDsRequest
-	(*AllocateRegionIDsResponse)(nil),    // 25: tessel.AllocateRegionIDsResponse
-	(*DropSpanRequest)(nil),              // 26: tessel.DropSpanRequest
-	(*GetClusterStatusRequest)(nil),      // 27: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 28: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 29: tessel.ChangeRegionsRequest
-	(*ChangeRegionsResponse)(nil),        // 30: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 31: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 32: tessel.PingStoreResponse
-	(*ExecuteStepRequest)(nil),           // 33: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 34: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 35: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 36: tessel.GetMetaPeerStatusResponse
-	(*RegionRoute)(nil),                  // 37: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 38: tessel.RegionDescriptor
-	(*Span)(nil),                         // 39: tessel.Span
+	(*WitnessTermRequest)(nil),           // 14: tessel.WitnessTermRequest
+	(*WitnessTermResponse)(nil),          // 15: tessel.WitnessTermResponse
+	(*RaiseCatalogWatermarkRequest)(nil), // 16: tessel.RaiseCatalogWatermarkRequest
+	(*HeartbeatRequest)(nil),             // 17: tessel.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 18: tessel.HeartbeatResponse
+	(*WatchNodesRequest)(nil),            // 19: tessel.WatchNodesRequest
+	(*WatchNodesResponse)(nil),           // 20: tessel.WatchNodesResponse
+	(*WatchRoutesRequest)(nil),           // 21: tessel.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),          // 22: tessel.WatchRoutesResponse
+	(*ListRegionsRequest)(nil),           // 23: tessel.ListRegionsRequest
+	(*ListRegionsResponse)(nil),          // 24: tessel.ListRegionsResponse
+	(*ReportRegionsRequest)(nil),         // 25: tessel.ReportRegionsRequest
+	(*AllocateRegionIDsRequest)(nil),     // 26: tessel.AllocateRegionIDsRequest
+	(*AllocateRegionIDsResponse)(nil),    // 27: tessel.AllocateRegionIDsResponse
+	(*DropSpanRequest)(nil),              // 28: tessel.DropSpanRequest
+	(*GetClusterStatusRequest)(nil),      // 29: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 30: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 31: tessel.ChangeRegionsRequest
+	(*ChangeRegionsResponse)(nil),        // 32: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 33: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 34: tessel.PingStoreResponse
+	(*ExecuteStepRequest)(nil),           // 35: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 36: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 37: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 38: tessel.GetMetaPeerStatusResponse
+	(*RegionRoute)(nil),                  // 39: tessel.RegionRoute
+	(*RegionDescriptor)(nil),             // 40: tessel.RegionDescriptor
+	(*Span)(nil),                         // 41: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	4,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
 	5,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	37, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	39, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	4,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	5,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
 	1,  // 6: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	38, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	40, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	4,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	37, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	39, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	39, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	41, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	7,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	7,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	39, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	41, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
 	6,  // 14: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
 	8,  // 15: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 16: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	39, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	41, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
 	3,  // 18: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
 	7,  // 19: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
 	4,  // 20: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	38, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	40, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -2303,7 +2420,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

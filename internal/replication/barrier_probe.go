@@ -87,6 +87,9 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 	return &protocol.BarrierResponse{Answers: answers}, nil
 }
 
+// ConfirmsTerm reports whether the replica may count toward a quorum that confirms the leader of term.
+func (r *Replica) ConfirmsTerm(term uint64) bool { return r.answerProbe(term, 0) != answerRefused }
+
 func (r *Replica) answerProbe(term uint64, readTS protocol.Timestamp) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

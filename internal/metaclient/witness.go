@@ -1,0 +1,72 @@
+package metaclient
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// witnessTimeout bounds a request whose term the client has followers confirm.
+	witnessTimeout = 100 * time.Millisecond
+	// fallbackDuration is how long the leader confirms its own term after such a request has failed.
+	fallbackDuration = time.Second
+)
+
+var errTooFewWitnesses = errors.New("too few followers have confirmed the term")
+
+// timestampRequester sends one client's requests to the oracle, one at a time.
+type timestampRequester struct {
+	client    *Client
+	addresses []string
+	// rotation selects the followers to ask.
+	rotation    int
+	fallbackEnd time.Time
+}
+
+func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsResponse, error) {
+	if leader := r.client.leader.Load(); leader.address != "" && time.Now().After(r.fallbackEnd) {
+		response, err := r.requestWithWitnesses(leader, count)
+		if err == nil {
+			return response, nil
+		}
+		r.rotation++
+		r.fallbackEnd = time.Now().Add(fallbackDuration)
+	}
+	return Call(r.client.ctx, r.client, protocol.GetTimestamps, &protocol.GetTimestampsRequest{Count: count})
+}
+
+func (r *timestampRequester) requestWithWitnesses(leader *leadership, count uint32) (*protocol.GetTimestampsResponse, error) {
+	ctx, cancel := context.WithTimeout(leader.ctx, witnessTimeout)
+	defer cancel()
+	followers := slices.DeleteFunc(slices.Clone(r.addresses), func(address string) bool { return address == leader.address })
+	witnessIDs := make([]uint64, len(r.addresses)/2)
+	var calls sync.WaitGroup
+	for i := range witnessIDs {
+		address := followers[(r.rotation+i)%len(followers)]
+		calls.Go(func() {
+			response, _ := protocol.WitnessTerm.Call(ctx, r.client.transport, address, &protocol.WitnessTermRequest{Term: leader.term})
+			witnessIDs[i] = response.GetNodeId() // 0 after a failure.
+		})
+	}
+	request := &protocol.GetTimestampsRequest{Count: count, WitnessedTerm: leader.term}
+	response, err := protocol.GetTimestamps.Call(ctx, r.client.transport, leader.address, request)
+	calls.Wait()
+	if err != nil {
+		return nil, err
+	}
+	voterCount, confirmationCount := 1+len(response.FollowerNodeIds), 1
+	for _, id := range response.FollowerNodeIds {
+		if slices.Contains(witnessIDs, id) {
+			confirmationCount++
+		}
+	}
+	if 2*confirmationCount <= voterCount {
+		return nil, errTooFewWitnesses
+	}
+	return response, nil
+}
