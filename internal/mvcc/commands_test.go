@@ -184,6 +184,18 @@ func TestLateIncrementIsAddedToNewerVersions(t *testing.T) {
 	}
 }
 
+func TestIncrementFollowsAPutInTheSameBatch(t *testing.T) {
+	s := openSplitStore(t)
+	s.write(5, s.newPut("a", 100))
+	first, writer, second := newTransaction(10, "a"), newTransaction(20, "a"), newTransaction(30, "a")
+	s.lockEach(first, s.newIncrement("a", 1))
+	prewrite := newPrewrite(second, s.newIncrement("a", 1))
+	_, err := s.engine.CheckPrewrite(1, prewrite.GetPrewrite())
+	require.NoError(t, err)
+	s.applyAll(keys.Key("a"), newCommit(first, 11), newPrewrite(writer, s.newPut("a", 500)), newCommit(writer, 21), prewrite, newCommit(second, 31))
+	require.Equal(t, []testRow{{"a", 501}}, s.readAll(31))
+}
+
 func TestIncrementIsRefusedIfAnySubsetOfPendingOnesOverflows(t *testing.T) {
 	s := openSplitStore(t)
 	s.write(5, s.newPut("a", math.MaxInt64-10))

@@ -3,6 +3,7 @@ package mvcc_test
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 
@@ -54,7 +55,7 @@ func (r versionRecorder) ObserveVersions(versions []mvcc.Version) {
 func (versionRecorder) InvalidateSpan(keys.Span) {}
 
 // history runs random transactions on two replicas and compares their reads with the list of commits.
-// The leader trusts its own prewrite checks; the follower restarts, so it must often repeat them.
+// The leader trusts its own prewrite checks; the follower repeats them, and restarts.
 type history struct {
 	leader, follower *testStore
 	observed         versionRecorder
@@ -66,6 +67,11 @@ type history struct {
 func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command) []mvcc.Result {
 	results := h.leader.applyAll(key, commands...)
 	for i, command := range commands {
+		if prewrite := command.GetPrewrite(); prewrite != nil {
+			command = &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
+				StartTs: prewrite.GetStartTs(), PrimaryKey: prewrite.GetPrimaryKey(), Mutations: prewrite.GetMutations(),
+			}}}
+		}
 		require.Equal(t, results[i].Status, h.follower.apply(key, command).Status)
 	}
 	return results
@@ -86,7 +92,8 @@ func (h *history) begin(t *rapid.T) {
 	slices.Sort(rowKeys)
 	rows := h.getExpectedRows(h.clock)
 	for _, key := range rowKeys {
-		amount := rapid.Int64Range(-100, 100).Draw(t, "amount")
+		// Two or three of the large amounts overflow together.
+		amount := rapid.Int64Range(-100, 100).Draw(t, "amount") * rapid.SampledFrom([]int64{1, math.MaxInt64 / 150}).Draw(t, "scale")
 		mutation := mvcc.Mutation{Key: keys.Key(key), Value: h.leader.codec.EncodeRow(amount)}
 		_, hasRow := rows[key]
 		switch choice := rapid.IntRange(0, 9).Draw(t, "kind"); {

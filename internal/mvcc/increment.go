@@ -59,14 +59,23 @@ func addDelta(deltas []rowcodec.Delta, delta rowcodec.Delta) []rowcodec.Delta {
 	return append(deltas, delta)
 }
 
-func (s *deltaSum) applyTo(row []byte) ([]byte, error) {
-	return rowcodec.ApplyDeltas(make([]byte, 0, len(row)+binary.MaxVarintLen64), row, slices.Concat(s.positive, s.negative))
+// appendRow appends row with the sum added.
+func (s *deltaSum) appendRow(buffer, row []byte) ([]byte, error) {
+	var deltas [2]rowcodec.Delta
+	return rowcodec.ApplyDeltas(buffer, row, append(append(deltas[:0], s.positive...), s.negative...))
 }
 
-// isInRange reports whether every subset of the increments keeps row's columns in their types' ranges.
-func (s *deltaSum) isInRange(row []byte) bool {
+// isInRangeWith reports whether every subset of the sum's increments and of encodedDeltas keeps the
+// columns of a stored version in their types' ranges.
+func (s *deltaSum) isInRangeWith(encodedDeltas, stored []byte) bool {
+	var positive, negative [2]rowcodec.Delta
+	total := deltaSum{positive: append(positive[:0], s.positive...), negative: append(negative[:0], s.negative...)}
+	if total.add(encodedDeltas) != nil {
+		return false
+	}
 	var buffer [128]byte
-	for _, deltas := range [][]rowcodec.Delta{s.positive, s.negative} {
+	_, row := decodeVersion(stored)
+	for _, deltas := range [][]rowcodec.Delta{total.positive, total.negative} {
 		if len(deltas) > 0 {
 			if _, err := rowcodec.ApplyDeltas(buffer[:0], row, deltas); err != nil {
 				return false
@@ -88,35 +97,6 @@ func SumDeltas(encodedDeltas ...[]byte) ([]byte, error) {
 	return rowcodec.EncodeDeltas(nil, append(sum.positive, sum.negative...)), nil
 }
 
-// checkIncrement tests an increment against its row, whose newest version, stored, the iterator is on.
-// pending is the deltas of the other transactions' locks on the key.
-func checkIncrement(iterator *pebble.Iterator, stored []byte, startTS protocol.Timestamp, deltas []byte, pending [][]byte) (Result, error) {
-	if isDeletion(stored) {
-		return Result{Status: StatusMissingRow}, nil
-	}
-	var sum deltaSum
-	err := sum.add(deltas)
-	for _, other := range pending {
-		err = errors.Join(err, sum.add(other))
-	}
-	if _, row := decodeVersion(stored); err != nil || !sum.isInRange(row) {
-		return Result{Status: StatusOverflow}, nil //nolint:nilerr // The gateway's exact fallback reports malformed deltas.
-	}
-	// A delayed duplicate of the prewrite must not lock the key again, or the increment would count twice.
-	for isValid := true; isValid; isValid = iterator.Next() {
-		_, commitTS := decodeStorageKey(iterator.Key())
-		if stored, err = iterator.ValueAndErr(); err != nil || commitTS <= startTS {
-			return Result{}, err
-		}
-		for starts, _ := decodeVersion(stored); len(starts) > 0; starts = starts[timestampLength:] {
-			if decodeTimestamp(starts) == startTS {
-				return newOutcome(commitTS), nil
-			}
-		}
-	}
-	return Result{}, iterator.Error()
-}
-
 // writeIncrements turns the increments that the current command has resolved into versions.
 func (m *machine) writeIncrements() (err error) {
 	increments := m.increments
@@ -124,14 +104,22 @@ func (m *machine) writeIncrements() (err error) {
 		return nil
 	}
 	slices.SortFunc(increments, compareCommittedLocks)
-	iterator, err := m.batch.NewIter(versionKeyspace.newIterOptions(m.region.Span))
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	var iterator *pebble.Iterator
 	for len(increments) > 0 && err == nil {
-		count := countLeadingKey(increments)
-		err = m.writeKeyIncrements(iterator, increments[:count])
+		count, key, commitTS := countLeadingKey(increments), increments[0].Key, increments[0].commitTS
+		versions := []storedVersion{m.region.locks.incrementedRows.getNewest(key)}
+		if versions[0].stored == nil || versions[0].commitTS > commitTS {
+			if iterator == nil {
+				if iterator, err = m.batch.NewIter(versionKeyspace.newIterOptions(m.region.Span)); err != nil {
+					return err
+				}
+				defer func() { err = errors.Join(err, iterator.Close()) }()
+			}
+			versions, err = m.readVersionsFrom(iterator, key, commitTS)
+		}
+		if len(versions) > 0 { // The locks have kept the row, unless its table was dropped.
+			err = m.writeKeyIncrements(increments[:count], versions)
+		}
 		increments = increments[count:]
 	}
 	return err
@@ -171,14 +159,10 @@ func (m *machine) readVersionsFrom(iterator *pebble.Iterator, key keys.Key, ts p
 	return nil, iterator.Error()
 }
 
-// writeKeyIncrements writes one key's increments, which are in commit order, in one pass over its versions.
-func (m *machine) writeKeyIncrements(iterator *pebble.Iterator, increments []committedLock) error {
+// writeKeyIncrements writes one key's increments, which are in commit order, in one pass over its
+// versions from the first increment's commit_ts on.
+func (m *machine) writeKeyIncrements(increments []committedLock, versions []storedVersion) (err error) {
 	key := increments[0].Key
-	// The locks have kept the row in place, unless its table was dropped.
-	versions, err := m.readVersionsFrom(iterator, key, increments[0].commitTS)
-	if len(versions) == 0 {
-		return err
-	}
 	_, baseRow := decodeVersion(versions[0].stored)
 	if versions[0].commitTS < increments[0].commitTS {
 		versions = versions[1:]
@@ -198,14 +182,19 @@ func (m *machine) writeKeyIncrements(iterator *pebble.Iterator, increments []com
 			starts = binary.BigEndian.AppendUint64(starts, uint64(increments[0].startTS))
 			err = errors.Join(err, sum.add(increments[0].Value))
 		}
-		row, applyErr := sum.applyTo(baseRow)
-		header := append(binary.AppendUvarint([]byte{byte(KindIncrement)}, uint64(len(starts)/timestampLength)), starts...)
-		if err = errors.Join(err, applyErr); err != nil {
+		stored := make([]byte, 0, 1+2*binary.MaxVarintLen64+len(starts)+len(baseRow))
+		stored = append(binary.AppendUvarint(append(stored, byte(KindIncrement)), uint64(len(starts)/timestampLength)), starts...)
+		headerLength := len(stored)
+		if err == nil {
+			stored, err = sum.appendRow(stored, baseRow)
+		}
+		if err == nil {
+			err = m.writeVersion(Version{Key: key, Value: stored[headerLength:], CommitTS: commitTS}, stored[:headerLength])
+		}
+		if err != nil {
 			return err
 		}
-		if err := m.writeVersion(Version{Key: key, Value: row, CommitTS: commitTS}, header); err != nil {
-			return err
-		}
+		m.region.locks.incrementedRows.setNewest(key, storedVersion{commitTS: commitTS, stored: stored})
 	}
 	return nil
 }

@@ -101,24 +101,38 @@ type lockRun struct {
 }
 
 type lockEntry struct {
-	key     keys.Key
-	startTS protocol.Timestamp
-	group   *lockGroup
-	index   int
+	key   keys.Key
+	group *lockGroup
+	// rank is the start_ts, with the top bit set for an increment, so that a key's exclusive locks come first.
+	rank  uint64
+	index int
+}
+
+const incrementRank = 1 << 63
+
+func newLockEntry(group *lockGroup, index int) lockEntry {
+	mutation := group.mutations.Get(index)
+	entry := lockEntry{key: mutation.Key, group: group, rank: uint64(group.StartTS), index: index}
+	if mutation.Kind == KindIncrement {
+		entry.rank |= incrementRank
+	}
+	return entry
 }
 
 func isLockEntryLess(a, b lockEntry) bool {
 	order := bytes.Compare(a.key, b.key)
-	return order < 0 || order == 0 && a.startTS < b.startTS
+	return order < 0 || order == 0 && a.rank < b.rank
 }
 
 // lockTable holds a region's locks. The zero value is empty, and an empty table holds no memory.
 type lockTable struct {
-	// entries indexes the groups of up to maxIndexedGroupSize locks by (key, start_ts).
+	// entries indexes the groups of up to maxIndexedGroupSize locks by key and rank.
 	entries     *btree.BTreeG[lockEntry]
 	largeGroups []*lockGroup
 	// groups holds every group by start_ts.
 	groups map[protocol.Timestamp][]*lockGroup
+	// incrementedRows has the keys with increment locks. Only the region's machine uses it.
+	incrementedRows incrementedRows
 }
 
 func (t *lockTable) isEmpty() bool { return len(t.groups) == 0 }
@@ -128,13 +142,14 @@ func (t *lockTable) add(group *lockGroup) {
 		t.groups = map[protocol.Timestamp][]*lockGroup{}
 		t.entries = btree.NewBTreeGOptions(isLockEntryLess, btree.Options{NoLocks: true})
 	}
+	t.incrementedRows.addLocks(group.mutations)
 	t.groups[group.StartTS] = append(t.groups[group.StartTS], group)
 	if group.mutations.Len() > maxIndexedGroupSize {
 		t.largeGroups = append(t.largeGroups, group)
 		return
 	}
 	for i := range group.mutations.Len() {
-		t.entries.Set(lockEntry{key: group.mutations.getKey(i), startTS: group.StartTS, group: group, index: i})
+		t.entries.Set(newLockEntry(group, i))
 	}
 }
 
@@ -149,12 +164,13 @@ func (t *lockTable) remove(group *lockGroup) {
 		*t = lockTable{}
 		return
 	}
+	t.incrementedRows.removeLocks(group.mutations)
 	if group.mutations.Len() > maxIndexedGroupSize {
 		t.largeGroups = slices.DeleteFunc(t.largeGroups, isGroup)
 		return
 	}
 	for i := range group.mutations.Len() {
-		entry, isFound := t.entries.Delete(lockEntry{key: group.mutations.getKey(i), startTS: group.StartTS})
+		entry, isFound := t.entries.Delete(newLockEntry(group, i))
 		if isFound && entry.group != group {
 			t.entries.Set(entry) // A duplicate prewrite locked the key again after the group was resolved.
 		}
@@ -170,7 +186,7 @@ func (t *lockTable) appendRuns(runs []lockRun, span keys.Span, maxStartTS protoc
 		if bytes.Compare(entry.key, span.End) >= 0 {
 			return false
 		}
-		if entry.startTS <= maxStartTS {
+		if entry.group.StartTS <= maxStartTS {
 			runs = append(runs, lockRun{group: entry.group, from: entry.index, to: entry.index + 1})
 		}
 		return true
@@ -186,30 +202,56 @@ func (t *lockTable) appendRuns(runs []lockRun, span keys.Span, maxStartTS protoc
 	return runs
 }
 
-// visitOverlaps calls visit for each unresolved lock on a key of mutations, with the key's index in
-// mutations, the lock's group and the lock's mutation.
-func (t *lockTable) visitOverlaps(mutations MutationList, visit func(index int, holder *lockGroup, held Mutation)) {
+// findBlockers returns, for each unresolved group of another transaction that conflicts with group,
+// at least one of the conflicting locks. Only increments are compatible with each other.
+func (t *lockTable) findBlockers(group *lockGroup) (blockers []Blocker) {
 	if t.isEmpty() {
-		return
+		return nil
 	}
-	visitUnresolved := func(index int, holder *lockGroup, heldIndex int) {
-		if !holder.isResolved.Load() {
-			visit(index, holder, holder.mutations.Get(heldIndex))
+	var lastHolder *lockGroup
+	addBlocker := func(holder *lockGroup, key keys.Key) {
+		if holder.StartTS != group.StartTS && holder != lastHolder && !holder.isResolved.Load() {
+			blockers, lastHolder = append(blockers, Blocker{Transaction: holder.Transaction, Key: key, Priority: holder.priority}), holder
 		}
 	}
-	for i := 0; i < mutations.Len() && t.entries.Len() > 0; i++ {
-		key := mutations.getKey(i)
-		t.entries.Ascend(lockEntry{key: key}, func(entry lockEntry) bool {
-			if !bytes.Equal(entry.key, key) {
-				return false
+	for i := 0; i < group.mutations.Len() && t.entries.Len() > 0; i++ {
+		mutation := group.mutations.Get(i)
+		t.entries.Ascend(lockEntry{key: mutation.Key}, func(entry lockEntry) bool {
+			isConflict := bytes.Equal(entry.key, mutation.Key) && (mutation.Kind != KindIncrement || entry.rank < incrementRank)
+			if isConflict {
+				addBlocker(entry.group, entry.key)
 			}
-			visitUnresolved(i, entry.group, entry.index)
-			return true
+			return isConflict
 		})
 	}
-	for _, group := range t.largeGroups {
-		intersectLists(mutations, group.mutations, func(index, heldIndex int) { visitUnresolved(index, group, heldIndex) })
+	for _, holder := range t.largeGroups {
+		intersectLists(group.mutations, holder.mutations, func(index, heldIndex int) {
+			if held := holder.mutations.Get(heldIndex); held.Kind != KindIncrement || group.mutations.Get(index).Kind != KindIncrement {
+				addBlocker(holder, held.Key)
+			}
+		})
 	}
+	return blockers
+}
+
+// selectUnlocked returns the mutations of group whose keys its transaction has not locked yet.
+func (t *lockTable) selectUnlocked(group *lockGroup) MutationList {
+	var isLocked []bool
+	for _, held := range t.groups[group.StartTS] {
+		if held.isResolved.Load() {
+			continue
+		}
+		intersectLists(group.mutations, held.mutations, func(index, _ int) {
+			if isLocked == nil {
+				isLocked = make([]bool, group.mutations.Len())
+			}
+			isLocked[index] = true
+		})
+	}
+	if isLocked == nil {
+		return group.mutations
+	}
+	return group.mutations.filter(func(i int) bool { return !isLocked[i] })
 }
 
 // intersectLists calls visit with the indexes in a and b of each key that both non-empty lists have.

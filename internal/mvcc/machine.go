@@ -122,9 +122,14 @@ func (m *machine) Publish() {
 	*m = machine{engine: m.engine, region: m.region}
 }
 
-// recordWrite notes that the current command wrote a version or an outcome for key.
+// recordWrite notes that the current command wrote a version of key.
 func (m *machine) recordWrite(key keys.Key) {
 	m.region.recentWrites.add(m.index, m.engine.hashKey(key))
+}
+
+// recordTransaction notes that the current command wrote versions or the outcome of a transaction.
+func (m *machine) recordTransaction(startTS protocol.Timestamp) {
+	m.region.recentWrites.add(m.index, uint64(startTS))
 }
 
 func (e *Engine) hashKey(key keys.Key) uint64 { return maphash.Bytes(e.hashSeed, key) }

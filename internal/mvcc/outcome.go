@@ -73,7 +73,7 @@ func (m *machine) decideOutcome(transaction Transaction, decide func(primary *lo
 }
 
 func (m *machine) writeOutcome(transaction Transaction, commitTS protocol.Timestamp) error {
-	m.recordWrite(transaction.PrimaryKey)
+	m.recordTransaction(transaction.StartTS)
 	m.outcomeGarbageTS = getMinUnlessZero(m.outcomeGarbageTS, max(transaction.StartTS, commitTS))
 	m.keyBuffer = outcomeKeyspace.appendKey(m.keyBuffer[:0], transaction.PrimaryKey, transaction.StartTS)
 	return m.batch.Set(m.keyBuffer, encodeTimestamp(commitTS), nil)
@@ -122,6 +122,7 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 	if err := m.batch.Delete(m.keyBuffer, nil); err != nil || commitTS == 0 {
 		return err
 	}
+	m.recordTransaction(group.StartTS)
 	m.versions = slices.Grow(m.versions, group.mutations.Len())
 	for i := range group.mutations.Len() {
 		mutation := group.mutations.Get(i)
@@ -133,6 +134,7 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 			m.increments = append(m.increments, committedLock{mutation, group.StartTS, commitTS})
 			continue
 		}
+		m.region.locks.incrementedRows.setNewest(mutation.Key, storedVersion{})
 		version := Version{Key: mutation.Key, Value: mutation.Value, CommitTS: commitTS, IsDeleted: mutation.Kind == KindDelete}
 		if err := m.writeVersion(version, []byte{byte(mutation.Kind)}); err != nil {
 			return err

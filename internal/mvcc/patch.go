@@ -104,7 +104,7 @@ func (v *View) buildPatch(iterator *Iterator, locks []committedLock) (patch Patc
 		patch.Value, err = iterator.Value(), errors.Join(err, iterator.Err())
 	}
 	if incrementCount > 0 && !patch.IsDeleted && err == nil {
-		patch.Value, err = sum.applyTo(patch.Value)
+		patch.Value, err = sum.appendRow(nil, patch.Value)
 	}
 	return patch, err
 }

@@ -1,12 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -45,7 +40,8 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	isBlocked := len(checked.locks.findBlockers(group)) > 0
 	checked.mutex.RUnlock()
 
-	result, err := checkVersions(e.db, group, group.mutations, nil)
+	checker := versionChecker{group: group}
+	result, err := checker.check(e.db, group.mutations)
 	switch {
 	case err != nil || checked.isRetired.Load():
 		return PrewriteCheck{}, err
@@ -58,7 +54,7 @@ func (e *Engine) CheckPrewrite(regionID protocol.RegionID, prewrite *protocol.Pr
 	}
 	// Only the log can confirm another failure, because this replica may be a deposed leader.
 	if result.Status == StatusOK {
-		prewrite.CheckedIndex = index
+		prewrite.CheckedIndex, prewrite.CheckedVersions = index, checker.checkedVersions
 	}
 	return PrewriteCheck{}, nil
 }
@@ -86,25 +82,6 @@ func (r *region) watchBlockers(group *lockGroup) ([]Blocker, <-chan struct{}) {
 	return blockers, r.locksReleased
 }
 
-// findBlockers returns a conflicting lock of each other lock group that has one.
-func (t *lockTable) findBlockers(group *lockGroup) []Blocker {
-	var blockers []Blocker
-	var lastHolder *lockGroup
-	t.visitOverlaps(group.mutations, func(index int, holder *lockGroup, held Mutation) {
-		if holder.StartTS != group.StartTS && holder != lastHolder && !isCompatible(held, group.mutations.Get(index)) {
-			blockers = append(blockers, Blocker{Transaction: holder.Transaction, Key: held.Key, Priority: holder.priority})
-			lastHolder = holder
-		}
-	})
-	return blockers
-}
-
-// isCompatible reports whether two transactions may lock a key with these mutations at once.
-func isCompatible(a, b Mutation) bool { return a.Kind == KindIncrement && b.Kind == KindIncrement }
-
-// pendingDeltas holds, for each key, the deltas of the other transactions' increment locks.
-type pendingDeltas map[string][][]byte
-
 func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	group, err := newLockGroup(prewrite)
 	if err != nil || !group.isWithin(m.region.Span) {
@@ -113,141 +90,70 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	if group.StartTS <= m.batch.Attributes.GCSafePoint {
 		return Result{Status: StatusBelowSafePoint}, nil
 	}
-	var blockedKey keys.Key
-	heldIndexes := map[int]bool{}
-	pending := pendingDeltas{}
-	m.region.locks.visitOverlaps(group.mutations, func(index int, holder *lockGroup, held Mutation) {
-		switch {
-		case holder.StartTS == group.StartTS:
-			heldIndexes[index] = true
-		case isCompatible(held, group.mutations.Get(index)):
-			pending[string(held.Key)] = append(pending[string(held.Key)], held.Value)
-		default:
-			blockedKey = held.Key
-		}
-	})
-	if blockedKey != nil {
-		return Result{Status: StatusLocked, Key: blockedKey}, nil
+	locks := &m.region.locks
+	if blockers := locks.findBlockers(group); len(blockers) > 0 {
+		return Result{Status: StatusLocked, Key: blockers[0].Key}, nil
 	}
-	if len(heldIndexes) > 0 { // A duplicate, whose keys may be grouped differently after a merge.
-		group.mutations = group.mutations.filter(func(i int) bool { return !heldIndexes[i] })
-		if group.mutations.Len() == 0 {
-			return Result{}, nil
-		}
+	// A duplicate may be only partly locked, because a merge has changed how its keys are grouped.
+	if unlocked := locks.selectUnlocked(group); unlocked.Len() == 0 {
+		return Result{}, nil
+	} else if unlocked.Len() < group.mutations.Len() {
+		group.mutations, prewrite.CheckedIndex = unlocked, 0
 	}
-	unchecked := m.selectUncheckedMutations(group.mutations, prewrite.GetCheckedIndex(), pending)
-	if result, err := checkVersions(m.batch, group, unchecked, pending); err != nil || result.Status != StatusOK {
+	unchecked, newestVersions := m.verifyLeaderCheck(group, prewrite)
+	checker := versionChecker{group: group, locks: locks}
+	if result, err := checker.check(m.batch, unchecked); err != nil || result.Status != StatusOK {
 		return result, err
 	}
 	m.region.mutex.Lock()
-	m.region.locks.add(group)
+	locks.add(group)
 	m.region.mutex.Unlock()
+	for _, newest := range newestVersions {
+		locks.incrementedRows.setNewest(newest.key, newest.version)
+	}
 	return Result{}, group.writeRecord(m.batch.Batch)
 }
 
-// selectUncheckedMutations returns the mutations whose keys may have been written after checkedIndex,
-// or have pending increments, which the leader's check ignores.
-func (m *machine) selectUncheckedMutations(mutations MutationList, checkedIndex uint64, pending pendingDeltas) MutationList {
-	recent := &m.region.recentWrites
+type keyVersion struct {
+	key     keys.Key
+	version storedVersion
+}
+
+// verifyLeaderCheck returns the mutations for which this replica cannot tell, without reading Pebble,
+// that the leader's check still holds. For the other increments it returns the rows' newest versions.
+func (m *machine) verifyLeaderCheck(group *lockGroup, prewrite *protocol.Prewrite) (unchecked MutationList, newestVersions []keyVersion) {
+	recent, checkedIndex := &m.region.recentWrites, prewrite.GetCheckedIndex()
 	if !recent.isComplete(checkedIndex) {
-		return mutations
+		return group.mutations, nil
 	}
 	var buffer [64]uint64
 	hashes := recent.getHashesSince(buffer[:0], checkedIndex)
 	recent.forgetThrough(checkedIndex - min(checkedIndex, recentWriteSlack))
-	if len(hashes) == 0 && len(pending) == 0 {
-		return MutationList{}
+	isWritten := func(hash uint64) bool {
+		_, isFound := slices.BinarySearch(hashes, hash)
+		return isFound
 	}
-	return mutations.filter(func(i int) bool {
-		key := mutations.getKey(i)
-		_, isWritten := slices.BinarySearch(hashes, m.engine.hashKey(key))
-		return isWritten || pending[string(key)] != nil
-	})
-}
-
-// checkVersions tests whether the outcome record and the versions permit the group's transaction to lock mutations.
-func checkVersions(reader pebble.Reader, group *lockGroup, mutations MutationList, pending pendingDeltas) (result Result, err error) {
-	if mutations.Len() == 0 {
-		return Result{}, nil
+	if isWritten(uint64(group.StartTS)) {
+		return group.mutations, nil
 	}
-	if mutations.containsKey(group.PrimaryKey) {
-		if outcome, err := readOutcome(reader, group.Transaction); err != nil || outcome.Status != StatusPending {
-			return outcome, err
+	checkedVersions := prewrite.GetCheckedVersions()
+	return group.mutations.filter(func(i int) bool {
+		mutation := group.mutations.Get(i)
+		isStale := len(hashes) > 0 && isWritten(m.engine.hashKey(mutation.Key))
+		if mutation.Kind != KindIncrement {
+			return isStale
 		}
-	}
-	span := keys.Span{Start: mutations.getKey(0), End: keys.Next(mutations.getLastKey())}
-	iterator, err := reader.NewIter(versionKeyspace.newIterOptions(span))
-	if err != nil {
-		return Result{}, err
-	}
-	finder := newestVersionFinder{iterator: iterator, mutations: mutations}
-	defer func() { err = errors.Join(err, finder.err, iterator.Close()) }()
-	for i := range mutations.Len() {
-		mutation := mutations.Get(i)
-		switch {
-		case finder.seek(i):
-			result, err = checkNewestVersion(iterator, group.StartTS, mutation, pending)
-		case mutation.Kind == KindIncrement:
-			result.Status = StatusMissingRow
+		var checked storedVersion
+		if len(checkedVersions) > 0 {
+			if !isStale {
+				checked = decodeCheckedVersion(checkedVersions[0])
+			}
+			checkedVersions = checkedVersions[1:]
 		}
-		if err != nil || result.Status != StatusOK {
-			result.Key = mutation.Key
-			break
+		newest, isVerified := m.region.locks.incrementedRows.verifyIncrement(mutation, checked)
+		if isVerified {
+			newestVersions = append(newestVersions, keyVersion{key: mutation.Key, version: newest})
 		}
-	}
-	return result, err
-}
-
-// checkNewestVersion tests a mutation against the newest version of its key, which the iterator is on.
-func checkNewestVersion(iterator *pebble.Iterator, startTS protocol.Timestamp, mutation Mutation, pending pendingDeltas) (Result, error) {
-	_, commitTS := decodeStorageKey(iterator.Key())
-	stored, err := iterator.ValueAndErr()
-	switch {
-	case err != nil:
-		return Result{}, err
-	case mutation.Kind == KindIncrement:
-		return checkIncrement(iterator, stored, startTS, mutation.Value, pending[string(mutation.Key)])
-	case mutation.MustNotExist && !isDeletion(stored):
-		return Result{Status: StatusDuplicateKey}, nil
-	case commitTS > startTS:
-		return Result{Status: StatusWriteConflict}, nil
-	default:
-		return Result{}, nil
-	}
-}
-
-// newestVersionFinder positions an iterator on the newest version of each key of a list, in order.
-type newestVersionFinder struct {
-	iterator  *pebble.Iterator
-	mutations MutationList
-	// gapEnd is the index of the first mutation that the last range seek has not ruled out.
-	gapEnd         int
-	rangeSeekCount int
-	seekKey        []byte
-	err            error
-}
-
-// minKeysPerRangeSeek is how many keys a range seek must rule out on average to beat the bloom filters.
-const minKeysPerRangeSeek = 8
-
-// seek reports whether the key of the mutation at index has a version.
-func (f *newestVersionFinder) seek(index int) bool {
-	if index < f.gapEnd {
-		return false
-	}
-	defer func() { f.err = cmp.Or(f.err, f.iterator.Error()) }() // The next seek would clear it.
-	key := f.mutations.getKey(index)
-	f.seekKey = versionKeyspace.appendKey(f.seekKey[:0], key, protocol.MaxTimestamp)
-	// Bulk loads mostly fill gaps in the key space, and one range seek rules out a whole gap.
-	if f.mutations.Len() <= maxIndexedGroupSize || (f.rangeSeekCount-minKeysPerRangeSeek)*minKeysPerRangeSeek > index {
-		return f.iterator.SeekPrefixGE(f.seekKey)
-	}
-	f.rangeSeekCount++
-	if !f.iterator.SeekGE(f.seekKey) {
-		f.gapEnd = f.mutations.Len()
-		return false
-	}
-	storedKey, _ := decodeStorageKey(f.iterator.Key())
-	f.gapEnd = f.mutations.search(storedKey)
-	return bytes.Equal(storedKey, key)
+		return !isVerified
+	}), newestVersions
 }

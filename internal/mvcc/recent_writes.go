@@ -11,7 +11,8 @@ const (
 	recentWriteSlack = 16
 )
 
-// recentWrites tells which keys got a version or an outcome after a log index. It lets replicas skip
+// recentWrites tells which keys and which transactions were written after a log index.
+// It lets replicas skip
 // the Pebble reads of a prewrite that the leader has checked at that index. A false positive only
 // repeats the check, so replicas with different contents reach the same result.
 type recentWrites struct {
@@ -21,20 +22,21 @@ type recentWrites struct {
 }
 
 type recentWrite struct {
-	index   uint64
-	keyHash uint64
+	index uint64
+	// hash is the hash of a key, or the start_ts of a transaction.
+	hash uint64
 }
 
 func (w *recentWrites) isComplete(sinceIndex uint64) bool {
 	return sinceIndex != 0 && sinceIndex >= w.floorIndex
 }
 
-func (w *recentWrites) add(index, keyHash uint64) {
+func (w *recentWrites) add(index, hash uint64) {
 	if len(w.writes) == maxRecentWriteCount {
 		w.forgetThrough(w.writes[maxRecentWriteCount/2].index)
 	}
 	if index > w.floorIndex {
-		w.writes = append(w.writes, recentWrite{index: index, keyHash: keyHash})
+		w.writes = append(w.writes, recentWrite{index: index, hash: hash})
 	}
 }
 
@@ -48,10 +50,10 @@ func (w *recentWrites) forgetThrough(index uint64) {
 	}
 }
 
-// getHashesSince returns the sorted hashes of the keys written after index.
+// getHashesSince returns the sorted hashes written after index.
 func (w *recentWrites) getHashesSince(buffer []uint64, index uint64) []uint64 {
 	for _, write := range w.getSince(index) {
-		buffer = append(buffer, write.keyHash)
+		buffer = append(buffer, write.hash)
 	}
 	slices.Sort(buffer)
 	return buffer

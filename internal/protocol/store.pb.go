@@ -171,9 +171,11 @@ type Prewrite struct {
 	// The start_ts of the transaction's first attempt. The lower value waits in a lock conflict.
 	Priority uint64 `protobuf:"varint,5,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Set by the leader: the versions that the log had written up to this index permit the prewrite.
-	CheckedIndex  uint64 `protobuf:"varint,6,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckedIndex uint64 `protobuf:"varint,6,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	// Set by the leader: for each increment, the newest version of its row at that index, or an empty value.
+	CheckedVersions [][]byte `protobuf:"bytes,7,rep,name=checked_versions,json=checkedVersions,proto3" json:"checked_versions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Prewrite) Reset() {
@@ -246,6 +248,13 @@ func (x *Prewrite) GetCheckedIndex() uint64 {
 		return x.CheckedIndex
 	}
 	return 0
+}
+
+func (x *Prewrite) GetCheckedVersions() [][]byte {
+	if x != nil {
+		return x.CheckedVersions
+	}
+	return nil
 }
 
 // Commit records that a transaction committed, if its primary lock is still present.
@@ -1718,7 +1727,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\xc2\x01\n" +
+	"primaryKey\"\xed\x01\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1726,7 +1735,8 @@ const file_store_proto_rawDesc = "" +
 	"\texpiry_ts\x18\x03 \x01(\x04R\bexpiryTs\x12\x1c\n" +
 	"\tmutations\x18\x04 \x01(\fR\tmutations\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12#\n" +
-	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\"_\n" +
+	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
+	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\"_\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"c\n" +

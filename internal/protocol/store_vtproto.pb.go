@@ -60,6 +60,15 @@ func (m *Prewrite) CloneVT() *Prewrite {
 		copy(tmpBytes, rhs)
 		r.Mutations = tmpBytes
 	}
+	if rhs := m.CheckedVersions; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.CheckedVersions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -774,6 +783,15 @@ func (m *Prewrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CheckedVersions) > 0 {
+		for iNdEx := len(m.CheckedVersions) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.CheckedVersions[iNdEx])
+			copy(dAtA[i:], m.CheckedVersions[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CheckedVersions[iNdEx])))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.CheckedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedIndex))
@@ -2259,6 +2277,12 @@ func (m *Prewrite) SizeVT() (n int) {
 	if m.CheckedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedIndex))
 	}
+	if len(m.CheckedVersions) > 0 {
+		for _, b := range m.CheckedVersions {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3086,6 +3110,38 @@ func (m *Prewrite) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedVersions", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedVersions = append(m.CheckedVersions, make([]byte, postIndex-iNdEx))
+			copy(m.CheckedVersions[len(m.CheckedVersions)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
