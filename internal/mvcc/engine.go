@@ -43,6 +43,8 @@ type Engine struct {
 	db       *pebble.DB
 	observer Observer
 	hashSeed maphash.Seed
+	// versionBuffers holds empty *[]Version.
+	versionBuffers sync.Pool
 
 	snapshotCount atomic.Uint64
 
@@ -55,7 +57,13 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 	if observer == nil {
 		observer = noObserver{}
 	}
-	return &Engine{db: db, observer: observer, hashSeed: maphash.MakeSeed(), regions: map[protocol.RegionID]*region{}}
+	return &Engine{
+		db:             db,
+		observer:       observer,
+		hashSeed:       maphash.MakeSeed(),
+		versionBuffers: sync.Pool{New: func() any { return new([]Version) }},
+		regions:        map[protocol.RegionID]*region{},
+	}
 }
 
 func (e *Engine) getRegion(id protocol.RegionID) *region {

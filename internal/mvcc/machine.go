@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -53,7 +54,7 @@ type machine struct {
 
 	// The effects of the current batch, for Publish.
 	resolvedGroups   []*lockGroup
-	versions         []Version
+	versions         *[]Version // From the engine's pool, or nil.
 	clearedSpans     []keys.Span
 	versionGarbageTS protocol.Timestamp // 0 if none.
 	outcomeGarbageTS protocol.Timestamp // 0 if none.
@@ -98,8 +99,10 @@ func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.T
 }
 
 func (m *machine) Publish() {
-	if len(m.versions) > 0 {
-		m.engine.observer.ObserveVersions(m.versions)
+	if m.versions != nil {
+		m.engine.observer.ObserveVersions(*m.versions)
+		*m.versions = slices.Delete(*m.versions, 0, len(*m.versions))
+		m.engine.versionBuffers.Put(m.versions)
 	}
 	for _, span := range m.clearedSpans {
 		m.engine.observer.InvalidateSpan(span)

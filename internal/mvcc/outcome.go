@@ -123,7 +123,6 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 		return err
 	}
 	m.recordTransaction(group.StartTS)
-	m.versions = slices.Grow(m.versions, group.mutations.Len())
 	for i := range group.mutations.Len() {
 		mutation := group.mutations.Get(i)
 		m.recordWrite(mutation.Key)
@@ -145,7 +144,10 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 
 // writeVersion stores the version's row behind header.
 func (m *machine) writeVersion(version Version, header []byte) error {
-	m.versions = append(m.versions, version)
+	if m.versions == nil {
+		m.versions = m.engine.versionBuffers.Get().(*[]Version)
+	}
+	*m.versions = append(*m.versions, version)
 	m.keyBuffer = versionKeyspace.appendKey(m.keyBuffer[:0], version.Key, version.CommitTS)
 	operation := m.batch.SetDeferred(len(m.keyBuffer), len(header)+len(version.Value))
 	copy(operation.Key, m.keyBuffer)

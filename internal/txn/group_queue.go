@@ -19,11 +19,13 @@ const (
 	maxGroupMemberBytes = 16 << 10
 	maxGroupBytes       = chunkBytes
 	maxQueuedCommits    = 4096
-	// A group starts at once while fewer than promptGroupCount are running, so groups grow with the
-	// commit latency. Each further one waits groupDelayStep longer than the last: stalled groups cannot
-	// block all others, and an overload does not multiply them.
-	promptGroupCount = 3
-	groupDelayStep   = 10 * time.Millisecond
+	// A group starts at once while fewer than promptGroupCount groups or promptMemberCount transactions
+	// are committing. So a few clients never wait, and under load groups grow with the commit latency.
+	// Otherwise it waits at most groupDelayStep for each running one: stalled groups cannot block all
+	// others, and an overload does not multiply them.
+	promptGroupCount  = 2
+	promptMemberCount = 16
+	groupDelayStep    = 5 * time.Millisecond
 )
 
 // groupMember is a write-only transaction that is being committed.
@@ -114,8 +116,8 @@ func (c *Client) waitForGroup(member *groupMember) error {
 // formGroups takes the queued transactions and starts their commits, until the client closes.
 func (c *Client) formGroups() {
 	var members []*groupMember
-	var sizeBytes, activeCount int
-	finished := make(chan struct{})
+	var sizeBytes, activeCount, activeMemberCount int
+	finished := make(chan int)
 	timer := time.NewTimer(groupDelayStep)
 	defer timer.Stop()
 	for {
@@ -129,15 +131,15 @@ func (c *Client) formGroups() {
 		select {
 		case first := <-queue:
 			members, sizeBytes = append(members, first), first.sizeBytes
-			timer.Reset(time.Duration(activeCount-promptGroupCount+1) * groupDelayStep)
-		case <-finished:
-			activeCount--
+			timer.Reset(time.Duration(activeCount) * groupDelayStep)
+		case memberCount := <-finished:
+			activeCount, activeMemberCount = activeCount-1, activeMemberCount-memberCount
 		case <-delayElapsed:
 			isDue = true
 		case <-c.ctx.Done():
 			return
 		}
-		if len(members) == 0 || !isDue && activeCount >= promptGroupCount {
+		if len(members) == 0 || !isDue && activeCount >= promptGroupCount && activeMemberCount >= promptMemberCount {
 			continue
 		}
 		for len(c.groupQueue) > 0 && sizeBytes+maxGroupMemberBytes <= maxGroupBytes {
@@ -145,12 +147,11 @@ func (c *Client) formGroups() {
 			sizeBytes += members[len(members)-1].sizeBytes
 		}
 		group := c.newCommitGroup(members)
-		members = nil
-		activeCount++
+		members, activeCount, activeMemberCount = nil, activeCount+1, activeMemberCount+len(members)
 		c.goroutines.Go(func() {
 			group.run(c.ctx)
 			select {
-			case finished <- struct{}{}:
+			case finished <- len(group.members):
 			case <-c.ctx.Done():
 			}
 		})
