@@ -90,6 +90,7 @@ func startCluster(t testing.TB, options clusterOptions, delay time.Duration) *te
 		}
 	}
 	c.setLeader(firstRegionID, 0)
+	c.waitUntilIdle()
 	return c
 }
 
