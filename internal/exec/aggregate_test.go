@@ -117,7 +117,8 @@ func TestAggregateWithManyGroups(t *testing.T) {
 	})
 	expectedText := formatRows(root.Types, expected)
 	require.True(t, expectedText == queryText(t, database, sortByAllColumns(root)), "concurrent consumer")
-	require.True(t, expectedText == formatRows(root.Types, sortRows(requireValue(database.Query(t.Context(), root, exec.Options{})))), "serial consumer")
+	serial := plan.NewLimit(root, plan.Limit{})
+	require.True(t, expectedText == formatRows(root.Types, sortRows(requireValue(database.Query(t.Context(), serial, exec.Options{})))), "serial consumer")
 	require.Len(t, requireValue(database.Query(t.Context(), plan.NewLimit(root, plan.Limit{Count: newInt(30_000)}), exec.Options{})), 30_000)
 
 	_, err := database.Query(t.Context(), root, exec.Options{MemoryLimit: 1 << 16})

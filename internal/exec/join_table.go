@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	// A string column of the right input is dictionary-encoded if it has between
-	// minEncodedRowCount and maxEncodedRowCount rows, and minRowsPerEntry per value.
+	// A string column of the right input is dictionary-encoded if it has at least
+	// minEncodedRowCount rows, and each of its leading parts minRowsPerEntry per value.
 	minEncodedRowCount = 64
-	maxEncodedRowCount = 1 << 17
-	minRowsPerEntry    = 4
+	minRowsPerEntry    = 2
 )
 
 // joinTable indexes the right input of a join. It is immutable once built, except
@@ -60,6 +59,7 @@ func retainsUnmatchedLeft(kind plan.JoinKind) bool {
 func (t *joinTable) build() error {
 	join, rows := t.node.Join, t.buffer.rows
 	t.rowCount, t.keys = rows.RowCount, keytable.New(plan.ListTypes(join.RightKeys))
+	t.keys.Reserve(t.rowCount)
 	evaluators := expr.CompileAll(join.RightKeys, t.execution.environment)
 	ids := make([]uint32, 0, t.rowCount)
 	rowsSize := t.buffer.size
@@ -97,7 +97,7 @@ func (t *joinTable) build() error {
 // encodeIfRepetitive returns column with a dictionary if it has few distinct strings.
 // The output of the join then carries codes, which are cheap to copy and to group.
 func encodeIfRepetitive(column *vector.Vector) *vector.Vector {
-	if column.Type.Class() != types.ClassString || column.Length < minEncodedRowCount || column.Length > maxEncodedRowCount {
+	if column.Type.Class() != types.ClassString || column.Length < minEncodedRowCount {
 		return column
 	}
 	distinct := keytable.New([]types.Type{column.Type})
@@ -105,7 +105,7 @@ func encodeIfRepetitive(column *vector.Vector) *vector.Vector {
 	for start := 0; start < column.Length; start += vector.BatchSize {
 		part := column.Slice(start, min(start+vector.BatchSize, column.Length))
 		codes = append(codes, distinct.Insert([]*vector.Vector{&part}, part.Length)...)
-		if distinct.Count()*minRowsPerEntry > column.Length {
+		if distinct.Count()*minRowsPerEntry > len(codes) {
 			return column
 		}
 	}

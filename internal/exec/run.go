@@ -61,13 +61,29 @@ type Options struct {
 
 // Run executes the plan and passes each batch of the result to emit, one call at a
 // time. Batches are not empty. If ctx ends, Run returns its cause.
-func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vector.Batch) error) (err error) {
+func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vector.Batch) error) error {
+	// turn holds the first error of emit, and is empty during a call, which may block.
+	turn := make(chan error, 1)
+	turn <- nil
+	emitInTurn := func(batch *vector.Batch) (err error) {
+		err = <-turn
+		defer func() { turn <- err }()
+		if err != nil {
+			return err
+		}
+		return emit(batch)
+	}
+	// An operator whose order matters uses one sink, so the client never requires that.
+	return runRoot(ctx, root, options, consumer{newSink: func() sink { return emitInTurn }, isConcurrent: true})
+}
+
+func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer) (err error) {
 	defer recoverAsError(&err)
 	x := &execution{
 		ctx: ctx, environment: options.Environment, budget: newBudget(options.MemoryLimit),
 		tables: options.Tables, virtualTables: options.VirtualTables, statistics: options.Statistics,
 	}
-	return x.run(root, newSerialConsumer(emit))
+	return x.run(root, out)
 }
 
 // Cursor is an execution that advances on demand. It must be closed.
@@ -83,12 +99,12 @@ var errCursorClosed = errors.New("cursor is closed")
 func Open(ctx context.Context, root *plan.Node, options Options) *Cursor {
 	cursor := &Cursor{}
 	cursor.next, cursor.stop = iter.Pull(func(yield func(*vector.Batch) bool) {
-		cursor.err = Run(ctx, root, options, func(batch *vector.Batch) error {
+		cursor.err = runRoot(ctx, root, options, newSerialConsumer(func(batch *vector.Batch) error {
 			if !yield(batch) {
 				return errCursorClosed
 			}
 			return nil
-		})
+		}))
 	})
 	return cursor
 }

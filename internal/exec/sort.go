@@ -18,6 +18,7 @@ const (
 	// minSurplusRowCount is how many rows beyond its limit a top-N collects at least
 	// before it discards some.
 	minSurplusRowCount = 64
+	firstSliceLength   = 256
 )
 
 // topN sorts rows and retains the first selected.end of them, which may be all.
@@ -83,23 +84,39 @@ func (t *topN) asConsumer() consumer {
 }
 
 func (t *topN) newSink() sink {
-	var candidates []uint32
-	var scratch *vector.Batch
-	add := func(batch *vector.Batch) error {
-		threshold := t.threshold.Load()
-		if threshold == nil {
-			return t.add(batch)
-		}
-		if scratch == nil {
-			scratch = vector.NewBatch(t.layout.Types)
-		}
-		candidates = t.selectCandidates(candidates[:0], batch, *threshold)
-		return emitSelected(batch, candidates, scratch, t.add)
+	add := t.add
+	if t.selected.end != noLimit {
+		add = (&candidateFilter{topN: t, scratch: vector.NewBatch(t.layout.Types), sliceLength: firstSliceLength}).push
 	}
 	if len(t.layout.Types) == len(t.layout.Inputs[0].Types) {
 		return add
 	}
 	return t.execution.newProjectStage(t.layout)(add)
+}
+
+// candidateFilter passes to a topN the rows of one goroutine that precede the threshold.
+type candidateFilter struct {
+	*topN
+	candidates []uint32
+	scratch    *vector.Batch
+	// sliceLength is the number of rows that are filtered with one threshold. It starts
+	// small, because the first rows improve the threshold most.
+	sliceLength int
+}
+
+func (f *candidateFilter) push(batch *vector.Batch) (err error) {
+	for start, end := 0, 0; start < batch.RowCount && err == nil; start = end {
+		end = min(start+f.sliceLength, batch.RowCount)
+		f.sliceLength = min(2*f.sliceLength, vector.BatchSize)
+		rows, threshold := batch.Slice(start, end), f.threshold.Load()
+		if threshold == nil {
+			err = f.add(rows)
+			continue
+		}
+		f.candidates = f.selectCandidates(f.candidates[:0], rows, *threshold)
+		err = emitSelected(rows, f.candidates, f.scratch, f.add)
+	}
+	return err
 }
 
 // selectCandidates appends to rows the rows of batch that sort before threshold.

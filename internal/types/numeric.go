@@ -162,7 +162,30 @@ func (n Numeric) Compare(other Numeric) int {
 	return n.compareWide(other)
 }
 
+// approximate returns n with a relative error below 1e-14, unless that is out of the range of a float.
+func (n Numeric) approximate() float64 {
+	value := float64(n.coefficient)
+	if n.magnitude != "" {
+		var magnitude float64
+		for i := range len(n.magnitude) {
+			magnitude = magnitude*256 + float64(n.magnitude[i])
+		}
+		value *= magnitude
+	}
+	return value / math.Pow10(n.Scale())
+}
+
 func (n Numeric) compareWide(other Numeric) int {
+	// Most pairs are far enough apart to need no allocation.
+	const maxApproximatedScale, maxApproximatedLength = 100, 40
+	if max(n.scale, other.scale) <= maxApproximatedScale && max(len(n.magnitude), len(other.magnitude)) <= maxApproximatedLength {
+		if a, b := n.approximate(), other.approximate(); math.Abs(a-b) > 1e-12*math.Abs(a) {
+			return cmp.Compare(a, b)
+		}
+	}
+	if n == other {
+		return 0
+	}
 	if n.scale == other.scale && n.magnitude != other.magnitude && n.coefficient != math.MinInt64 && other.coefficient != math.MinInt64 {
 		// A magnitude has no leading zeros, and exceeds that of any coefficient but the least.
 		order := cmp.Or(cmp.Compare(len(n.magnitude), len(other.magnitude)), cmp.Compare(n.magnitude, other.magnitude))

@@ -58,12 +58,62 @@ func newExtreme(valueType types.Type, isMaximum bool) accumulator {
 	if valueType.Class() == types.ClassInt {
 		return &intExtreme{isMaximum: isMaximum}
 	}
-	return &fold{combine: func(state, value types.Datum) (types.Datum, error) {
+	return &datumExtreme{isMaximum: isMaximum, fold: fold{combine: func(state, value types.Datum) (types.Datum, error) {
 		if order := types.Compare(value, state); order != 0 && order > 0 == isMaximum {
 			return value.Clone(), nil
 		}
 		return state, nil
-	}}
+	}}}
+}
+
+// datumExtreme is the minimum or the maximum of any type. If there are few groups, it
+// first reduces a batch to one row per group, by comparing physical values.
+type datumExtreme struct {
+	fold
+	isMaximum bool
+	// bestRows has 1 plus the best row of each group in the current batch, or 0.
+	bestRows []uint32
+}
+
+func (a *datumExtreme) add(groups []uint32, inputs []*vector.Vector, counts []int64) error {
+	values := inputs[0]
+	if len(a.states) > len(groups) || values.Storage() == vector.StorageDatums {
+		return a.fold.add(groups, inputs, counts)
+	}
+	a.bestRows = extend(a.bestRows[:0], len(a.states), 0)
+	switch values.Storage() {
+	case vector.StorageInts:
+		findBestRows(a.bestRows, groups, values.Ints, a.isMaximum)
+	case vector.StorageFloats:
+		findBestRows(a.bestRows, groups, values.Floats, a.isMaximum)
+	default:
+		findBestRows(a.bestRows, groups, values.Strings, a.isMaximum)
+	}
+	for group, reference := range a.bestRows {
+		if reference == 0 {
+			continue
+		}
+		if err := a.addValue(uint32(group), values.Get(int(reference-1))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func findBestRows[T int64 | float64 | string](bestRows, groups []uint32, values []T, isMaximum bool) {
+	for row, group := range groups {
+		if reference := bestRows[group]; reference != 0 {
+			low, high := values[row], values[reference-1]
+			if isMaximum {
+				low, high = high, low
+			}
+			// NaN, the only value that differs from itself, is the greatest.
+			if isLess := low < high || high != high && low == low; !isLess { //nolint:staticcheck,gocritic // Tests for NaN.
+				continue
+			}
+		}
+		bestRows[group] = uint32(row + 1)
+	}
 }
 
 // intExtreme is the minimum or the maximum of integers.
@@ -108,14 +158,19 @@ type fold struct {
 func (a *fold) resize(groupCount int) { a.states = extend(a.states, groupCount, types.Null) }
 
 func (a *fold) add(groups []uint32, inputs []*vector.Vector, _ []int64) (err error) {
-	for row, group := range groups {
-		if state := &a.states[group]; state.IsNull() {
-			*state = inputs[0].Get(row).Clone()
-		} else if *state, err = a.combine(*state, inputs[0].Get(row)); err != nil {
-			return err
-		}
+	for row := 0; row < len(groups) && err == nil; row++ {
+		err = a.addValue(groups[row], inputs[0].Get(row))
 	}
-	return nil
+	return err
+}
+
+func (a *fold) addValue(group uint32, value types.Datum) (err error) {
+	if state := &a.states[group]; state.IsNull() {
+		*state = value.Clone()
+	} else {
+		*state, err = a.combine(*state, value)
+	}
+	return err
 }
 
 func (a *fold) getResult(group int, _ int64) (types.Datum, error) { return a.states[group], nil }

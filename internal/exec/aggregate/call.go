@@ -112,9 +112,7 @@ func (c *call) add(batch *vector.Batch, groups, runStarts []uint32, rowCounts []
 		return nil
 	}
 	if c.accumulator != nil {
-		for i, values := range c.values {
-			c.values[i] = values.Flatten(c.getSpareBuffer(i))
-		}
+		c.flattenValues()
 		if sum, isSum := c.accumulator.(*exactSum); isSum && runStarts != nil && !c.hasOwnCounts && sum.addRuns(runStarts, c.values[0]) {
 			return nil
 		}
@@ -126,6 +124,12 @@ func (c *call) add(batch *vector.Batch, groups, runStarts []uint32, rowCounts []
 		kernel.CountGroupRows(c.counts, c.groups)
 	}
 	return nil
+}
+
+func (c *call) flattenValues() {
+	for i, values := range c.values {
+		c.values[i] = values.Flatten(c.getSpareBuffer(i))
+	}
 }
 
 // selectRows sets groups and values to the rows of batch that the call accumulates.

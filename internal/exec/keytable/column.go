@@ -11,7 +11,10 @@ import (
 
 const (
 	// absentWord is the word of a string or datum that the table has never seen.
-	absentWord = -1
+	absentWord = math.MaxInt64
+	// firstDatumWord is the word of the first interned datum. A numeric whose coefficient
+	// at the column's scale has a smaller magnitude is not interned: that is its word.
+	firstDatumWord = 1 << 62
 	// internedEntrySize estimates the bytes of a map entry, without its text.
 	internedEntrySize = 64
 )
@@ -30,6 +33,9 @@ type column struct {
 	strings      []string
 	datumWords   map[types.Datum]int64
 	internedSize int64
+	// scale is that of the first vector that was inserted, if hasScale.
+	scale    int
+	hasScale bool
 
 	// extent contains every word that the table had at its last rebuild, with little
 	// excess. packing contains extent. A word is packed as its offset << shift.
@@ -49,6 +55,7 @@ func (c *column) reset() {
 	c.values.Reset(c.valueType)
 	clear(c.stringWords)
 	clear(c.datumWords)
+	c.hasScale = false
 	c.strings, c.internedSize, c.extent = c.strings[:0], 0, wordRange{}
 }
 
@@ -77,9 +84,15 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 	if source.Nulls != nil {
 		copy(scratch.EnsureNulls(), source.Nulls)
 	}
+	if shouldIntern && !c.hasScale {
+		c.scale, c.hasScale = source.Scale, true
+	}
+	hasColumnScale := source.Storage() == vector.StorageInts && source.Scale == c.scale
 	for row := range scratch.Ints {
 		switch {
 		case source.Nulls != nil && source.Nulls[row]:
+		case hasColumnScale && isNumericWord(source.Ints[row]):
+			scratch.Ints[row] = source.Ints[row]
 		case class == types.ClassString:
 			scratch.Ints[row] = c.getStringWord(source.Strings[row], shouldIntern)
 		case class == types.ClassFloat:
@@ -89,6 +102,10 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 		}
 	}
 	return scratch
+}
+
+func isNumericWord(coefficient int64) bool {
+	return coefficient > -firstDatumWord && coefficient < firstDatumWord
 }
 
 func getFloatWord(value float64) int64 {
@@ -114,6 +131,11 @@ func (c *column) getStringWord(value string, shouldIntern bool) int64 {
 }
 
 func (c *column) getDatumWord(value types.Datum, shouldIntern bool) int64 {
+	if c.valueType.Class() == types.ClassNumeric {
+		if coefficient, ok := value.Numeric().ToFixed(c.scale); ok && isNumericWord(coefficient) {
+			return coefficient
+		}
+	}
 	if word, isPresent := c.datumWords[value]; isPresent {
 		return word
 	}
@@ -123,7 +145,7 @@ func (c *column) getDatumWord(value types.Datum, shouldIntern bool) int64 {
 	if c.datumWords == nil {
 		c.datumWords = map[types.Datum]int64{}
 	}
-	word := int64(len(c.datumWords))
+	word := firstDatumWord + int64(len(c.datumWords))
 	c.datumWords[value] = word
 	c.internedSize += internedEntrySize + 2*int64(value.MemorySize())
 	return word
@@ -181,8 +203,9 @@ func (c *column) updateExtent(added *vector.Vector) {
 	// The span is capped so that adding the offset of NULL cannot overflow.
 	span := min(uint64(maximum-minimum), math.MaxUint64-1)
 	c.extent = wordRange{base: minimum, bitCount: max(bits.Len64(span+1), c.extent.bitCount+1)}
-	if storedMinimum <= storedMaximum && addedMinimum < storedMinimum {
-		c.extent.base = maximum - int64(c.extent.nullOffset()-1)
+	if c.valueType.Class() != types.ClassString {
+		// The words of strings only ascend. Others may exceed either end.
+		c.extent.base -= int64((c.extent.nullOffset() - 1 - span) / 2)
 	}
 }
 

@@ -53,10 +53,20 @@ func HashKeys(hashes []uint64, keys []*vector.Vector) {
 			case class == types.ClassString:
 				word = int64(xxhash.Sum64String(value.Text()))
 			default:
-				encoded = types.AppendDatum(encoded[:0], value.Normalize())
-				word = int64(xxhash.Sum64(encoded))
+				word, encoded = hashDatum(value.Normalize(), class, encoded)
 			}
 			hashes[row] = mixWord(hashes[row], word)
 		}
 	}
+}
+
+// hashDatum returns the hash of a normalized value, and buffer for reuse.
+func hashDatum(value types.Datum, class types.Class, buffer []byte) (int64, []byte) {
+	if class == types.ClassNumeric {
+		if coefficient, scale, isFixed := value.Numeric().Fixed(); isFixed {
+			return int64(mixWord(uint64(scale)<<56, coefficient)), buffer
+		}
+	}
+	buffer = types.AppendDatum(buffer[:0], value)
+	return int64(xxhash.Sum64(buffer)), buffer
 }

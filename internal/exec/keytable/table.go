@@ -24,7 +24,8 @@ const (
 type Table struct {
 	columns []column
 	count   int
-	// expectedCount is the count before the last Reset, for which a hashed index is sized.
+	// expectedCount is the count that the index is sized for at least: that of Reserve,
+	// or the count before the last Reset.
 	expectedCount int
 	// layoutVersion is positive, and changes whenever keys may pack differently.
 	layoutVersion    int
@@ -60,6 +61,9 @@ func (t *Table) Reset() {
 	clear(t.codeCache.references)
 	t.rebuild(0)
 }
+
+// Reserve announces that the table will have up to count keys, which avoids rebuilds.
+func (t *Table) Reserve(count int) { t.expectedCount = count }
 
 // Count returns the number of keys.
 func (t *Table) Count() int { return t.count }
@@ -156,12 +160,12 @@ func (t *Table) rebuild(addedCount int) {
 	for i := range t.columns {
 		bitCount += t.columns[i].extent.bitCount
 	}
-	capacity, spareBitCount := t.count+addedCount, 0
+	capacity, spareBitCount := max(t.count+addedCount, t.expectedCount), 0
 	t.isDirect = bitCount < maxPackedBits && 1<<bitCount <= max(minDirectLength, directEntriesPerKey*capacity)
 	if t.isDirect {
 		t.direct = resizeAndClear(t.direct, 1<<bitCount+1)
 	} else {
-		t.hashed.reset(max(capacity, t.expectedCount))
+		t.hashed.reset(capacity)
 		spareBitCount = t.hashed.getTagBitCount() - bitCount
 	}
 	t.isWide = spareBitCount < 0

@@ -53,9 +53,12 @@ func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey) {
 	}
 }
 
-// CompareRows orders rows a and b of columns.
+// CompareRows orders rows a and b of flat columns.
 func CompareRows(columns []*vector.Vector, keys []plan.SortKey, a, b int) int {
 	for i, key := range keys {
+		if column := columns[i]; column.Nulls == nil && len(column.Ints) > 0 && column.Ints[a] == column.Ints[b] {
+			continue
+		}
 		if order := key.Compare(columns[i].Get(a), columns[i].Get(b)); order != 0 {
 			return order
 		}

@@ -39,11 +39,8 @@ type call struct {
 	start, end bound
 	arguments  expr.Evaluators
 	values     []*vector.Vector
-	// state is nil for a window function. It has aggregated the rows [stateStart,
-	// stateEnd), which gave stateResult.
-	state                *aggregate.Table
-	stateStart, stateEnd int
-	stateResult          types.Datum
+	// aggregator is nil for a window function.
+	aggregator *aggregate.FrameAggregator
 }
 
 // NewEvaluator fails if the offset of a frame is invalid.
@@ -53,7 +50,7 @@ func NewEvaluator(ctx context.Context, window *plan.Window, environment *expr.En
 		c := &e.calls[i]
 		c.WindowCall = &window.Calls[i]
 		if c.WindowFunction == "" {
-			c.state = aggregate.NewTable(&plan.Aggregate{Calls: []plan.AggregateCall{c.AggregateCall}}, environment)
+			c.aggregator = aggregate.NewFrameAggregator(&c.AggregateCall, environment)
 		} else {
 			c.arguments = expr.CompileAll(c.Arguments, environment)
 		}
@@ -108,8 +105,12 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 }
 
 func (c *call) loadPartition(p *partition) (err error) {
-	c.stateStart = -1
-	if c.values, err = c.arguments.Evaluate(p.rows); err != nil {
+	if c.aggregator != nil {
+		err = c.aggregator.Load(p.rows)
+	} else {
+		c.values, err = c.arguments.Evaluate(p.rows)
+	}
+	if err != nil {
 		return err
 	}
 	if err := c.start.loadPartition(p); err != nil {
@@ -141,8 +142,8 @@ func (c *call) compute(p *partition, row, group int) (types.Datum, error) {
 	}
 	start := c.start.locate(p, row, group)
 	end := max(start, c.end.locate(p, row, group))
-	if c.state != nil {
-		return c.aggregateFrame(p, start, end)
+	if c.aggregator != nil {
+		return c.aggregator.Compute(start, end)
 	}
 	return c.getFrameValue(row, start, end)
 }
@@ -194,26 +195,4 @@ func (c *call) getFrameValue(row, start, end int) (types.Datum, error) {
 		return types.Null, nil
 	}
 	return c.values[0].Get(index), nil
-}
-
-func (c *call) aggregateFrame(p *partition, start, end int) (types.Datum, error) {
-	if start == c.stateStart && end == c.stateEnd {
-		return c.stateResult, nil
-	}
-	if start != c.stateStart || end < c.stateEnd {
-		c.state.Reset()
-		c.stateStart, c.stateEnd = start, start
-	}
-	for c.stateEnd < end {
-		added := p.rows.Slice(c.stateEnd, min(end, c.stateEnd+vector.BatchSize))
-		if err := c.state.Add(added); err != nil {
-			return types.Null, err
-		}
-		c.stateEnd += added.RowCount
-	}
-	err := c.state.Emit(func(result *vector.Batch) error {
-		c.stateResult = result.Columns[0].Get(0)
-		return nil
-	})
-	return c.stateResult, err
 }
