@@ -41,7 +41,9 @@ type resultColumn struct {
 type result struct {
 	columns []resultColumn
 	rows    [][]string
-	err     *sqlerror.Error
+	// tag is the command tag of a statement other than SELECT. The memory engine has none.
+	tag string
+	err *sqlerror.Error
 }
 
 type engine interface {
@@ -71,7 +73,10 @@ func (e connectionEngine) execute(ctx context.Context, s statement) (r result) {
 		}
 		r.rows = append(r.rows, row)
 	}
-	_, err := reader.Close()
+	tag, err := reader.Close()
+	if !tag.Select() {
+		r.tag = tag.String()
+	}
 	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 		return result{err: sqlerror.New(sqlerror.Code(serverError.Code), "%s", serverError.Message)}
 	} else if err != nil {
@@ -112,6 +117,9 @@ func describeDifference(s statement, expected, actual result) string {
 	const maxLength = 600
 	isOrdered := s.isOrdered()
 	expectedText, actualText := expected.format(isOrdered), actual.format(isOrdered)
+	if actual.tag != "" {
+		expectedText, actualText = expected.tag+expectedText, actual.tag+actualText
+	}
 	if expectedText == actualText {
 		return ""
 	}

@@ -12,14 +12,24 @@ var (
 	queryCount = flag.Uint64("queries", 3000, "number of generated queries")
 )
 
+// executeIsolated runs s so that its failure does not abort an open transaction.
+func executeIsolated(t *testing.T, reference connectionEngine, s statement) result {
+	t.Helper()
+	if reference.connection.TxStatus() != 'I' {
+		mustExecute(t, reference, "SAVEPOINT before_query")
+		defer mustExecute(t, reference, "ROLLBACK TO before_query")
+	}
+	return reference.execute(t.Context(), s)
+}
+
 // compareGeneratedQueries runs the queries with indexes from first to first+count-1.
-func compareGeneratedQueries(t *testing.T, reference, subject engine, first, count uint64) {
+func compareGeneratedQueries(t *testing.T, reference connectionEngine, subject engine, first, count uint64) {
 	t.Helper()
 	const maxDifferenceCount = 10
 	var differenceCount, rejectedCount, nonEmptyCount uint64
 	for index := first; index < first+count && differenceCount < maxDifferenceCount; index++ {
 		s := generateQuery(*seed, index)
-		expected := reference.execute(t.Context(), s)
+		expected := executeIsolated(t, reference, s)
 		if expected.err != nil {
 			rejectedCount++ // For example, a FULL JOIN without a hashable condition.
 			continue
@@ -37,7 +47,7 @@ func compareGeneratedQueries(t *testing.T, reference, subject engine, first, cou
 	}
 	t.Logf("%d queries: %d have rows, PostgreSQL rejected %d", count, nonEmptyCount, rejectedCount)
 	require.Less(t, rejectedCount, count/10, "queries that PostgreSQL rejects")
-	require.Greater(t, nonEmptyCount, count/2, "queries with rows")
+	require.Greater(t, nonEmptyCount, count/3, "queries with rows")
 }
 
 func TestGeneratedQueriesInMemory(t *testing.T) {

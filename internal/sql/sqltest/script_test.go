@@ -38,11 +38,18 @@ func readScript(t *testing.T, path string) (statements []scriptStatement) {
 	return statements
 }
 
-func startReference(t *testing.T) engine {
+func startReference(t *testing.T) connectionEngine {
 	t.Helper()
 	reference := connectionEngine{pgtest.Start(t).Connect(t).PgConn()}
-	require.Nil(t, reference.execute(t.Context(), statement{sql: "SET jit = off"}).err)
+	mustExecute(t, reference, "SET jit = off")
 	return reference
+}
+
+func mustExecute(t *testing.T, subject engine, sql string) result {
+	t.Helper()
+	r := subject.execute(t.Context(), statement{sql: sql})
+	require.Nil(t, r.err, sql)
+	return r
 }
 
 // runScript runs each statement once on reference, and once on each of subjects.
