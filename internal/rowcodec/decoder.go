@@ -75,14 +75,20 @@ func (d *Decoder) AppendRow(key keys.Key, value []byte) error {
 func (d *Decoder) appendKeyColumns(data []byte) (isValid bool) {
 	for i, outputs := range d.keyOutputs {
 		var size int
-		switch keyType := d.codec.keyTypes[i]; keyType.Class() {
-		case types.ClassInt:
+		switch keyType := d.codec.keyTypes[i]; {
+		case len(data) > 0 && data[0] == markerNull:
+			// Only the keys of an index have NULLs.
+			size = 1
+			for _, values := range outputs {
+				values.AppendDatum(types.Null)
+			}
+		case keyType.Class() == types.ClassInt:
 			var integer int64
 			integer, size = decodeKeyInt(data)
 			for _, values := range outputs {
 				appendInt(values, integer)
 			}
-		case types.ClassString:
+		case keyType.Class() == types.ClassString:
 			var text []byte
 			text, size = decodeKeyString(data, keyType)
 			for _, values := range outputs {

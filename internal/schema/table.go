@@ -56,15 +56,10 @@ type Check struct {
 	Name string
 	// Expression is SQL text over the table's column names.
 	Expression string
-}
-
-// Index is a secondary index, stored under its own key prefix.
-type Index struct {
-	ID       keys.TableID
-	Name     string
-	IsUnique bool
-	// Columns holds the ordinals of the indexed columns, in key order.
-	Columns []int
+	// IsValidating is set while writes must satisfy the constraint but older rows may not.
+	IsValidating bool
+	// NotNullColumnID, if not 0, is the column that becomes NotNull in place of the constraint once it is valid.
+	NotNullColumnID ColumnID
 }
 
 // Table is one version of a table's definition.

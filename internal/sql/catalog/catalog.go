@@ -180,10 +180,6 @@ func (c *Catalog) runTransaction(ctx context.Context, body func(*txn.Transaction
 			_, err = transaction.Commit(ctx, nil)
 		}
 		transaction.Close()
-		if _, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
-			// The caller's own transaction has not committed, whatever became of this one.
-			return &txn.ConflictError{Key: keys.TablePrefix(countersTableID)}
-		}
 		conflict, isConflict := errors.AsType[*txn.ConflictError](err)
 		if !isConflict || attempt == maxAttemptCount {
 			break

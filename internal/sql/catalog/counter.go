@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/bits"
 	"time"
 
@@ -51,6 +52,10 @@ func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint
 		}
 		return transaction.Put(key, encoded)
 	})
+	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
+		// The caller's own transaction has not committed, whatever became of this one.
+		return 0, sqlerror.New(sqlerror.SerializationFailure, "cannot reserve values of a sequence: %v", unknown.Cause)
+	}
 	return first, err
 }
 

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tessel/internal/keys"
@@ -42,10 +43,8 @@ func (e *Editor) Put(definition Relation) error {
 	if err != nil {
 		return err
 	}
-	if previous := e.snapshot.byID[relation.ID]; previous != nil && previous.Table != nil && previous.Table.ID != relation.Table.ID {
-		if err := e.dropStorage(previous); err != nil {
-			return err
-		}
+	if err := e.dropStorage(e.snapshot.byID[relation.ID], relation); err != nil {
+		return err
 	}
 	e.snapshot = e.snapshot.without(relation.ID)
 	e.snapshot.add(relation)
@@ -55,19 +54,46 @@ func (e *Editor) Put(definition Relation) error {
 // Drop removes the relation. A table's rows stay readable at older timestamps until GC passes them.
 func (e *Editor) Drop(relation *Relation) error {
 	e.snapshot = e.snapshot.without(relation.ID)
-	if err := e.dropStorage(relation); err != nil {
+	if err := e.dropStorage(relation, nil); err != nil {
 		return err
 	}
 	return e.transaction.Delete(newSystemKey(relationsTableID, relation.ID))
 }
 
-// dropStorage schedules the deletion of a table's rows. The counter of a sequence is kept, because an
-// older transaction may still use it and must not see it restart.
-func (e *Editor) dropStorage(relation *Relation) error {
-	if relation.Table == nil {
-		return nil
+// dropStorage schedules the deletion of the key spans that previous has and next lacks. Either may be nil.
+// The counter of a sequence is kept, because an older transaction may still use it and must not see it restart.
+func (e *Editor) dropStorage(previous, next *Relation) error {
+	for _, id := range subtractStorage(previous, next) {
+		if err := e.transaction.Put(newSystemKey(droppedTableID, id), []byte{formatVersion}); err != nil {
+			return err
+		}
 	}
-	return e.transaction.Put(newSystemKey(droppedTableID, relation.Table.ID), []byte{formatVersion})
+	return nil
+}
+
+func subtractStorage(relation, other *Relation) []keys.TableID {
+	otherIDs := other.listStorageIDs()
+	return slices.DeleteFunc(relation.listStorageIDs(), func(id keys.TableID) bool { return slices.Contains(otherIDs, id) })
+}
+
+// RunChange commits what edit changes, in a transaction of its own. It calls edit again after a conflict.
+func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Editor) error) error {
+	var editor *Editor
+	err := c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
+		if err != nil {
+			return err
+		}
+		editor = c.NewEditor(transaction, snapshot)
+		if err := edit(ctx, editor); err != nil {
+			return err
+		}
+		return c.PrepareCommit(ctx, transaction)
+	})
+	if err == nil {
+		c.FinishCommit(ctx, editor.snapshot)
+	}
+	return err
 }
 
 // PrepareCommit must directly precede the commit of a transaction that has used an Editor.
@@ -82,7 +108,7 @@ func (c *Catalog) PrepareCommit(ctx context.Context, transaction *txn.Transactio
 	return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS())
 }
 
-// FinishCommit follows the commit of the changes in snapshot. It starts each new table in a region of
+// FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of
 // its own. That is an optimization, so a failure is only logged.
 func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
 	select {
@@ -91,8 +117,8 @@ func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
 	}
 	var splitKeys []keys.Key
 	for _, relation := range snapshot.ListRelations() {
-		if snapshot.IsNewTable(relation) {
-			splitKeys = append(splitKeys, keys.TablePrefix(relation.Table.ID))
+		for _, id := range subtractStorage(relation, snapshot.WithoutUncommittedChanges().byID[relation.ID]) {
+			splitKeys = append(splitKeys, keys.TablePrefix(id))
 		}
 	}
 	if len(splitKeys) == 0 {

@@ -32,7 +32,8 @@ type Relation struct {
 	View     *View         `cbor:",omitempty"`
 	Sequence *Sequence     `cbor:",omitempty"`
 
-	codec *rowcodec.Codec
+	codec       *rowcodec.Codec
+	indexCodecs []*rowcodec.IndexCodec
 	// encoded is the stored form. Snapshots share a relation while it is unchanged.
 	encoded string
 }
@@ -68,6 +69,35 @@ type Sequence struct {
 
 // Codec returns the row codec of a table.
 func (r *Relation) Codec() *rowcodec.Codec { return r.codec }
+
+// IndexCodecs returns the codec of each of a table's indexes.
+func (r *Relation) IndexCodecs() []*rowcodec.IndexCodec { return r.indexCodecs }
+
+// FindIndex returns the table's index with the key prefix id, or nil.
+func (r *Relation) FindIndex(id keys.TableID) *rowcodec.IndexCodec {
+	for _, codec := range r.indexCodecs {
+		if codec.Index.ID == id {
+			return codec
+		}
+	}
+	return nil
+}
+
+// FormatKey renders a key of the table or of one of its indexes.
+func (r *Relation) FormatKey(key keys.Key) string {
+	if index := r.FindIndex(keys.DecodeTableID(key)); index != nil {
+		return index.FormatKey(key)
+	}
+	return r.codec.FormatKey(key)
+}
+
+// listStorageIDs returns the key prefixes of r, which may be nil.
+func (r *Relation) listStorageIDs() []keys.TableID {
+	if r == nil || r.Table == nil {
+		return nil
+	}
+	return r.Table.ListStorageIDs()
+}
 
 // GetKindName returns "table", "view" or "sequence".
 func (r *Relation) GetKindName() string {
@@ -115,6 +145,7 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 			return nil, err
 		}
 		relation.codec = rowcodec.New(relation.Table)
+		relation.indexCodecs = relation.codec.NewIndexCodecs()
 	}
 	return relation, nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/schema"
 )
 
 // Snapshot is one state of the catalog. It is immutable.
@@ -34,12 +35,28 @@ func (s *Snapshot) ListRelations() []*Relation {
 	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Relation) int { return cmp.Compare(a.ID, b.ID) })
 }
 
-// IndexTables returns the tables by their key prefix.
-func (s *Snapshot) IndexTables() map[keys.TableID]*Relation {
+// FindIndexOwner returns the table that has an index or primary key called name, or nil.
+func (s *Snapshot) FindIndexOwner(name string) *Relation {
+	for _, relation := range s.byID {
+		if table := relation.Table; table != nil && name != "" &&
+			(table.PrimaryKeyName == name || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.Name == name })) {
+			return relation
+		}
+	}
+	return nil
+}
+
+// HasName reports whether a relation or an index is called name.
+func (s *Snapshot) HasName(name string) bool {
+	return s.Lookup(name) != nil || s.FindIndexOwner(name) != nil
+}
+
+// MapKeyPrefixes returns the table that owns each key prefix, as its rows or as an index.
+func (s *Snapshot) MapKeyPrefixes() map[keys.TableID]*Relation {
 	tables := map[keys.TableID]*Relation{}
 	for _, relation := range s.byID {
-		if relation.Table != nil {
-			tables[relation.Table.ID] = relation
+		for _, id := range relation.listStorageIDs() {
+			tables[id] = relation
 		}
 	}
 	return tables

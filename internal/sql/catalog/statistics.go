@@ -83,7 +83,7 @@ func estimateRowBytes(table *schema.Table) float64 {
 func (c *Catalog) RefreshEstimates(ctx context.Context) error { return c.refreshEstimates(ctx, true) }
 
 func (c *Catalog) refreshEstimates(ctx context.Context, isForced bool) error {
-	tables, s := c.getNewestSnapshot().IndexTables(), &c.statistics
+	tables, s := c.getNewestSnapshot().MapKeyPrefixes(), &c.statistics
 	var dueIDs []keys.TableID
 	s.mu.Lock()
 	maps.DeleteFunc(s.estimates, func(id keys.TableID, _ *estimate) bool { return tables[id] == nil })

@@ -144,7 +144,7 @@ func findConflictKey(table *schema.Table, target *pg.InferClause) []int {
 	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey}
 	for _, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
 		isNamed := target.Conname != "" && index.Name == target.Conname
-		if index.IsUnique && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
+		if index.IsUnique && !index.IsBuilding && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
 			return index.Columns
 		}
 	}

@@ -88,7 +88,11 @@ func (s *Session) commit(ctx context.Context) error {
 		err = s.commitWrites(ctx)
 	}
 	err = t.describeDuplicateKey(err)
+	snapshot, isOnlyStatement := t.snapshot, len(t.log) == 1
 	s.endTransaction(err == nil)
+	if err == nil && snapshot.HasUncommittedChanges() {
+		return s.buildCommitted(ctx, snapshot, isOnlyStatement)
+	}
 	return err
 }
 
@@ -168,8 +172,8 @@ func (t *transaction) describeDuplicateKey(err error) error {
 		return err
 	}
 	for _, table := range t.writtenTables {
-		if table.Table.ID == keys.DecodeTableID(duplicate.Key) {
-			return t.lastCopy.annotateError(dml.NewUniqueViolation(table.Codec(), duplicate.Key), duplicate.Key)
+		if slices.Contains(table.Table.ListStorageIDs(), keys.DecodeTableID(duplicate.Key)) {
+			return t.lastCopy.annotateError(dml.NewUniqueViolation(table, duplicate.Key), duplicate.Key)
 		}
 	}
 	return sqlerror.Wrap(sqlerror.UniqueViolation, err)

@@ -11,9 +11,7 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
-	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
-	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/copyformat"
@@ -142,7 +140,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 		return nil, err
 	}
 	table := relation.Table
-	names := &nameResolver{ctx: x.ctx, engine: x.session.engine, getSnapshot: func() *catalog.Snapshot { return x.snapshot }}
+	names := x.session.engine.newNameResolver(x.ctx, x.snapshot)
 	checks, err := planner.BindChecks(names, table)
 	if err != nil {
 		return nil, err
@@ -201,7 +199,7 @@ func (l *copyLoader) load(ctx context.Context, reader *copyformat.Reader) error 
 			return l.layout.AnnotateError(convertError(ctx, err), lineNumbers[failedIndex])
 		}
 		if l.lines != nil {
-			l.lines.addRows(l.writer.Codec, rows, lineNumbers)
+			l.lines.addRows(&l.writer, rows, lineNumbers)
 		}
 		if errors.Is(readErr, io.EOF) {
 			return nil
@@ -230,7 +228,7 @@ func (l *copyLoader) readRow(reader *copyformat.Reader, fields, row []types.Datu
 	return nil
 }
 
-// copyLines finds the line of a loaded key, with 16 bytes a row.
+// copyLines finds the line of a loaded key, with 16 bytes a key.
 type copyLines struct {
 	layout      *copyformat.Layout
 	seed        maphash.Seed
@@ -238,13 +236,14 @@ type copyLines struct {
 	lineNumbers []int
 }
 
-func (c *copyLines) addRows(codec *rowcodec.Codec, rows [][]types.Datum, lineNumbers []int) {
-	var key []byte
-	for _, row := range rows[:len(lineNumbers)] {
-		key = codec.AppendKey(key[:0], row)
-		c.keyHashes = append(c.keyHashes, maphash.Bytes(c.seed, key))
+func (c *copyLines) addRows(writer *dml.Writer, rows [][]types.Datum, lineNumbers []int) {
+	var uniqueKeys []keys.Key
+	for i, lineNumber := range lineNumbers {
+		uniqueKeys = writer.AppendUniqueKeys(uniqueKeys[:0], rows[i])
+		for _, key := range uniqueKeys {
+			c.keyHashes, c.lineNumbers = append(c.keyHashes, maphash.Bytes(c.seed, key)), append(c.lineNumbers, lineNumber)
+		}
 	}
-	c.lineNumbers = append(c.lineNumbers, lineNumbers...)
 }
 
 // annotateError adds the line of key to err, if c is not nil and has loaded it.

@@ -205,7 +205,7 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (CommandTag, error) {
 func (s *Session) bindArguments(ctx context.Context, nodes []*pg.Node, targetTypes, declaredTypes []types.Type) (
 	arguments []*expr.Expr, parameterTypes []types.Type, err error,
 ) {
-	names := &nameResolver{ctx: ctx, engine: s.engine, getSnapshot: func() *catalog.Snapshot { return &catalog.Snapshot{} }}
+	names := s.engine.newNameResolver(ctx, &catalog.Snapshot{})
 	arguments, parameterTypes = make([]*expr.Expr, len(nodes)), declaredTypes
 	for i, node := range nodes {
 		if arguments[i], parameterTypes, err = planner.BindScalar(names, node, targetTypes[i], parameterTypes); err != nil {

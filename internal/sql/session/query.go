@@ -95,7 +95,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 
 func (s *Session) newWriter(write *planner.Write, table *catalog.Relation, environment *expr.Environment) dml.Writer {
 	t := &s.transaction
-	return dml.Writer{Buffer: &t.buffer, Write: write, Codec: table.Codec(), Environment: environment, IsNewTable: t.snapshot.IsNewTable(table)}
+	return dml.Writer{Buffer: &t.buffer, Write: write, Table: table, Environment: environment, IsNewTable: t.snapshot.IsNewTable(table)}
 }
 
 func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {

@@ -92,8 +92,7 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot == snapshot && cached.statisticsGeneration == generation {
 		return cached, nil
 	}
-	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
-	planned, err := planner.Plan(names, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
+	planned, err := planner.Plan(e.newNameResolver(ctx, snapshot), parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +109,10 @@ type nameResolver struct {
 	ctx         context.Context
 	engine      *Engine
 	getSnapshot func() *catalog.Snapshot
+}
+
+func (e *Engine) newNameResolver(ctx context.Context, snapshot *catalog.Snapshot) planner.Catalog {
+	return &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
 }
 
 func (r *nameResolver) GetFunctions() map[string][]*expr.Function {

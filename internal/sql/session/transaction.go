@@ -49,6 +49,8 @@ type transaction struct {
 	isRerunForbidden bool
 	// isPipelinePrefetched is set from the first write of a call of Execute until that call returns.
 	isPipelinePrefetched bool
+	// commitsEarly makes an implicit transaction commit after its first statement, without waiting for Sync.
+	commitsEarly bool
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
 }

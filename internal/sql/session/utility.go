@@ -59,7 +59,56 @@ func (x *execution) runDDL() (CommandTag, error) {
 		nodeName := strings.TrimPrefix(fmt.Sprintf("%T", statement.Node.Node), "*pg_query.Node_")
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
-	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error { return x.newDDLExecutor(editor).Execute(x.ctx) })
+	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
+		if err := x.newDDLExecutor(editor).Execute(x.ctx); err != nil {
+			return err
+		}
+		return x.buildPending(editor)
+	})
+}
+
+func (x *execution) newBuilder() *ddl.Builder {
+	engine := x.session.engine
+	return &ddl.Builder{
+		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
+		NewNames: engine.newNameResolver, Environment: &x.environment,
+	}
+}
+
+// buildPending builds the new indexes and constraints of tables that only this transaction has written.
+// The others are built after the commit, so they must not be able to fail it unless they are all there is.
+func (x *execution) buildPending(editor *catalog.Editor) error {
+	t := &x.session.transaction
+	for _, pending := range ddl.ListPending(editor.Snapshot()) {
+		switch {
+		case editor.Snapshot().IsNewTable(pending.Relation):
+			if err := x.newBuilder().BuildInTransaction(x.ctx, t.buffer.Transaction, editor, pending); err != nil {
+				return err
+			}
+		case !pending.CanBeViolated() || x.pipeline == nil:
+		case t.state == stateImplicit && len(x.pipeline) == 1 && len(t.log) == 0 && !t.isRerunForbidden:
+			t.commitsEarly = true
+		default:
+			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
+				"inside a transaction block", pending.Relation.Name).WithHint("Send the statement by itself.")
+		}
+	}
+	return nil
+}
+
+// buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending.
+func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot, isOnlyStatement bool) error {
+	x := s.newExecution(ctx, call{settings: s.settings}, nil)
+	x.snapshot, x.isSuspendable, x.environment.TransactionTime = snapshot, true, x.environment.StatementTime
+	for _, pending := range ddl.ListPending(snapshot) {
+		if err := x.newBuilder().BuildOnline(ctx, pending); err != nil && isOnlyStatement {
+			return err
+		} else if err != nil {
+			return sqlerror.New(sqlerror.StatementCompletionUnknown, "the transaction has committed, but an index on %q was not built: %v",
+				pending.Relation.Name, convertError(ctx, err))
+		}
+	}
+	return nil
 }
 
 func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, error) {

@@ -1,10 +1,12 @@
 package copyformat
 
 import (
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
 
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -36,13 +38,11 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 	}
 	columns := r.layout.Columns
 	if len(r.fields) > len(columns) {
-		return newFormatError("extra data after last expected column").
-			WithDetail("The line has %d fields, expected %d.", len(r.fields), len(columns))
+		return newFormatError("extra data after last expected column").WithHint("%s", r.describeFieldCount())
 	}
 	for i := range columns {
 		if i == len(r.fields) {
-			return newFormatError("missing data for column %q", columns[i].Name).
-				WithDetail("The line has %d fields separated by %q, expected %d.", len(r.fields), r.layout.delimiter, len(columns))
+			return newFormatError("missing data for column %q", columns[i].Name).WithHint("%s", r.describeFieldCount())
 		}
 		column, value := &columns[i], r.fields[i]
 		if (value.isNull && !column.forceNotNull) || (column.forceNull && !value.isNull && value.text == r.layout.null) {
@@ -51,10 +51,17 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 		}
 		var err error
 		if row[i], err = types.ParseText(column.Type, value.text, r.layout.zone); err != nil {
+			if len(r.fields) < len(columns) {
+				err = sqlerror.From(err).WithHint("%s", r.describeFieldCount())
+			}
 			return r.newValueError(err, *column, value.text)
 		}
 	}
 	return nil
+}
+
+func (r *Reader) describeFieldCount() string {
+	return fmt.Sprintf("With DELIMITER %q, the line has %d fields, expected %d.", r.layout.delimiter, len(r.fields), len(r.layout.Columns))
 }
 
 func (r *Reader) readTextHeader() error {

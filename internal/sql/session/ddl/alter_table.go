@@ -51,9 +51,12 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 	switch command.Subtype {
 	case pg.AlterTableType_AT_AddColumn:
 		return b.addColumnToRows(ctx, command.Def.GetColumnDef(), command.MissingOk)
+	case pg.AlterTableType_AT_AddConstraint:
+		constraint := command.Def.GetConstraint()
+		return b.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
 	case pg.AlterTableType_AT_DropConstraint:
 		return b.dropConstraint(command.Name, command.MissingOk)
-	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_DropNotNull:
+	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
 		ordinal, err := b.findColumn(command.Name)
 		if err != nil {
 			return b.skipOrFail(command.MissingOk, err)
@@ -67,6 +70,8 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err error) {
 	column := &b.table.Columns[ordinal]
 	switch {
+	case command.Subtype == pg.AlterTableType_AT_SetNotNull:
+		b.setNotNull(ordinal)
 	case command.Subtype != pg.AlterTableType_AT_ColumnDefault && b.table.IsKeyColumn(ordinal), column.IsHidden:
 		return sqlerror.Unsupported("changing the primary key column %q", column.Name)
 	case command.Subtype == pg.AlterTableType_AT_DropColumn:
@@ -74,6 +79,11 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 	case column.Identity != schema.IdentityNone:
 		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is an identity column", column.Name, b.table.Name)
 	case command.Subtype == pg.AlterTableType_AT_DropNotNull:
+		if slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool {
+			return index.Origin == schema.OriginPrimaryKey && slices.Contains(index.Columns, ordinal)
+		}) {
+			return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q is in a primary key", column.Name)
+		}
 		column.NotNull = false
 	case command.Def == nil:
 		column.Default = ""
@@ -88,7 +98,6 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	if b.hasColumn(definition.Colname) {
 		return b.skipOrFail(ifNotExists, b.newColumnExistsError(definition.Colname))
 	}
-	checkCount := len(b.table.Checks)
 	if err := b.addColumn(ctx, definition); err != nil {
 		return err
 	}
@@ -98,14 +107,15 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	if err != nil {
 		return err
 	}
-	if defaultValue.IsVolatile() || len(b.table.Checks) > checkCount {
-		return sqlerror.Unsupported("ADD COLUMN with a volatile default, a sequence or a CHECK")
+	if defaultValue.IsVolatile() {
+		return sqlerror.Unsupported("ADD COLUMN with a volatile default or a sequence")
 	}
 	if column.MissingValue, err = defaultValue.Evaluate(b.Environment, nil); err != nil {
 		return err
 	}
 	if column.NotNull && column.MissingValue.IsNull() {
-		return sqlerror.Unsupported("ADD COLUMN ... NOT NULL without a DEFAULT")
+		column.NotNull = false
+		b.setNotNull(ordinal)
 	}
 	return nil
 }
@@ -114,7 +124,7 @@ func (b *tableBuilder) newColumnExistsError(name string) *sqlerror.Error {
 	return sqlerror.New(sqlerror.DuplicateColumn, "column %q of relation %q already exists", name, b.table.Name)
 }
 
-// dropColumn also drops the column's CHECK constraints and sequence.
+// dropColumn also drops the column's constraints, indexes and sequence.
 func (b *tableBuilder) dropColumn(ordinal int) error {
 	checks, err := planner.BindChecks(b.Catalog, b.table)
 	if err != nil {
@@ -133,12 +143,20 @@ func (b *tableBuilder) dropColumn(ordinal int) error {
 		}
 	}
 	b.table.Columns = slices.Delete(b.table.Columns, ordinal, ordinal+1)
-	for i, keyOrdinal := range b.table.PrimaryKey {
-		if keyOrdinal > ordinal {
-			b.table.PrimaryKey[i]--
-		}
+	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })
+	shiftOrdinals(b.table.PrimaryKey, ordinal)
+	for _, index := range b.table.Indexes {
+		shiftOrdinals(index.Columns, ordinal)
 	}
 	return nil
+}
+
+func shiftOrdinals(ordinals []int, droppedOrdinal int) {
+	for i := range ordinals {
+		if ordinals[i] > droppedOrdinal {
+			ordinals[i]--
+		}
+	}
 }
 
 func (b *tableBuilder) removeCheck(name string) {
@@ -153,6 +171,7 @@ func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
 		return b.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "constraint %q of relation %q does not exist", name, b.table.Name))
 	}
 	b.removeCheck(name)
+	b.removeIndex(name)
 	return nil
 }
 

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
@@ -17,9 +19,6 @@ import (
 
 // RowIDFunction names the function that generates the hidden key of a table without a primary key.
 const RowIDFunction = "tessel_row_id"
-
-// maxKeyColumnCount is PostgreSQL's limit on the columns of an index.
-const maxKeyColumnCount = 32
 
 var serialTypes = map[string]types.Type{
 	"smallserial": types.Int2, "serial2": types.Int2,
@@ -33,6 +32,8 @@ type tableBuilder struct {
 	// relation.Table is table.
 	relation catalog.Relation
 	table    *schema.Table
+	// mayHaveRows is false in CREATE TABLE.
+	mayHaveRows bool
 }
 
 func (e *Executor) beginTable(ctx context.Context, name string) (*tableBuilder, error) {
@@ -47,7 +48,7 @@ func (e *Executor) beginChange(ctx context.Context, relation *catalog.Relation) 
 	id, err := e.Editor.AllocateID(ctx)
 	table := relation.Table.Clone()
 	table.Version = schema.Version(id)
-	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table}, table: table}, err
+	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table}, table: table, mayHaveRows: true}, err
 }
 
 // finish validates the table and stores it.
@@ -63,6 +64,9 @@ func (b *tableBuilder) finish() error {
 	}
 	if b.table.LastColumnID > schema.MaxColumnID {
 		return sqlerror.New(sqlerror.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
+	}
+	if len(b.table.Checks) > MaxCheckCount {
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d CHECK constraints", MaxCheckCount)
 	}
 	for ordinal := range b.table.Columns {
 		if _, err := planner.BindDefault(b.Catalog, b.table, ordinal); err != nil {
@@ -134,7 +138,7 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 	}
 	for _, element := range statement.TableElts {
 		if constraint := element.GetConstraint(); constraint != nil {
-			if err := builder.addConstraint(constraint, parser.ListNames(constraint.Keys)); err != nil {
+			if err := builder.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys)); err != nil {
 				return err
 			}
 		}
@@ -248,22 +252,24 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 		}
 		return b.attachSequence(ctx, column, constraint.Options)
 	default:
-		return b.addConstraint(constraint, []string{column.Name})
+		return b.addConstraint(ctx, constraint, []string{column.Name})
 	}
 	return nil
 }
 
 // addConstraint adds a table constraint, or that of the column in columnNames.
-func (b *tableBuilder) addConstraint(constraint *pg.Constraint, columnNames []string) error {
-	if constraint.Deferrable || len(constraint.Including) > 0 {
-		return sqlerror.Unsupported("DEFERRABLE or INCLUDE in a constraint")
+func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constraint, columnNames []string) error {
+	if constraint.Deferrable || len(constraint.Including) > 0 || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
+		return sqlerror.Unsupported("DEFERRABLE, INCLUDE, NULLS NOT DISTINCT, NOT VALID or USING INDEX in a constraint")
+	}
+	if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
+		return err
 	}
 	switch constraint.Contype {
 	case pg.ConstrType_CONSTR_PRIMARY:
-		if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
-			return err
-		}
-		return b.setPrimaryKey(constraint.Conname, columnNames)
+		return b.addPrimaryKey(ctx, constraint.Conname, columnNames)
+	case pg.ConstrType_CONSTR_UNIQUE:
+		return b.addIndex(ctx, schema.Index{Name: constraint.Conname, IsUnique: true, Origin: schema.OriginUniqueConstraint}, columnNames)
 	case pg.ConstrType_CONSTR_CHECK:
 		return b.addCheck(constraint, columnNames)
 	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
@@ -275,46 +281,32 @@ func (b *tableBuilder) addConstraint(constraint *pg.Constraint, columnNames []st
 	}
 }
 
-func (b *tableBuilder) setPrimaryKey(name string, columnNames []string) error {
-	if len(b.table.PrimaryKey) > 0 {
-		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
-	}
-	if len(columnNames) > maxKeyColumnCount {
-		return sqlerror.New(sqlerror.TooManyColumns, "cannot use more than %d columns in a primary key", maxKeyColumnCount)
-	}
-	for _, columnName := range columnNames {
-		ordinal, err := b.findColumn(columnName)
-		if err != nil {
-			return err
-		}
-		if b.table.IsKeyColumn(ordinal) {
-			return sqlerror.New(sqlerror.DuplicateColumn, "column %q appears twice in primary key constraint", columnName)
-		}
-		column := &b.table.Columns[ordinal]
-		if kind := column.Type.Kind; kind == types.KindJSON || kind == types.KindJSONB {
-			return sqlerror.Unsupported("a primary key column of type %s", column.Type)
-		}
-		column.NotNull = true
-		b.table.PrimaryKey = append(b.table.PrimaryKey, ordinal)
-	}
-	b.table.PrimaryKeyName = cmp.Or(name, chooseName(b.table.Name, "pkey", b.hasConstraint))
-	return nil
-}
-
+// hasConstraint reports whether the table has a constraint or index called name.
 func (b *tableBuilder) hasConstraint(name string) bool {
-	return name == b.table.PrimaryKeyName || slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name })
+	return name == b.table.PrimaryKeyName ||
+		slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name }) ||
+		slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Name == name })
 }
 
 func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string) error {
 	if constraint.Conname != "" && b.hasConstraint(constraint.Conname) {
 		return sqlerror.New(sqlerror.DuplicateObject, "constraint %q for relation %q already exists", constraint.Conname, b.table.Name)
 	}
-	base := b.table.Name
-	if len(columnNames) == 1 {
-		base += "_" + columnNames[0]
-	}
 	text, err := parser.FormatExpression(constraint.RawExpr)
-	name := cmp.Or(constraint.Conname, chooseName(base, "check", b.hasConstraint))
-	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text})
+	name := cmp.Or(constraint.Conname, chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), "check", b.hasConstraint))
+	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text, IsValidating: b.mayHaveRows})
 	return err
+}
+
+// setNotNull uses a pending CHECK if rows may violate the constraint.
+func (b *tableBuilder) setNotNull(ordinal int) {
+	column := &b.table.Columns[ordinal]
+	if column.NotNull || !b.mayHaveRows {
+		column.NotNull = true
+		return
+	}
+	b.table.Checks = append(b.table.Checks, schema.Check{
+		Name:       chooseName(b.table.Name+"_"+column.Name, "not_null", b.hasConstraint),
+		Expression: expr.QuoteIdentifier(column.Name) + " IS NOT NULL", IsValidating: true, NotNullColumnID: column.ID,
+	})
 }

@@ -13,16 +13,23 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-func (e *Executor) dropRelations(statement *pg.DropStmt) error {
+func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) error {
 	kindName := strings.ToLower(formatEnum(statement.RemoveType.String(), "OBJECT_"))
-	if !slices.Contains([]string{"table", "view", "sequence"}, kindName) {
+	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kindName) {
 		return sqlerror.Unsupported("%s", GetCommand(e.Statement.Node))
 	}
 	var dropped []*catalog.Relation
 	for _, object := range statement.Objects {
 		names := append([]string{"", ""}, parser.ListNames(object.GetList().GetItems())...)
 		names = names[len(names)-3:]
-		relation, err := e.lookupOptional(&pg.RangeVar{Catalogname: names[0], Schemaname: names[1], Relname: names[2]}, kindName, statement.MissingOk)
+		name := &pg.RangeVar{Catalogname: names[0], Schemaname: names[1], Relname: names[2]}
+		if kindName == "index" {
+			if err := e.dropIndex(ctx, name, statement.MissingOk); err != nil {
+				return err
+			}
+			continue
+		}
+		relation, err := e.lookupOptional(name, kindName, statement.MissingOk)
 		if err != nil {
 			return err
 		}
@@ -60,6 +67,13 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 		}
 		// The new version is an unused ID.
 		builder.table.ID = keys.TableID(builder.table.Version)
+		for i := range builder.table.Indexes {
+			index := &builder.table.Indexes[i]
+			if index.ID, err = e.Editor.AllocateID(ctx); err != nil {
+				return err
+			}
+			index.IsBuilding = false
+		}
 		if err := builder.finish(); err != nil {
 			return err
 		}

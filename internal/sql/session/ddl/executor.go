@@ -1,8 +1,8 @@
 // Package ddl runs the statements that change the catalog.
 //
-// A statement edits descriptors inside its transaction, and neither reads nor
-// rewrites rows. A change that existing rows could violate, such as a new
-// constraint, is therefore refused as unsupported.
+// An Executor edits descriptors inside the statement's transaction, and neither reads
+// nor rewrites rows. An index or constraint that it adds to an existing table is pending:
+// writes obey it, and queries do not rely on it until a Builder has covered the older rows.
 package ddl
 
 import (
@@ -42,6 +42,8 @@ func GetCommand(node *pg.Node) string {
 		return "CREATE VIEW"
 	case *pg.Node_CreateSeqStmt:
 		return "CREATE SEQUENCE"
+	case *pg.Node_IndexStmt:
+		return "CREATE INDEX"
 	case *pg.Node_TruncateStmt:
 		return "TRUNCATE TABLE"
 	case *pg.Node_AlterTableStmt, *pg.Node_RenameStmt:
@@ -67,6 +69,8 @@ func (e *Executor) Execute(ctx context.Context) error {
 		return e.createView(ctx, statement.ViewStmt)
 	case *pg.Node_CreateSeqStmt:
 		return e.createSequence(ctx, statement.CreateSeqStmt)
+	case *pg.Node_IndexStmt:
+		return e.createIndex(ctx, statement.IndexStmt)
 	case *pg.Node_TruncateStmt:
 		return e.truncateTables(ctx, statement.TruncateStmt)
 	case *pg.Node_AlterTableStmt:
@@ -74,7 +78,7 @@ func (e *Executor) Execute(ctx context.Context) error {
 	case *pg.Node_RenameStmt:
 		return e.rename(ctx, statement.RenameStmt)
 	default:
-		return e.dropRelations(e.Statement.Node.GetDropStmt())
+		return e.dropRelations(ctx, e.Statement.Node.GetDropStmt())
 	}
 }
 
@@ -131,7 +135,7 @@ func (e *Executor) checkNewName(name *pg.RangeVar, ifNotExists bool) (isFree boo
 	if err := checkSchema(name); err != nil {
 		return false, err
 	}
-	if e.Editor.Snapshot().Lookup(name.Relname) == nil {
+	if !e.Editor.Snapshot().HasName(name.Relname) {
 		return true, nil
 	}
 	return false, e.skipOrFail(ifNotExists, sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name.Relname))

@@ -1,5 +1,5 @@
 // Package dml runs INSERT, UPDATE and DELETE plans into a transaction's write buffer,
-// and enforces NOT NULL, CHECK and primary key constraints.
+// and enforces NOT NULL, CHECK and uniqueness. It maintains secondary indexes.
 //
 // A failed statement may leave some of its writes in the buffer. The session then
 // fails the transaction, which can only roll back, entirely or to a savepoint.

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"tessel/internal/keys"
-	"tessel/internal/rowcodec"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -53,14 +53,14 @@ func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) err
 	return violation.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
 }
 
-// NewUniqueViolation returns the error for inserting key, which exists in the table of codec.
-func NewUniqueViolation(codec *rowcodec.Codec, key keys.Key) *sqlerror.Error {
-	table := codec.Table()
-	names := make([]string, len(table.PrimaryKey))
-	for i, ordinal := range table.PrimaryKey {
-		names[i] = table.Columns[ordinal].Name
+// NewUniqueViolation returns the error for inserting key, which exists in the table or in one of its indexes.
+func NewUniqueViolation(relation *catalog.Relation, key keys.Key) *sqlerror.Error {
+	table := relation.Table
+	name, ordinals := table.PrimaryKeyName, table.PrimaryKey
+	if codec := relation.FindIndex(keys.DecodeTableID(key)); codec != nil {
+		name, ordinals = codec.Index.Name, codec.Index.Columns
 	}
-	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", table.PrimaryKeyName)
-	violation.TableName, violation.ConstraintName = table.Name, table.PrimaryKeyName
-	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(names, ", "), codec.FormatKey(key))
+	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", name)
+	violation.TableName, violation.ConstraintName = table.Name, name
+	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(table.ListColumnNames(ordinals), ", "), relation.FormatKey(key))
 }

@@ -24,7 +24,7 @@ func (w *Writer) encodeDeltas() []byte {
 	ordinals := make([]int, len(increments))
 	for i, increment := range increments {
 		amount, err := increment.Delta.Evaluate(w.Environment, nil)
-		if err != nil || amount.IsNull() || !w.Codec.CanIncrement(increment.Column) {
+		if err != nil || amount.IsNull() || !w.Table.Codec().CanIncrement(increment.Column) {
 			return nil
 		}
 		var isExact bool
@@ -33,7 +33,7 @@ func (w *Writer) encodeDeltas() []byte {
 		}
 		ordinals[i] = increment.Column
 	}
-	return w.Codec.AppendDeltas(nil, ordinals, amounts)
+	return w.Table.Codec().AppendDeltas(nil, ordinals, amounts)
 }
 
 // signAmount returns the amount to add to a column. It is not exact if the sum would be rounded,

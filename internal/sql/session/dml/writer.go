@@ -9,8 +9,8 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
-	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -20,7 +20,7 @@ import (
 type Writer struct {
 	Buffer      *Buffer
 	Write       *planner.Write
-	Codec       *rowcodec.Codec
+	Table       *catalog.Relation
 	Environment *expr.Environment
 	// IsNewTable is set if only this transaction can have written the table.
 	IsNewTable bool
@@ -30,10 +30,10 @@ type Writer struct {
 	RowCount int64
 
 	returned *vector.Batch
-	// movedRows holds the rows whose key an UPDATE has changed. They are inserted after every old key
-	// is deleted, so that SET id = id + 1 succeeds in any row order.
-	movedRows  []txn.Row
-	movedBytes int
+	// deferred holds the rows and index entries whose keys an UPDATE has changed. They are inserted after
+	// every old key is deleted, so that SET id = id + 1 succeeds in any row order.
+	deferred      []rowcodec.Entry
+	deferredBytes int
 	// upsertedKeys holds the keys that ON CONFLICT DO UPDATE has written.
 	upsertedKeys map[string]bool
 	// key and value are scratch space.
@@ -53,7 +53,7 @@ func (w *Writer) AppendReadKeys(rowKeys []keys.Key) []keys.Key {
 	}
 	if w.Write.Point != nil {
 		appendKey(w.Write.Point.Key)
-	} else if w.readsInsertedKeys() {
+	} else if w.needsCheck(w.Write.Table.ID) {
 		keyExpressions := make([]*expr.Expr, len(w.Write.Table.PrimaryKey))
 		for _, row := range w.Write.Rows {
 			for i, ordinal := range w.Write.Table.PrimaryKey {
@@ -71,7 +71,7 @@ func (w *Writer) evaluateKey(keyExpressions []*expr.Expr) (keys.Key, error) {
 	if err != nil || slices.ContainsFunc(values, types.Datum.IsNull) {
 		return nil, err
 	}
-	return w.Codec.AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
+	return w.Table.Codec().AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
 }
 
 // Initial capacities that most keys and values fit in.
@@ -126,7 +126,7 @@ func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) erro
 	if value == nil {
 		return err
 	}
-	oldRow, err := w.Codec.DecodeRow(key, value)
+	oldRow, err := w.Table.Codec().DecodeRow(key, value)
 	if err != nil {
 		return err
 	}
@@ -134,13 +134,13 @@ func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) erro
 		return err
 	}
 	if w.Write.Kind == planner.Delete {
-		return w.deleteRow(oldRow)
+		return w.deleteRow(ctx, oldRow)
 	}
 	newRow, err := w.assignColumns(oldRow, w.Write.AssignedColumns, point.Values)
 	if err != nil {
 		return err
 	}
-	return w.updateRow(oldRow, newRow)
+	return w.updateRow(ctx, oldRow, newRow)
 }
 
 // assignColumns returns the table row at the start of input, with the values of expressions at ordinals.
@@ -168,9 +168,9 @@ func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) (err error
 	var row []types.Datum
 	for i := 0; err == nil && i < batch.RowCount; i++ {
 		if row = batch.GetRow(i, row); w.Write.Kind == planner.Delete {
-			err = w.deleteRow(row)
+			err = w.deleteRow(ctx, row)
 		} else {
-			err = w.updateRow(row[:columnCount], row[columnCount:])
+			err = w.updateRow(ctx, row[:columnCount], row[columnCount:])
 		}
 	}
 	return err
@@ -187,29 +187,37 @@ func (w *Writer) encodeRow(row []types.Datum) {
 		scratch := make([]byte, typicalKeyBytes+typicalValueBytes)
 		w.key, w.value = scratch[:0:typicalKeyBytes], scratch[typicalKeyBytes:]
 	}
-	w.key, w.value = w.Codec.AppendKey(w.key[:0], row), w.Codec.AppendValue(w.value[:0], row)
+	w.key, w.value = w.Table.Codec().AppendKey(w.key[:0], row), w.Table.Codec().AppendValue(w.value[:0], row)
 }
 
-func (w *Writer) deleteRow(row []types.Datum) error {
-	w.key = w.Codec.AppendKey(w.key[:0], row)
+func (w *Writer) deleteRow(ctx context.Context, row []types.Datum) error {
+	w.key = w.Table.Codec().AppendKey(w.key[:0], row)
 	if err := w.Buffer.beginWrite(w.key).Delete(w.key); err != nil {
 		return err
+	}
+	for _, index := range w.Table.IndexCodecs() {
+		if err := w.deleteEntry(ctx, index, index.EncodeEntry(row), row); err != nil {
+			return err
+		}
 	}
 	return w.countRow(row)
 }
 
-func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
+func (w *Writer) updateRow(ctx context.Context, oldRow, newRow []types.Datum) (err error) {
 	if err := w.checkRow(newRow); err != nil {
 		return err
 	}
 	w.encodeRow(newRow)
 	isMoved := slices.ContainsFunc(w.Write.Table.PrimaryKey, func(ordinal int) bool { return types.Compare(oldRow[ordinal], newRow[ordinal]) != 0 })
 	if isMoved {
-		err = w.moveRow(w.Codec.AppendKey(nil, oldRow))
+		err = w.moveRow(w.Table.Codec().AppendKey(nil, oldRow))
 	} else {
 		err = w.Buffer.beginWrite(w.key).Put(w.key, w.value)
 	}
 	if err != nil {
+		return err
+	}
+	if err := w.updateEntries(ctx, oldRow, newRow); err != nil {
 		return err
 	}
 	return w.countRow(newRow)
@@ -217,10 +225,9 @@ func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
 
 // moveRow deletes oldKey, and keeps w.key and w.value for Finish.
 func (w *Writer) moveRow(oldKey keys.Key) error {
-	if w.movedBytes += len(w.key) + len(w.value); w.movedBytes > txn.MaxTransactionBytes {
-		return &txn.TooLargeError{Subject: "transaction", SizeBytes: w.movedBytes, LimitBytes: txn.MaxTransactionBytes}
+	if err := w.deferInsert(rowcodec.Entry{Key: bytes.Clone(w.key), Value: bytes.Clone(w.value), IsUnique: true}); err != nil {
+		return err
 	}
-	w.movedRows = append(w.movedRows, txn.Row{Key: bytes.Clone(w.key), Value: bytes.Clone(w.value)})
 	return w.Buffer.beginWrite(oldKey).Delete(oldKey)
 }
 
@@ -246,15 +253,8 @@ func (w *Writer) countRow(row []types.Datum) error {
 
 // Finish completes the statement.
 func (w *Writer) Finish(ctx context.Context) error {
-	for rows := range slices.Chunk(w.movedRows, vector.BatchSize) {
-		if err := w.prefetchInsertedKeys(ctx, len(rows), func(i int) keys.Key { return rows[i].Key }); err != nil {
-			return err
-		}
-		for _, row := range rows {
-			if err := w.insertEncoded(ctx, row.Key, row.Value); err != nil {
-				return err
-			}
-		}
+	if err := w.insertDeferred(ctx); err != nil {
+		return err
 	}
 	if w.returned == nil || w.returned.RowCount == 0 {
 		return nil

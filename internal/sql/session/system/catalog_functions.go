@@ -129,7 +129,7 @@ func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
 	case !ok || index.kind != "i":
 		return nil, nil
 	case len(arguments) == 1 || arguments[1].Int() == 0:
-		return formatIndexDefinition(findOwner(state, index.oid).Table), nil
+		return formatIndexDefinition(index), nil
 	case arguments[1].Int() < 0 || arguments[1].Int() > int64(len(index.columns)):
 		return "", nil
 	default:
@@ -141,7 +141,7 @@ func getConstraintDefinition(state State, arguments []types.Datum) (any, error) 
 	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
 		for _, candidate := range listConstraints(describeRelation(relation)[0]) {
 			if candidate.oid == arguments[0].Int() {
-				return candidate.definition, nil
+				return candidate.keywords + " " + candidate.argument, nil
 			}
 		}
 	}

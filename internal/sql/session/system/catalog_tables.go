@@ -3,6 +3,7 @@ package system
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"tessel/internal/schema"
 	"tessel/internal/types"
@@ -45,12 +46,12 @@ func defineCatalogTables() []*Table {
 			attinhcount int4=0, attcollation oid, attacl _text, attoptions _text, attfdwoptions _text, attmissingval _text`,
 			listForClasses(listClasses, describeAttributes)),
 		define("pg_attrdef", `oid oid, adrelid oid, adnum int2, adbin text`, listForClasses(listTables, describeDefaults)),
-		define("pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool=t, indnullsnotdistinct bool=f,
-			indisprimary bool=t, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool=t, indcheckxmin bool=f,
+		define("pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool=f,
+			indisprimary bool, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f,
 			indisready bool=t, indislive bool=t, indisreplident bool=f, indkey _int2, indcollation _oid, indclass _oid, indoption _int2,
 			indexprs text, indpred text`, listForClasses(listTables, describeIndexes)),
 		define("pg_constraint", `oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f, condeferred bool=f,
-			convalidated bool=t, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
+			convalidated bool, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
 			confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=f, conkey _int2, confkey _int2,
 			conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text`,
 			listForClasses(listTables, describeConstraints)),
@@ -80,7 +81,7 @@ func defineCatalogTables() []*Table {
 			vartype text=string, source text=default`, listSettings),
 		define("pg_tables", `schemaname name=public, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
 			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
-			return []row{{"tablename": table.name, "tableowner": state.Settings().User, "hasindexes": table.table.PrimaryKeyName != ""}}
+			return []row{{"tablename": table.name, "tableowner": state.Settings().User, "hasindexes": len(listIndexes(table)) > 0}}
 		})),
 		define("pg_indexes", `schemaname name=public, tablename name, indexname name, tablespace name, indexdef text`,
 			listForClasses(listTables, describeIndexes)),
@@ -140,8 +141,8 @@ func listNamespaces(State) (rows []row, err error) {
 func describeClass(_ State, described class) []row {
 	values := row{"oid": described.oid, "relname": described.name, "relnamespace": schemaOIDs[described.schemaName],
 		"relkind": described.kind, "relnatts": len(described.columns)}
-	if table := described.table; table != nil {
-		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, table.PrimaryKeyName != "", len(table.Checks)
+	if described.kind == "r" {
+		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
 	} else if described.kind == "i" {
 		values["relam"] = btreeOID
 	}
@@ -191,35 +192,37 @@ func describeDefaults(_ State, table class) (rows []row) {
 	return rows
 }
 
-func listKeyAttributes(table *schema.Table) types.Datum {
-	numbers := make([]types.Datum, len(table.PrimaryKey))
-	for i, ordinal := range table.PrimaryKey {
-		numbers[i] = types.NewInt(int64(table.Columns[ordinal].ID))
+func listKeyAttributes(index class) types.Datum {
+	numbers := make([]types.Datum, len(index.columns))
+	for i, ordinal := range index.index.Columns {
+		numbers[i] = types.NewInt(int64(index.table.Columns[ordinal].ID))
 	}
 	return types.NewArray(numbers)
 }
 
 // describeIndexes serves both pg_index and pg_indexes.
-func describeIndexes(_ State, described class) []row {
-	table := described.table
-	if table.PrimaryKeyName == "" {
-		return nil
+func describeIndexes(_ State, table class) (rows []row) {
+	for _, described := range listIndexes(table) {
+		index := described.index
+		zeros := types.NewArray(slices.Repeat([]types.Datum{types.NewInt(0)}, len(index.Columns)))
+		rows = append(rows, row{
+			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(index.Columns), "indnkeyatts": len(index.Columns),
+			"indisunique": index.IsUnique, "indisprimary": index.Origin == schema.OriginPrimaryKey, "indisvalid": !index.IsBuilding,
+			"indkey": listKeyAttributes(described), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
+			"tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
+		})
 	}
-	keyCount := len(table.PrimaryKey)
-	zeros := types.NewArray(slices.Repeat([]types.Datum{types.NewInt(0)}, keyCount))
-	return []row{{
-		"indexrelid": described.oid + indexPart, "indrelid": described.oid, "indnatts": keyCount, "indnkeyatts": keyCount,
-		"indkey": listKeyAttributes(table), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
-		"tablename": table.Name, "indexname": table.PrimaryKeyName, "indexdef": formatIndexDefinition(table),
-	}}
+	return rows
 }
 
 func describeConstraints(_ State, table class) (rows []row) {
 	for _, described := range listConstraints(table) {
-		values := row{"oid": described.oid, "conname": described.name, "contype": described.kind, "conrelid": table.oid,
-			"conbin": nullIfEmpty(described.expression)}
-		if described.kind == "p" {
-			values["conindid"], values["conkey"] = table.oid+indexPart, listKeyAttributes(table.table)
+		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
+			"conrelid": table.oid, "convalidated": described.isValid}
+		if described.index != nil {
+			values["conindid"], values["conkey"] = described.index.oid, listKeyAttributes(*described.index)
+		} else {
+			values["conbin"] = described.argument
 		}
 		rows = append(rows, values)
 	}

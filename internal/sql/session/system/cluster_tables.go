@@ -25,15 +25,19 @@ func defineClusterTables() []*Table {
 type keyFormatter map[keys.TableID]*catalog.Relation
 
 func (f keyFormatter) getTableName(key keys.Key) any {
-	if table := f[keys.DecodeTableID(key)]; table != nil {
-		return table.Name
+	table := f[keys.DecodeTableID(key)]
+	if table == nil {
+		return nil
 	}
-	return nil
+	if codec := table.FindIndex(keys.DecodeTableID(key)); codec != nil {
+		return codec.Index.Name
+	}
+	return table.Name
 }
 
 func (f keyFormatter) formatKey(key keys.Key) string {
 	if table := f[keys.DecodeTableID(key)]; table != nil && len(key) > keys.TablePrefixLength {
-		return table.Codec().FormatKey(key)
+		return table.FormatKey(key)
 	}
 	return keys.Format(key)
 }
@@ -50,7 +54,7 @@ func listRegions(state State) ([]row, error) {
 		}
 		return strconv.FormatUint(uint64(id), 10)
 	}
-	formatter := keyFormatter(state.Snapshot().IndexTables())
+	formatter := keyFormatter(state.Snapshot().MapKeyPrefixes())
 	rows := make([]row, len(regions))
 	for i, status := range regions {
 		region := status.Route.Region
@@ -100,7 +104,7 @@ func listLocks(state State) (rows []row, err error) {
 		return nil, err
 	}
 	locks, err := state.Cluster().Transactions.ListLocks(state.Context(), keys.FullSpan(), now)
-	formatter := keyFormatter(state.Snapshot().IndexTables())
+	formatter := keyFormatter(state.Snapshot().MapKeyPrefixes())
 	for _, lock := range locks {
 		age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
 		rows = append(rows, row{

@@ -98,21 +98,22 @@ func describeStandardType(values row, columnType types.Type) {
 func describeStandardConstraints(state State, table class) (rows []row) {
 	for _, described := range listConstraints(table) {
 		values := newStandardRow(state, table)
-		values["constraint_name"], values["constraint_type"] = described.name, map[string]string{"p": "PRIMARY KEY", "c": "CHECK"}[described.kind]
+		values["constraint_name"], values["constraint_type"] = described.name, described.keywords
 		rows = append(rows, values)
 	}
 	return rows
 }
 
-func describeKeyColumns(state State, described class) (rows []row) {
-	table := described.table
-	if table.PrimaryKeyName == "" {
-		return nil
-	}
-	for i, ordinal := range table.PrimaryKey {
-		values := newStandardRow(state, described)
-		values["constraint_name"], values["column_name"], values["ordinal_position"] = table.PrimaryKeyName, table.Columns[ordinal].Name, i+1
-		rows = append(rows, values)
+func describeKeyColumns(state State, table class) (rows []row) {
+	for _, described := range listConstraints(table) {
+		if described.index == nil {
+			continue
+		}
+		for i, column := range described.index.columns {
+			values := newStandardRow(state, table)
+			values["constraint_name"], values["column_name"], values["ordinal_position"] = described.name, column.Name, i+1
+			rows = append(rows, values)
+		}
 	}
 	return rows
 }

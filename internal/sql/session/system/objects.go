@@ -9,6 +9,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sqlerror"
 )
 
@@ -35,10 +36,10 @@ var schemaOIDs = map[string]int64{catalogSchema: 11, UserSchema: 2200, informati
 // The object ID of a stored relation is its ID shifted left. The low bits number its parts.
 const (
 	partBits       = 8
-	indexPart      = 1
-	primaryKeyPart = 2
-	defaultPart    = 3
-	firstCheckPart = 4
+	defaultPart    = 1
+	firstCheckPart = 2
+	// Each index has two parts: itself and its constraint.
+	firstIndexPart = firstCheckPart + ddl.MaxCheckCount
 )
 
 func getOID(relation *catalog.Relation) int64 { return int64(relation.ID) << partBits }
@@ -56,7 +57,7 @@ func findRelation(state State, oid int64) *catalog.Relation {
 	return nil
 }
 
-// class is what pg_class lists: a stored relation, a primary key index or a virtual table.
+// class is what pg_class lists: a stored relation, an index or a virtual table.
 type class struct {
 	oid              int64
 	schemaName, name string
@@ -64,8 +65,9 @@ type class struct {
 	kind string
 	// columns omits hidden ones. Their IDs are the attribute numbers.
 	columns []schema.Column
-	// table is set for a stored table.
+	// table is set for a stored table and for an index, which also has index.
 	table *schema.Table
+	index *schema.Index
 }
 
 func listClasses(state State) []class {
@@ -109,7 +111,7 @@ func describeVirtualTable(table *Table) class {
 	return described
 }
 
-// describeRelation returns the class of relation, and that of its primary key if it declares one.
+// describeRelation returns the class of relation, followed by those of its indexes.
 func describeRelation(relation *catalog.Relation) []class {
 	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: relation.Table}
 	if relation.View != nil {
@@ -124,19 +126,29 @@ func describeRelation(relation *catalog.Relation) []class {
 	}
 	described.kind = "r"
 	described.columns = slices.DeleteFunc(slices.Clone(table.Columns), func(column schema.Column) bool { return column.IsHidden })
-	if table.PrimaryKeyName == "" {
-		return []class{described}
+	return append([]class{described}, listIndexes(described)...)
+}
+
+// listIndexes returns the classes of a stored table's declared primary key and secondary indexes.
+func listIndexes(owner class) (classes []class) {
+	table, indexes := owner.table, owner.table.Indexes
+	if table.PrimaryKeyName != "" {
+		primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey, Origin: schema.OriginPrimaryKey}
+		indexes = append([]schema.Index{primaryKey}, indexes...)
 	}
-	index := class{oid: described.oid + indexPart, schemaName: UserSchema, name: table.PrimaryKeyName, kind: "i"}
-	for _, ordinal := range table.PrimaryKey {
-		index.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+	for i, index := range indexes {
+		described := class{oid: owner.oid + firstIndexPart + 2*int64(i), schemaName: UserSchema, name: index.Name, kind: "i", table: table, index: &index}
+		for _, ordinal := range index.Columns {
+			described.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+		}
+		classes = append(classes, described)
 	}
-	return []class{described, index}
+	return classes
 }
 
 // listTables returns the classes of the stored tables.
 func listTables(state State) []class {
-	return slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.table == nil })
+	return slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
 }
 
 // resolveRelationName returns the object ID of a relation whose name is written as in SQL.
@@ -167,37 +179,42 @@ func splitName(text string) ([]string, error) {
 	return parser.ListNames(node.GetColumnRef().Fields[1:]), nil
 }
 
-func formatKeyColumns(table *schema.Table) string {
-	names := make([]string, len(table.PrimaryKey))
-	for i, ordinal := range table.PrimaryKey {
-		names[i] = expr.QuoteIdentifier(table.Columns[ordinal].Name)
+func formatKeyColumns(index class) string {
+	names := make([]string, len(index.columns))
+	for i, column := range index.columns {
+		names[i] = expr.QuoteIdentifier(column.Name)
 	}
 	return "(" + strings.Join(names, ", ") + ")"
 }
 
-func formatIndexDefinition(table *schema.Table) string {
-	return "CREATE UNIQUE INDEX " + expr.QuoteIdentifier(table.PrimaryKeyName) + " ON public." +
-		expr.QuoteIdentifier(table.Name) + " USING btree " + formatKeyColumns(table)
+func formatIndexDefinition(index class) string {
+	command := "CREATE INDEX "
+	if index.index.IsUnique {
+		command = "CREATE UNIQUE INDEX "
+	}
+	return command + expr.QuoteIdentifier(index.name) + " ON public." + expr.QuoteIdentifier(index.table.Name) + " USING btree " + formatKeyColumns(index)
 }
 
-// constraint is a primary key or a CHECK.
+// constraint is a primary key, a unique constraint or a CHECK.
 type constraint struct {
-	oid int64
-	// kind is pg_constraint.contype.
-	name, kind, definition string
-	// expression is set for a CHECK.
-	expression string
+	oid  int64
+	name string
+	// keywords is PRIMARY KEY, UNIQUE or CHECK. argument follows it in the definition.
+	keywords, argument string
+	isValid            bool
+	// index is set except for a CHECK.
+	index *class
 }
 
-func listConstraints(table class) []constraint {
-	var constraints []constraint
-	if name := table.table.PrimaryKeyName; name != "" {
-		constraints = append(constraints, constraint{oid: table.oid + primaryKeyPart, name: name, kind: "p",
-			definition: "PRIMARY KEY " + formatKeyColumns(table.table)})
+func listConstraints(table class) (constraints []constraint) {
+	for _, index := range listIndexes(table) {
+		keywords := map[schema.IndexOrigin]string{schema.OriginPrimaryKey: "PRIMARY KEY", schema.OriginUniqueConstraint: "UNIQUE"}[index.index.Origin]
+		if keywords != "" {
+			constraints = append(constraints, constraint{index.oid + 1, index.name, keywords, formatKeyColumns(index), !index.index.IsBuilding, &index})
+		}
 	}
 	for i, check := range table.table.Checks {
-		constraints = append(constraints, constraint{oid: table.oid + firstCheckPart + int64(i), name: check.Name, kind: "c",
-			definition: "CHECK (" + check.Expression + ")", expression: check.Expression})
+		constraints = append(constraints, constraint{table.oid + firstCheckPart + int64(i), check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil})
 	}
 	return constraints
 }

@@ -1,0 +1,50 @@
+// Package clustererror gives SQLSTATEs to the errors of the packages below SQL.
+package clustererror
+
+import (
+	"errors"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+)
+
+// HasType reports whether the chain of err has an error of type T.
+func HasType[T error](err error) bool {
+	_, isFound := errors.AsType[T](err)
+	return isFound
+}
+
+// NewSerializationFailure returns the error for a transaction that a concurrent one has kept from committing.
+func NewSerializationFailure(detail string) *sqlerror.Error {
+	return sqlerror.New(sqlerror.SerializationFailure, "could not serialize access due to concurrent update").
+		WithDetail("%s", detail).WithHint("The transaction did not commit and can be retried.")
+}
+
+// Convert returns err with a SQLSTATE. Except for StatementCompletionUnknown, every code means
+// that the transaction has not committed.
+func Convert(err error) *sqlerror.Error {
+	switch {
+	case HasType[*txn.UnknownOutcomeError](err):
+		return sqlerror.Wrap(sqlerror.StatementCompletionUnknown, err).WithHint("Read the rows to find out before you retry.")
+	case HasType[*sqlerror.Error](err):
+		return sqlerror.From(err)
+	case HasType[*txn.ConflictError](err):
+		return NewSerializationFailure(err.Error())
+	case HasType[*txn.DuplicateKeyError](err):
+		return sqlerror.Wrap(sqlerror.UniqueViolation, err)
+	case HasType[*txn.SnapshotTooOldError](err), errors.Is(err, metaclient.ErrBelowSafePoint):
+		return sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
+	case HasType[*txn.TooLargeError](err):
+		return sqlerror.Wrap(sqlerror.ProgramLimitExceeded, err)
+	case errors.Is(err, txn.ErrReadOnly):
+		return sqlerror.Wrap(sqlerror.ReadOnlySQLTransaction, err)
+	case HasType[*metaclient.ChangeError](err):
+		return sqlerror.Wrap(sqlerror.ObjectNotInPrerequisiteState, err)
+	case HasType[*routing.UnavailableError](err), errors.Is(err, metaclient.ErrUnavailable):
+		return sqlerror.Wrap(sqlerror.SystemError, err).WithHint("Check tessel.nodes for nodes that are down.")
+	default:
+		return sqlerror.From(err)
+	}
+}

@@ -1,0 +1,112 @@
+package gateway_test
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
+	"tessel/internal/schema"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// startItemWriters changes random rows of items through both gateways, until the returned function is called.
+func startItemWriters(t *testing.T, f fixture, rowCount int) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group errgroup.Group
+	for i := range 4 {
+		connection, random := f.Connect(fmt.Sprintf("gateway-%d", i%2+1)), rand.New(rand.NewPCG(1, uint64(i)))
+		group.Go(func() error {
+			for step := 0; ctx.Err() == nil; step++ {
+				id, unusedCode := random.IntN(rowCount), rowCount+4*step+i
+				sql := []string{
+					fmt.Sprintf("UPDATE items SET kind = kind + 1 WHERE id = %d", id),
+					fmt.Sprintf("UPDATE items SET kind = NULL, code = %d WHERE id = %d", unusedCode, id),
+					fmt.Sprintf("DELETE FROM items WHERE id = %d", id),
+					fmt.Sprintf("INSERT INTO items VALUES (%d, 0, %d)", unusedCode, unusedCode),
+				}[random.IntN(4)]
+				if _, err := connection.Exec(t.Context(), sql); err != nil {
+					return fmt.Errorf("%s: %w", sql, err)
+				}
+			}
+			return nil
+		})
+	}
+	return func() {
+		cancel()
+		require.NoError(t, group.Wait())
+	}
+}
+
+func TestIndexesBuiltUnderLoadAgreeWithTheTable(t *testing.T) {
+	const rowCount = 300
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(fmt.Sprintf(`CREATE TABLE items (id int PRIMARY KEY, kind int, code int);
+			INSERT INTO items SELECT i, i %% 7, i FROM generate_series(0, %d) i`, rowCount-1))
+		f.first.run("CALL tessel.split_at('items', 100); CALL tessel.split_at('items', 200)")
+		// The delay makes commits overlap the steps of the builds.
+		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		stopWriters := startItemWriters(t, f, rowCount)
+		f.first.run("CREATE INDEX by_kind ON items (kind)")
+		f.first.run("ALTER TABLE items ADD UNIQUE (code)")
+		time.Sleep(100 * time.Millisecond)
+		stopWriters()
+
+		for column, indexName := range map[string]string{"kind": "by_kind", "code": "items_code_key"} {
+			const query = "SELECT id, %s FROM items WHERE %s >= 0 ORDER BY id"
+			indexQuery := fmt.Sprintf(query, column, column)
+			require.Contains(t, f.second.run("EXPLAIN "+indexQuery), indexName)
+			f.second.requireResult(indexQuery, f.second.run(fmt.Sprintf(query, column, column+" + 0")))
+		}
+	})
+}
+
+// The writer has checked the catalog and holds its lock when the index is created.
+func TestBuildWaitsForACommitThatPredatesTheIndex(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		table := &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{0}}
+		table.AddColumn(schema.Column{Type: types.Int8})
+		table.AddColumn(schema.Column{Type: types.Int8})
+		codec, row := rowcodec.New(table), []types.Datum{types.NewInt(4), types.NewInt(7)}
+		transaction, err := f.Transactions.Begin(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, transaction.Put(codec.AppendKey(nil, row), codec.AppendValue(nil, row)))
+		var group errgroup.Group
+		_, err = transaction.Commit(t.Context(), func(context.Context, protocol.Timestamp) error {
+			group.Go(func() error {
+				_, err := f.first.Exec(t.Context(), "CREATE INDEX ON accounts (balance)")
+				return err
+			})
+			time.Sleep(2 * time.Second)
+			return nil
+		})
+		require.NoError(t, err)
+		require.NoError(t, group.Wait())
+		f.second.requireResult("SELECT id FROM accounts WHERE balance = 7", "4")
+	})
+}
+
+func TestFailedBuildLeavesNoIndex(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireError("CREATE UNIQUE INDEX ON accounts (balance)", sqlerror.UniqueViolation)
+		f.second.requireResult("SELECT indexname FROM pg_indexes", "accounts_pkey")
+		f.second.requireError("BEGIN; ALTER TABLE accounts ADD CHECK (balance > 0)", sqlerror.ActiveSQLTransaction)
+	})
+}
+
+func TestConcurrentWritesOfOneUniqueValue(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1, 'a')")
+		f.first.run("BEGIN; UPDATE users SET email = 'b' WHERE id = 1")
+		f.second.run("INSERT INTO users VALUES (2, 'b')")
+		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+	})
+}

@@ -1,0 +1,150 @@
+package ddl
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/schema"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// The limits of a table. pg_catalog numbers a table's indexes and constraints within one byte.
+const (
+	MaxIndexCount = 60
+	MaxCheckCount = 120
+	// maxKeyColumnCount is PostgreSQL's limit on the columns of an index.
+	maxKeyColumnCount = 32
+)
+
+func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) error {
+	switch {
+	case statement.AccessMethod != "btree":
+		return sqlerror.Unsupported("the index method %s", statement.AccessMethod)
+	case statement.WhereClause != nil:
+		return sqlerror.Unsupported("a partial index")
+	case len(statement.IndexIncludingParams) > 0 || statement.NullsNotDistinct:
+		return sqlerror.Unsupported("INCLUDE or NULLS NOT DISTINCT in an index")
+	}
+	if err := checkStorageOptions(statement.Options, statement.TableSpace, ""); err != nil {
+		return err
+	}
+	var columnNames []string
+	for _, node := range statement.IndexParams {
+		// ASC, DESC and NULLS FIRST are accepted: they only tell which sorts the index could save.
+		element := node.GetIndexElem()
+		if element.Expr != nil || len(element.Collation) > 0 || len(element.Opclass) > 0 {
+			return sqlerror.Unsupported("an index on an expression, or with a collation or operator class")
+		}
+		columnNames = append(columnNames, element.Name)
+	}
+	if isFree, err := e.checkNewName(&pg.RangeVar{Relname: statement.Idxname}, statement.IfNotExists); !isFree {
+		return err
+	}
+	return e.changeTable(ctx, statement.Relation, false, false, func(builder *tableBuilder) error {
+		return builder.addIndex(ctx, schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}, columnNames)
+	})
+}
+
+// resolveKeyColumns returns the ordinals of the columns of a primary key or index.
+func (b *tableBuilder) resolveKeyColumns(columnNames []string) (ordinals []int, err error) {
+	if len(columnNames) > maxKeyColumnCount {
+		return nil, sqlerror.New(sqlerror.TooManyColumns, "cannot use more than %d columns in an index", maxKeyColumnCount)
+	}
+	for _, name := range columnNames {
+		ordinal, err := b.findColumn(name)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(ordinals, ordinal) {
+			return nil, sqlerror.New(sqlerror.DuplicateColumn, "column %q appears twice in the key", name)
+		}
+		if columnType := b.table.Columns[ordinal].Type; columnType.Kind == types.KindJSON || columnType.Kind == types.KindJSONB {
+			return nil, sqlerror.Unsupported("a key column of type %s", columnType)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	return ordinals, nil
+}
+
+// nameIndex returns name if it is free, or a generated name if it is empty.
+func (b *tableBuilder) nameIndex(name, suffix string, columnNames []string) (string, error) {
+	isTaken := func(name string) bool { return b.hasConstraint(name) || b.Editor.Snapshot().HasName(name) }
+	if name == "" {
+		return chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), suffix, isTaken), nil
+	}
+	if isTaken(name) {
+		return "", sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name)
+	}
+	return name, nil
+}
+
+// addIndex completes index and adds it.
+func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnNames []string) (err error) {
+	if len(b.table.Indexes) == MaxIndexCount {
+		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d indexes", MaxIndexCount)
+	}
+	if index.Columns, err = b.resolveKeyColumns(columnNames); err != nil {
+		return err
+	}
+	suffix := "idx"
+	if index.Origin == schema.OriginUniqueConstraint {
+		suffix = "key"
+	}
+	if index.Name, err = b.nameIndex(index.Name, suffix, columnNames); err != nil {
+		return err
+	}
+	index.IsBuilding = b.mayHaveRows
+	index.ID, err = b.Editor.AllocateID(ctx)
+	b.table.Indexes = append(b.table.Indexes, index)
+	return err
+}
+
+// addPrimaryKey sets the key of a new table. An existing one keeps its hidden key and gets a unique index.
+func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNames []string) error {
+	if b.table.PrimaryKeyName != "" || slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Origin == schema.OriginPrimaryKey }) {
+		return sqlerror.New(sqlerror.InvalidTableDefinition, "multiple primary keys for table %q are not allowed", b.table.Name)
+	}
+	ordinals, err := b.resolveKeyColumns(columnNames)
+	if err != nil {
+		return err
+	}
+	if name, err = b.nameIndex(name, "pkey", nil); err != nil {
+		return err
+	}
+	for _, ordinal := range ordinals {
+		b.setNotNull(ordinal)
+	}
+	if b.mayHaveRows {
+		return b.addIndex(ctx, schema.Index{Name: name, IsUnique: true, Origin: schema.OriginPrimaryKey}, columnNames)
+	}
+	b.table.PrimaryKey, b.table.PrimaryKeyName = ordinals, name
+	return nil
+}
+
+func (b *tableBuilder) removeIndex(name string) {
+	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return index.Name == name })
+}
+
+func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bool) error {
+	if err := checkSchema(name); err != nil {
+		return err
+	}
+	owner := e.Editor.Snapshot().FindIndexOwner(name.Relname)
+	if owner == nil {
+		return e.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "index %q does not exist", name.Relname))
+	}
+	if !slices.ContainsFunc(owner.Table.Indexes, func(index schema.Index) bool {
+		return index.Name == name.Relname && index.Origin == schema.OriginCreateIndex
+	}) {
+		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop index %s because a constraint on table %s requires it", name.Relname, owner.Name).
+			WithHint("Drop the constraint instead.")
+	}
+	return e.changeTable(ctx, &pg.RangeVar{Relname: owner.Name}, false, false, func(builder *tableBuilder) error {
+		builder.removeIndex(name.Relname)
+		return nil
+	})
+}
