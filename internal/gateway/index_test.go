@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
@@ -108,5 +109,34 @@ func TestConcurrentWritesOfOneUniqueValue(t *testing.T) {
 		f.first.run("BEGIN; UPDATE users SET email = 'b' WHERE id = 1")
 		f.second.run("INSERT INTO users VALUES (2, 'b')")
 		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+	})
+}
+
+// The tables have the same rows, and only one has indexes.
+func TestIndexScansAgreeWithTableScans(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE plain (id int PRIMARY KEY, a int, b text, c numeric, d int);
+			CREATE TABLE indexed (id int PRIMARY KEY, a int, b text, c numeric, d int UNIQUE);
+			CREATE INDEX ON indexed (a, b); CREATE INDEX ON indexed (c); CREATE UNIQUE INDEX ON indexed (b, d, id)`)
+		random := rand.New(rand.NewPCG(1, 2))
+		choose := func(texts ...string) string { return texts[random.IntN(len(texts))] }
+		drawValue := func() string { return choose("'0'", "'1'", "'2'", "'3'", "'4'", "NULL") }
+		drawCondition := func() string {
+			return choose("id", "a", "a", "b", "c", "d") + choose(" = "+drawValue(), " = "+drawValue(), " < "+drawValue(), " >= "+drawValue(),
+				" IS NULL", " IN ("+drawValue()+", "+drawValue()+")", " BETWEEN "+drawValue()+" AND "+drawValue())
+		}
+		runOnBoth := func(sql string) {
+			f.first.requireResult(strings.ReplaceAll(sql, "plain", "indexed"), f.first.run(sql))
+		}
+		for id := range 600 {
+			filter := drawCondition() + choose("", " AND "+drawCondition(), " AND "+drawCondition(), " OR "+drawCondition())
+			if id < 100 {
+				runOnBoth(fmt.Sprintf("INSERT INTO plain VALUES (%d, %s, %s, %s, %s)", id, drawValue(), drawValue(), drawValue(), choose("NULL", fmt.Sprint(id))))
+			} else if id%10 == 0 {
+				runOnBoth(fmt.Sprintf("UPDATE plain SET %s = %s WHERE id %% 5 = %d AND (%s)", choose("a", "b", "c"), drawValue(), id/10%5, filter))
+			}
+			order := choose("a", "b", "c", "d") + choose("", " DESC", " NULLS FIRST") + ", id" + choose("", " DESC")
+			runOnBoth(fmt.Sprintf("SELECT %s FROM plain WHERE %s ORDER BY %s%s", choose("*", "id", "id, a, b", "c"), filter, order, choose("", " LIMIT 3")))
+		}
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
@@ -23,7 +24,7 @@ const (
 )
 
 // ErrTableChanged fails the commit of a transaction whose table has a newer definition.
-var ErrTableChanged = errors.New("a concurrent transaction has dropped or altered a table that this one has written")
+var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has written.")
 
 // Catalog is a gateway's access to the catalog. It is safe for concurrent use.
 type Catalog struct {

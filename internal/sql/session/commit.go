@@ -9,12 +9,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
-	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
@@ -25,8 +25,7 @@ const (
 	maxLoggedStatementCount = 10_000
 )
 
-var errResultChanged = sqlerror.New(sqlerror.SerializationFailure, serializationFailureMessage).
-	WithDetail("A concurrent transaction has changed the number of rows that a statement affects.")
+var errResultChanged = clustererror.NewSerializationFailure("A concurrent transaction has changed the number of rows that a statement affects.")
 
 // loggedStatement is what a rerun needs to repeat a statement, and to tell whether the client could notice.
 type loggedStatement struct {
@@ -73,7 +72,7 @@ func (s *Session) commit(ctx context.Context) error {
 	err := s.commitWrites(ctx)
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun(); attempt++ {
 		conflict, isConflict := errors.AsType[*txn.ConflictError](err)
-		if !isConflict && !hasType[*txn.DuplicateKeyError](err) && !errors.Is(err, catalog.ErrTableChanged) {
+		if !isConflict && !clustererror.HasType[*txn.DuplicateKeyError](err) && !errors.Is(err, catalog.ErrTableChanged) {
 			break
 		}
 		failedWriter, rerunErr := s.rerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
@@ -176,5 +175,5 @@ func (t *transaction) describeDuplicateKey(err error) error {
 			return t.lastCopy.annotateError(dml.NewUniqueViolation(table, duplicate.Key), duplicate.Key)
 		}
 	}
-	return sqlerror.Wrap(sqlerror.UniqueViolation, err)
+	return err
 }

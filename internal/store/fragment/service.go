@@ -10,10 +10,10 @@ package fragment
 
 import (
 	"context"
-	"errors"
 	"runtime"
 	"slices"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -21,10 +21,8 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/scan"
 	"tessel/internal/segment"
-	"tessel/internal/sqlerror"
 	"tessel/internal/store"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 )
 
 // Config holds the dependencies of a Service.
@@ -74,14 +72,11 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 		// If the store is closing, the gateway must send the spans elsewhere. Otherwise it has stopped waiting.
 		return &protocol.FragmentResponse{Rejection: &protocol.ReadRejection{Spans: request.Spans}}, nil
 	}
-	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
-		err = sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
-	}
 	return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
 }
 
 func newQueryError(err error) *protocol.QueryError {
-	failure := sqlerror.From(err)
+	failure := clustererror.Convert(err)
 	return &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
 }
 

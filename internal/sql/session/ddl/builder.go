@@ -2,13 +2,13 @@ package ddl
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -183,14 +183,13 @@ func (b *Builder) backfillSpan(ctx context.Context, pending Pending, span keys.S
 			resumeKey, err = b.backfillChunk(ctx, transaction, pending.findTable(snapshot), pending, span, rowLimit)
 			return err
 		})
-		_, isConflict := errors.AsType[*txn.ConflictError](err)
-		// A chunk can be repeated, so an unknown outcome is as good as a failure.
-		_, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err)
-		_, isTooLarge := errors.AsType[*txn.TooLargeError](err)
+		// A chunk can be repeated, so an unknown outcome counts as a conflict.
+		isConflict := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err)
+		isTooLarge := clustererror.HasType[*txn.TooLargeError](err)
 		switch {
 		case err == nil:
 			span.Start, rowLimit, conflictCount = resumeKey, min(2*rowLimit, maxChunkRowCount), 0
-		case (isConflict || isUnknown || (isTooLarge && rowLimit > 1)) && conflictCount < maxConflictCount:
+		case (isConflict || (isTooLarge && rowLimit > 1)) && conflictCount < maxConflictCount:
 			rowLimit, conflictCount = max(rowLimit/4, 1), conflictCount+1
 		default:
 			return err
