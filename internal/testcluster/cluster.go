@@ -80,6 +80,23 @@ type Cluster struct {
 // Start starts the nodes, and returns when the first region has a leader.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
+	cluster := StartMetaGroup(t, options)
+	for range cluster.options.StoreCount {
+		cluster.AddStore()
+	}
+	for range options.GatewayCount {
+		cluster.addNode("gateway", server.RunGateway)
+	}
+	cluster.WaitUntil("the first region has a leader", func() bool {
+		regions := cluster.ListRegions()
+		return len(regions) > 0 && regions[0].Leader != 0
+	})
+	return cluster
+}
+
+// StartMetaGroup starts only the meta nodes, which wait for options.StoreCount stores.
+func StartMetaGroup(t testing.TB, options Options) *Cluster {
+	t.Helper()
 	options.MetaCount, options.StoreCount = cmp.Or(options.MetaCount, 3), cmp.Or(options.StoreCount, 3)
 	level := slog.LevelWarn
 	if os.Getenv("TESSEL_TEST_LOG") != "" {
@@ -96,17 +113,7 @@ func Start(t testing.TB, options Options) *Cluster {
 	for range options.MetaCount {
 		cluster.addNode("meta", server.RunMeta)
 	}
-	for range options.StoreCount {
-		cluster.AddStore()
-	}
-	for range options.GatewayCount {
-		cluster.addNode("gateway", server.RunGateway)
-	}
 	cluster.Client = cluster.NewClient("client")
-	cluster.WaitUntil("the first region has a leader", func() bool {
-		regions := cluster.ListRegions()
-		return len(regions) > 0 && regions[0].Leader != 0
-	})
 	return cluster
 }
 
