@@ -53,6 +53,9 @@ func decodeStorageKey(storageKey []byte) (keys.Key, protocol.Timestamp) {
 	return storageKey[1 : prefixLength-1 : prefixLength-1], protocol.Timestamp(ts)
 }
 
+// IsOutcomeKey reports whether storageKey, which is not empty, is that of an outcome record.
+func IsOutcomeKey(storageKey []byte) bool { return keyspace(storageKey[0]) == outcomeKeyspace }
+
 // EngineSpans returns the Pebble key ranges that hold the records of span, in ascending order.
 func (*Engine) EngineSpans(span keys.Span) []keys.Span {
 	return []keys.Span{

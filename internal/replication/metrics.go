@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	proposals, entries, messages, logSyncs, elections, suspicions prometheus.Counter
 	snapshotsSent, snapshotsInstalled, mergesAborted              prometheus.Counter
+	snapshotsOverSplit, snapshotsOverMerge                        prometheus.Counter
 	awakeReplicas                                                 prometheus.Gauge
 }
 
@@ -26,6 +27,8 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		suspicions:         newCounter("suspicions", "Times that this node began to suspect a peer."),
 		snapshotsSent:      newCounter("snapshots_sent", "Snapshots that a receiver acknowledged."),
 		snapshotsInstalled: newCounter("snapshots_installed", "Snapshots installed."),
+		snapshotsOverSplit: newCounter("snapshots_over_split", "Snapshots that replaced a replica which had missed a split."),
+		snapshotsOverMerge: newCounter("snapshots_over_merge", "Snapshots that replaced several replicas which had missed a merge."),
 		mergesAborted:      newCounter("merges_aborted", "Merge aborts applied."),
 		awakeReplicas: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "awake_replicas", Help: "Replicas that are not idle.",

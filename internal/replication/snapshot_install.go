@@ -111,5 +111,10 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	})
 	replica.start()
 	h.metrics.snapshotsInstalled.Inc()
+	if len(replaced) > 1 {
+		h.metrics.snapshotsOverMerge.Inc()
+	} else if len(replaced) == 1 && !region.Span().Contains(replaced[0].Region().Span()) {
+		h.metrics.snapshotsOverSplit.Inc()
+	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
@@ -67,6 +68,8 @@ type Config struct {
 	Network transport.Network
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
+	// NewRegistry creates the registry of the node's metrics, again whenever the node rejoins under a new ID.
+	NewRegistry func() *prometheus.Registry
 }
 
 // complete fills in the defaults for a node of role, and checks the values.

@@ -44,8 +44,11 @@ func runNode(ctx context.Context, config Config, role protocol.NodeRole, start f
 	if err := config.complete(role); err != nil {
 		return err
 	}
+	if config.NewRegistry == nil {
+		config.NewRegistry = prometheus.NewRegistry
+	}
 	tasks, runCtx := errgroup.WithContext(ctx)
-	running := &node{config: config, registry: prometheus.NewRegistry(), tasks: tasks}
+	running := &node{config: config, registry: config.NewRegistry(), tasks: tasks}
 	tasks.Go(func() error {
 		if err := running.open(runCtx, role); err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -97,6 +98,9 @@ func (s *Store) collectRegion(ctx context.Context, region *protocol.RegionDescri
 		err := s.runOwnCommands(ctx, newRegionCommand(region, command))
 		if err == nil {
 			s.metrics.collectedRecords.Add(float64(len(collect.GetStorageKeys())))
+			if slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {
+				s.metrics.outcomeCollections.Inc()
+			}
 		}
 		return err
 	})

@@ -49,7 +49,8 @@ type Store struct {
 }
 
 type metrics struct {
-	locksMet, lockWaits, conflicts, sweptTransactions, collectedRecords prometheus.Counter
+	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
+	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -57,11 +58,13 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Namespace: "tessel", Subsystem: "store", Name: name, Help: help})
 	}
 	return metrics{
-		locksMet:          newCounter("read_locks_total", "Locks that reads have met."),
-		lockWaits:         newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
-		conflicts:         newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
-		sweptTransactions: newCounter("swept_transactions_total", "Transactions whose locks in one region the sweeper or GC has resolved."),
-		collectedRecords:  newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
+		locksMet:           newCounter("read_locks_total", "Locks that reads have met."),
+		lockWaits:          newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
+		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
+		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
+		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
+		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
+		collectedRecords:   newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
 	}
 }
 

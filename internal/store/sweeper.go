@@ -54,7 +54,11 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 		for _, holder := range batch {
 			if outcome := outcomes[transactions.indexes[holder.StartTS]]; outcome.Status != mvcc.StatusPending {
 				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], newResolution(holder.Transaction, outcome))
-				s.metrics.sweptTransactions.Inc()
+				if outcome.Status == mvcc.StatusCommitted {
+					s.metrics.sweptCommits.Inc()
+				} else {
+					s.metrics.sweptRollbacks.Inc()
+				}
 			}
 		}
 		var commands []*protocol.RegionCommand

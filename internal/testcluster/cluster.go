@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/server"
@@ -73,8 +74,10 @@ type Cluster struct {
 	metaAddresses []string
 
 	mutex sync.Mutex
-	nodes map[string]*node
-	names map[string][]string
+	// registries holds the metrics of every run of every node.
+	registries []*prometheus.Registry
+	nodes      map[string]*node
+	names      map[string][]string
 }
 
 // Start starts the nodes, and returns when the first region has a leader.
@@ -172,7 +175,7 @@ func (c *Cluster) Restart(name string) {
 	started := c.getNode(name)
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name)}
-	config.Network = started.network
+	config.Network, config.NewRegistry = started.network, c.newRegistry
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}
@@ -200,11 +203,14 @@ func (c *Cluster) Stop(name string) {
 
 // Crash stops the node as a power loss would, except that its connections are reset: it sends
 // nothing more, and loses the writes that it has not synced.
-func (c *Cluster) Crash(name string) {
+func (c *Cluster) Crash(name string) { c.CrashPartially(name, vfs.CrashCloneCfg{}) }
+
+// CrashPartially is Crash, except that the part of the unsynced writes that loss selects survives.
+func (c *Cluster) CrashPartially(name string, loss vfs.CrashCloneCfg) {
 	// The node must not acknowledge a write that the copy lacks.
 	c.getNode(name).network.disconnect()
 	c.Network.Reset(name)
-	c.ReplaceDisk(name, c.CopyDisk(name))
+	c.ReplaceDisk(name, c.getNode(name).disk.CrashClone(loss))
 }
 
 // Isolate cuts the node off from the other nodes and from the host "client", until Network.Heal.
@@ -220,6 +226,32 @@ func (c *Cluster) CopyDisk(name string) *vfs.MemFS {
 func (c *Cluster) ReplaceDisk(name string, disk *vfs.MemFS) {
 	c.Stop(name)
 	c.getNode(name).disk = cmp.Or(disk, vfs.NewCrashableMem())
+}
+
+func (c *Cluster) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.registries = append(c.registries, registry)
+	return registry
+}
+
+// SumCounters returns each counter's total over all nodes, including those that have stopped.
+func (c *Cluster) SumCounters() map[string]float64 {
+	c.mutex.Lock()
+	registries := c.registries
+	c.mutex.Unlock()
+	totals := map[string]float64{}
+	for _, registry := range registries {
+		families, err := registry.Gather()
+		require.NoError(c.t, err)
+		for _, family := range families {
+			for _, metric := range family.GetMetric() {
+				totals[family.GetName()] += metric.GetCounter().GetValue()
+			}
+		}
+	}
+	return totals
 }
 
 // WaitUntil polls isMet, and fails the test if it does not become true in time.

@@ -2,10 +2,13 @@ package history
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/workload/client"
@@ -167,14 +170,40 @@ func (t *transaction) sendRangeWrite(ctx context.Context, mutations []mutation, 
 }
 
 func (t *transaction) copyRows(ctx context.Context, rows []row) error {
-	source := pgx.CopyFromSlice(len(rows), func(i int) ([]any, error) { return rows[i].toArguments(), nil })
-	if _, err := t.conn.CopyFrom(ctx, pgx.Identifier{"history_rows"}, []string{"id", "group_id", "counter", "version", "note"}, source); err != nil {
+	var data []byte
+	for _, copied := range rows {
+		data = fmt.Appendf(data, "%d,%d,%d,%d,%s\n", copied.id, copied.groupID, copied.counter, copied.version, copied.note)
+	}
+	if err := sendCopy(ctx, t.conn.PgConn(), "COPY history_rows FROM STDIN (FORMAT csv)", data); err != nil {
 		return fmt.Errorf("COPY: %w", err)
 	}
 	for _, copied := range rows {
 		t.mutations = append(t.mutations, mutation{mutationInsert, copied})
 	}
 	return nil
+}
+
+// sendCopy replaces PgConn.CopyFrom, which waits on a mutex during a network read and so stops the
+// virtual clock of a synctest bubble.
+func sendCopy(ctx context.Context, conn *pgconn.PgConn, sql string, data []byte) (copyErr error) {
+	for _, message := range []pgproto3.FrontendMessage{&pgproto3.Query{String: sql}, &pgproto3.CopyData{Data: data}, &pgproto3.CopyDone{}} {
+		conn.Frontend().Send(message)
+	}
+	for err := conn.Frontend().Flush(); ; {
+		var message pgproto3.BackendMessage
+		if err == nil {
+			message, err = conn.ReceiveMessage(ctx)
+		}
+		if err != nil {
+			return errors.Join(err, conn.Close(ctx))
+		}
+		switch message := message.(type) {
+		case *pgproto3.ErrorResponse:
+			copyErr = pgconn.ErrorResponseToPgError(message)
+		case *pgproto3.ReadyForQuery:
+			return copyErr
+		}
+	}
 }
 
 // readRows runs a query after beginSnapshot, and records its result.

@@ -1,0 +1,13 @@
+// Package simulation tests the whole cluster from a seed: the production code of every role runs in
+// one process on virtual time, under the checked workload of package history, region changes and faults.
+//
+//	go test ./internal/simulation                              # 8 seeds per core
+//	go test ./internal/simulation -first-seed 417 -seeds 1 -v  # one seed, with its faults
+//
+// The network delays and reorders the messages of different connections, loses those of a connection
+// that is reset, and delivers requests after their callers have given up and sent them again. A crash
+// loses all or a random part of a node's unsynced writes.
+//
+// The seed fixes the cluster's shape, the faults and the clients' operations. Go's scheduler and the
+// nodes' own jitter are not seeded, so a failure may need several runs of its seed (-count) to recur.
+package simulation

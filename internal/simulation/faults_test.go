@@ -1,0 +1,200 @@
+package simulation
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+// delays draws the latency of each write to the network. One in a hundred takes 30 times as long.
+type delays struct {
+	mean time.Duration
+
+	mutex  sync.Mutex
+	random *rand.Rand
+	// slowHost, if not empty, receives everything up to slowDelay later.
+	slowHost string
+}
+
+const slowDelay = 400 * time.Millisecond
+
+func newDelays(seed uint64, mean time.Duration) *delays {
+	return &delays{mean: mean, random: rand.New(rand.NewPCG(seed, 100))}
+}
+
+func (d *delays) draw(_, destination string) time.Duration {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delay := time.Duration(d.random.ExpFloat64() * float64(d.mean))
+	if d.random.IntN(100) == 0 {
+		delay *= 30
+	}
+	if destination == d.slowHost {
+		delay += drawDuration(d.random, slowDelay)
+	}
+	return delay
+}
+
+func (d *delays) setSlowHost(name string) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.slowHost = name
+}
+
+var faults = []func(*simulation){
+	(*simulation).crashNode, (*simulation).crashNode, (*simulation).crashGateway, (*simulation).crashSeveralNodes,
+	(*simulation).isolateNode, (*simulation).isolateNode, (*simulation).splitNetwork, (*simulation).blockRandomLinks,
+	(*simulation).resetConnections, (*simulation).slowNode, (*simulation).replaceDisk,
+}
+
+// injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
+func (s *simulation) injectFault() { drawItem(s.random, faults...)(s) }
+
+func (s *simulation) logf(format string, arguments ...any) {
+	s.t.Helper()
+	s.t.Logf(time.Now().Format("15:04:05.000 ")+format, arguments...)
+}
+
+// waitDuringFault waits for a time that is often too short for a failover, and sometimes outlasts most timeouts.
+func (s *simulation) waitDuringFault() {
+	time.Sleep(drawDuration(s.random, drawItem(s.random, 300*time.Millisecond, 2*time.Second, 2*time.Second, 7*time.Second)))
+}
+
+func (s *simulation) listNodes() []string {
+	return slices.Concat(s.ListNames("meta"), s.ListNames("store"), s.ListNames("gateway"))
+}
+
+// drawServer returns a node with a disk: mostly a store, and the meta leader more often than its followers.
+func (s *simulation) drawServer() string {
+	store, meta := drawItem(s.random, s.ListNames("store")...), drawItem(s.random, s.ListNames("meta")...)
+	return drawItem(s.random, store, store, store, meta, cmp.Or(s.GetMetaLeaderName(), meta))
+}
+
+func (s *simulation) drawSubset() []string {
+	return slices.DeleteFunc(s.listNodes(), func(string) bool { return s.random.IntN(2) == 0 })
+}
+
+func (s *simulation) crashAndRestart(names ...string) {
+	s.logf("crash %v", names)
+	for _, name := range names {
+		s.CrashPartially(name, vfs.CrashCloneCfg{UnsyncedDataPercent: drawItem(s.random, 0, 50), RNG: rand.New(rand.NewPCG(s.random.Uint64(), 0))})
+	}
+	s.waitDuringFault()
+	s.logf("restart %v", names)
+	for _, name := range names {
+		s.Restart(name)
+	}
+}
+
+func (s *simulation) crashNode() { s.crashAndRestart(s.drawServer()) }
+
+func (s *simulation) crashSeveralNodes() {
+	s.crashAndRestart(drawItem(s.random, s.drawSubset(), s.listNodes())...)
+}
+
+// crashGateway first cuts the gateway off from one store, so that its commits stop at different steps.
+func (s *simulation) crashGateway() {
+	gateway := drawItem(s.random, s.ListNames("gateway")...)
+	s.Network.Block(gateway, drawItem(s.random, s.ListNames("store")...))
+	time.Sleep(drawDuration(s.random, 300*time.Millisecond))
+	s.crashAndRestart(gateway)
+	s.Network.Heal()
+}
+
+func (s *simulation) waitAndHeal() {
+	s.waitDuringFault()
+	s.logf("heal")
+	s.Network.Heal()
+}
+
+func (s *simulation) isolateNode() {
+	name := drawItem(s.random, s.drawServer(), s.drawServer(), drawItem(s.random, s.ListNames("gateway")...))
+	s.logf("isolate %s", name)
+	s.Isolate(name)
+	s.waitAndHeal()
+}
+
+func (s *simulation) splitNetwork() {
+	left := s.drawSubset()
+	s.logf("partition %v from the other nodes", left)
+	s.Network.Partition(left, slices.DeleteFunc(s.listNodes(), func(name string) bool { return slices.Contains(left, name) }))
+	s.waitAndHeal()
+}
+
+// blockRandomLinks makes a partial, one-way partition around one node.
+func (s *simulation) blockRandomLinks() {
+	name := s.drawServer()
+	for _, other := range s.drawSubset() {
+		source, destination := name, other
+		if s.random.IntN(2) == 0 {
+			source, destination = other, name
+		}
+		s.logf("block %s to %s", source, destination)
+		s.Network.Block(source, destination)
+	}
+	s.waitAndHeal()
+}
+
+func (s *simulation) resetConnections() {
+	for range 20 {
+		name := drawItem(s.random, s.listNodes()...)
+		s.logf("reset the connections of %s", name)
+		s.Network.Reset(name)
+		time.Sleep(drawDuration(s.random, 100*time.Millisecond))
+	}
+}
+
+func (s *simulation) slowNode() {
+	name := s.drawServer()
+	s.logf("delay the messages to %s", name)
+	s.delays.setSlowHost(name)
+	s.waitDuringFault()
+	s.delays.setSlowHost("")
+}
+
+// replaceDisk restarts a node on an empty or an old disk. The promises need a majority of each
+// region's replicas, so no other replica may be missing before or lost until the repair.
+func (s *simulation) replaceDisk() {
+	s.waitForFullReplication()
+	name := s.drawServer()
+	var disk *vfs.MemFS
+	if s.random.IntN(3) > 0 {
+		disk = s.CopyDisk(name)
+		s.waitDuringFault()
+	}
+	s.logf("replace the disk of %s; empty: %t", name, disk == nil)
+	s.Crash(name)
+	s.ReplaceDisk(name, disk)
+	s.Restart(name)
+	time.Sleep(2 * time.Second)
+	s.waitForFullReplication()
+}
+
+// waitForFullReplication waits until every node is live under one ID, and every region has a leader and three live voters.
+func (s *simulation) waitForFullReplication() {
+	s.t.Helper()
+	s.WaitUntil("every node and replica is live", func() bool {
+		status, err := s.Meta.GetClusterStatus(s.t.Context())
+		require.NoError(s.t, err)
+		liveNodes := map[protocol.NodeID]bool{}
+		for _, node := range status.Nodes {
+			if node.Node.Role != protocol.NodeRole_NODE_ROLE_GATEWAY {
+				if !node.Node.IsLive {
+					return false
+				}
+				liveNodes[node.Node.ID()] = true
+			}
+		}
+		return len(liveNodes) == len(s.listNodes())-gatewayCount && !slices.ContainsFunc(s.ListRegions(), func(region *routing.Region) bool {
+			return region.Leader == 0 || len(region.Voters) < 3 || slices.ContainsFunc(region.Voters, func(id protocol.NodeID) bool { return !liveNodes[id] })
+		})
+	})
+}

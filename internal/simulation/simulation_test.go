@@ -1,0 +1,192 @@
+package simulation
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/server"
+	"tessel/internal/testcluster"
+	"tessel/internal/timeutil"
+	"tessel/internal/workload/history"
+)
+
+var (
+	firstSeed = flag.Int("first-seed", 1, "first seed to simulate")
+	seedCount = flag.Int("seeds", 8*runtime.GOMAXPROCS(0), "number of seeds to simulate")
+)
+
+const (
+	faultCount   = 6
+	gatewayCount = 2
+	// recoveryTimeout bounds the time from the end of a fault until the cluster is whole again.
+	recoveryTimeout = 2 * time.Minute
+	// A run of at least minCoverageSeedCount seeds must reach every rare path. It takes further
+	// seeds if it has not, up to maxCoverageSeedCount.
+	minCoverageSeedCount, maxCoverageSeedCount = 16, 256
+)
+
+// rarePathCounters names the metrics that show that a rare path has run.
+var rarePathCounters = []string{
+	"tessel_replication_merges_aborted_total",
+	"tessel_replication_snapshots_over_split_total",
+	"tessel_store_swept_commits_total",
+	"tessel_store_swept_rollbacks_total",
+	"tessel_store_outcome_collections_total",
+	"tessel_segment_built_rows_total",
+}
+
+func TestSimulation(t *testing.T) {
+	var mutex sync.Mutex
+	totals := map[string]float64{}
+	runSeeds := func(first, count int) {
+		t.Run("seeds", func(t *testing.T) {
+			for seed := first; seed < first+count; seed++ {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					t.Cleanup(func() {
+						if t.Failed() {
+							t.Logf("replay: go test ./internal/simulation -first-seed %d -seeds 1 -count 20 -failfast", seed)
+						}
+					})
+					synctest.Test(t, func(t *testing.T) {
+						counters := runSimulation(t, uint64(seed))
+						mutex.Lock()
+						defer mutex.Unlock()
+						for name, value := range counters {
+							totals[name] += value
+						}
+					})
+				})
+			}
+		})
+	}
+	isMissing := func(name string) bool { return totals[name] == 0 }
+
+	runSeeds(*firstSeed, *seedCount)
+	if *seedCount < minCoverageSeedCount {
+		return
+	}
+	for count := *seedCount; slices.ContainsFunc(rarePathCounters, isMissing) && count < maxCoverageSeedCount; count += minCoverageSeedCount {
+		runSeeds(*firstSeed+count, minCoverageSeedCount)
+	}
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%s %.0f", name, totals[name])
+	}
+	for _, name := range rarePathCounters {
+		require.False(t, isMissing(name), "no seed has raised %s", name)
+	}
+}
+
+// simulation is one seed's cluster.
+type simulation struct {
+	*testcluster.Cluster
+	t *testing.T
+	// random belongs to the goroutine that injects the faults.
+	random   *rand.Rand
+	workload *history.Workload
+	delays   *delays
+}
+
+func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
+
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit)))
+}
+
+// runSimulation returns the totals of the cluster's counters and of the workload's operations.
+func runSimulation(t *testing.T, seed uint64) map[string]float64 {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := &simulation{t: t, random: random, Cluster: testcluster.Start(t, testcluster.Options{
+		StoreCount:    drawItem(random, 3, 4, 4, 5),
+		GatewayCount:  gatewayCount,
+		RegionSize:    drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize),
+		Retention:     drawItem(random, server.MinRetention, 5*time.Second, time.Minute),
+		StoreDownTime: drawItem(random, 2*time.Second, time.Minute),
+	})}
+	s.delays = newDelays(seed, drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
+	s.Network.SetDelay(s.delays.draw)
+	s.startWorkload(seed)
+
+	churnCtx, stopChurn := context.WithCancel(t.Context())
+	var churners sync.WaitGroup
+	for stream := range uint64(2) {
+		churners.Go(func() { s.runChurn(churnCtx, rand.New(rand.NewPCG(seed, 1+stream))) })
+	}
+	var finishOnce sync.Once
+	var report *history.Report
+	var err error
+	finish := func() {
+		finishOnce.Do(func() {
+			stopChurn()
+			churners.Wait()
+			ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+			defer cancel()
+			report, err = s.workload.Finish(ctx)
+		})
+	}
+	defer finish() // A failed assertion must not leave goroutines in the bubble.
+
+	for range faultCount {
+		time.Sleep(drawDuration(random, time.Second))
+		s.injectFault()
+	}
+	finish()
+	require.NoError(t, err, report)
+	require.NotContains(t, report.ErrorCounts, "XX000", "a statement failed with an internal error")
+	require.Positive(t, report.CommitCount)
+	require.Positive(t, report.CheckedReadCount)
+	s.waitForFullReplication()
+
+	counters := s.SumCounters()
+	counters["commits"], counters["checked_results"] = float64(report.CommitCount), float64(report.CheckedReadCount)
+	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
+	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
+	return counters
+}
+
+func (s *simulation) startWorkload(seed uint64) {
+	gateways := s.ListNames("gateway")
+	for _, name := range gateways {
+		s.Connect(name)
+	}
+	options := history.NewOptions()
+	options.Seed, options.GatewayCount, options.RowCount = int64(seed), len(gateways), drawItem(s.random, 200, 600)
+	options.WriterCount, options.ReaderCount, options.ThinkTime = 4, 3, 100*time.Millisecond
+	options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
+	options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
+		return pgx.ConnectConfig(ctx, s.NewConnConfig(gateways[gatewayIndex]))
+	}
+	var err error
+	s.workload, err = history.Start(s.t.Context(), options)
+	require.NoError(s.t, err)
+}
+
+// runChurn requests random region changes until ctx ends. Faults make many of them fail.
+func (s *simulation) runChurn(ctx context.Context, random *rand.Rand) {
+	for timeutil.Sleep(ctx, drawDuration(random, 400*time.Millisecond)) {
+		changeCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		if regions, err := s.Meta.ListRegions(changeCtx, keys.FullSpan()); err == nil && len(regions) > 0 {
+			change := drawItem(random, s.Meta.SplitRegion, s.Meta.SplitRegion, s.Meta.MergeRegion, s.Meta.MergeRegion, s.Meta.MoveRegion,
+				func(ctx context.Context, id protocol.RegionID) error {
+					return s.Meta.TransferLeader(ctx, id, drawItem(random, s.ListNames("store")...))
+				})
+			_ = change(changeCtx, drawItem(random, regions...).Route.Region.ID())
+		}
+		cancel()
+	}
+}
