@@ -91,6 +91,19 @@ func TestRegionProceduresAndSystemTables(t *testing.T) {
 	})
 }
 
+func TestPresplitCutsEqualRanges(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CALL tessel.presplit('accounts', 4, -10, 30)")
+		f.first.requireResult("SELECT start_key FROM tessel.regions WHERE table_name = 'accounts'", "/100\n(-10)\n(0)\n(10)\n(20)")
+		f.first.requireError("CALL tessel.presplit('accounts', 4, 30, 30)", sqlerror.InvalidParameterValue)
+		f.first.requireError("CALL tessel.presplit('accounts', 0, 1, 30)", sqlerror.InvalidParameterValue)
+
+		f.first.run("CREATE TABLE events (id uuid PRIMARY KEY)")
+		f.first.run("CALL tessel.presplit('events', 400, '00000000-0000-0000-0000-000000000000', 'ffffffff-ffff-ffff-ffff-ffffffffffff')")
+		f.first.requireResult("SELECT count(*), count(DISTINCT leader_node) FROM tessel.regions WHERE table_name = 'events'", "401|3")
+	})
+}
+
 func TestLocksTableListsACommittingTransaction(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		transaction, err := f.Transactions.Begin(t.Context())

@@ -28,6 +28,9 @@ const (
 	bulkConcurrency = 64
 	// maxSplitKeyCount bounds the keys of one split, and with it the size of its log entry.
 	maxSplitKeyCount = 512
+	// seedsPerStore sets how many regions a bulk split scatters. One more or less on a store is then
+	// within the balancer's tolerance.
+	seedsPerStore = 32
 )
 
 func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
@@ -46,7 +49,7 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT:
 		return l.forceSplit(ctx, id, nil)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
-		return l.splitAt(ctx, request.SplitKeys)
+		return l.splitAndSpread(ctx, request.SplitKeys)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
 		return l.scatter(ctx, request.Span.KeySpan())
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
@@ -106,16 +109,32 @@ func (l *leader) cloneTable() (table *routing.Table) {
 	return table
 }
 
-// splitAt splits in rounds until each key starts a region. A region with too many keys is split at
-// evenly spaced ones first, so that the next round runs in parallel.
-func (l *leader) splitAt(ctx context.Context, splitKeys []keys.Key) error {
+// splitAndSpread makes each key the start of a region. With many keys, it splits at a sample and
+// scatters those regions first. The others then split off where they belong, and need no move.
+func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error {
 	for _, key := range splitKeys {
 		if len(key) < keys.TablePrefixLength || !keys.FullSpan().ContainsKey(key) {
 			return fmt.Errorf("split key %s is not in a table", keys.Format(key))
 		}
 	}
 	slices.SortFunc(splitKeys, bytes.Compare)
-	pending := slices.CompactFunc(splitKeys, bytes.Equal)
+	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
+	var seedCount int
+	l.state.inspect(func() { seedCount = seedsPerStore * max(l.state.storesByVersion.Len(), 1) })
+	if len(splitKeys) > 2*seedCount {
+		if err := l.splitAt(ctx, sampleKeys(splitKeys, seedCount)); err != nil {
+			return err
+		}
+		if err := l.scatter(ctx, keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); err != nil {
+			return err
+		}
+	}
+	return l.splitAt(ctx, splitKeys)
+}
+
+// splitAt splits in rounds until each of the ascending keys starts a region, and overwrites pending.
+// A region with too many keys is split at evenly spaced ones first, so that the next round runs in parallel.
+func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
 	for lastProgress := time.Now(); time.Since(lastProgress) < busyTimeout; {
 		table, previousCount := l.cloneTable(), len(pending)
 		keysByRegion := map[protocol.RegionID][]keys.Key{}

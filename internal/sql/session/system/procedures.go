@@ -49,6 +49,7 @@ func defineProcedures() map[string]*Procedure {
 		"tessel.move_region":     changeRegion((*metaclient.Client).MoveRegion),
 		"tessel.transfer_leader": {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: transferLeader},
 		"tessel.split_at":        {ArgumentTypes: []types.Type{types.Text}, TakesKeyValues: true, Run: splitAt},
+		"tessel.presplit":        {ArgumentTypes: []types.Type{types.Text, types.Int8}, TakesKeyValues: true, Run: presplitTable},
 		"tessel.scatter":         {ArgumentTypes: []types.Type{types.Text}, Run: scatterTable},
 	}
 }

@@ -1,0 +1,67 @@
+package system
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"tessel/internal/keys"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// maxPresplitRegionCount keeps the keys of one call within a message.
+const maxPresplitRegionCount = 2_000_000
+
+// presplitTable cuts the range [low, high) of the first primary key column into regions of equal
+// width. Its arguments are the table, the region count, low and high.
+func presplitTable(state State, arguments []types.Datum) error {
+	relation, err := resolveTable(state, arguments[0].Text())
+	if err != nil {
+		return err
+	}
+	regionCount, column := arguments[1].Int(), relation.Table.Columns[relation.Table.PrimaryKey[0]]
+	if len(arguments) != 4 || regionCount < 1 || regionCount > maxPresplitRegionCount {
+		return sqlerror.New(sqlerror.InvalidParameterValue,
+			"expected a table, a region count from 1 to %d, and the low and high values of column %q", maxPresplitRegionCount, column.Name)
+	}
+	toPosition, toDatum, err := findKeyScale(column.Type)
+	if err != nil {
+		return err
+	}
+	var bounds [2]uint64
+	for i, argument := range arguments[2:] {
+		value, err := types.ParseText(column.Type, argument.Text(), state.Settings().TimeZone)
+		if err != nil {
+			return err
+		}
+		bounds[i] = toPosition(value)
+	}
+	if bounds[0] >= bounds[1] {
+		return sqlerror.New(sqlerror.InvalidParameterValue, "the low value of column %q must be below the high value", column.Name)
+	}
+	splitKeys := make([]keys.Key, regionCount)
+	for i := range splitKeys {
+		high, low := bits.Mul64(bounds[1]-bounds[0], uint64(i))
+		offset, _ := bits.Div64(high, low, uint64(regionCount))
+		splitKeys[i] = relation.Codec().AppendKeyPrefix(nil, []types.Datum{toDatum(bounds[0] + offset)})
+	}
+	return state.Cluster().Meta.SplitAt(state.Context(), splitKeys...)
+}
+
+// findKeyScale returns an order-preserving map from the values of a type to integers, and its inverse.
+func findKeyScale(keyType types.Type) (toPosition func(types.Datum) uint64, toDatum func(uint64) types.Datum, err error) {
+	const signBit = 1 << 63
+	switch {
+	case keyType.Class() == types.ClassInt:
+		return func(value types.Datum) uint64 { return uint64(value.Int()) ^ signBit },
+			func(position uint64) types.Datum { return types.NewInt(int64(position ^ signBit)) }, nil
+	case keyType == types.UUID:
+		return func(value types.Datum) uint64 { return binary.BigEndian.Uint64([]byte(value.Text())) },
+			func(position uint64) types.Datum {
+				return types.NewString(string(append(binary.BigEndian.AppendUint64(nil, position), make([]byte, 8)...)))
+			}, nil
+	default:
+		return nil, nil, sqlerror.New(sqlerror.FeatureNotSupported, "tessel.presplit on a key column of type %s is not supported", keyType).
+			WithHint("Use tessel.split_at.")
+	}
+}
