@@ -62,7 +62,7 @@ func (a *partialAggregation) newTable() *aggregate.Table {
 }
 
 func (a *partialAggregator) add(batch *vector.Batch) error {
-	if a.runTable == nil || a.isTableStable {
+	if a.runTable == nil || a.isTableStable || a.table != nil && a.table.HasCodedKeys() {
 		return a.addToTable(batch)
 	}
 	runs, err := a.runTable.FindRuns(batch)

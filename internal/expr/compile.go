@@ -194,6 +194,7 @@ type callNode struct {
 	values    []*vector.Vector
 	flattened []vector.Vector
 	result    vector.Vector
+	memo      *callMemo
 }
 
 func (n *callNode) evaluate(in input) (*vector.Vector, error) {
@@ -212,17 +213,26 @@ func (n *callNode) evaluate(in input) (*vector.Vector, error) {
 		return &n.result, nil
 	}
 	n.result.Reset(n.call.Expr.Type)
-	for row := range in.length() {
-		for i, values := range n.values {
-			n.call.arguments[i] = values.Get(row)
+	if in.length() >= minMemoizedRowCount {
+		if index := findMemoizedArgument(n.call.Expr); index >= 0 {
+			return n.evaluateMemoized(index)
 		}
-		value, err := n.call.apply(n.call.arguments)
+	}
+	for row := range in.length() {
+		value, err := n.evaluateRow(row)
 		if err != nil {
 			return nil, err
 		}
 		n.result.AppendDatum(value)
 	}
 	return &n.result, nil
+}
+
+func (n *callNode) evaluateRow(row int) (types.Datum, error) {
+	for i, values := range n.values {
+		n.call.arguments[i] = values.Get(row)
+	}
+	return n.call.apply(n.call.arguments)
 }
 
 func isConstantNull(values *vector.Vector) bool { return values.IsConstant && values.IsNull(0) }

@@ -220,6 +220,12 @@ func TestDecodedTreesEvaluateLikeRows(t *testing.T) {
 		for range 3 {
 			checkEvaluator(t, generator.sampler, evaluator, treeTypes, generator.drawRows(1+generator.IntN(20)))
 		}
+		// A long batch fills the memos of calls, and its repetition finds every result there.
+		if generator.IntN(8) == 0 {
+			rows := slices.Repeat(generator.drawRows(8), minMemoizedRowCount/4)
+			checkEvaluator(t, generator.sampler, evaluator, treeTypes, rows)
+			checkEvaluator(t, generator.sampler, evaluator, treeTypes, rows)
+		}
 	}
 }
 

@@ -11,6 +11,10 @@ import (
 func compareVectors(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	comparison, results := call.Expr.Comparison, result.Ints
 	left, right := arguments[0], arguments[1]
+	if left.Type.Class() == types.ClassNumeric && left.Storage() == vector.StorageDatums && right.IsConstant && !left.IsConstant {
+		compareNumerics(comparison, left.Datums, right.Get(0).Numeric(), results)
+		return true
+	}
 	switch left.Storage() {
 	case vector.StorageInts:
 		a, b, _, ok := alignInts(arguments, results)
@@ -51,6 +55,18 @@ func compareInts(comparison Comparison, a, b operand[int64], results []int64) {
 	}
 	for i := range results {
 		results[i] = toInt(a.get(i) < b.get(i)) ^ negation
+	}
+}
+
+// compareNumerics gives the constant the scale of the values, because wide numerics
+// of different scales cannot be compared without allocating.
+func compareNumerics(comparison Comparison, values []types.Datum, constant types.Numeric, results []int64) {
+	for i := range results {
+		value := values[i].Numeric()
+		if _, _, isFixed := value.Fixed(); !isFixed && value.Scale() > constant.Scale() && !constant.IsNaN() {
+			constant = constant.Round(value.Scale())
+		}
+		results[i] = toInt(comparison.Holds(value.Compare(constant)))
 	}
 }
 

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"math/bits"
 	"time"
 
 	"tessel/internal/types"
@@ -22,6 +23,17 @@ type zoneCache struct {
 	zone    *time.Location
 	current zonePeriod
 	periods []zonePeriod
+	// truncations is nil, or has a power of two length and is direct-mapped by date.
+	truncations []dateTruncation
+}
+
+const maxTruncationCount = 2048
+
+// dateTruncation is the result of date_trunc for the timestamps of one local date.
+type dateTruncation struct {
+	date, result int64
+	unit         types.Unit
+	isSet        bool
 }
 
 // getZoneCache returns the cache that call keeps for zone.
@@ -105,22 +117,22 @@ func truncateVector(call *Call, arguments []*vector.Vector, result *vector.Vecto
 		return true
 	}
 	// The result depends only on the local date, so a direct-mapped table remembers it.
-	var memo [512]struct {
-		date, result int64
-		isSet        bool
+	if length := min(1<<bits.Len(uint(len(results))), maxTruncationCount); len(offsets.truncations) < length {
+		offsets.truncations = make([]dateTruncation, length)
 	}
+	memo := offsets.truncations
 	for i, timestamp := range arguments[1].Ints {
 		if !offsets.seek(timestamp) {
 			return false
 		}
 		date, _ := types.FloorDivide(timestamp+offsets.current.offset, types.MicrosecondsPerDay)
-		entry := &memo[uint64(date)%uint64(len(memo))]
-		if !entry.isSet || entry.date != date {
+		entry := &memo[int(date)&(len(memo)-1)]
+		if !entry.isSet || entry.date != date || entry.unit != unit {
 			truncated, err := truncateInZone(timestamp, unit, zone)
 			if err != nil {
 				return false
 			}
-			entry.date, entry.result, entry.isSet = date, truncated.Int(), true
+			*entry = dateTruncation{date: date, result: truncated.Int(), unit: unit, isSet: true}
 		}
 		results[i] = entry.result
 	}

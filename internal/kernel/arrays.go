@@ -3,6 +3,7 @@ package kernel
 import (
 	"math"
 	"math/bits"
+	"unsafe"
 )
 
 // Each function lets assembly process a prefix of whole registers, and finishes
@@ -147,4 +148,39 @@ func CountGroupRows(counts []int64, groups []uint32) {
 	for _, group := range groups {
 		counts[group]++
 	}
+}
+
+// SelectFalse returns the indexes of the values that are false, in rows, which must
+// be at least as long as values.
+func SelectFalse(rows []uint32, values []bool) []uint32 {
+	rows = rows[:len(values)]
+	done, count := 0, 0
+	if hasAVX512 {
+		done, count = selectFalseAVX512(rows, values)
+	}
+	for i := done; i < len(values); i++ {
+		rows[count] = uint32(i)
+		count += int(convertBool(!values[i]))
+	}
+	return rows[:count]
+}
+
+// ConvertBits sets output[i] to whether bits[i], which is 0 or 1, is 1.
+func ConvertBits(output []bool, bits []uint32) {
+	output = output[:len(bits)]
+	done := 0
+	if hasAVX512 {
+		done = convertBitsAVX512(output, bits)
+	}
+	for i := done; i < len(bits); i++ {
+		output[i] = bits[i] != 0
+	}
+}
+
+// GatherFloats is GatherInts for floats.
+func GatherFloats(output, table []float64, indexes []uint32) {
+	viewInts := func(values []float64) []int64 {
+		return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(values))), len(values))
+	}
+	GatherInts(viewInts(output), viewInts(table), indexes)
 }

@@ -75,6 +75,13 @@ func TestElementwiseKernels(t *testing.T) {
 			}
 		}
 		require.Equal(t, expectedRows, SelectNotEqual(combined, offsets, limit))
+
+		isAtLimit := make([]bool, len(offsets))
+		for i, offset := range offsets {
+			offsets[i] = uint32(convertBool(offset == limit))
+		}
+		ConvertBits(isAtLimit, offsets)
+		require.Equal(t, expectedRows, SelectFalse(combined, isAtLimit))
 	})
 }
 

@@ -19,3 +19,5 @@ func sum1GroupsAVX512([]uint32, []int64, *[9]int64) int         { return 0 }
 func sum4GroupsAVX512([]uint32, []int64, *[9]int64) int         { return 0 }
 func sum8GroupsAVX512([]uint32, []int64, *[9]int64) int         { return 0 }
 func count8GroupsAVX512([]uint32, *[8]uint32) int               { return 0 }
+func selectFalseAVX512([]uint32, []bool) (int, int)             { return 0, 0 }
+func convertBitsAVX512([]bool, []uint32) int                    { return 0 }

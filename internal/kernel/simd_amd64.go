@@ -45,6 +45,12 @@ func combineCodesAVX512(output []uint32, high []uint32, low []uint32, factor uin
 func selectNotEqualAVX512(rows []uint32, values []uint32, excluded uint64) (done int, count int)
 
 //go:noescape
+func selectFalseAVX512(rows []uint32, values []bool) (done int, count int)
+
+//go:noescape
+func convertBitsAVX512(output []bool, bits []uint32) int
+
+//go:noescape
 func sum1GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
 
 //go:noescape

@@ -1577,9 +1577,9 @@ GLOBL laneNumbers<>(SB), RODATA|NOPTR, $64
 TEXT ·selectNotEqualAVX512(SB), NOSPLIT, $0-72
 	XORQ         AX, AX
 	MOVQ         values_base+24(FP), CX
+	VPBROADCASTD excluded+48(FP), Z0
 	MOVQ         rows_base+0(FP), DX
 	XORQ         BX, BX
-	VPBROADCASTD excluded+48(FP), Z0
 	VMOVDQU32    laneNumbers<>+0(SB), Z1
 	MOVL         $0x00000010, SI
 	VPBROADCASTD SI, Z2
@@ -1602,6 +1602,62 @@ loop:
 done:
 	MOVQ BX, count+64(FP)
 	MOVQ AX, done+56(FP)
+	VZEROUPPER
+	RET
+
+// func selectFalseAVX512(rows []uint32, values []bool) (done int, count int)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VL, POPCNT
+TEXT ·selectFalseAVX512(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         values_base+24(FP), CX
+	MOVL         $0x00000000, DX
+	VPBROADCASTD DX, X0
+	MOVQ         rows_base+0(FP), DX
+	XORQ         BX, BX
+	VMOVDQU32    laneNumbers<>+0(SB), Z1
+	MOVL         $0x00000010, SI
+	VPBROADCASTD SI, Z2
+	MOVQ         values_len+32(FP), SI
+	SUBQ         $0x10, SI
+	JL           done
+
+loop:
+	VPCMPUB       $0x00, (CX)(AX*1), X0, K1
+	VPCOMPRESSD.Z Z1, K1, Z3
+	VMOVDQU32     Z3, (DX)(BX*4)
+	KMOVW         K1, DI
+	POPCNTL       DI, DI
+	ADDQ          DI, BX
+	VPADDD        Z2, Z1, Z1
+	ADDQ          $0x10, AX
+	CMPQ          AX, SI
+	JLE           loop
+
+done:
+	MOVQ BX, count+56(FP)
+	MOVQ AX, done+48(FP)
+	VZEROUPPER
+	RET
+
+// func convertBitsAVX512(output []bool, bits []uint32) int
+// Requires: AVX, AVX512F
+TEXT ·convertBitsAVX512(SB), NOSPLIT, $0-56
+	XORQ AX, AX
+	MOVQ output_base+0(FP), CX
+	MOVQ bits_base+24(FP), DX
+	MOVQ bits_len+32(FP), BX
+	SUBQ $0x10, BX
+	JL   done
+
+loop:
+	VMOVDQU32 (DX)(AX*4), Z0
+	VPMOVDB   Z0, (CX)(AX*1)
+	ADDQ      $0x10, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ AX, ret+48(FP)
 	VZEROUPPER
 	RET
 

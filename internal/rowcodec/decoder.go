@@ -3,16 +3,12 @@ package rowcodec
 import (
 	"cmp"
 	"slices"
-	"unsafe"
 
 	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
-
-// maxTextChunkSize bounds the memory that one retained string keeps alive.
-const maxTextChunkSize = 16 << 10
 
 // Decoder decodes chosen columns of stored rows into a batch of flat vectors. It
 // is not safe for concurrent use.
@@ -23,8 +19,7 @@ type Decoder struct {
 	keyOutputs [][]*vector.Vector
 	// valueOutputs is sorted by column ID.
 	valueOutputs []valueOutput
-	// textChunk is append-only: decoded strings reference it.
-	textChunk []byte
+	texts        vector.TextArena
 }
 
 type valueOutput struct {
@@ -130,12 +125,7 @@ func appendInt(values *vector.Vector, value int64) {
 }
 
 func (d *Decoder) appendString(values *vector.Vector, text []byte) {
-	if len(text) > cap(d.textChunk)-len(d.textChunk) {
-		d.textChunk = make([]byte, 0, max(len(text), min(2*cap(d.textChunk)+64, maxTextChunkSize)))
-	}
-	start := len(d.textChunk)
-	d.textChunk = append(d.textChunk, text...)
-	values.Strings = append(values.Strings, unsafe.String(unsafe.SliceData(d.textChunk[start:]), len(text)))
+	values.Strings = append(values.Strings, d.texts.AddBytes(text))
 	finishAppend(values)
 }
 

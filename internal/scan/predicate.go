@@ -32,9 +32,11 @@ type predicate struct {
 
 	// isFunctionOfColumn is set if the result depends only on the value of columns[0].
 	isFunctionOfColumn bool
-	// acceptedCodes is the result for each entry of dictionary, or nil if one raised an error.
-	dictionary    *vector.Vector
-	acceptedCodes *segment.CodeSet
+	// acceptedCodes is the result for each entry of dictionary. It is nil if an entry
+	// raised an error, and until pendingRowCount more rows have paid for evaluating it.
+	dictionary      *vector.Vector
+	acceptedCodes   *segment.CodeSet
+	pendingRowCount int
 }
 
 func newPredicate(e *expr.Expr, environment *expr.Environment) *predicate {
@@ -85,11 +87,15 @@ func (p *predicate) filterEncoded(reader *segment.Reader) (isApplied bool) {
 	}
 	column := p.columns[0]
 	if dictionary := reader.GetDictionary(column); dictionary != nil {
-		// Evaluating a large dictionary costs more than a few rows do.
-		if dictionary != p.dictionary && dictionary.Length <= maxEntriesPerRow*reader.CountSelected() {
-			p.evaluateDictionary(dictionary)
+		if dictionary != p.dictionary {
+			p.dictionary, p.acceptedCodes, p.pendingRowCount = dictionary, nil, dictionary.Length
 		}
-		if isApplied = dictionary == p.dictionary && p.acceptedCodes != nil; isApplied {
+		if p.pendingRowCount > 0 {
+			if p.pendingRowCount -= reader.CountSelected(); p.pendingRowCount <= 0 {
+				p.evaluateDictionary(dictionary)
+			}
+		}
+		if isApplied = p.acceptedCodes != nil; isApplied {
 			reader.FilterCodes(column, p.acceptedCodes)
 		}
 		return isApplied
@@ -103,15 +109,10 @@ func (p *predicate) filterEncoded(reader *segment.Reader) (isApplied bool) {
 	return false
 }
 
-// maxEntriesPerRow is the largest ratio of dictionary entries to selected rows at
-// which a predicate is evaluated on the dictionary.
-const maxEntriesPerRow = 8
-
 // evaluateDictionary ignores errors, because no selected row may have the entry that raised one.
 func (p *predicate) evaluateDictionary(dictionary *vector.Vector) {
 	entries := vector.Batch{Columns: make([]*vector.Vector, p.columns[0]+1), RowCount: dictionary.Length}
 	entries.Columns[p.columns[0]] = dictionary
-	p.dictionary, p.acceptedCodes = dictionary, nil
 	if codes, err := p.getEvaluator().Select(&entries, nil); err == nil {
 		p.acceptedCodes = segment.NewCodeSet(dictionary.Length, codes)
 	}

@@ -89,6 +89,16 @@ type Morsel struct {
 	segment *segment.Segment
 }
 
+// EstimateCost returns about the number of bytes of the row store that take as long to
+// process as m does.
+func (m *Morsel) EstimateCost() int64 {
+	const bytesPerSegmentRow = 8
+	if m.segment == nil {
+		return m.view.RegionSizeBytes
+	}
+	return min(int64(m.segment.GetRowCount())*bytesPerSegmentRow, m.view.RegionSizeBytes)
+}
+
 // AppendMorsels appends morsels that cover the view's span exactly once, in
 // ascending key order. An ordered scan has one morsel per view. The view's span
 // must lie within the table. patches override the stored rows, and may include

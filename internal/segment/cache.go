@@ -58,7 +58,17 @@ func (s *Segment) release() {
 }
 
 func (s *Store) getFreeBytes() int64 {
-	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load()
+	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load()
+}
+
+func (s *Store) measureDictionaries() {
+	var sizeBytes int64
+	for _, t := range s.listTables() {
+		for i := range t.columns {
+			sizeBytes += t.columns[i].dictionary.sizeBytes.Load()
+		}
+	}
+	s.dictionaryBytes.Store(sizeBytes)
 }
 
 func (s *Segment) hasKeysInMemory() bool {

@@ -169,9 +169,6 @@ func (d *blockDecoder) decode(c loadedColumn, b *block, selection kernel.Selecti
 	}
 	if b.hasNulls {
 		d.rows = c.getNulls(b).UnpackCodes(d.rows, selection, 0)
-		nulls := output.EnsureNulls()
-		for i, isNull := range d.rows {
-			nulls[i] = isNull != 0
-		}
+		kernel.ConvertBits(output.EnsureNulls(), d.rows)
 	}
 }

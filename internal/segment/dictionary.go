@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// maxSharedEntryCount and maxSharedValueLength bound a table-wide dictionary.
-	maxSharedEntryCount  = 512
+	// maxSharedBytes bounds a table-wide dictionary, to about 130,000 short values.
+	maxSharedBytes = 12 << 20
+	// sharedEntryBytes estimates the memory of an entry, without its text.
+	sharedEntryBytes = 80
+	// maxSharedValueLength keeps a few long values from filling a dictionary.
 	maxSharedValueLength = 256
 )
 
@@ -22,13 +25,37 @@ type dictionary struct {
 
 func (d *dictionary) getValues() *vector.Vector { return d.values.Load() }
 
+// pinnedDictionary keeps one vector of a growing dictionary for as long as that has
+// the required codes, because consumers discard their work when the pointer changes.
+type pinnedDictionary struct {
+	source *dictionary
+	values *vector.Vector
+}
+
+func (p *pinnedDictionary) getValues(source *dictionary, maxCode int64) *vector.Vector {
+	if p.source != source || maxCode >= int64(p.values.Length) {
+		p.source, p.values = source, source.getValues()
+	}
+	return p.values
+}
+
 // sharedDictionary serves one column of all segments of a table. Operators cache
-// their work per dictionary, so sharing it removes a fixed cost from each segment.
+// their work per dictionary, so they then hash a value once per query, not once per
+// segment. Entries are never removed.
 type sharedDictionary struct {
 	dictionary
-	// mutex guards codes and additions to the dictionary.
-	mutex sync.Mutex
-	codes map[types.Datum]uint32
+	// sizeBytes changes under the mutex, which guards the remaining fields.
+	sizeBytes atomic.Int64
+	mutex     sync.Mutex
+	// entries is append-only. The published vectors are prefixes of it.
+	entries vector.Vector
+	texts   vector.TextArena
+	codes   map[nullableText]uint32
+}
+
+type nullableText struct {
+	text   string
+	isNull bool
 }
 
 // extendCodes appends the codes of the rows of values after the first len(codes).
@@ -40,38 +67,39 @@ func (d *sharedDictionary) extendCodes(codes []uint32, values *vector.Vector) (e
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if d.codes == nil {
-		d.codes = map[types.Datum]uint32{}
+		d.codes, d.entries.Type = map[nullableText]uint32{}, values.Type
 	}
-	var added []types.Datum
+	var added []nullableText
+	sizeBytes := d.sizeBytes.Load()
 	for len(codes) < values.Length {
 		value := values.Get(len(codes))
-		code, isKnown := d.codes[value]
-		if !isKnown && (len(d.codes) == maxSharedEntryCount || len(value.Text()) > maxSharedValueLength) {
-			for _, entry := range added {
-				delete(d.codes, entry)
-			}
-			return nil, false
-		}
+		key := nullableText{value.Text(), value.IsNull()}
+		code, isKnown := d.codes[key]
 		if !isKnown {
-			code, value = uint32(len(d.codes)), value.Clone()
-			d.codes[value], added = code, append(added, value)
+			if sizeBytes += sharedEntryBytes + int64(len(key.text)); sizeBytes > maxSharedBytes || len(key.text) > maxSharedValueLength {
+				for _, entry := range added {
+					delete(d.codes, entry)
+				}
+				return nil, false
+			}
+			code, key.text = uint32(len(d.codes)), d.texts.AddString(key.text)
+			d.codes[key], added = code, append(added, key)
 		}
 		codes = append(codes, code)
 	}
 	if len(added) > 0 {
-		d.addEntries(values.Type, added)
+		d.publishEntries(added)
+		d.sizeBytes.Store(sizeBytes)
 	}
 	return codes, true
 }
 
-// addEntries must be called with the mutex held.
-func (d *sharedDictionary) addEntries(valueType types.Type, entries []types.Datum) {
-	grown := vector.New(valueType)
-	if values := d.getValues(); values != nil {
-		grown.Append(values)
+func (d *sharedDictionary) publishEntries(added []nullableText) {
+	for _, entry := range added {
+		if d.entries.AppendDatum(types.NewString(entry.text)); entry.isNull {
+			d.entries.SetNull(d.entries.Length - 1)
+		}
 	}
-	for _, entry := range entries {
-		grown.AppendDatum(entry)
-	}
-	d.values.Store(grown)
+	prefix := d.entries.Slice(0, d.entries.Length)
+	d.values.Store(&prefix)
 }

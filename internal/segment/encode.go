@@ -2,7 +2,6 @@ package segment
 
 import (
 	"slices"
-	"strings"
 
 	"tessel/internal/kernel"
 	"tessel/internal/types"
@@ -18,6 +17,7 @@ type columnEncoder struct {
 	// integers has one entry per row of the column, and scratch per row of a block.
 	integers, scratch []int64
 	texts             []string
+	isRepeated        []bool
 	codes             map[string]int64
 }
 
@@ -92,7 +92,7 @@ func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDic
 		return &shared.dictionary
 	}
 	maxPrivateCount := values.Length / minRowsPerEntry
-	entries := e.listDistinctValues(values, max(maxPrivateCount, min(values.Length/2, maxSharedEntryCount)))
+	entries := e.listDistinctValues(values)
 	if entries.Length == 0 {
 		return nil
 	}
@@ -105,8 +105,9 @@ func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDic
 	if entries.Length > maxPrivateCount {
 		return nil
 	}
+	var arena vector.TextArena
 	for i, text := range entries.Strings {
-		entries.Strings[i] = strings.Clone(text)
+		entries.Strings[i] = arena.AddString(text)
 	}
 	private := &dictionary{}
 	private.values.Store(entries)
@@ -114,25 +115,33 @@ func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDic
 }
 
 // listDistinctValues sets e.integers to indexes into its result. The result is empty
-// if there are more than maxCount distinct values, or if the first rows suggest that.
-func (e *columnEncoder) listDistinctValues(values *vector.Vector, maxCount int) *vector.Vector {
-	const sampleSize, maxDistinctInSample = 1024, 1000
+// if too few values repeat, in all rows or already in the first ones.
+func (e *columnEncoder) listDistinctValues(values *vector.Vector) *vector.Vector {
+	// In a sample of 130,000 equally likely values, 64 repeat on average.
+	const sampleEntryCount, minRepeatedInSample = 4096, 32
+	// Counting entries, not rows, rejects a column of unique values and one frequent default.
+	const maxEntriesPerRepeated = 8
 	if e.codes == nil {
 		e.codes = map[string]int64{}
 	}
 	defer clear(e.codes)
-	entries, nullCode := vector.New(values.Type), int64(-1)
+	entries, nullCode, repeatedCount := vector.New(values.Type), int64(-1), 0
+	e.isRepeated = e.isRepeated[:0]
 	for row, text := range values.Strings {
 		isNull := values.Nulls != nil && values.Nulls[row]
 		code, isKnown := nullCode, nullCode >= 0
 		if !isNull {
 			code, isKnown = e.codes[text]
 		}
-		if !isKnown {
-			if entries.Length == maxCount || (row < sampleSize && entries.Length == maxDistinctInSample) {
-				return vector.New(values.Type)
-			}
-			code = int64(entries.Length)
+		switch {
+		case isKnown && !e.isRepeated[code]:
+			e.isRepeated[code] = true
+			repeatedCount++
+		case isKnown:
+		case entries.Length == sampleEntryCount && repeatedCount < minRepeatedInSample:
+			return vector.New(values.Type)
+		default:
+			code, e.isRepeated = int64(entries.Length), append(e.isRepeated, false)
 			if entries.AppendDatum(values.Get(row)); isNull {
 				nullCode = code
 			} else {
@@ -140,6 +149,9 @@ func (e *columnEncoder) listDistinctValues(values *vector.Vector, maxCount int) 
 			}
 		}
 		e.integers[row] = code
+	}
+	if entries.Length > maxEntriesPerRepeated*repeatedCount {
+		return vector.New(values.Type)
 	}
 	return entries
 }

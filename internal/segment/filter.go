@@ -83,12 +83,13 @@ func (r *Reader) FilterNull(column int, isNull bool) (isApplied bool) {
 // HasNulls reports whether the current block has a NULL in column, which has no dictionary.
 func (r *Reader) HasNulls(column int) bool { return r.columns[column].blocks[r.blockIndex].hasNulls }
 
-// GetDictionary returns the dictionary of column, or nil if it has none.
+// GetDictionary returns the dictionary of column in the current block, or nil if it has none.
 func (r *Reader) GetDictionary(column int) *vector.Vector {
-	if dictionary := r.columns[column].dictionary; dictionary != nil {
-		return dictionary.getValues()
+	c := r.columns[column]
+	if c.dictionary == nil {
+		return nil
 	}
-	return nil
+	return r.dictionaries[column].getValues(c.dictionary, c.blocks[r.blockIndex].maximum)
 }
 
 // CodeSet is a set of codes of one dictionary.
@@ -119,7 +120,7 @@ func NewCodeSet(entryCount int, codes []uint32) *CodeSet {
 }
 
 // FilterCodes deselects the rows whose code in column is not in set, which was
-// built for a result of GetDictionary since the last Open.
+// built for the result of GetDictionary.
 func (r *Reader) FilterCodes(column int, set *CodeSet) {
 	c := r.columns[column]
 	if set.isRange {

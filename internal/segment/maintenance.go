@@ -36,6 +36,7 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		s.clock.Store(int64(time.Since(startTime)))
 		runWorkers(ctx, s.queue.takeAll(), (*worker).maintainSegment)
 		s.closeIdleTables()
+		s.measureDictionaries()
 		s.evictColumns()
 		s.removeObsoleteFiles()
 	}

@@ -24,6 +24,7 @@ func newMetrics(s *Store) metrics {
 	}
 	addGauge("base_bytes", "Memory of the segments' bases.", &s.baseBytes)
 	addGauge("overlay_bytes", "Estimated memory of the segments' overlays.", &s.overlayBytes)
+	addGauge("dictionary_bytes", "Estimated memory of the table-wide dictionaries.", &s.dictionaryBytes)
 	return metrics{
 		builtRows:      addCounter("built_rows", "Rows of the segments built from the row store."),
 		rebuiltRows:    addCounter("rebuilt_rows", "Rows of the segments rebuilt from a base and its overlay."),

@@ -26,8 +26,10 @@ import (
 type Reader struct {
 	ordinals []int
 	columns  []loadedColumn
-	finder   keyFinder
-	decoder  blockDecoder
+	// dictionaries has the latest dictionary that each column has delivered.
+	dictionaries []pinnedDictionary
+	finder       keyFinder
+	decoder      blockDecoder
 
 	// The span is the base rows [startRow, endRow).
 	startRow, endRow int
@@ -49,7 +51,10 @@ type Reader struct {
 
 // NewReader returns a reader of the columns at ordinals.
 func (t *Table) NewReader(ordinals []int) *Reader {
-	return &Reader{ordinals: ordinals, overlayRows: vector.NewBatch(t.definition.ListTypes(ordinals))}
+	return &Reader{
+		ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)),
+		overlayRows: vector.NewBatch(t.definition.ListTypes(ordinals)),
+	}
 }
 
 // Open starts a read at readTS of the rows in span that patches do not override.
@@ -142,7 +147,11 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 		}
 	}
 	for i, ordinal := range r.ordinals {
-		o.gatherColumn(ordinal, r.rows, r.overlayRows.Columns[i])
+		output := r.overlayRows.Columns[i]
+		if o.gatherColumn(ordinal, r.rows, output); output.Dictionary != nil && len(r.rows) > 0 {
+			_, maxCode := kernel.FindCodeBounds(output.Codes)
+			output.Dictionary = r.dictionaries[i].getValues(r.columns[i].dictionary, int64(maxCode))
+		}
 	}
 	r.overlayRows.RowCount = len(r.rows)
 	return nil
@@ -193,4 +202,5 @@ func (r *Reader) HasSelected() bool {
 func (r *Reader) Decode(column int, output *vector.Vector) {
 	c := r.columns[column]
 	r.decoder.decode(c, &c.blocks[r.blockIndex], r.selection, output)
+	output.Dictionary = r.GetDictionary(column)
 }

@@ -73,6 +73,9 @@ func (s *Segment) hasSharedDictionary(ordinal int) bool {
 	return s.columns[ordinal].dictionary == &s.table.columns[ordinal].dictionary.dictionary
 }
 
+// GetRowCount returns the number of rows in the base.
+func (s *Segment) GetRowCount() int { return s.rowCount }
+
 func (s *Segment) isPlaceholder() bool { return s.baseTS == protocol.MaxTimestamp }
 
 // keyFinder searches a segment's base by key. Keys are not stored: the finder

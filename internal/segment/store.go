@@ -56,6 +56,8 @@ type Store struct {
 	clock atomic.Int64
 	// baseBytes and overlayBytes are the memory of the segments in tables.
 	baseBytes, overlayBytes atomic.Int64
+	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
+	dictionaryBytes atomic.Int64
 	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
 	hasRefusedColumn atomic.Bool
 	// buildResumeTime is the clock reading before which no segment is built.

@@ -1,6 +1,9 @@
 package vector
 
-import "tessel/internal/types"
+import (
+	"tessel/internal/kernel"
+	"tessel/internal/types"
+)
 
 // locate returns the vector and the index that hold the physical value of row.
 func (v *Vector) locate(row int) (values *Vector, index int) {
@@ -110,6 +113,9 @@ func (v *Vector) AppendDatum(value types.Datum) {
 // it is sufficient.
 func (v *Vector) SelectNotNull(buffer []uint32) []uint32 {
 	rows, count := ResizeSlice(buffer, v.Length), 0
+	if v.IsFlat() && v.Nulls != nil {
+		return kernel.SelectFalse(rows, v.Nulls)
+	}
 	for row := range rows {
 		rows[count] = uint32(row)
 		if !v.IsNull(row) {

@@ -66,7 +66,11 @@ func (v *Vector) AppendRows(source *Vector, rows []uint32) {
 			gatherValues(v.Ints[offset:], values.Ints, codes, rows)
 		}
 	case StorageFloats:
-		gatherValues(v.Floats[offset:], values.Floats, codes, rows)
+		if codes == nil {
+			kernel.GatherFloats(v.Floats[offset:], values.Floats, rows)
+		} else {
+			gatherValues(v.Floats[offset:], values.Floats, codes, rows)
+		}
 	case StorageStrings:
 		gatherValues(v.Strings[offset:], values.Strings, codes, rows)
 	case StorageDatums:

@@ -39,6 +39,8 @@ type call struct {
 	filtered               vector.Batch
 	// valueBuffers has two vectors per input, because a gather cannot work in place.
 	valueBuffers [][2]vector.Vector
+	// strictValues references the strict argument, without its NULL flags.
+	strictValues vector.Vector
 	groupWords   vector.Vector
 	distinctKeys []*vector.Vector
 }
@@ -150,6 +152,13 @@ func (c *call) selectRows(batch *vector.Batch, groups []uint32) (err error) {
 	}
 	if c.strictIndex >= 0 && c.values[c.strictIndex].Values().Nulls != nil {
 		c.rowBuffer = c.values[c.strictIndex].SelectNotNull(c.rowBuffer)
+		if c.accumulator == nil && c.distinct == nil {
+			c.values = nil // count needs only the groups.
+		} else if strict := c.values[c.strictIndex]; strict.IsFlat() {
+			// The retained rows are not NULL, so their flags need no gather.
+			c.strictValues, c.values[c.strictIndex] = *strict, &c.strictValues
+			c.strictValues.Nulls = nil
+		}
 		c.retainRows(c.rowBuffer)
 	}
 	if c.distinct != nil && len(c.groups) > 0 {

@@ -12,6 +12,7 @@ import (
 type Table struct {
 	keyEvaluators expr.Evaluators
 	keys          *keytable.Table
+	hasCodedKeys  bool
 	isGlobal      bool
 	// rowCounts has the number of input rows of each group.
 	rowCounts []int64
@@ -55,6 +56,10 @@ func (t *Table) GroupCount() int {
 	}
 	return t.keys.Count()
 }
+
+// HasCodedKeys reports whether the keys of the latest batch were dictionary codes with few
+// enough combinations that finding a group is an array access.
+func (t *Table) HasCodedKeys() bool { return t.hasCodedKeys }
 
 // ReadKeys replaces the vectors of result with the keys of every group.
 func (t *Table) ReadKeys(result []*vector.Vector) { t.keys.ReadKeys(result, 0, t.keys.Count()) }
@@ -111,6 +116,7 @@ func (t *Table) assignGroups(batch *vector.Batch) ([]uint32, error) {
 		return nil, err
 	}
 	groups := t.keys.Insert(keys, batch.RowCount)
+	_, t.hasCodedKeys = keytable.CountCodeCombinations(keys)
 	if t.keys.Count() > len(t.rowCounts) {
 		t.resize()
 	}

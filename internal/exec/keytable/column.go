@@ -3,7 +3,6 @@ package keytable
 import (
 	"math"
 	"math/bits"
-	"strings"
 
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -28,9 +27,7 @@ type column struct {
 	// in representation (1.0 and 1.00).
 	values vector.Vector
 
-	stringWords map[string]int64
-	// strings is the inverse of stringWords.
-	strings      []string
+	strings      stringIndex
 	datumWords   map[types.Datum]int64
 	internedSize int64
 	// scale is that of the first vector that was inserted, if hasScale.
@@ -53,10 +50,10 @@ type wordRange struct {
 func (c *column) reset() {
 	c.words.Reset(types.Int8)
 	c.values.Reset(c.valueType)
-	clear(c.stringWords)
+	c.strings.reset()
 	clear(c.datumWords)
 	c.hasScale = false
-	c.strings, c.internedSize, c.extent = c.strings[:0], 0, wordRange{}
+	c.internedSize, c.extent = 0, wordRange{}
 }
 
 func (r wordRange) nullOffset() uint64 { return 1<<r.bitCount - 1 }
@@ -84,6 +81,10 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 	if source.Nulls != nil {
 		copy(scratch.EnsureNulls(), source.Nulls)
 	}
+	if class == types.ClassString {
+		c.strings.findWords(scratch.Ints, source, shouldIntern)
+		return scratch
+	}
 	if shouldIntern && !c.hasScale {
 		c.scale, c.hasScale = source.Scale, true
 	}
@@ -93,8 +94,6 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 		case source.Nulls != nil && source.Nulls[row]:
 		case hasColumnScale && isNumericWord(source.Ints[row]):
 			scratch.Ints[row] = source.Ints[row]
-		case class == types.ClassString:
-			scratch.Ints[row] = c.getStringWord(source.Strings[row], shouldIntern)
 		case class == types.ClassFloat:
 			scratch.Ints[row] = getFloatWord(source.Floats[row])
 		default:
@@ -110,24 +109,6 @@ func isNumericWord(coefficient int64) bool {
 
 func getFloatWord(value float64) int64 {
 	return int64(math.Float64bits(types.NewFloat(value).Normalize().Float()))
-}
-
-func (c *column) getStringWord(value string, shouldIntern bool) int64 {
-	if word, isPresent := c.stringWords[value]; isPresent {
-		return word
-	}
-	if !shouldIntern {
-		return absentWord
-	}
-	if c.stringWords == nil {
-		c.stringWords = map[string]int64{}
-	}
-	// The clone releases the larger allocation that value may be a part of.
-	value = strings.Clone(value)
-	word := int64(len(c.strings))
-	c.stringWords[value], c.strings = word, append(c.strings, value)
-	c.internedSize += internedEntrySize + int64(len(value))
-	return word
 }
 
 func (c *column) getDatumWord(value types.Datum, shouldIntern bool) int64 {
@@ -170,7 +151,7 @@ func (c *column) readValues(result *vector.Vector, start, end int) {
 		case c.valueType.Class() == types.ClassFloat:
 			result.Floats[row] = math.Float64frombits(uint64(word))
 		default:
-			result.Strings[row] = c.strings[word]
+			result.Strings[row] = c.strings.strings[word]
 		}
 	}
 }
@@ -220,8 +201,11 @@ func (c *column) pack(packed []uint64, words *vector.Vector) (union uint64) {
 		if offset >= nullOffset {
 			part = outOfRange
 		}
-		if nulls != nil && nulls[i] {
-			part = nullOffset << shift
+		if nulls != nil {
+			// This compiles to a conditional move; a branch would be mispredicted.
+			if nullPart := nullOffset << shift; nulls[i] {
+				part = nullPart
+			}
 		}
 		packed[i] |= part
 		union |= part

@@ -63,10 +63,11 @@ func (r *columnReader) packEntries(c *column, layoutVersion int) []uint64 {
 // Prober looks up keys in a Table. Any number of probers may run concurrently,
 // but they are invalid once the table is modified.
 type Prober struct {
-	table   *Table
-	readers []columnReader
-	packed  []uint64
-	ids     []uint32
+	table     *Table
+	readers   []columnReader
+	codeCache codeCache
+	packed    []uint64
+	ids       []uint32
 	// prefetched is the result of hashedIndex.prefetch, which keeps its loads from being eliminated.
 	prefetched uint64
 }
@@ -112,6 +113,13 @@ func mergeEntries(packed []uint64, codes []uint32, entries []uint64) {
 // Find returns the ID of each of the rowCount keys, or NotFound. The result is
 // valid until the next call.
 func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
+	if p.codeCache.computeIndexes(keys, rowCount) {
+		return p.codeCache.findIDs(keys, p.findWords)
+	}
+	return p.findWords(keys, rowCount)
+}
+
+func (p *Prober) findWords(keys []*vector.Vector, rowCount int) []uint32 {
 	p.read(keys, rowCount, false)
 	if p.findSingleWords() {
 		return p.ids

@@ -3,6 +3,7 @@ package keytable
 import (
 	"math"
 
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -58,7 +59,7 @@ func (t *Table) Reset() {
 		t.inserter.readers[i].dictionary = nil
 	}
 	t.expectedCount, t.count = t.count, 0
-	clear(t.codeCache.references)
+	t.codeCache.rowCount, t.codeCache.entries = 0, t.codeCache.entries[:0]
 	t.rebuild(0)
 }
 
@@ -82,7 +83,7 @@ func (t *Table) ReadKeys(result []*vector.Vector, start, end int) {
 func (t *Table) MemorySize() int64 {
 	size := int64(4*cap(t.direct) + 8*cap(t.hashed.slots))
 	for i := range t.columns {
-		size += t.columns[i].words.MemorySize() + t.columns[i].internedSize
+		size += t.columns[i].words.MemorySize() + t.columns[i].internedSize + t.columns[i].strings.getMemorySize()
 	}
 	return size
 }
@@ -93,12 +94,9 @@ func (t *Table) Insert(keys []*vector.Vector, rowCount int) []uint32 {
 	if !t.codeCache.computeIndexes(keys, rowCount) {
 		return t.insertWords(keys, rowCount)
 	}
-	if ids, isComplete := t.codeCache.findIDs(); isComplete {
-		t.newRows = t.newRows[:0]
-		return ids
-	}
-	ids := t.insertWords(keys, rowCount)
-	t.codeCache.storeIDs(ids)
+	t.newRows = t.newRows[:0]
+	ids := t.codeCache.findIDs(keys, t.insertWords)
+	kernel.GatherCodes(t.newRows, t.codeCache.missingRows, t.newRows, 0)
 	return ids
 }
 

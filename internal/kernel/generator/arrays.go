@@ -22,7 +22,8 @@ func generateArrayKernels() {
 	generateGatherInts()
 	generateComputeOffsets()
 	generateCombineCodes()
-	generateSelectNotEqual()
+	generateSelections()
+	generateConvertBits()
 	for _, groupCount := range []int{1, 4, maxFewGroups} {
 		generateSumGroups(groupCount)
 	}
@@ -206,19 +207,31 @@ func generateCombineCodes() {
 	loop.emitReturn()
 }
 
-func generateSelectNotEqual() {
+func generateSelections() {
 	laneNumbers := build.GLOBL("laneNumbers", build.RODATA|build.NOPTR)
 	for lane := range 16 {
 		build.DATA(4*lane, operand.U32(lane))
 	}
 	loop := declareArrayKernel("selectNotEqualAVX512", "func(rows, values []uint32, excluded uint64) (done, count int)")
-	values, rows, count := loop.getElement("values", 4), loop.getElement("rows", 4), build.GP64()
+	values, excluded := loop.getElement("values", 4), narrowLanes.broadcastParameter("excluded")
+	loop.emitSelection(laneNumbers, func(mask reg.OpmaskVirtual) {
+		build.VPCMPUD(operand.U8(compareNotEqual), values, excluded, mask)
+	})
+
+	loop = declareArrayKernel("selectFalseAVX512", "func(rows []uint32, values []bool) (done, count int)")
+	flags, zeros := loop.getElement("values", 1), broadcastConstant(0, build.XMM())
+	loop.emitSelection(laneNumbers, func(mask reg.OpmaskVirtual) { build.VPCMPUB(operand.U8(compareEqual), flags, zeros, mask) })
+}
+
+// emitSelection writes the indexes of the elements that emitTest accepts to the parameter rows.
+func (l arrayLoop) emitSelection(laneNumbers operand.Mem, emitTest func(mask reg.OpmaskVirtual)) {
+	rows, count := l.getElement("rows", 4), build.GP64()
 	build.XORQ(count, count)
 	rows.Index = count
-	excluded, indexes, step := narrowLanes.broadcastParameter("excluded"), loadVector(laneNumbers, build.ZMM()), broadcastConstant(16, build.ZMM())
-	loop.emit("values", 16, func() {
+	indexes, step := loadVector(laneNumbers, build.ZMM()), broadcastConstant(16, build.ZMM())
+	l.emit("values", 16, func() {
 		mask, selected, selectedCount := build.K(), build.ZMM(), build.GP64()
-		build.VPCMPUD(operand.U8(compareNotEqual), values, excluded, mask)
+		emitTest(mask)
 		build.VPCOMPRESSD_Z(indexes, mask, selected)
 		build.VMOVDQU32(selected, rows)
 		build.KMOVW(mask, selectedCount.As32())
@@ -227,6 +240,13 @@ func generateSelectNotEqual() {
 		build.VPADDD(step, indexes, indexes)
 	})
 	build.Store(count, build.ReturnIndex(1))
+	l.emitReturn()
+}
+
+func generateConvertBits() {
+	loop := declareArrayKernel("convertBitsAVX512", "func(output []bool, bits []uint32) int")
+	output, bits := loop.getElement("output", 1), loop.getElement("bits", 4)
+	loop.emit("bits", 16, func() { build.VPMOVDB(loadVector(bits, build.ZMM()), output) })
 	loop.emitReturn()
 }
 

@@ -20,7 +20,7 @@ import (
 const (
 	// pageSize is the size of the output, in bytes, at which a page ends.
 	pageSize = 4 << 20
-	// minBytesPerWorker is the amount of stored data that justifies setting up another worker.
+	// minBytesPerWorker is the cost, in bytes of the row store, that justifies setting up another worker.
 	minBytesPerWorker = 2 << 20
 )
 
@@ -31,9 +31,7 @@ type execution struct {
 	scan      *scan.Scan
 	isOrdered bool
 	// morsels is in scan order if isOrdered.
-	morsels []scan.Morsel
-	// sizeBytes is the stored size of the regions that morsels lie in.
-	sizeBytes       int64
+	morsels         []scan.Morsel
 	nextMorselIndex atomic.Int64
 
 	mutex      sync.Mutex
@@ -43,12 +41,15 @@ type execution struct {
 
 func (e *execution) addView(view *mvcc.View, patches []mvcc.Patch) {
 	e.morsels = e.scan.AppendMorsels(e.morsels, view, patches)
-	e.sizeBytes += view.RegionSizeBytes
 }
 
 // run processes morsels until none is left or the page is complete.
 func (e *execution) run(ctx context.Context) error {
-	workerCount := min(cap(e.slots), len(e.morsels), int(e.sizeBytes/minBytesPerWorker))
+	var cost int64
+	for i := range e.morsels {
+		cost += e.morsels[i].EstimateCost()
+	}
+	workerCount := min(cap(e.slots), len(e.morsels), int(cost/minBytesPerWorker))
 	if e.isOrdered || workerCount <= 1 {
 		return e.runWorker(ctx)
 	}

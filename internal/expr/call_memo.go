@@ -1,0 +1,79 @@
+package expr
+
+import (
+	"slices"
+
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+const (
+	memoSlotCount = 2048
+	// minMemoizedRowCount is the batch size that justifies allocating a memo.
+	minMemoizedRowCount = 256
+)
+
+// callMemo remembers the results of a call without a kernel whose only varying
+// argument is of ClassInt. Dates and small integers repeat often.
+type callMemo struct {
+	// slots is direct-mapped by the argument. A code is an index into results, or 0 if unused.
+	slots [memoSlotCount]struct {
+		argument int64
+		code     uint32
+	}
+	// results starts with NULL.
+	results vector.Vector
+	// dictionary is nil, or an immutable copy of results.
+	dictionary *vector.Vector
+	codes      []uint32
+	output     vector.Vector
+}
+
+// findMemoizedArgument returns the index of the argument that a callMemo of e needs, or -1.
+func findMemoizedArgument(e *Expr) int {
+	isVarying := func(argument *Expr) bool { return !argument.IsRowIndependent() }
+	index := slices.IndexFunc(e.Arguments, isVarying)
+	if index < 0 || e.Arguments[index].Type.Class() != types.ClassInt || slices.ContainsFunc(e.Arguments[index+1:], isVarying) ||
+		!e.isStrict() || e.IsVolatile() || !e.IsSerializable() {
+		return -1
+	}
+	return index
+}
+
+// evaluateMemoized computes the call from n.values, once per distinct argument.
+func (n *callNode) evaluateMemoized(index int) (*vector.Vector, error) {
+	if n.memo == nil || n.memo.results.Length > 2*memoSlotCount {
+		n.memo = &callMemo{results: vector.Vector{Type: n.call.Expr.Type}}
+		n.memo.results.AppendDatum(types.Null)
+	}
+	m, arguments := n.memo, n.values[index].Flatten(&n.flattened[index])
+	m.codes = vector.ResizeSlice(m.codes, arguments.Length)
+	oldResultCount := m.results.Length
+	for row, argument := range arguments.Ints {
+		if arguments.Nulls != nil && arguments.Nulls[row] {
+			m.codes[row] = 0
+			continue
+		}
+		slot := &m.slots[uint64(argument)%memoSlotCount]
+		if slot.code == 0 || slot.argument != argument {
+			value, err := n.evaluateRow(row)
+			if err != nil {
+				return nil, err
+			}
+			slot.argument, slot.code = argument, uint32(m.results.Length)
+			m.results.AppendDatum(value)
+		}
+		m.codes[row] = slot.code
+	}
+	if m.results.Length > oldResultCount {
+		m.dictionary = nil
+		n.result.AppendRows(&m.results, m.codes)
+		return &n.result, nil
+	}
+	// The results have stopped changing, so consumers can reuse their work on them too.
+	if m.dictionary == nil {
+		m.dictionary = m.results.Clone()
+	}
+	m.output = vector.Vector{Type: m.results.Type, Length: len(m.codes), Codes: m.codes, Dictionary: m.dictionary}
+	return &m.output, nil
+}
