@@ -154,7 +154,9 @@ func addWithinBudget(table *aggregate.Table, memory *reservation, batch *vector.
 func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded bool, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.filter.Load() == nil && a.canPartition && a.resident.GroupCount() >= maxResidentGroupCount {
+	// A single group is never partitioned, however large it is.
+	isLarge := a.resident.GroupCount() >= maxResidentGroupCount || a.resident.GroupCount() > 1 && a.memory.size > a.memory.budget.limit/8
+	if a.filter.Load() == nil && a.canPartition && isLarge {
 		a.filter.Store(a.buildFilter())
 	}
 	if a.filter.Load() != nil {

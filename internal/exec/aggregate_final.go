@@ -94,7 +94,7 @@ func (x *execution) aggregatePartitions(node *plan.Node, partitions *PartitionSe
 			worker.memory.release()
 		}
 	}()
-	return x.runPerPartition(partitions, out, func(next sink) func(int) error {
+	return x.runPerPartition([]*PartitionSet{partitions}, out, func(next sink) func(int) error {
 		worker := &partitionAggregator{
 			table: aggregate.NewTable(node.Aggregate, x.environment), memory: x.budget.newReservation("partition of an aggregate"),
 			coalesced: vector.NewBatch(node.Inputs[0].Types),
@@ -102,7 +102,7 @@ func (x *execution) aggregatePartitions(node *plan.Node, partitions *PartitionSe
 		workers = append(workers, worker)
 		read := x.newChunkReader(node.Inputs[0], worker.add)
 		return func(partition int) error {
-			if err := partitions.visit(partition, func(c chunk) error { return read(c.batches) }); err != nil {
+			if err := partitions.visitBatches(partition, read); err != nil {
 				return err
 			}
 			return worker.finishPartition(next)

@@ -11,5 +11,6 @@
 // one per goroutine. A small query starts no goroutine.
 //
 // Memory that grows with the input is charged to one budget per query or fragment.
-// Exceeding it fails with SQLSTATE 53200.
+// At a gateway, aggregates, sorts and joins spill to disk to stay within it.
+// Otherwise exceeding it fails with SQLSTATE 53200.
 package exec

@@ -30,6 +30,11 @@ func newSerialConsumer(receive sink) consumer {
 	return consumer{newSink: func() sink { return receive }}
 }
 
+// newConcurrentConsumer returns the consumer of a sink that is safe for concurrent use.
+func newConcurrentConsumer(receive sink) consumer {
+	return consumer{newSink: func() sink { return receive }, isConcurrent: true}
+}
+
 // stage creates one instance of a streaming operator.
 type stage func(next sink) sink
 

@@ -93,7 +93,8 @@ func (f *Fragment) prepareNode(index int) (err error) {
 		f.stages[index] = x.newProjectStage(node)
 	case node.Kind == plan.KindJoin && node.Join.Kind.CanBroadcast():
 		table := x.newJoinTable(node)
-		f.stages[index], err = table.newProbeStage, table.load()
+		f.stages[index] = table.newProbeStage
+		err = table.load(func(out consumer) error { return x.run(node.Inputs[1], out) })
 	case node.Kind == plan.KindAggregate && isRoot:
 		f.aggregation = &partialAggregation{execution: x, aggregate: node.Aggregate}
 	case node.Kind == plan.KindSort && isRoot:

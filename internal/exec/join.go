@@ -17,32 +17,48 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	}
 	table := x.newJoinTable(node)
 	defer table.release()
-	if err := table.load(); err != nil {
+	right := &spillableJoinInput{table: table}
+	defer right.release()
+	if err := x.run(node.Inputs[1], newConcurrentConsumer(right.add)); err != nil {
 		return err
 	}
-	kind := node.Join.Kind
-	if table.rowCount == 0 && (kind == plan.InnerJoin || kind == plan.SemiJoin || kind == plan.RightJoin) {
-		return nil
-	}
-	probers := out.prepend(node, table.newProbeStage)
-	probers.isConcurrent = probers.isConcurrent && table.isMatched == nil
-	if err := x.run(node.Inputs[0], probers); err != nil || table.isMatched == nil {
-		return err
-	}
-	return table.emitUnmatched(out.newSink())
-}
-
-// joinOnce joins batch with the right rows that fill passes to its consumer.
-func (x *execution) joinOnce(node *plan.Node, batch *vector.Batch, next sink, fill func(consumer) error) error {
-	table := x.newJoinTable(node)
-	defer table.release()
-	if err := fill(table.buffer.asConsumer()); err != nil {
-		return err
+	if right.partitioned != nil {
+		return x.runPartitionedJoin(node, right.partitioned, out)
 	}
 	if err := table.build(); err != nil {
 		return err
 	}
-	return table.newProbeStage(next)(batch)
+	return table.probeAll(out, func(probers consumer) error { return x.run(node.Inputs[0], probers) })
+}
+
+// probeAll passes to out the join with the left rows, which runLeft passes to its consumer.
+func (t *joinTable) probeAll(out consumer, runLeft func(consumer) error) error {
+	node := t.node
+	kind := node.Join.Kind
+	if t.rowCount == 0 && (kind == plan.InnerJoin || kind == plan.SemiJoin || kind == plan.RightJoin) {
+		return nil
+	}
+	probers := out.prepend(node, t.newProbeStage)
+	probers.isConcurrent = probers.isConcurrent && t.isMatched == nil
+	if err := runLeft(probers); err != nil || t.isMatched == nil {
+		return err
+	}
+	return t.emitUnmatched(out.newSink())
+}
+
+// joinOnce joins the rows that runLeft and runRight pass to their consumers.
+func (x *execution) joinOnce(node *plan.Node, next sink, runLeft, runRight func(consumer) error) error {
+	table := x.newJoinTable(node)
+	defer table.release()
+	if err := table.load(runRight); err != nil {
+		return err
+	}
+	return table.probeAll(newSerialConsumer(next), runLeft)
+}
+
+// supplyBatch returns the function that passes batch to a consumer.
+func supplyBatch(batch *vector.Batch) func(consumer) error {
+	return func(out consumer) error { return out.newSink()(batch) }
 }
 
 func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
@@ -55,7 +71,7 @@ func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
 			return err
 		}
 		spans := listPrefixSpans(codec, &vector.Batch{Columns: columns, RowCount: batch.RowCount})
-		return x.joinOnce(node, batch, next, func(out consumer) error {
+		return x.joinOnce(node, next, supplyBatch(batch), func(out consumer) error {
 			out, stopTimer := x.statistics.observe(right, out)
 			defer stopTimer()
 			return x.readSpans(right, spans, out)
@@ -81,7 +97,7 @@ func (x *execution) runApply(node *plan.Node, out consumer) error {
 		arguments := vector.Batch{Columns: columns}
 		for row := 0; row < batch.RowCount && err == nil; row++ {
 			scope := x.withParameters(node.Index, arguments.GetRow(row, nil)...)
-			err = scope.joinOnce(node, batch.Slice(row, row+1), next, func(out consumer) error {
+			err = scope.joinOnce(node, next, supplyBatch(batch.Slice(row, row+1)), func(out consumer) error {
 				return scope.runApplyInput(node, out)
 			})
 		}

@@ -43,9 +43,9 @@ func (x *execution) newJoinTable(node *plan.Node) *joinTable {
 
 func (t *joinTable) release() { t.buffer.release() }
 
-// load runs the right input and builds the table.
-func (t *joinTable) load() error {
-	if err := t.execution.run(t.node.Inputs[1], t.buffer.asConsumer()); err != nil {
+// load builds the table from the rows that runRight passes to its consumer.
+func (t *joinTable) load(runRight func(consumer) error) error {
+	if err := runRight(newConcurrentConsumer(t.buffer.add)); err != nil {
 		return err
 	}
 	return t.build()

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/vector"
@@ -16,6 +17,8 @@ const DefaultMemoryLimit = 1 << 30
 type budget struct {
 	limit int64
 	used  atomic.Int64
+	// spillDirectory is nil if nothing may be written to disk.
+	spillDirectory *spill.Directory
 }
 
 func newBudget(limit int64) *budget {
@@ -52,11 +55,30 @@ func (r *reservation) resize(size int64) error {
 	return nil
 }
 
+// shouldSpill reports whether the data structure should move to disk, which it does if
+// it is a significant part of a budget that is a third used. The rest of the budget
+// is for sorting or indexing what is in memory.
+func (r *reservation) shouldSpill() bool {
+	return r.budget.spillDirectory != nil && r.budget.used.Load() > r.budget.limit/3 && r.size > r.budget.limit/16
+}
+
 func (r *reservation) grow(size int64) error { return r.resize(r.size + size) }
 
 func (r *reservation) release() {
 	r.budget.used.Add(-r.size)
 	r.size = 0
+}
+
+// spillFile is a temporary file that is created by its first write. It must be closed.
+type spillFile struct{ *spill.File }
+
+func (f *spillFile) write(b *budget, data []byte) (extent spill.Extent, err error) {
+	if f.File == nil {
+		if f.File, err = b.spillDirectory.Create(); err != nil {
+			return extent, err
+		}
+	}
+	return f.Append(data)
 }
 
 // rowBuffer collects rows in flat columns. It must be released.
@@ -80,7 +102,8 @@ func (b *rowBuffer) add(batch *vector.Batch) error {
 	return b.grow(b.rows.Slice(start, b.rows.RowCount).MemorySize() + 4*int64(batch.RowCount))
 }
 
-// asConsumer returns a consumer that adds rows in any order.
-func (b *rowBuffer) asConsumer() consumer {
-	return consumer{newSink: func() sink { return b.add }, isConcurrent: true}
+// clear removes every row.
+func (b *rowBuffer) clear() {
+	b.rows.Reset()
+	b.release()
 }

@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"bytes"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -20,81 +18,6 @@ const (
 	maxBufferedRowCount = 1 << 15
 	maxBufferedSize     = 4 << 20
 )
-
-// PartitionSet holds encoded rows by hash partition. Once it is filled, its exported
-// methods are safe for concurrent use.
-type PartitionSet struct {
-	mutex sync.Mutex
-	// chunks and memory are guarded by mutex. chunks is nil while the set is empty.
-	chunks *[PartitionCount][][]byte
-	memory reservation
-}
-
-// newPartitionSet returns a set that must be released.
-func (x *execution) newPartitionSet() *PartitionSet {
-	return &PartitionSet{memory: x.budget.newReservation("partitioned input of an aggregate")}
-}
-
-func (s *PartitionSet) release() { s.memory.release() }
-
-// Size returns the bytes of all partitions.
-func (s *PartitionSet) Size() int64 { return s.memory.size }
-
-// add retains a partitioned chunk.
-func (s *PartitionSet) add(c chunk) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.chunks == nil {
-		s.chunks = new([PartitionCount][][]byte)
-	}
-	s.chunks[c.partition] = append(s.chunks[c.partition], c.encoded)
-	return s.memory.grow(int64(len(c.encoded)))
-}
-
-func (s *PartitionSet) newWriter(columnTypes []types.Type) *partitionWriter {
-	return newPartitionWriter(columnTypes, func(chunks []byte, _ int) error { return visitChunks(chunks, s.add) })
-}
-
-// listPartitions returns the partitions that have rows.
-func (s *PartitionSet) listPartitions() (partitions []int) {
-	for partition := 0; s.chunks != nil && partition < PartitionCount; partition++ {
-		if len(s.chunks[partition]) > 0 {
-			partitions = append(partitions, partition)
-		}
-	}
-	return partitions
-}
-
-// visit passes the chunks of one partition to read, in the order of their addition.
-func (s *PartitionSet) visit(partition int, read func(chunk) error) error {
-	if s.chunks == nil {
-		return nil
-	}
-	for _, chunks := range s.chunks[partition] {
-		if err := visitChunks(chunks, read); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// Read returns the chunks of the partitions [start, end), as an input of Reduce.
-func (s *PartitionSet) Read(start, end int) ([]byte, error) {
-	if start < 0 || end > PartitionCount {
-		return nil, fmt.Errorf("partitions [%d, %d) are not within [0, %d)", start, end, PartitionCount)
-	}
-	var parts [][]byte
-	for partition := start; partition < end; partition++ {
-		err := s.visit(partition, func(c chunk) error {
-			parts = append(parts, c.encoded)
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return bytes.Join(parts, nil), nil
-}
 
 // partitionWriter encodes the rows of one goroutine as partitioned chunks. It retains
 // their order within each partition. The partition of a row is the high bits of its hash.

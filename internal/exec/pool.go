@@ -3,6 +3,7 @@ package exec
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,20 +60,33 @@ func (p *workerPool[T]) wait() error {
 	return p.group.Wait()
 }
 
-// minPartitionsPerWorker lets a worker amortize the allocation of its hash table.
-const minPartitionsPerWorker = 4
+const (
+	// minPartitionsPerWorker lets a worker amortize the allocation of its hash table.
+	minPartitionsPerWorker = 4
+	// The memory of a hash table is estimated from the size of its encoded rows.
+	minTableSize             = 256 << 10
+	tableBytesPerEncodedByte = 32
+)
 
-// runPerPartition runs one task for each partition with rows, in parallel, and passes
-// their output to out. newWorker returns the function that runs one goroutine's tasks.
-func (x *execution) runPerPartition(set *PartitionSet, out consumer, newWorker func(next sink) func(partition int) error) error {
+// runPerPartition runs one task for each partition with rows in one of sets, and passes
+// their output to out. As many tasks run in parallel as the budget has memory for.
+// newWorker returns the function that runs the tasks of one goroutine.
+func (x *execution) runPerPartition(sets []*PartitionSet, out consumer, newWorker func(next sink) func(partition int) error) error {
 	if !out.isConcurrent {
 		return x.serializeOutput(out.newSink(), func(scope *execution, out consumer) error {
-			return scope.runPerPartition(set, out, newWorker)
+			return scope.runPerPartition(sets, out, newWorker)
 		})
 	}
-	partitions := set.listPartitions()
+	var partitions []int
+	for index := range PartitionCount {
+		if slices.ContainsFunc(sets, func(set *PartitionSet) bool { return set.hasRows(index) }) {
+			partitions = append(partitions, index)
+		}
+	}
+	tableSize := tableBytesPerEncodedByte*sets[0].Size()/int64(len(partitions)+1) + minTableSize
+	affordableCount := int((x.budget.limit - x.budget.used.Load()) / 2 / tableSize)
 	pool := newWorkerPool(x.ctx, len(partitions), func() func(int) error { return newWorker(out.newSink()) })
-	pool.maxWorkerCount = min(pool.maxWorkerCount, len(partitions)/minPartitionsPerWorker+1)
+	pool.maxWorkerCount = max(min(pool.maxWorkerCount, len(partitions)/minPartitionsPerWorker, affordableCount), 1)
 	var err error
 	for i := 0; i < len(partitions) && err == nil; i++ {
 		err = pool.submit(partitions[i])
@@ -99,7 +113,7 @@ func (x *execution) serializeOutput(next sink, produce func(*execution, consumer
 	producer.Go(func() (err error) {
 		defer close(batches)
 		defer recoverAsError(&err)
-		return produce(&scope, consumer{newSink: func() sink { return send }, isConcurrent: true})
+		return produce(&scope, newConcurrentConsumer(send))
 	})
 	err := func() error {
 		defer cancel()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -55,6 +56,8 @@ type Options struct {
 	VirtualTables VirtualTableReader
 	// MemoryLimit is the budget in bytes. 0 means DefaultMemoryLimit.
 	MemoryLimit int64
+	// SpillDirectory is nil, or lets aggregates, sorts and joins exceed the budget on disk.
+	SpillDirectory *spill.Directory
 	// Statistics is nil, or receives the figures of EXPLAIN ANALYZE.
 	Statistics *Statistics
 }
@@ -74,7 +77,7 @@ func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vecto
 		return emit(batch)
 	}
 	// An operator whose order matters uses one sink, so the client never requires that.
-	return runRoot(ctx, root, options, consumer{newSink: func() sink { return emitInTurn }, isConcurrent: true})
+	return runRoot(ctx, root, options, newConcurrentConsumer(emitInTurn))
 }
 
 func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer) (err error) {
@@ -83,6 +86,7 @@ func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer
 		ctx: ctx, environment: options.Environment, budget: newBudget(options.MemoryLimit),
 		tables: options.Tables, virtualTables: options.VirtualTables, statistics: options.Statistics,
 	}
+	x.budget.spillDirectory = options.SpillDirectory
 	return x.run(root, out)
 }
 

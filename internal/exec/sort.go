@@ -35,8 +35,10 @@ type topN struct {
 	keyColumns []int
 
 	mutex sync.Mutex
-	// buffer is guarded by mutex.
+	// buffer, runs and file are guarded by mutex. The rows are those of buffer and of runs.
 	buffer    *rowBuffer
+	runs      []*sortedRun
+	file      spillFile
 	threshold atomic.Pointer[[]types.Datum]
 }
 
@@ -67,7 +69,7 @@ func (x *execution) runSort(node *plan.Node, out consumer) error {
 	if err != nil || t.selected.start == t.selected.end {
 		return err
 	}
-	defer t.buffer.release()
+	defer t.release()
 	input := t.asConsumer()
 	if input.isConcurrent && t.selected.end != noLimit {
 		// The top-N of the stores' top-N rows is the result.
@@ -77,6 +79,11 @@ func (x *execution) runSort(node *plan.Node, out consumer) error {
 		return err
 	}
 	return t.emit(out.newSink())
+}
+
+func (t *topN) release() {
+	t.buffer.release()
+	t.file.Close()
 }
 
 func (t *topN) asConsumer() consumer {
@@ -127,14 +134,25 @@ func (t *topN) selectCandidates(rows []uint32, batch *vector.Batch, threshold []
 	} else {
 		rows = vector.ListRows(rows, batch.RowCount)
 	}
-	return slices.DeleteFunc(rows, func(row uint32) bool {
-		for i, key := range t.keys {
-			if order := key.Compare(batch.Columns[t.keyColumns[i]].Get(int(row)), threshold[i]); order != 0 {
-				return order > 0
-			}
+	return slices.DeleteFunc(rows, func(row uint32) bool { return t.compareToKeys(batch, int(row), threshold) >= 0 })
+}
+
+// compareToKeys orders a row with the columns of layout, and a result of getKeys.
+func (t *topN) compareToKeys(batch *vector.Batch, row int, values []types.Datum) int {
+	for i, key := range t.keys {
+		if order := key.Compare(batch.Columns[t.keyColumns[i]].Get(row), values[i]); order != 0 {
+			return order
 		}
-		return true
-	})
+	}
+	return 0
+}
+
+func (t *topN) getKeys(batch *vector.Batch, row int) []types.Datum {
+	values := make([]types.Datum, len(t.keys))
+	for i, column := range t.keyColumns {
+		values[i] = batch.Columns[column].Get(row)
+	}
+	return values
 }
 
 // convertToWord returns value in the representation of column.Ints, if that slice
@@ -170,7 +188,12 @@ func (t *topN) add(batch *vector.Batch) error {
 	if t.selected.end == 0 {
 		return nil
 	}
-	if err := t.buffer.add(batch); err != nil {
+	// The memory that sorting will take is reserved together with the rows.
+	err := getFirstError(t.buffer.add(batch), t.buffer.grow(sortEntrySize*int64(batch.RowCount)))
+	if t.buffer.shouldSpill() {
+		return t.spillRun()
+	}
+	if err != nil {
 		return err
 	}
 	if int64(t.buffer.rows.RowCount)-t.selected.end < max(t.selected.end, minSurplusRowCount) {
@@ -180,17 +203,12 @@ func (t *topN) add(batch *vector.Batch) error {
 }
 
 func (t *topN) discardSurplus() error {
-	order, err := t.sortRows()
-	if err != nil {
-		return err
-	}
 	retained := vector.NewBatch(t.layout.Types)
-	retained.AppendRows(t.buffer.rows, order[:t.selected.end])
+	retained.AppendRows(t.buffer.rows, t.sortRows(t.buffer.rows)[:t.selected.end])
 	t.buffer.rows = retained
-	last := vector.Batch{Columns: t.listKeyColumns(retained)}
-	threshold := last.GetRow(retained.RowCount-1, nil)
+	threshold := t.getKeys(retained, retained.RowCount-1)
 	t.threshold.Store(&threshold)
-	return t.buffer.resize(retained.MemorySize())
+	return t.buffer.resize(retained.MemorySize() + sortEntrySize*int64(retained.RowCount))
 }
 
 func (t *topN) listKeyColumns(rows *vector.Batch) []*vector.Vector {
@@ -201,23 +219,32 @@ func (t *topN) listKeyColumns(rows *vector.Batch) []*vector.Vector {
 	return columns
 }
 
-// sortRows returns the buffered rows in order.
-func (t *topN) sortRows() ([]uint32, error) {
-	rows := t.buffer.rows
-	if err := t.buffer.grow(sortEntrySize * int64(rows.RowCount)); err != nil {
-		return nil, err
-	}
+// sortRows returns the indexes of rows, which have the columns of layout, in order.
+func (t *topN) sortRows(rows *vector.Batch) []uint32 {
 	order := vector.ListRows(nil, rows.RowCount)
 	rowsort.SortRows(order, t.listKeyColumns(rows), t.keys)
-	return order, nil
+	return order
+}
+
+// visitSorted passes all rows to visit, in parts and in order. order indexes rows,
+// which have the columns of layout.
+func (t *topN) visitSorted(visit func(rows *vector.Batch, order []uint32) error) error {
+	if len(t.runs) == 0 {
+		return visit(t.buffer.rows, t.sortRows(t.buffer.rows))
+	}
+	if err := t.spillRun(); err != nil {
+		return err
+	}
+	return t.mergeRuns(visit)
 }
 
 // emit outputs the selected rows after the whole input.
 func (t *topN) emit(next sink) error {
-	order, err := t.sortRows()
-	if err != nil {
-		return err
-	}
-	start, end := t.selected.intersect(0, len(order))
-	return t.execution.emitRows(t.buffer.rows, order[start:end], vector.NewBatch(t.layout.Inputs[0].Types), next)
+	output := vector.NewBatch(t.layout.Inputs[0].Types)
+	var offset int64
+	return t.visitSorted(func(rows *vector.Batch, order []uint32) error {
+		start, end := t.selected.intersect(offset, len(order))
+		offset += int64(len(order))
+		return t.execution.emitRows(rows, order[start:end], output, next)
+	})
 }

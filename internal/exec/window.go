@@ -2,57 +2,106 @@ package exec
 
 import (
 	"slices"
+	"sort"
 
 	"tessel/internal/exec/rowsort"
 	"tessel/internal/exec/window"
 	"tessel/internal/plan"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
-// runWindow sorts the whole input, and then computes one partition at a time.
-func (x *execution) runWindow(node *plan.Node, out consumer) error {
-	input, partitionKeyCount := node.Inputs[0], len(node.Window.PartitionBy)
-	keys := make([]plan.SortKey, partitionKeyCount)
+// windowPartitioner cuts sorted rows into partitions, and outputs each with its results.
+type windowPartitioner struct {
+	sorter *topN
+	// partitionKeys are the leading keys of sorter.
+	partitionKeys []plan.SortKey
+	evaluator     *window.Evaluator
+	// partition has the rows of the current partition, in the layout of sorter.
+	partition *vector.Batch
+	memory    reservation
+	writer    rowWriter
+}
+
+func (x *execution) runWindow(node *plan.Node, out consumer) (err error) {
+	keys := make([]plan.SortKey, len(node.Window.PartitionBy))
 	for i, expression := range node.Window.PartitionBy {
 		keys[i].Expr = expression
 	}
-	sorter := x.newSorter(input, append(keys, node.Window.OrderBy...))
-	defer sorter.buffer.release()
-	if err := x.run(input, sorter.asConsumer()); err != nil {
+	sorter := x.newSorter(node.Inputs[0], slices.Concat(keys, node.Window.OrderBy))
+	defer sorter.release()
+	p := &windowPartitioner{
+		sorter: sorter, partitionKeys: keys, partition: vector.NewBatch(sorter.layout.Types),
+		memory: x.budget.newReservation("partition of a window"), writer: x.newRowWriter(node, out),
+	}
+	defer p.memory.release()
+	if p.evaluator, err = window.NewEvaluator(x.ctx, node.Window, x.environment); err != nil {
 		return err
 	}
-	order, err := sorter.sortRows()
-	if err != nil {
+	if err := x.run(node.Inputs[0], sorter.asConsumer()); err != nil {
 		return err
 	}
-	evaluator, err := window.NewEvaluator(x.ctx, node.Window, x.environment)
-	if err != nil {
+	if err := sorter.visitSorted(p.add); err != nil {
 		return err
 	}
-	rows, keyColumns := sorter.buffer.rows, sorter.listKeyColumns(sorter.buffer.rows)
-	writer, partition := x.newRowWriter(node, out), vector.NewBatch(sorter.layout.Types)
-	for len(order) > 0 {
-		length := slices.IndexFunc(order, func(row uint32) bool {
-			return rowsort.CompareRows(keyColumns, keys, int(order[0]), int(row)) != 0
-		})
-		if length < 0 {
-			length = len(order)
-		}
-		partition.Gather(rows, order[:length])
-		order = order[length:]
-		for i, column := range writer.batch.Columns[:len(input.Types)] {
-			column.Append(partition.Columns[i])
-		}
-		writer.batch.RowCount += length
-		orderColumns := sorter.listKeyColumns(partition)[partitionKeyCount:]
-		if err := evaluator.AppendResults(writer.batch.Columns[len(input.Types):], partition, orderColumns); err != nil {
-			return err
-		}
-		if writer.batch.RowCount >= vector.BatchSize {
-			if err := writer.flush(); err != nil {
+	if err := p.finishPartition(); err != nil {
+		return err
+	}
+	return p.writer.flush()
+}
+
+// add receives the next rows. Its last partition may continue in the next call.
+func (p *windowPartitioner) add(rows *vector.Batch, order []uint32) error {
+	keyColumns := p.sorter.listKeyColumns(rows)
+	for isFirst := true; len(order) > 0; isFirst = false {
+		if !isFirst || !p.continuesPartition(keyColumns, int(order[0])) {
+			if err := p.finishPartition(); err != nil {
 				return err
 			}
 		}
+		length := findFirst(len(order), func(i int) bool {
+			return rowsort.CompareRows(keyColumns, p.partitionKeys, int(order[0]), int(order[i])) != 0
+		})
+		p.partition.AppendRows(rows, order[:length])
+		order = order[length:]
 	}
-	return writer.flush()
+	if len(p.sorter.runs) == 0 {
+		return nil // The rows are still charged to the sorter.
+	}
+	return p.memory.resize(p.partition.MemorySize())
+}
+
+// findFirst is sort.Search in time logarithmic in the result. isPast(0) is false.
+func findFirst(length int, isPast func(index int) bool) int {
+	end := 1
+	for end < length && !isPast(end) {
+		end *= 2
+	}
+	return end/2 + sort.Search(min(end, length)-end/2, func(i int) bool { return isPast(end/2 + i) })
+}
+
+func (p *windowPartitioner) continuesPartition(keyColumns []*vector.Vector, row int) bool {
+	for i := 0; i < len(p.partitionKeys) && p.partition.RowCount > 0; i++ {
+		if types.Compare(p.partition.Columns[p.sorter.keyColumns[i]].Get(0), keyColumns[i].Get(row)) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *windowPartitioner) finishPartition() error {
+	if p.partition.RowCount == 0 {
+		return nil
+	}
+	defer p.partition.Reset()
+	output, inputCount := p.writer.batch, len(p.sorter.layout.Inputs[0].Types)
+	for i, column := range output.Columns[:inputCount] {
+		column.Append(p.partition.Columns[i])
+	}
+	output.RowCount += p.partition.RowCount
+	orderColumns := p.sorter.listKeyColumns(p.partition)[len(p.partitionKeys):]
+	if err := p.evaluator.AppendResults(output.Columns[inputCount:], p.partition, orderColumns); err != nil || output.RowCount < vector.BatchSize {
+		return err
+	}
+	return p.writer.flush()
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/metaclient"
 	"tessel/internal/pgwire"
 	"tessel/internal/routing"
@@ -33,7 +34,9 @@ type Config struct {
 	Router *routing.Router
 	// MemoryLimit is the node's limit in bytes, or 0 for none.
 	MemoryLimit int64
-	Logger      *slog.Logger
+	// SpillDirectory is nil if queries may not use temporary files.
+	SpillDirectory *spill.Directory
+	Logger         *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -54,6 +57,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Cluster:          cluster,
 		Router:           config.Router,
 		QueryMemoryLimit: cmp.Or(config.MemoryLimit/queryMemoryDivisor, defaultQueryMemoryLimit),
+		SpillDirectory:   config.SpillDirectory,
 		Logger:           config.Logger,
 		Registerer:       config.Registerer,
 	})

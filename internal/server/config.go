@@ -32,7 +32,8 @@ const (
 type Config struct {
 	// Name identifies the node in tessel.nodes. The default is made of its role and address.
 	Name string
-	// DataDir holds the state of a meta node or store, which require it. A gateway has no state.
+	// DataDir holds the state of a meta node or store, which require it. A gateway has no state;
+	// if it has a directory, queries above their memory budget write temporary files there.
 	DataDir string
 	// Listen is the "host:port" on which a meta node or store serves other nodes.
 	Listen string

@@ -3,11 +3,15 @@ package server
 import (
 	"context"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/gateway"
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
+
+// spillLimit bounds the bytes of the temporary files of a gateway.
+const spillLimit = 64 << 30
 
 // RunGateway runs a gateway until ctx ends or the node fails. Connections wait until it has joined the cluster.
 func RunGateway(ctx context.Context, config Config) error {
@@ -29,7 +33,12 @@ func startGateway(ctx context.Context, node *node) error {
 	}
 	node.tasks.Go(func() error { return member.Run(ctx, nil) })
 	config.Logger.Info("gateway is ready", "address", node.description.Address)
+	var spillDirectory *spill.Directory
+	if config.DataDir != "" {
+		spillDirectory = &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit}
+	}
 	return gateway.Serve(ctx, gateway.Config{
-		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
+		SpillDirectory: spillDirectory,
+		Meta:           node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
 }

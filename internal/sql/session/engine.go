@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/routing"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
@@ -18,7 +19,9 @@ type Config struct {
 	Router *routing.Router
 	// QueryMemoryLimit is the default of tessel.query_memory_limit, in bytes.
 	QueryMemoryLimit int64
-	Logger           *slog.Logger
+	// SpillDirectory is nil if queries may not use temporary files.
+	SpillDirectory *spill.Directory
+	Logger         *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }

@@ -60,7 +60,10 @@ func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
 		MemoryLimit:      x.settings.QueryMemoryLimit,
 		BypassesSegments: !x.settings.UsesSegments,
 	}
-	return exec.Options{Environment: &x.environment, Tables: reader, VirtualTables: x, MemoryLimit: x.settings.QueryMemoryLimit, Statistics: statistics}
+	return exec.Options{
+		Environment: &x.environment, Tables: reader, VirtualTables: x, Statistics: statistics,
+		MemoryLimit: x.settings.QueryMemoryLimit, SpillDirectory: x.session.engine.config.SpillDirectory,
+	}
 }
 
 func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
