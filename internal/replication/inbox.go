@@ -121,6 +121,7 @@ func (r *Replica) acceptMessageLocked(e *envelope, sender *member) bool {
 		} else if r.detectLostEntriesLocked(message) {
 			return false
 		}
+		r.lastAcknowledgement = logPosition{}
 		r.timers.isIdle = e.idleIndex == r.log.lastIndex && e.idleIndex == message.GetCommit()
 	case raftpb.MsgHeartbeatResp:
 		if sender.idleIndex = e.idleIndex; e.idleIndex == 0 {

@@ -19,6 +19,8 @@ const (
 	MaxProposalSize = 64 << 20
 	// maxQueuedSize bounds the proposals of one region that wait for a log position, in bytes.
 	maxQueuedSize = 64 << 20
+	// minPipelinedSize is the size in bytes of queued commands that do not wait for the previous entry.
+	minPipelinedSize = 64 << 10
 	// proposalTimeoutTicks bounds the wait for a log position, and then again the wait for the result.
 	proposalTimeoutTicks = 100
 )
@@ -126,34 +128,44 @@ func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
 	return slices.Clone(results)
 }
 
-// enqueueProposal returns the replica to schedule, or nil if it has completed the proposal.
+// enqueueProposal returns the replica to schedule, or nil.
 func (h *Host) enqueueProposal(proposal queuedProposal) *Replica {
+	var needsWorker bool
 	var err error
 	r := h.GetReplica(proposal.RegionID)
 	if len(proposal.Data) > MaxProposalSize {
 		err = fmt.Errorf("proposal of %d bytes exceeds the limit of %d", len(proposal.Data), MaxProposalSize)
 	} else if r == nil {
 		err = newNotFoundError(proposal.RegionID)
-	} else if err = r.enqueueProposal(proposal); err == nil {
+	} else if needsWorker, err = r.enqueueProposal(proposal); needsWorker {
 		return r
 	}
-	proposal.done(Result{Err: err})
+	if err != nil {
+		proposal.done(Result{Err: err})
+	}
 	return nil
 }
 
-func (r *Replica) enqueueProposal(proposal queuedProposal) error {
+// enqueueProposal needs no worker if the proposal waits for the previous entry, whose commit schedules one.
+func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.checkProposalLocked(&proposal); err != nil {
-		return err
+		return false, err
 	} else if r.proposals.queuedSize > maxQueuedSize {
-		return newUnavailableError(r.regionID, "too many proposals are waiting")
+		return false, newUnavailableError(r.regionID, "too many proposals are waiting")
 	}
 	proposal.deadline = r.host.getTick() + proposalTimeoutTicks
 	r.proposals.queued = append(r.proposals.queued, proposal)
 	r.proposals.queuedSize += len(proposal.Data)
 	r.wakeLocked()
-	return nil
+	return !r.isAccumulatingLocked(r.commitIndex), nil
+}
+
+// isAccumulatingLocked reports whether the queued proposals wait for the commit of the last entry. An
+// entry costs far more than a command in it, so a busy region has one entry in flight.
+func (r *Replica) isAccumulatingLocked(commitIndex uint64) bool {
+	return r.isLeader() && commitIndex < r.log.lastIndex && r.proposals.queuedSize < minPipelinedSize
 }
 
 // checkProposalLocked accepts proposals on a candidate too, which is about to lead or to follow.
@@ -180,6 +192,11 @@ func (r *Replica) appendProposalsLocked() {
 		return
 	}
 	now, lastIndex := r.host.getTick(), r.log.lastIndex
+	status := r.raft.BasicStatus()
+	isLeading := r.isLeader() && status.RaftState == raft.StateLeader && status.GetTerm() == r.term
+	if isLeading && r.isAccumulatingLocked(status.GetCommit()) && now <= q.queued[0].deadline {
+		return
+	}
 	var retained []queuedProposal
 	// group reuses the part of the queue that the loop has passed.
 	group, groupSize := q.queued[:0], 0
@@ -194,7 +211,7 @@ func (r *Replica) appendProposalsLocked() {
 			proposal.done(Result{Err: err})
 		} else if now > proposal.deadline {
 			proposal.done(Result{Err: newUnavailableError(r.regionID, "timed out before it could append the proposal")})
-		} else if !r.isLeader() || r.timers.isTransferring || proposal.NeedsCommitTimestamp && !r.ensureFloorLocked() {
+		} else if !isLeading || status.LeadTransferee != raft.None || proposal.NeedsCommitTimestamp && !r.ensureFloorLocked() {
 			retained = append(retained, proposal)
 		} else {
 			if proposal.admin != nil {

@@ -65,6 +65,8 @@ type Replica struct {
 	outsider *member
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
+	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
+	lastAcknowledgement logPosition
 	// truncationIndex is the index through which no member is expected to need the log.
 	truncationIndex uint64
 	// reportedSize is attributes.SizeBytes as of the last change that was reported.

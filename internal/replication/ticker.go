@@ -149,7 +149,8 @@ func (r *Replica) tick(round *tickRound) bool {
 	if len(r.proposals.queued) > 0 {
 		round.output.schedule(r)
 	}
-	if r.proposals.abandonAppended(round.now); !r.hasLiveQuorumLocked() {
+	if r.proposals.abandonAppended(round.now); !r.proposals.isEmpty() && !r.hasLiveQuorumLocked() {
+		r.proposals.rejectQueued(newNotLeaderError(r.regionID))
 		r.proposals.abandonAppended(neverTick)
 	}
 	if merge := r.state.PendingMerge; merge.GetIsAborted() || merge != nil && r.isLeader() && !r.isAdminRunning {

@@ -32,9 +32,6 @@ func (w *worker) process(r *Replica) {
 		r.mutex.Unlock()
 		return
 	}
-	// Proposals come first, while the fields that mirror Raft's state are current. They get their
-	// timestamps and their place in r.log in this one critical section, which a barrier cannot enter.
-	r.appendProposalsLocked()
 	r.finishRecoveryLocked()
 	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
 	r.pendingWriteCount -= completionCount
@@ -43,6 +40,9 @@ func (w *worker) process(r *Replica) {
 	}
 	clear(envelopes)
 	w.envelopes = envelopes
+	// Proposals get their timestamps and their place in r.log in this one critical section, which a
+	// barrier cannot enter.
+	r.appendProposalsLocked()
 
 	var committed *raftpb.Message
 	if r.raft.HasReady() {
@@ -71,7 +71,7 @@ func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
 	if !r.isLeader() {
 		r.log.evictThrough(r.appliedIndex)
 	}
-	if r.raft.HasReady() || len(r.proposals.queued) > 0 {
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
 		r.schedule()
 	}
 }
@@ -88,19 +88,21 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	var completion logCompletion
-	for _, message := range ready.Messages {
+	for i, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageApply:
 			committed = message
 		case raftpb.MsgStorageAppend:
 			for _, response := range message.Responses {
-				r.addDeferredMessage(&completion, response)
+				if !r.isRepeatedAcknowledgementLocked(response) {
+					r.addDeferredMessage(&completion, response)
+				}
 			}
 		case raftpb.MsgVote:
 			// A candidate that won before its term was durable could lead the same term again after a crash.
 			r.addDeferredMessage(&completion, r.replaceDesignatedVote(message))
 		default:
-			if e := r.newEnvelope(message); e.peer != nil {
+			if e := r.newEnvelope(message); e.peer != nil && !isSupersededAppend(message, ready.Messages[i+1:]) {
 				output.send(&e)
 			}
 		}
@@ -110,6 +112,27 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 		r.handleNewRoleLocked(ready.SoftState)
 	}
 	return committed
+}
+
+// isSupersededAppend reports whether message carries only a commit index that a later append carries too.
+func isSupersededAppend(message *raftpb.Message, later []*raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
+		return other.GetType() == raftpb.MsgApp && other.GetTo() == message.GetTo()
+	})
+}
+
+// isRepeatedAcknowledgementLocked reports whether response tells the leader nothing new. Raft answers
+// every append, and half of them carry only a commit index. If the first acknowledgement is lost, the
+// leader sends a heartbeat, which allows it to be repeated.
+func (r *Replica) isRepeatedAcknowledgementLocked(response *raftpb.Message) bool {
+	if response.GetType() != raftpb.MsgAppResp || response.GetTo() == uint64(r.replicaID) {
+		return false
+	}
+	previous := r.lastAcknowledgement
+	if r.lastAcknowledgement = (logPosition{response.GetTerm(), response.GetIndex()}); response.GetReject() {
+		r.lastAcknowledgement = logPosition{}
+	}
+	return previous == r.lastAcknowledgement && previous.index != 0
 }
 
 func (r *Replica) newEnvelope(message *raftpb.Message) envelope {
