@@ -148,7 +148,9 @@ func checkExpression(t *testing.T, r reference, e *Expr, rowTypes []types.Type, 
 	}
 }
 
-func listFunctionKeys() []string { return slices.Sorted(maps.Keys(builtins.byKey)) }
+func listFunctionKeys() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(builtins.byKey)), func(key string) bool { return key == builtins.jsonKey.key })
+}
 
 // checkFunctions calls every overload of every deterministic built-in function.
 func checkFunctions(t *testing.T, r reference) {

@@ -3,9 +3,9 @@ package expr
 import "tessel/internal/types"
 
 func (r *registry) defineConditional() {
-	r.define("nullif(anyelement, anyelement) anyelement", func(_ *Call, arguments []datum) (datum, error) {
-		if types.Compare(arguments[0], arguments[1]) == 0 {
-			return types.Null, nil
+	r.define("nullif(anyelement, anyelement) anyelement", func(call *Call, arguments []datum) (datum, error) {
+		if order, err := compareAs(call.Expr.Type, arguments[0], arguments[1]); err != nil || order == 0 {
+			return types.Null, err
 		}
 		return arguments[0], nil
 	}, acceptingNull)
@@ -18,10 +18,14 @@ func (r *registry) defineConditional() {
 
 // selectExtreme implements GREATEST and LEAST, which ignore NULLs.
 func selectExtreme(comparison Comparison) implementation {
-	return func(_ *Call, arguments []datum) (datum, error) {
+	return func(call *Call, arguments []datum) (datum, error) {
 		extreme := types.Null
 		for _, argument := range arguments {
-			if extreme.IsNull() || compareValues(comparison, argument, extreme).Bool() {
+			order, err := compareAs(call.Expr.Type, argument, extreme)
+			if err != nil {
+				return types.Null, err
+			}
+			if extreme.IsNull() || (!argument.IsNull() && comparison.Holds(order)) {
 				extreme = argument
 			}
 		}

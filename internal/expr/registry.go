@@ -11,6 +11,8 @@ import (
 type registry struct {
 	byName map[string][]*Function
 	byKey  map[string]*Function
+	// jsonKey computes the comparison key of a jsonb value.
+	jsonKey *Function
 }
 
 var builtins = newRegistry()
@@ -19,6 +21,7 @@ func newRegistry() *registry {
 	r := &registry{byName: map[string][]*Function{}, byKey: map[string]*Function{}}
 	r.defineArithmetic()
 	r.defineConditional()
+	r.defineComparisonKeys()
 	r.defineDateTime()
 	r.defineDateTimeFormatting()
 	r.defineMath()

@@ -183,7 +183,31 @@ func (r *Resolver) Call(name string, arguments ...*Expr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Expr{Kind: KindCall, Type: overload.Result, Function: functions[overload.Index], Arguments: overload.Arguments}, nil
+	call := &Expr{Kind: KindCall, Type: overload.Result, Function: functions[overload.Index], Arguments: overload.Arguments}
+	if err := checkDatumComparisons(call); err != nil {
+		return nil, err
+	}
+	return call, restorePadding(call)
+}
+
+// restorePadding pads the first argument of a call that sees the trailing spaces
+// of char(n), which datums do not store.
+func restorePadding(call *Expr) error {
+	switch call.Function.Name {
+	case "~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length":
+	default:
+		return nil
+	}
+	operand := call.Arguments[0]
+	if operand.Type.Kind != types.KindChar {
+		return nil
+	}
+	if operand.Type.MaxLength() == 0 {
+		return sqlerror.Unsupported("%s on a character value without a declared length", call.Function.Name)
+	}
+	var err error
+	call.Arguments[0], err = new(Resolver).Call("rpad", operand, NewConstant(types.NewInt(int64(operand.Type.MaxLength())), types.Int4))
+	return err
 }
 
 // Operator resolves a prefix or binary operator. A comparison becomes KindCompare.
@@ -197,7 +221,7 @@ func (r *Resolver) Operator(name string, operands ...*Expr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
-	return NewCompare(comparison, coerced[0], coerced[1]), nil
+	return NewCompare(comparison, NewComparisonKey(coerced[0]), NewComparisonKey(coerced[1])), nil
 }
 
 // selectComparisonType returns the type in which values of the given types are compared.
@@ -223,7 +247,7 @@ func selectComparisonType(operator string, inputs []types.Type) (types.Type, err
 	case common.Category() == types.CategoryString && (hasKind(types.KindText, types.KindVarchar, types.KindChar)):
 		common.Kind = types.KindText
 	}
-	return common.WithoutModifier(), nil
+	return common.WithoutModifier(), CheckComparable(common)
 }
 
 func (r *Resolver) coerceForComparison(operator string, operands []*Expr) ([]*Expr, error) {
@@ -238,6 +262,9 @@ func (r *Resolver) buildEquality(kind Kind, operands ...*Expr) (*Expr, error) {
 	coerced, err := r.coerceForComparison("=", operands)
 	if err != nil {
 		return nil, err
+	}
+	for i, operand := range coerced {
+		coerced[i] = NewComparisonKey(operand)
 	}
 	return newPredicate(kind, coerced...), nil
 }
@@ -267,6 +294,9 @@ func (r *Resolver) Quantified(operator string, isAll bool, operand, array *Expr)
 		return nil, err
 	}
 	elementType := test.Arguments[1].Type
+	if test.Arguments[1].Function == builtins.jsonKey {
+		return nil, CheckComparable(types.JSONB.Array())
+	}
 	if test.Type != types.Bool || elementType.IsArray {
 		return nil, sqlerror.New(sqlerror.WrongObjectType, "op ANY/ALL (array) requires a boolean operator on scalars")
 	}

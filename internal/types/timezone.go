@@ -3,9 +3,7 @@ package types
 import (
 	"regexp"
 	"strings"
-	"sync"
 	"time"
-	_ "time/tzdata" // Provides the IANA zones on hosts that have no zone database.
 
 	"tessel/internal/sqlerror"
 )
@@ -18,27 +16,25 @@ var abbreviationOffsets = map[string]int{
 	"MST": -420, "MDT": -360, "PST": -480, "PDT": -420, "AKST": -540, "AKDT": -480, "HST": -600,
 }
 
-var (
-	posixZonePattern = regexp.MustCompile(`^(?:[A-Za-z]{3,}|<[^>]+>)?([+-]?)(\d{1,2})(?::([0-5]\d))?(?::([0-5]\d))?$`)
-	ianaZonePattern  = regexp.MustCompile(`^[A-Za-z][\w+-]*(?:/[\w+-]+)*$`)
-	wordPattern      = regexp.MustCompile(`[a-z]+`)
-	// ianaZones memoizes the immutable zone database, which bounds its size.
-	ianaZones sync.Map
-)
+var posixZonePattern = regexp.MustCompile(`^(?:[A-Za-z]{3,}|<[^>]+>)?([+-]?)(\d{1,2})(?::([0-5]\d))?(?::([0-5]\d))?$`)
 
 // LoadTimeZone returns the zone for an IANA name, an abbreviation, or a POSIX
 // offset such as "UTC+3" or "<+05>-05", whose sign is positive west of Greenwich.
 // LoadTimeZone(zone.String()) returns an equivalent zone.
 func LoadTimeZone(name string) (*time.Location, error) {
-	if zone, ok := ianaZones.Load(name); ok {
-		return zone.(*time.Location), nil
-	}
 	upper := strings.ToUpper(name)
 	if upper == "UTC" || upper == "ETC/UTC" {
 		return time.UTC, nil
 	}
 	if minutes, ok := abbreviationOffsets[upper]; ok {
 		return time.FixedZone(upper, minutes*60), nil
+	}
+	loaders, err := getZoneLoaders()
+	if err != nil {
+		return nil, err
+	}
+	if load := loaders[upper]; load != nil {
+		return load()
 	}
 	if match := posixZonePattern.FindStringSubmatch(name); match != nil {
 		seconds := int(parseDigits(match[2])*3600 + parseDigits(match[3])*60 + parseDigits(match[4]))
@@ -47,29 +43,7 @@ func LoadTimeZone(name string) (*time.Location, error) {
 		}
 		return time.FixedZone(upper, seconds), nil
 	}
-	if ianaZonePattern.MatchString(name) && !strings.HasPrefix(upper, "LOCAL") {
-		capitalized := wordPattern.ReplaceAllStringFunc(strings.ToLower(name), func(word string) string {
-			return strings.ToUpper(word[:1]) + word[1:]
-		})
-		for _, spelling := range [...]string{name, capitalized, upper} {
-			if zone, ok := loadIANAZone(spelling); ok {
-				return zone, nil
-			}
-		}
-	}
 	return nil, sqlerror.New(sqlerror.InvalidParameterValue, "time zone %q not recognized", name)
-}
-
-func loadIANAZone(name string) (*time.Location, bool) {
-	zone, ok := ianaZones.Load(name)
-	if !ok {
-		loaded, err := time.LoadLocation(name)
-		if err != nil {
-			return nil, false
-		}
-		zone, _ = ianaZones.LoadOrStore(name, loaded)
-	}
-	return zone.(*time.Location), true
 }
 
 // GetZoneOffset returns the microseconds by which zone is ahead of UTC at a

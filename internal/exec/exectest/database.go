@@ -39,11 +39,16 @@ func NewDatabase(seed uint64) *Database {
 	return &Database{VirtualTables: map[string][][]types.Datum{}, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
-// Put inserts or replaces rows, each with one datum per column of table.
+// Put inserts or replaces rows, each with one datum per column of table. It adds
+// their index entries, and leaves those of replaced rows.
 func (d *Database) Put(table *schema.Table, rows ...[]types.Datum) {
 	codec := rowcodec.New(table)
 	for _, row := range rows {
 		d.rows.Set(string(codec.AppendKey(nil, row)), codec.AppendValue(nil, row))
+		for _, index := range codec.NewIndexCodecs() {
+			entry := index.EncodeEntry(row)
+			d.rows.Set(string(entry.Key), entry.Value)
+		}
 	}
 }
 

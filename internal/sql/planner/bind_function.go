@@ -83,6 +83,13 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 		}
 	}
 	call := must(plan.ResolveAggregate(b.resolver, name, arguments))
+	isExtreme := call.Function == plan.Min || call.Function == plan.Max
+	if isExtreme || call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
+		rejectComparisonKeys(name, call.Arguments)
+	}
+	if isExtreme && call.Type == types.Char {
+		call.Type = call.Arguments[0].Type // The length determines the padding of the result.
+	}
 	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
 	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
 	return b.addAggregate(s, call)

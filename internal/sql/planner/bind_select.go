@@ -51,7 +51,7 @@ type selection struct {
 func (s *selection) mapExpressions(rewrite logical.Rewriter) {
 	s.columns = replaceValues(s.columns, rewrite.ApplyAll(listValues(s.columns)))
 	s.distinctOn = rewrite.ApplyAll(s.distinctOn)
-	s.sortKeys = logical.Sort{Keys: s.sortKeys}.MapExpressions(rewrite).(logical.Sort).Keys
+	s.sortKeys = rewrite.ApplyToKeys(s.sortKeys)
 }
 
 // bindSelect binds a query that is not the statement itself.
@@ -195,9 +195,15 @@ func (b *binder) bindOutputReference(s *scope, outputs []namedValue, node *pg.No
 // requireComparable rejects values that cannot be sorted or grouped.
 func requireComparable(values ...*expr.Expr) {
 	for _, value := range values {
-		if value.Type.Kind == types.KindJSON {
-			fail(sqlerror.UndefinedFunction, "could not identify an equality operator for type %s", value.Type)
-		}
+		must(value, expr.CheckComparable(value.Type))
+	}
+}
+
+// rejectComparisonKeys is requireComparable for an operator that cannot use expr.NewComparisonKey.
+func rejectComparisonKeys(construct string, values []*expr.Expr) {
+	requireComparable(values...)
+	for _, value := range values {
+		rejectIf(expr.NewComparisonKey(value) != value, construct+" on type "+value.Type.String())
 	}
 }
 

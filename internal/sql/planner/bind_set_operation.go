@@ -22,10 +22,10 @@ func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relati
 	}
 	keyword := strings.TrimPrefix(statement.Op.String(), "SETOP_")
 	result := b.combineRelations(operation, keyword, b.bindSelect(outer, statement.Larg), b.bindSelect(outer, statement.Rarg))
-	if !statement.All || operation.Kind != logical.Union {
+	if operation.Kind != logical.Union {
+		rejectComparisonKeys(keyword, listValues(result.columns))
+	} else if !statement.All {
 		requireComparable(listValues(result.columns)...)
-	}
-	if !statement.All && operation.Kind == logical.Union {
 		result.node = removeDuplicates(result.node, listValues(result.columns))
 	}
 	return result

@@ -102,6 +102,9 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 	rejectIf(len(statement.SortClause) > 0 || statement.LimitCount != nil || statement.LimitOffset != nil || len(statement.LockingClause) > 0,
 		"ORDER BY, LIMIT, OFFSET or FOR UPDATE on a recursive query")
 	union := b.combineRelations(logical.SetOperation{Kind: logical.RecursiveUnion, IsAll: statement.All, WorkTable: id}, "UNION", initial, step)
+	if !statement.All {
+		rejectComparisonKeys("a recursive UNION without ALL", listValues(union.columns))
+	}
 	for i, column := range union.columns {
 		if initialType := initial.columns[i].value.Type; column.value.Type.WithoutModifier() != initialType.WithoutModifier() {
 			fail(sqlerror.DatatypeMismatch, "recursive query %q column %d has type %s in non-recursive term but type %s overall",

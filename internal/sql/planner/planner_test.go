@@ -51,6 +51,8 @@ func newTestCatalog() testCatalog {
 	c.addTable("entries", 2e7, 3, "account_id int8, created_at timestamptz, transfer_id int8, amount int8, currency text")
 	c.addTable("transfers", 1e7, 3, "merchant_id int8, created_at timestamptz, transfer_id int8, debit_account_id int8, amount int8, "+
 		"fee numeric, currency text, channel text, status text, card_country text, risk_score int2, reference text")
+	cards := c.addTable("cards", 1e6, 1, "card_id int8, account_id int8, number text, issued_at timestamptz, holder text")
+	cards.Indexes = []schema.Index{{Name: "by_account", Columns: []int{1}}, {Name: "by_number", Columns: []int{2}, IsUnique: true}, {Name: "by_time", Columns: []int{3}}}
 	counters := c.addTable("counters", 100, 1, "id int4, hits int2, total numeric, credit int8, ratio float8, serial int8")
 	counters.Checks = []schema.Check{{Name: "has_credit", Expression: "credit >= 0"}}
 	counters.Columns[1].Default = "1"

@@ -277,8 +277,13 @@ func (g *generator) generateSimpleSelect(outer []column, kinds []valueKind, dept
 	case choice < 25:
 		keys := []column{pick(g, columns...), pick(g, columns...)}[:g.random.IntN(3)]
 		names := "()"
-		if len(keys) > 0 {
-			names = fmt.Sprintf(pick(g, "%s, %s", "%s, %s", "%s, %s", "ROLLUP (%s, %s)"), keys[0].sql, keys[len(keys)-1].sql)
+		if len(keys) == 2 && g.isChosen(35) {
+			// PostgreSQL 15 takes a ROLLUP column that WHERE equates with a constant for
+			// constant, and then skips DISTINCT and ORDER BY. An expression avoids that bug.
+			keys[0].sql, keys[1].sql, depth = "coalesce("+keys[0].sql+")", "coalesce("+keys[1].sql+")", 0
+			names = fmt.Sprintf("ROLLUP (%s, %s)", keys[0].sql, keys[1].sql)
+		} else if len(keys) > 0 {
+			names = keys[0].sql + ", " + keys[len(keys)-1].sql
 		}
 		if clauses += " GROUP BY " + names; g.isChosen(30) {
 			clauses += " HAVING " + g.generateCondition(append(slices.Clone(keys), column{"count(*)", integerKind}), 0)

@@ -19,7 +19,7 @@ import (
 	"tessel/internal/types"
 )
 
-// memoryEngine runs CREATE TABLE, CREATE VIEW, INSERT and SELECT without a cluster.
+// memoryEngine runs CREATE TABLE, CREATE INDEX, CREATE VIEW, INSERT and SELECT without a cluster.
 type memoryEngine struct {
 	database  *exectest.Database
 	relations map[string]*planner.Relation
@@ -32,13 +32,17 @@ func newMemoryEngine(seed uint64) *memoryEngine {
 	return &memoryEngine{database: exectest.NewDatabase(seed), relations: map[string]*planner.Relation{}, random: rand.New(rand.NewPCG(seed, 1))}
 }
 
-// LookupRelation returns a relation with a random estimate between 1 and 10^8 rows.
+// LookupRelation returns a relation with a random estimate between 1 and 10^8 rows,
+// and a random subset of usable indexes.
 func (e *memoryEngine) LookupRelation(schemaName, name string) (*planner.Relation, error) {
 	found := e.relations[name]
 	if found == nil || (schemaName != "" && schemaName != found.Schema) {
 		return nil, nil
 	}
 	found.RowCount = math.Pow(10, 8*e.random.Float64())
+	for i := 0; found.Table != nil && i < len(found.Table.Indexes); i++ {
+		found.Table.Indexes[i].IsBuilding = e.random.IntN(2) == 0
+	}
 	return found, nil
 }
 
@@ -68,6 +72,9 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	switch node := parsed[0].Node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return r, e.createTable(node.CreateStmt)
+	case *pg.Node_IndexStmt:
+		e.createIndex(node.IndexStmt)
+		return r, nil
 	case *pg.Node_ViewStmt:
 		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname}
 		e.relations[view.Name] = view
@@ -143,4 +150,15 @@ func (e *memoryEngine) createTable(create *pg.CreateStmt) error {
 	}
 	e.relations[table.Name] = &planner.Relation{Schema: "public", Name: table.Name, Table: table}
 	return nil
+}
+
+// createIndex indexes the rows that the table will get. It ignores existing ones.
+func (e *memoryEngine) createIndex(create *pg.IndexStmt) {
+	table := e.relations[create.Relation.Relname].Table
+	index := schema.Index{ID: table.ID*100 + keys.TableID(len(table.Indexes)), Name: create.Idxname, IsUnique: create.Unique}
+	for _, element := range create.IndexParams {
+		ordinal, _ := table.FindColumn(element.GetIndexElem().Name)
+		index.Columns = append(index.Columns, ordinal)
+	}
+	table.Indexes = append(table.Indexes, index)
 }

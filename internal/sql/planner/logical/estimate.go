@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
+	"tessel/internal/schema"
 	"tessel/internal/types"
 )
 
@@ -29,6 +30,12 @@ type domain struct {
 	isUnique      bool
 }
 
+// listKeys returns the primary key and the indexes of the Scan node n.
+func (n *Node) listKeys() []schema.Index {
+	table := n.Operator.(Scan).Table
+	return append([]schema.Index{{Columns: table.PrimaryKey, IsUnique: true}}, table.Indexes...)
+}
+
 func (n *Node) estimateDomain(e *expr.Expr) domain {
 	if e.Kind == expr.KindColumn {
 		if aggregate, isAggregate := n.Operator.(Aggregate); isAggregate && len(aggregate.GroupBy) == 1 && aggregate.GroupBy[0].Index == e.Index {
@@ -42,12 +49,14 @@ func (n *Node) estimateDomain(e *expr.Expr) domain {
 	}
 	isIdentifier := e.Type == types.Int8 || e.Type == types.UUID
 	if _, isScan := n.Operator.(Scan); isScan {
-		key := n.ListKeyColumns()
-		isKeyPrefix := len(key) > 0 && key[0].Equal(e)
-		if isKeyPrefix && len(key) == 1 {
-			return domain{n.RowCount, true}
+		for _, key := range n.listKeys() {
+			if len(key.Columns) > 0 && n.Defined[key.Columns[0]].Equal(e) && e.Type != types.Bool {
+				if key.IsUnique && len(key.Columns) == 1 {
+					return domain{n.RowCount, true}
+				}
+				isIdentifier = true
+			}
 		}
-		isIdentifier = isIdentifier || isKeyPrefix
 	}
 	if isIdentifier {
 		return domain{distinctCount: math.Pow(n.RowCount, identifierExponent)}
@@ -141,20 +150,30 @@ func estimateJoin(join Join, left, right *Node) float64 {
 	}
 }
 
+// estimateKeySelectivity returns the fraction of the rows of the Scan node n that
+// is in the ranges of key that conditions select.
+func (n *Node) estimateKeySelectivity(key schema.Index, conditions []*expr.Expr) float64 {
+	selectivity := 1.0
+	for _, ordinal := range key.Columns {
+		constraint, index := FindConstraint(conditions, n.Defined[ordinal], n.Outputs, func(c Constraint) bool { return c.Comparison != expr.NotEqual })
+		if index >= 0 {
+			selectivity *= n.estimateSelectivity(conditions[index])
+		}
+		if constraint.Comparison != expr.Equal {
+			break
+		}
+	}
+	return selectivity
+}
+
 // EstimateReadCount estimates the stored rows that one evaluation of n reads.
 func (n *Node) EstimateReadCount() float64 {
 	if scan, conditions := n.SplitScan(); scan != nil {
-		readCount := scan.RowCount
-		for _, column := range scan.ListKeyColumns() {
-			constraint, index := FindConstraint(conditions, column, scan.Outputs, func(c Constraint) bool { return c.Comparison != expr.NotEqual })
-			if index >= 0 {
-				readCount *= scan.estimateSelectivity(conditions[index])
-			}
-			if constraint.Comparison != expr.Equal {
-				break
-			}
+		selectivity := 1.0
+		for _, key := range scan.listKeys() {
+			selectivity = min(selectivity, scan.estimateKeySelectivity(key, conditions))
 		}
-		return readCount
+		return scan.RowCount * selectivity
 	}
 	total := 0.0
 	for _, input := range n.Inputs {

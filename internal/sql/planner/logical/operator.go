@@ -30,7 +30,8 @@ func (r Rewriter) ApplyAll(expressions []*expr.Expr) []*expr.Expr {
 	return mapEach(expressions, r.Apply)
 }
 
-func (r Rewriter) applyToKeys(keys []plan.SortKey) []plan.SortKey {
+// ApplyToKeys rewrites the expression of each of keys.
+func (r Rewriter) ApplyToKeys(keys []plan.SortKey) []plan.SortKey {
 	return mapEach(keys, func(key plan.SortKey) plan.SortKey {
 		key.Expr = r(key.Expr)
 		return key
@@ -38,7 +39,7 @@ func (r Rewriter) applyToKeys(keys []plan.SortKey) []plan.SortKey {
 }
 
 func (r Rewriter) applyToCall(call plan.AggregateCall) plan.AggregateCall {
-	call.Arguments, call.Filter, call.OrderBy = r.ApplyAll(call.Arguments), r.Apply(call.Filter), r.applyToKeys(call.OrderBy)
+	call.Arguments, call.Filter, call.OrderBy = r.ApplyAll(call.Arguments), r.Apply(call.Filter), r.ApplyToKeys(call.OrderBy)
 	return call
 }
 
@@ -155,7 +156,7 @@ func (o Aggregate) MapExpressions(r Rewriter) Operator {
 
 // MapExpressions implements Operator.
 func (o Window) MapExpressions(r Rewriter) Operator {
-	return Window{r.ApplyAll(o.PartitionBy), r.applyToKeys(o.OrderBy), mapEach(o.Calls, func(call plan.WindowCall) plan.WindowCall {
+	return Window{r.ApplyAll(o.PartitionBy), r.ApplyToKeys(o.OrderBy), mapEach(o.Calls, func(call plan.WindowCall) plan.WindowCall {
 		call.AggregateCall = r.applyToCall(call.AggregateCall)
 		call.Frame.Start.Offset, call.Frame.End.Offset = r.Apply(call.Frame.Start.Offset), r.Apply(call.Frame.End.Offset)
 		return call
@@ -166,7 +167,7 @@ func (o Window) MapExpressions(r Rewriter) Operator {
 func (o Distinct) MapExpressions(r Rewriter) Operator { return Distinct{r.ApplyAll(o.Keys)} }
 
 // MapExpressions implements Operator.
-func (o Sort) MapExpressions(r Rewriter) Operator { return Sort{r.applyToKeys(o.Keys)} }
+func (o Sort) MapExpressions(r Rewriter) Operator { return Sort{r.ApplyToKeys(o.Keys)} }
 
 // MapExpressions implements Operator.
 func (o Limit) MapExpressions(r Rewriter) Operator {

@@ -24,11 +24,14 @@ type request struct {
 	columns logical.ColumnSet
 	// order is an order of columns that the parent can use, if it is free.
 	order []plan.SortKey
+	// limit is nil, or a partial limit on the rows that the parent uses if they have order.
+	limit *plan.Limit
 }
 
 // withColumns returns r extended by columns.
 func (r request) withColumns(columns logical.ColumnSet) request {
-	return request{r.columns.Union(columns), r.order}
+	r.columns = r.columns.Union(columns)
+	return r
 }
 
 // stream is a lowered node.
@@ -49,6 +52,14 @@ func (s stream) gather(needed logical.ColumnSet) stream {
 		s.node, s.isFragment = plan.NewGather(s.node), false
 	}
 	return s
+}
+
+// gatherFor is gather for the columns of r. It also applies the limit of r if it can.
+func (s stream) gatherFor(r request) stream {
+	if s.isOrdered && r.limit != nil {
+		return s.limit(*r.limit, r.columns)
+	}
+	return s.gather(r.columns)
 }
 
 // prune drops the columns that are not in needed.
@@ -147,12 +158,29 @@ func (l *lowering) lowerColumns(node *logical.Node, values []*expr.Expr) *plan.N
 }
 
 func (l *lowering) lower(node *logical.Node, r request) stream {
-	if slices.ContainsFunc(r.order, func(key plan.SortKey) bool { return !node.Outputs.Contains(key.Expr.Index) }) {
+	if slices.ContainsFunc(r.order, func(key plan.SortKey) bool {
+		return key.Expr.Kind != expr.KindColumn || !node.Outputs.Contains(key.Expr.Index)
+	}) {
 		r.order = nil
+	}
+	if scan, _ := node.SplitScan(); scan == nil && !keepsEveryRow(node.Operator) {
+		r.limit = nil
 	}
 	result := l.lowerOperator(node, r)
 	result.isOrdered = len(r.order) > 0 && (result.isOrdered || node.HasAtMostOneRow)
 	return result
+}
+
+// keepsEveryRow reports whether operator returns at least one row for each row of its first input.
+func keepsEveryRow(operator logical.Operator) bool {
+	switch operator := operator.(type) {
+	case logical.Project:
+		return true
+	case logical.Join:
+		return operator.Kind == plan.LeftJoin || operator.Kind == plan.SingleJoin || operator.Kind == plan.MarkJoin
+	default:
+		return false
+	}
 }
 
 func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
@@ -245,7 +273,7 @@ func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregat
 		return l.lower(logical.NewSingleRow(), request{})
 	}
 	node = logical.New(aggregate, defined, node.Inputs[0])
-	input := l.lower(node.Inputs[0], request{node.Used, findExtremeOrder(aggregate)})
+	input := l.lower(node.Inputs[0], request{columns: node.Used, order: findExtremeOrder(aggregate)})
 	if input.isOrdered && input.isFragment {
 		input = input.limit(plan.Limit{Count: newBigint(1)}, node.Used)
 	}
@@ -283,7 +311,11 @@ func (l *lowering) lowerWindow(node *logical.Node, window logical.Window, r requ
 // lowerSort lowers a Sort node, and then applies limit unless that is nil.
 func (l *lowering) lowerSort(node *logical.Node, limit *plan.Limit, r request) stream {
 	sort, needed := node.Operator.(logical.Sort), r.columns.Union(node.Used)
-	result := l.lower(node.Inputs[0], request{needed, sort.Keys})
+	inputRequest := request{columns: needed, order: sort.Keys}
+	if limit != nil && limit.Count != nil {
+		inputRequest.limit = &plan.Limit{Count: limit.Count, Offset: limit.Offset, IsPartial: true}
+	}
+	result := l.lower(node.Inputs[0], inputRequest)
 	switch {
 	case result.isOrdered && limit != nil:
 		result = result.limit(*limit, r.columns)

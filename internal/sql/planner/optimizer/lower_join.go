@@ -34,11 +34,23 @@ type lookup struct {
 	// leftKeys and rightKeys are the join keys, the first keyCount of which are the prefix.
 	leftKeys, rightKeys []*expr.Expr
 	keyCount            int
+	// rows is set if scan is an index that lacks needed columns. It is the Scan node
+	// of the table, whose rows must also satisfy rowConditions.
+	rows          *logical.Node
+	rowConditions []*expr.Expr
 }
 
 // planLookup returns the lookup of right for the rows of left, or nil if there is
 // none or scanning right is cheaper.
 func planLookup(kind plan.JoinKind, left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup {
+	if result := matchLookup(right, leftKeys, rightKeys); result != nil && result.isCheaperThanScan(kind, left, right) {
+		return result
+	}
+	return nil
+}
+
+// matchLookup returns the lookup of right by the longest key prefix that the join keys and constants supply, or nil.
+func matchLookup(right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup {
 	scan, filter := right.SplitScan()
 	if scan == nil || !expr.NewAnd(filter...).IsSerializable() {
 		return nil
@@ -61,9 +73,6 @@ func planLookup(kind plan.JoinKind, left, right *logical.Node, leftKeys, rightKe
 		return nil
 	}
 	result.keyCount = len(result.leftKeys)
-	if !result.isCheaperThanScan(kind, left, right) {
-		return nil
-	}
 	result.leftKeys, result.rightKeys = append(result.leftKeys, leftKeys...), append(result.rightKeys, rightKeys...)
 	return result
 }
@@ -80,7 +89,11 @@ func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node
 	if kind != plan.InnerJoin || left.RowCount > maxBroadcastRowCount || left.RowCount*minBroadcastRatio > right.RowCount {
 		scanCost += right.RowCount * transferCost
 	}
-	return left.RowCount*lookupCost+matchCount*transferCost <= scanCost
+	keyCount := left.RowCount
+	if k.rows != nil {
+		keyCount += matchCount
+	}
+	return keyCount*lookupCost+matchCount*transferCost <= scanCost
 }
 
 // joinInputs holds the inputs of a join, and the join with logical expressions.
@@ -95,11 +108,15 @@ func (j *joinInputs) swap() {
 	j.left, j.right, j.join.LeftKeys, j.join.RightKeys = j.right, j.left, j.join.RightKeys, j.join.LeftKeys
 }
 
-func (j *joinInputs) planLookup() *lookup {
+// chooseLookup returns the lookup of the right input of j by primary key or else by index, or nil.
+func (l *lowering) chooseLookup(j joinInputs, needed logical.ColumnSet) *lookup {
 	if !j.join.Kind.CanBroadcast() || j.join.IsNullAware {
 		return nil
 	}
-	return planLookup(j.join.Kind, j.left, j.right, j.join.LeftKeys, j.join.RightKeys)
+	if result := planLookup(j.join.Kind, j.left, j.right, j.join.LeftKeys, j.join.RightKeys); result != nil {
+		return result
+	}
+	return l.planIndexLookup(j, needed)
 }
 
 // splitJoin separates the keys of a join from its other conditions.
@@ -150,11 +167,11 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 		if j.left.RowCount > j.right.RowCount {
 			j.swap()
 		}
-		if j.planLookup() == nil {
+		if l.chooseLookup(j, r.columns) == nil {
 			j.swap()
 		}
 	}
-	if lookup := j.planLookup(); lookup != nil {
+	if lookup := l.chooseLookup(j, r.columns); lookup != nil {
 		return l.lowerLookupJoin(j, lookup, r)
 	}
 
@@ -170,7 +187,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	isBroadcast := j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		j.right.RowCount <= maxBroadcastRowCount && j.right.RowCount*minBroadcastRatio <= j.left.RowCount
 	if !isBroadcast {
-		left = left.gather(r.columns)
+		left = left.gatherFor(r)
 	}
 	join, layout := l.compileJoin(j, left, right)
 	left.node, left.layout = plan.NewJoin(left.node, right.node, join), layout
@@ -186,19 +203,25 @@ func hasOrder(node *logical.Node) bool {
 
 func (l *lowering) lowerLookupJoin(j joinInputs, lookup *lookup, r request) stream {
 	j.join.LeftKeys, j.join.RightKeys = lookup.leftKeys, lookup.rightKeys
-	left := l.lower(j.left, r).gather(r.columns)
+	left := l.lower(j.left, r).gatherFor(r)
 	needed := r.columns.Union(logical.CollectColumns(lookup.rightKeys...))
+	if lookup.rows != nil {
+		needed = needed.Union(logical.CollectColumns(lookup.rows.ListKeyColumns()...))
+	}
 	scan, scanLayout := l.newScan(lookup.scan, lookup.filter, needed)
 	right := newScanStream(scan, scanLayout, lookup.keyCount == len(scan.Table.PrimaryKey)).gather(needed)
 	join, layout := l.compileJoin(j, left, right)
 	left.node, left.layout = plan.NewLookupJoin(left.node, right.node, join, lookup.keyCount), layout
+	if lookup.rows != nil {
+		return l.fetchRows(left, lookup.rows, join.Kind, lookup.rowConditions, r.columns)
+	}
 	return left
 }
 
 // lowerApply runs the right input once per left row, with its outer columns as parameters.
 func (l *lowering) lowerApply(j joinInputs, r request) stream {
 	r = r.withColumns(j.right.Outer)
-	left := l.lower(j.left, r).gather(r.columns)
+	left := l.lower(j.left, r).gatherFor(r)
 	if !j.join.Kind.HasRightColumns() && j.join.Condition == nil && j.join.MarkCondition == nil {
 		j.right = limitToOneRow(j.right)
 	}

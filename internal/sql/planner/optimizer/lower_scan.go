@@ -10,7 +10,7 @@ import (
 
 // lowerScan reads the rows of a Scan node that satisfy conditions.
 func (l *lowering) lowerScan(node *logical.Node, conditions []*expr.Expr, r request) stream {
-	if index := l.chooseIndex(node, conditions, r.columns); index != nil {
+	if index := l.chooseIndex(node, conditions, r); index != nil {
 		return l.lowerIndexScan(node, index, r)
 	}
 	ranges, filter := deriveKeyRanges(node, conditions)

@@ -2,7 +2,7 @@
 //
 // It makes a fixed sequence of passes, each of which preserves the result:
 //
-//  1. simplify folds constants and flattens unions.
+//  1. addComparisonKeys prepares jsonb for sorting, and simplify folds constants and flattens unions.
 //  2. pushFilters moves each condition as close to the scans as possible, copies
 //     constraints across join equalities, and turns outer joins into inner joins.
 //  3. decorrelate turns correlated subqueries into plain joins where that is possible
@@ -27,7 +27,7 @@ func Optimize(query logical.Query) *plan.Node {
 	for _, initPlan := range query.InitPlans {
 		l.addParameter(initPlan.Column.Index)
 	}
-	root := rewrite(query.Columns, query.Root)
+	root := l.rewrite(query.Root)
 	result, used := l.lowerColumns(root, query.Outputs), root.Outer
 	for _, initPlan := range slices.Backward(query.InitPlans) {
 		if !used.Contains(initPlan.Column.Index) {
@@ -37,17 +37,17 @@ func Optimize(query logical.Query) *plan.Node {
 		if initPlan.Kind == plan.InitPlanExists {
 			subquery = limitToOneRow(subquery)
 		}
-		subquery = rewrite(query.Columns, subquery)
+		subquery = l.rewrite(subquery)
 		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
 		used = used.Union(subquery.Outer)
 	}
 	return result
 }
 
-func rewrite(columns *logical.ColumnAllocator, node *logical.Node) *logical.Node {
-	node = pushFilters(simplify(node), nil)
-	if decorrelated := (decorrelator{columns}).decorrelate(node); decorrelated != node {
+func (l *lowering) rewrite(node *logical.Node) *logical.Node {
+	node = pushFilters(simplify(addComparisonKeys(l.columns, node)), nil)
+	if decorrelated := (decorrelator{l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}
-	return reorderJoins(node)
+	return l.reorderJoins(node)
 }

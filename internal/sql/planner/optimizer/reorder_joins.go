@@ -13,9 +13,12 @@ const maxReorderedCount = 16
 
 // reorderJoins orders each tree of inner joins. It repeatedly joins the two
 // relations with the smallest estimated result, and uses cross joins last.
-func reorderJoins(node *logical.Node) *logical.Node {
+func (l *lowering) reorderJoins(node *logical.Node) *logical.Node {
 	var graph joinGraph
 	graph.add(node, maxReorderedCount)
+	for i, relation := range graph.relations {
+		graph.relations[i] = l.deduplicateSemiJoin(relation.MapInputs(l.reorderJoins))
+	}
 	for len(graph.relations) > 1 {
 		graph.joinBestPair()
 	}
@@ -32,7 +35,7 @@ type joinGraph struct {
 func (g *joinGraph) add(node *logical.Node, capacity int) {
 	join, isJoin := node.Operator.(logical.Join)
 	if !isJoin || join.Kind != plan.InnerJoin || node.IsCorrelatedJoin() || join.Condition.IsVolatile() || capacity < 2 {
-		g.relations = append(g.relations, deduplicateSemiJoin(node.MapInputs(reorderJoins)))
+		g.relations = append(g.relations, node)
 		return
 	}
 	countBefore := len(g.relations)
@@ -68,7 +71,7 @@ func (g *joinGraph) joinBestPair() {
 // deduplicateSemiJoin groups the right input of a semi, anti or mark join by the
 // columns that the join compares, so that the stores remove duplicates. A semi join
 // then equals an inner join, which can look its left rows up by key.
-func deduplicateSemiJoin(node *logical.Node) *logical.Node {
+func (l *lowering) deduplicateSemiJoin(node *logical.Node) *logical.Node {
 	join, isJoin := node.Operator.(logical.Join)
 	if !isJoin || join.Kind.HasRightColumns() || node.IsCorrelatedJoin() {
 		return node
@@ -78,15 +81,19 @@ func deduplicateSemiJoin(node *logical.Node) *logical.Node {
 	leftKeys, rightKeys, remaining := logical.SplitEqualities(conditions, left.Outputs, right.Outputs)
 	isComputed := func(key *expr.Expr) bool { return key.Kind != expr.KindColumn }
 	if len(rightKeys) == 0 || len(remaining) > 0 || slices.ContainsFunc(rightKeys, isComputed) ||
-		(join.Test == nil && planLookup(join.Kind, left, right, leftKeys, rightKeys) != nil) {
+		(join.Test == nil && l.canLookUp(join.Kind, left, right, leftKeys, rightKeys)) {
 		return node
 	}
 	grouped := logical.New(logical.Aggregate{GroupBy: rightKeys}, nil, right)
-	if join.Kind == plan.SemiJoin && planLookup(plan.InnerJoin, grouped, left, rightKeys, leftKeys) != nil {
+	if join.Kind == plan.SemiJoin && l.canLookUp(plan.InnerJoin, grouped, left, rightKeys, leftKeys) {
 		return logical.NewJoin(plan.InnerJoin, grouped, left, join.Condition)
 	}
 	if grouped.RowCount < right.RowCount {
 		return node.WithInputs(left, grouped)
 	}
 	return node
+}
+
+func (l *lowering) canLookUp(kind plan.JoinKind, left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) bool {
+	return l.chooseLookup(joinInputs{left: left, right: right, join: plan.Join{Kind: kind, LeftKeys: leftKeys, RightKeys: rightKeys}}, nil) != nil
 }

@@ -55,22 +55,43 @@ func scoreKeyRanges(scan *logical.Node, conditions []*expr.Expr, uniqueLength in
 	return slices.Min(scores)
 }
 
-// chooseIndex returns the index that narrows the Scan node more than its primary key does, or nil.
-func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, needed logical.ColumnSet) (best *indexScan) {
-	table := node.Operator.(logical.Scan).Table
-	if len(table.Indexes) == 0 {
+// listIndexScans returns a way to read the Scan node through each of its complete indexes.
+func (l *lowering) listIndexScans(node *logical.Node, conditions []*expr.Expr, needed logical.ColumnSet) (scans []*indexScan) {
+	indexes := node.Operator.(logical.Scan).Table.Indexes
+	for i := range indexes {
+		if !indexes[i].IsBuilding {
+			scans = append(scans, l.newIndexScan(node, &indexes[i], conditions, needed))
+		}
+	}
+	return scans
+}
+
+// chooseIndex returns the index that narrows the Scan node more than its primary
+// key does, or that alone has the order of a top-N query. Otherwise it returns nil.
+func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, r request) (best *indexScan) {
+	candidates := l.listIndexScans(node, conditions, r.columns)
+	if len(candidates) == 0 {
 		return nil
 	}
-	bestScore := scoreKeyRanges(node, conditions, len(table.PrimaryKey))
-	for i := range table.Indexes {
-		if table.Indexes[i].IsBuilding {
-			continue
-		}
-		if candidate := l.newIndexScan(node, &table.Indexes[i], conditions, needed); candidate.score > bestScore {
-			best, bestScore = candidate, candidate.score
+	bestScore := scoreKeyRanges(node, conditions, len(node.ListKeyColumns()))
+	isOrdered, _ := matchKeyOrder(node, conditions, r.order)
+	for _, candidate := range candidates {
+		hasOrder, _ := matchKeyOrder(candidate.entries, candidate.entryConditions, getIndexOrder(node, r.order))
+		stopsEarly := hasOrder && r.limit != nil && len(candidate.rowConditions) == 0
+		if candidate.score > bestScore || (candidate.score == bestScore && stopsEarly && !isOrdered) {
+			best, bestScore, isOrdered = candidate, candidate.score, hasOrder
 		}
 	}
 	return best
+}
+
+// getIndexOrder returns order, or nil if it puts the NULLs of a column of the Scan
+// node elsewhere than an index does, in which NULL is the last key.
+func getIndexOrder(node *logical.Node, order []plan.SortKey) []plan.SortKey {
+	if slices.ContainsFunc(order, func(key plan.SortKey) bool { return key.NullsFirst != key.IsDescending && !node.IsNeverNull(key.Expr) }) {
+		return nil
+	}
+	return order
 }
 
 func (l *lowering) newIndexScan(node *logical.Node, index *schema.Index, conditions []*expr.Expr, needed logical.ColumnSet) *indexScan {
@@ -103,21 +124,53 @@ func (l *lowering) newIndexScan(node *logical.Node, index *schema.Index, conditi
 
 // lowerIndexScan reads the entries of scan, and then their rows in the Scan node unless the entries suffice.
 func (l *lowering) lowerIndexScan(node *logical.Node, scan *indexScan, r request) stream {
-	// NULL is the last key of an index.
-	if slices.ContainsFunc(r.order, func(key plan.SortKey) bool { return key.NullsFirst != key.IsDescending }) {
-		r.order = nil
-	}
+	r.order = getIndexOrder(node, r.order)
 	if scan.isCovering {
 		return l.lowerScan(scan.entries, scan.entryConditions, r)
 	}
+	entryRequest := request{columns: logical.CollectColumns(node.ListKeyColumns()...), order: r.order}
+	if len(scan.rowConditions) == 0 {
+		entryRequest.limit = r.limit
+	}
+	entries := l.lowerScan(scan.entries, scan.entryConditions, entryRequest).gatherFor(entryRequest)
+	return l.fetchRows(entries, node, plan.InnerJoin, scan.rowConditions, r.columns)
+}
+
+// fetchRows joins entries, which has the primary key of the Scan node, with the
+// needed columns of the rows that satisfy conditions.
+func (l *lowering) fetchRows(entries stream, node *logical.Node, kind plan.JoinKind, conditions []*expr.Expr, needed logical.ColumnSet) stream {
 	keyColumns := node.ListKeyColumns()
-	keySet := logical.CollectColumns(keyColumns...)
-	result := l.lowerScan(scan.entries, scan.entryConditions, request{keySet, r.order}).gather(keySet)
-	needed := r.withColumns(keySet).withColumns(logical.CollectColumns(scan.rowConditions...)).columns
-	rowScan, layout := l.newScan(node, nil, needed)
+	rowScan, rowLayout := l.newScan(node, nil, needed.Union(logical.CollectColumns(slices.Concat(keyColumns, conditions)...)))
 	join, layout := l.compileJoin(joinInputs{join: plan.Join{
-		Kind: plan.InnerJoin, LeftKeys: keyColumns, RightKeys: keyColumns, Condition: expr.NewAnd(scan.rowConditions...),
-	}}, result, stream{layout: layout})
-	result.node, result.layout = plan.NewLookupJoin(result.node, plan.NewGet(rowScan), join, len(keyColumns)), layout
-	return result
+		Kind: kind, LeftKeys: keyColumns, RightKeys: keyColumns, Condition: expr.NewAnd(conditions...),
+	}}, entries, stream{layout: rowLayout})
+	entries.node, entries.layout = plan.NewLookupJoin(entries.node, plan.NewGet(rowScan), join, len(keyColumns)), layout
+	return entries
+}
+
+// planIndexLookup returns a lookup of the right input of j through one of its indexes, or nil.
+func (l *lowering) planIndexLookup(j joinInputs, needed logical.ColumnSet) *lookup {
+	node, conditions := j.right.SplitScan()
+	if node == nil {
+		return nil
+	}
+	for _, index := range l.listIndexScans(node, conditions, needed) {
+		// Matches are decided on the entries. Only an inner join can reject one afterwards.
+		rowColumns := node.Outputs.Subtract(index.entries.Outputs)
+		if rowColumns.Intersects(logical.CollectColumns(append([]*expr.Expr{j.join.Condition, j.join.MarkCondition}, j.join.RightKeys...)...)) ||
+			(len(index.rowConditions) > 0 && j.join.Kind != plan.InnerJoin) {
+			continue
+		}
+		result := matchLookup(logical.NewFilter(index.entries, index.entryConditions...), j.join.LeftKeys, j.join.RightKeys)
+		if result == nil {
+			continue
+		}
+		if !index.isCovering && j.join.Kind.HasRightColumns() {
+			result.rows, result.rowConditions = node, index.rowConditions
+		}
+		if result.isCheaperThanScan(j.join.Kind, j.left, j.right) {
+			return result
+		}
+	}
+	return nil
 }

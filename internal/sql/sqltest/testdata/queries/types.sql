@@ -1,0 +1,30 @@
+-- Types whose stored form differs from the value that comparisons see.
+SELECT id FROM documents ORDER BY body, id;
+SELECT id FROM documents ORDER BY body DESC, id LIMIT 4;
+SELECT x.id, y.id, x.body < y.body, x.body IS DISTINCT FROM y.body FROM documents x, documents y;
+SELECT x.id, y.id FROM documents x JOIN documents y USING (body);
+SELECT id, body > '9', body IN ('1', '[2.0]'), nullif(body, '1.00'), body IN (SELECT body FROM documents WHERE id = 17) FROM documents;
+SELECT jsonb_typeof(body), min(id), count(*) FROM documents GROUP BY body HAVING body <> '10';
+SELECT count(*) FROM documents GROUP BY ROLLUP (body, code);
+SELECT count(DISTINCT body), array_agg(id ORDER BY body, id) FROM documents;
+SELECT count(*) FROM (SELECT DISTINCT body, body FROM documents UNION SELECT '9.0', '9') x;
+SELECT DISTINCT ON (body) id FROM documents ORDER BY body, id DESC;
+SELECT id, rank() OVER (ORDER BY body), count(*) OVER (PARTITION BY body) FROM documents;
+SELECT id, (SELECT count(*) FROM documents y WHERE y.body = x.body) FROM documents x;
+-- unsupported
+SELECT body FROM documents EXCEPT SELECT '1';
+SELECT greatest(body, '9.5'), least(body, '[]') FROM documents;
+-- unsupported
+SELECT array_position(ARRAY[body], '1') FROM documents;
+-- unsupported
+SELECT body = ANY (ARRAY[body]) FROM documents;
+-- unsupported
+SELECT ARRAY[body] FROM documents ORDER BY 1;
+-- unsupported
+SELECT array_agg(DISTINCT body) FROM documents;
+SELECT code, code LIKE 'a', code LIKE 'a___', code NOT ILIKE '% ', code ~ 'a$', code SIMILAR TO 'a *', code LIKE ANY (ARRAY['a', 'ab %']),
+       octet_length(code), length(code), code || '|', concat(code, '|'), code = 'a', code::text LIKE 'a' FROM documents;
+SELECT min(code), max(code) FROM documents;
+-- unsupported
+SELECT coalesce(code, 'x') LIKE 'x' FROM documents;
+SELECT ts AT TIME ZONE 'america/port-au-prince', ts AT TIME ZONE 'EST5EDT', ts AT TIME ZONE 'Etc/GMT+5', ts AT TIME ZONE 'UTC+3' FROM a;
