@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
@@ -30,7 +31,7 @@ const (
 	zoneCount       = 3
 )
 
-// startSimulatedStores returns stores that send heartbeats and follow the directory, and serve nothing.
+// startSimulatedStores returns stores that send heartbeats and follow the directory, and have no garbage.
 func startSimulatedStores(b *testing.B, cluster *testcluster.Cluster, count int) []placement.StoreInfo {
 	var addresses []string
 	for _, name := range cluster.ListNames("meta") {
@@ -44,6 +45,12 @@ func startSimulatedStores(b *testing.B, cluster *testcluster.Cluster, count int)
 		meta := metaclient.New(client, addresses)
 		b.Cleanup(client.Close)
 		b.Cleanup(meta.Close)
+		listener, err := cluster.Network.Host(host).Listen(host + ":1")
+		require.NoError(b, err)
+		server := transport.NewServer(slog.New(slog.DiscardHandler))
+		server.Serve(listener)
+		b.Cleanup(server.Close)
+		protocol.StoreCollectGarbage.Handle(server, collectNothing)
 		node := &protocol.Node{Name: host, Address: host + ":1", Zone: fmt.Sprint(i % zoneCount)}
 		member, err := membership.Open(node, nil, meta, slog.New(slog.DiscardHandler))
 		require.NoError(b, err)
@@ -114,7 +121,9 @@ func measureHeap() float64 {
 func BenchmarkSimulatedFleet(b *testing.B) {
 	for _, storeCount := range []int{30, 450, 3000} {
 		b.Run(fmt.Sprint(storeCount), func(b *testing.B) {
-			cluster := testcluster.StartMetaGroup(b, testcluster.Options{StoreCount: storeCount, Retention: 24 * time.Hour})
+			// The default, crashable file system copies a whole file at each sync.
+			disks := map[string]vfs.FS{"meta-1": vfs.NewMem(), "meta-2": vfs.NewMem(), "meta-3": vfs.NewMem()}
+			cluster := testcluster.StartMetaGroup(b, testcluster.Options{StoreCount: storeCount, WrapFS: func(name string, _ vfs.FS) vfs.FS { return disks[name] }})
 			regions := planRegions(startSimulatedStores(b, cluster, storeCount))
 			report := func(regions ...*protocol.RegionStatus) {
 				_, err := metaclient.Call(b.Context(), cluster.Meta, protocol.ReportRegions, &protocol.ReportRegionsRequest{Regions: regions})
@@ -156,6 +165,11 @@ func BenchmarkSimulatedFleet(b *testing.B) {
 				require.NoError(b, err)
 			})
 			b.ReportMetric(seconds, "s/failover")
+			time.Sleep(duration)
+			status, err := cluster.Meta.GetClusterStatus(b.Context())
+			require.NoError(b, err)
+			isLive := func(listed *protocol.NodeStatus) bool { return listed.Node.IsLive || listed.Node.Name == leader }
+			b.ReportMetric(float64(len(slices.DeleteFunc(status.Nodes, isLive))), "false-suspicions")
 			cluster.Stop(leader)
 			cluster.Network.Heal()
 			seconds, _ = measure(b, func() {

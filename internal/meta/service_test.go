@@ -180,12 +180,14 @@ func TestH17HorizonWaitsForWholeKeySpace(t *testing.T) {
 	})
 }
 
+func collectNothing(context.Context, *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
+	return &protocol.CollectGarbageResponse{}, nil
+}
+
 func TestH18HoldKeepsSafePointBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := startMockStore(t)
-		protocol.StoreCollectGarbage.Handle(store.server, func(context.Context, *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
-			return &protocol.CollectGarbageResponse{}, nil
-		})
+		protocol.StoreCollectGarbage.Handle(store.server, collectNothing)
 		timestamp := getTimestamp(t, store.meta)
 		for range 3 {
 			hold, err := store.meta.HoldSafePoint(timestamp)

@@ -3,9 +3,15 @@ package metaclient
 import (
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
+
+// watchPausePerStore spaces the calls of WatchNodes. Every node watches, so without it a burst of
+// changes costs meta the square of the cluster's size, delays heartbeats and causes more changes.
+const watchPausePerStore = 200 * time.Microsecond
 
 type directory struct {
 	// stores is replaced on each change, so that look-ups take no lock.
@@ -40,5 +46,6 @@ func (c *Client) watchNodes() {
 		}
 		c.directory.stores.Store(&stores)
 		version = response.Version
+		timeutil.Sleep(c.ctx, time.Duration(len(stores))*watchPausePerStore)
 	}
 }
