@@ -52,7 +52,7 @@ func (r *partialResults) readPending(next sink) error {
 
 func (r *partialResults) partitionPending() error {
 	writer := r.partitions.newWriter(r.node.Types)
-	err := r.readPending(func(batch *vector.Batch) error { return writer.addByKey(batch, r.node.Aggregate.PartitionKeyCount) })
+	err := r.readPending(func(batch *vector.Batch) error { return writer.addPartialResults(batch, r.node.Aggregate) })
 	return getFirstError(err, writer.close())
 }
 

@@ -114,7 +114,7 @@ func (a *partialAggregator) emitPartitioned(batch *vector.Batch) error {
 	if a.writer == nil {
 		a.writer = newPartitionWriter(definition.ListTypes(), a.output.addChunks)
 	}
-	return a.writer.addByKey(batch, definition.PartitionKeyCount)
+	return a.writer.addPartialResults(batch, definition)
 }
 
 func (a *partialAggregator) finish() (err error) {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tessel/internal/exec/keytable"
+	"tessel/internal/plan"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -13,6 +14,8 @@ const (
 	// PartitionCount is the number of hash partitions of a large aggregate.
 	PartitionCount    = 1 << partitionBitCount
 	partitionBitCount = 8
+	// keyBlockBitCount is the number of low bits of an integer key that do not affect its partition.
+	keyBlockBitCount = 8
 	// maxBufferedRowCount and maxBufferedSize bound the rows that a writer sorts by
 	// partition at once. They keep the buffer in the cache and the chunks long.
 	maxBufferedRowCount = 1 << 15
@@ -36,6 +39,7 @@ type partitionBuffers struct {
 	partitions []uint8
 
 	gathered   vector.Batch
+	keyBlocks  vector.Vector
 	hashes     []uint64
 	sortedRows []uint32
 	encoded    []byte
@@ -51,10 +55,21 @@ func newPartitionWriter(columnTypes []types.Type, emit func(chunks []byte, rowCo
 	return &partitionWriter{emit: emit, partitionBuffers: buffers}
 }
 
-// addByKey buffers every row of batch, whose first keyCount columns are its key.
-func (w *partitionWriter) addByKey(batch *vector.Batch, keyCount int) error {
+// addPartialResults buffers every row of batch, which is output of the partial aggregate.
+func (w *partitionWriter) addPartialResults(batch *vector.Batch, partial *plan.Aggregate) error {
 	w.hashes = vector.ResizeSlice(w.hashes, batch.RowCount)
-	keytable.HashKeys(w.hashes, batch.Columns[:keyCount])
+	if key := batch.Columns[0]; len(partial.GroupBy) == 1 && key.Type.Class() == types.ClassInt {
+		// Neighboring keys stay together, so that keys in order keep their memory locality
+		// in the writer and in a later join. Each key has few rows, so no partition is large.
+		w.keyBlocks.Reset(key.Type)
+		w.keyBlocks.Append(key)
+		for row := range w.keyBlocks.Ints {
+			w.keyBlocks.Ints[row] >>= keyBlockBitCount
+		}
+		keytable.HashKeys(w.hashes, []*vector.Vector{&w.keyBlocks})
+	} else {
+		keytable.HashKeys(w.hashes, batch.Columns[:partial.PartitionKeyCount])
+	}
 	return w.add(batch, w.hashes)
 }
 

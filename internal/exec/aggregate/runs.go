@@ -13,8 +13,8 @@ type Runs struct {
 	// starts has the first row of each run, and then the row count.
 	starts []uint32
 	// groups has the run of each row.
-	groups  []uint32
-	isStart []bool
+	groups       []uint32
+	changeCounts []int64
 }
 
 // FindRuns evaluates the keys of batch. The result is valid until the next call on t.
@@ -24,14 +24,8 @@ func (t *Table) FindRuns(batch *vector.Batch) (*Runs, error) {
 		return nil, err
 	}
 	r := &t.runs
-	r.isStart = vector.ResizeSlice(r.isStart, batch.RowCount)
-	clear(r.isStart)
-	r.isStart[0] = true
-	for _, key := range keys {
-		r.markChanges(key)
-	}
 	r.starts, r.groups = vector.ResizeSlice(r.starts, batch.RowCount+1), vector.ResizeSlice(r.groups, batch.RowCount)
-	runCount := numberRuns(r.starts, r.groups, r.isStart)
+	runCount := numberRuns(r.starts, r.groups, r.convertToWords(keys, batch.RowCount))
 	r.starts[runCount] = uint32(batch.RowCount)
 	r.starts = r.starts[:runCount+1]
 	r.Keys = &vector.Batch{Columns: keys, RowCount: runCount}
@@ -44,45 +38,52 @@ func (t *Table) FindRuns(batch *vector.Batch) (*Runs, error) {
 	return r, nil
 }
 
-func (r *Runs) markChanges(key *vector.Vector) {
-	switch {
-	case key.IsConstant:
-	case key.Dictionary != nil:
-		markChanges(r.isStart, key.Codes)
-	default:
-		markChanges(r.isStart, key.Nulls)
-		markChanges(r.isStart, key.Ints)
-		markChanges(r.isStart, key.Floats)
-		markChanges(r.isStart, key.Strings)
-		markChanges(r.isStart, key.Datums)
+// convertToWords returns one word per row, which differs from the previous word where a run starts.
+func (r *Runs) convertToWords(keys []*vector.Vector, rowCount int) []int64 {
+	if len(keys) == 1 && keys[0].IsFlat() && keys[0].Nulls == nil && len(keys[0].Ints) > 0 {
+		return keys[0].Ints
 	}
+	r.changeCounts = vector.ResizeSlice(r.changeCounts, rowCount)
+	clear(r.changeCounts)
+	for _, key := range keys {
+		if !key.IsConstant {
+			countChanges(r.changeCounts, key.Codes)
+			countChanges(r.changeCounts, key.Nulls)
+			countChanges(r.changeCounts, key.Ints)
+			countChanges(r.changeCounts, key.Floats)
+			countChanges(r.changeCounts, key.Strings)
+			countChanges(r.changeCounts, key.Datums)
+		}
+	}
+	return r.changeCounts
 }
 
-// markChanges sets isStart for each of values, which may be empty, that differs from its predecessor.
-func markChanges[T comparable](isStart []bool, values []T) {
+// countChanges adds to each row how often values, which may be empty, has changed up to that row.
+func countChanges[T comparable](changeCounts []int64, values []T) {
 	if len(values) == 0 {
 		return
 	}
-	previous := values[0]
-	for row, value := range values[:len(isStart)] {
-		isStart[row] = convertBool(isStart[row])|convertBool(value != previous) != 0
+	previous, count := values[0], int64(0)
+	for row, value := range values[:len(changeCounts)] {
+		if value != previous {
+			count++
+		}
+		changeCounts[row] += count
 		previous = value
 	}
 }
 
-func convertBool(value bool) uint32 {
-	if value {
-		return 1
-	}
-	return 0
-}
-
-func numberRuns(starts, groups []uint32, isStart []bool) int {
-	var runCount uint32
-	for row, startsRun := range isStart[:len(groups)] {
+func numberRuns(starts, groups []uint32, words []int64) int {
+	previous, runCount := words[0], uint32(1)
+	starts[0] = 0
+	for row, word := range words[:len(groups)] {
 		starts[runCount] = uint32(row)
-		runCount += convertBool(startsRun)
-		groups[row] = runCount - 1
+		var increment uint32
+		if word != previous {
+			increment = 1
+		}
+		runCount += increment
+		groups[row], previous = runCount-1, word
 	}
 	return int(runCount)
 }
