@@ -671,14 +671,12 @@ func (x *RegionState) GetPendingMerge() *PendingMerge {
 
 // AppliedState is written with every applied batch.
 type AppliedState struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	// The position of the last entry that was removed from the log.
-	TruncatedIndex uint64 `protobuf:"varint,2,opt,name=truncated_index,json=truncatedIndex,proto3" json:"truncated_index,omitempty"`
-	TruncatedTerm  uint64 `protobuf:"varint,3,opt,name=truncated_term,json=truncatedTerm,proto3" json:"truncated_term,omitempty"`
-	GcSafePoint    uint64 `protobuf:"varint,4,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
-	OutcomeHorizon uint64 `protobuf:"varint,5,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
-	SizeBytes      int64  `protobuf:"zigzag64,6,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex   uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm    uint64                 `protobuf:"varint,2,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	GcSafePoint    uint64                 `protobuf:"varint,3,opt,name=gc_safe_point,json=gcSafePoint,proto3" json:"gc_safe_point,omitempty"`
+	OutcomeHorizon uint64                 `protobuf:"varint,4,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
+	SizeBytes      int64                  `protobuf:"zigzag64,5,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -720,16 +718,9 @@ func (x *AppliedState) GetAppliedIndex() uint64 {
 	return 0
 }
 
-func (x *AppliedState) GetTruncatedIndex() uint64 {
+func (x *AppliedState) GetAppliedTerm() uint64 {
 	if x != nil {
-		return x.TruncatedIndex
-	}
-	return 0
-}
-
-func (x *AppliedState) GetTruncatedTerm() uint64 {
-	if x != nil {
-		return x.TruncatedTerm
+		return x.AppliedTerm
 	}
 	return 0
 }
@@ -762,7 +753,9 @@ type VoteState struct {
 	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	Vote      uint64                 `protobuf:"varint,3,opt,name=vote,proto3" json:"vote,omitempty"`
 	// A lower bound of the commit index.
-	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The sequence of the first journal record that may belong to this replica rather than to one that it replaced.
+	JournalStart  uint64 `protobuf:"varint,5,opt,name=journal_start,json=journalStart,proto3" json:"journal_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -821,6 +814,13 @@ func (x *VoteState) GetVote() uint64 {
 func (x *VoteState) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *VoteState) GetJournalStart() uint64 {
+	if x != nil {
+		return x.JournalStart
 	}
 	return 0
 }
@@ -1136,12 +1136,11 @@ func (*MergeCheckResponse) Descriptor() ([]byte, []int) {
 
 // SnapshotHeader describes a snapshot.
 type SnapshotHeader struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ToReplicaId uint64                 `protobuf:"varint,1,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
-	SenderTerm  uint64                 `protobuf:"varint,2,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
-	State       *RegionState           `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
-	// Its truncated position is the snapshot's position.
-	Applied       *AppliedState `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ToReplicaId   uint64                 `protobuf:"varint,1,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
+	SenderTerm    uint64                 `protobuf:"varint,2,opt,name=sender_term,json=senderTerm,proto3" json:"sender_term,omitempty"`
+	State         *RegionState           `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	Applied       *AppliedState          `protobuf:"bytes,4,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1392,21 +1391,21 @@ const file_replication_proto_rawDesc = "" +
 	"\vRegionState\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12\x1b\n" +
 	"\tis_frozen\x18\x02 \x01(\bR\bisFrozen\x129\n" +
-	"\rpending_merge\x18\x03 \x01(\v2\x14.tessel.PendingMergeR\fpendingMerge\"\xef\x01\n" +
+	"\rpending_merge\x18\x03 \x01(\v2\x14.tessel.PendingMergeR\fpendingMerge\"\xc2\x01\n" +
 	"\fAppliedState\x12#\n" +
-	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12'\n" +
-	"\x0ftruncated_index\x18\x02 \x01(\x04R\x0etruncatedIndex\x12%\n" +
-	"\x0etruncated_term\x18\x03 \x01(\x04R\rtruncatedTerm\x12\"\n" +
-	"\rgc_safe_point\x18\x04 \x01(\x04R\vgcSafePoint\x12'\n" +
-	"\x0foutcome_horizon\x18\x05 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12\"\n" +
+	"\rgc_safe_point\x18\x03 \x01(\x04R\vgcSafePoint\x12'\n" +
+	"\x0foutcome_horizon\x18\x04 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x06 \x01(\x12R\tsizeBytes\"u\n" +
+	"size_bytes\x18\x05 \x01(\x12R\tsizeBytes\"\x9a\x01\n" +
 	"\tVoteState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\x9b\x01\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
+	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\"\x9b\x01\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +

@@ -234,8 +234,7 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	}
 	r := new(AppliedState)
 	r.AppliedIndex = m.AppliedIndex
-	r.TruncatedIndex = m.TruncatedIndex
-	r.TruncatedTerm = m.TruncatedTerm
+	r.AppliedTerm = m.AppliedTerm
 	r.GcSafePoint = m.GcSafePoint
 	r.OutcomeHorizon = m.OutcomeHorizon
 	r.SizeBytes = m.SizeBytes
@@ -259,6 +258,7 @@ func (m *VoteState) CloneVT() *VoteState {
 	r.Term = m.Term
 	r.Vote = m.Vote
 	r.CommitIndex = m.CommitIndex
+	r.JournalStart = m.JournalStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1051,25 +1051,20 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SizeBytes)<<1)^uint64((m.SizeBytes>>63))))
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x28
 	}
 	if m.OutcomeHorizon != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutcomeHorizon))
 		i--
-		dAtA[i] = 0x28
+		dAtA[i] = 0x20
 	}
 	if m.GcSafePoint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GcSafePoint))
 		i--
-		dAtA[i] = 0x20
-	}
-	if m.TruncatedTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedTerm))
-		i--
 		dAtA[i] = 0x18
 	}
-	if m.TruncatedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TruncatedIndex))
+	if m.AppliedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedTerm))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1110,6 +1105,11 @@ func (m *VoteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.JournalStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.JournalStart))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.CommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
@@ -1828,11 +1828,8 @@ func (m *AppliedState) SizeVT() (n int) {
 	if m.AppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
 	}
-	if m.TruncatedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedIndex))
-	}
-	if m.TruncatedTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.TruncatedTerm))
+	if m.AppliedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTerm))
 	}
 	if m.GcSafePoint != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GcSafePoint))
@@ -1864,6 +1861,9 @@ func (m *VoteState) SizeVT() (n int) {
 	}
 	if m.CommitIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.JournalStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.JournalStart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3526,9 +3526,9 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedTerm", wireType)
 			}
-			m.TruncatedIndex = 0
+			m.AppliedTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3538,31 +3538,12 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TruncatedIndex |= uint64(b&0x7F) << shift
+				m.AppliedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TruncatedTerm", wireType)
-			}
-			m.TruncatedTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.TruncatedTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GcSafePoint", wireType)
 			}
@@ -3581,7 +3562,7 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 5:
+		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeHorizon", wireType)
 			}
@@ -3600,7 +3581,7 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 6:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
 			}
@@ -3744,6 +3725,25 @@ func (m *VoteState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field JournalStart", wireType)
+			}
+			m.JournalStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.JournalStart |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -16,9 +16,6 @@ type applier struct {
 	output  *dispatcher
 	// batch.Batch is nil between batches.
 	batch ApplyBatch
-	// truncated is the log's truncated position. The entries after storedTruncatedIndex are still in the engine.
-	truncated            logPosition
-	storedTruncatedIndex uint64
 	// entries are those in the batch, and results the outcomes of their commands.
 	entries []appliedEntry
 	results []Result
@@ -29,31 +26,9 @@ type appliedEntry struct {
 	resultCount int
 }
 
-func (a *applier) reset(replica *Replica, output *dispatcher) {
-	a.replica, a.output = replica, output
-	a.truncated, a.storedTruncatedIndex = replica.log.truncated, replica.log.truncated.index
-}
-
-// truncateLogLocked truncates the in-memory log and reports whether it did. The next batch deletes the entries.
-func (a *applier) truncateLogLocked(hasBatch bool) bool {
-	r := a.replica
-	if r.isLeader() && (hasBatch || r.log.sizeBytes >= minTruncationSize || r.timers.proposedIdleIndex != 0) {
-		r.updateRetentionLocked()
-	}
-	index := min(r.truncationIndex, r.appliedIndex)
-	if index <= r.log.truncated.index || !hasBatch && r.log.sizeBytes-r.log.estimateSizeAfter(index) < minTruncationSize {
-		return false
-	}
-	r.log.truncateThrough(index)
-	a.truncated = r.log.truncated
-	return true
-}
-
 // applyEntries applies consecutive commands in one batch, and each admin command in its own.
-func (a *applier) applyEntries(entries []*raftpb.Entry) {
-	if len(entries) == 0 {
-		a.beginBatch()
-	}
+func (a *applier) applyEntries(replica *Replica, entries []*raftpb.Entry, output *dispatcher) {
+	a.replica, a.output = replica, output
 	for _, entry := range entries {
 		position := logPosition{entry.GetTerm(), entry.GetIndex()}
 		command := decodeAdminEntry(entry)
@@ -136,19 +111,14 @@ func (a *applier) commit(publishLocked func()) {
 	if a.batch.Batch == nil {
 		return
 	}
-	appliedIndex := r.appliedIndex
-	if len(a.entries) > 0 {
-		appliedIndex = a.entries[len(a.entries)-1].position.index
-	}
-	deleteLogEntries(a.batch.Batch, r.regionID, a.storedTruncatedIndex+1, a.truncated.index)
-	a.storedTruncatedIndex = a.truncated.index
-	putRecord(a.batch.Batch, makeRecordKey(r.regionID, appliedStateSuffix), newAppliedState(appliedIndex, a.truncated, a.batch.Attributes))
+	position := a.entries[len(a.entries)-1].position
+	putRecord(a.batch.Batch, makeRecordKey(r.regionID, appliedStateSuffix), newAppliedState(position, a.batch.Attributes))
 
 	r.viewMutex.Lock()
 	commitBatch(a.batch.Batch, pebble.NoSync)
 	r.machine.Publish()
 	r.mutex.Lock()
-	r.appliedIndex, r.attributes = appliedIndex, a.batch.Attributes
+	r.appliedIndex, r.attributes = position.index, a.batch.Attributes
 	if publishLocked != nil {
 		publishLocked()
 	}

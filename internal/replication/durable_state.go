@@ -12,12 +12,13 @@ import (
 )
 
 // formatVersion is the version of all keys and values below hostPrefix.
-const formatVersion = 1
+const formatVersion = 2
 
 // The second byte of a key below hostPrefix.
 const (
 	hostStateTag byte = 'h'
 	ingestionTag byte = 'i'
+	journalTag   byte = 'j' // Followed by the sequence.
 	replicaTag   byte = 'r' // Followed by the region ID and a record suffix.
 	tombstoneTag byte = 't' // Followed by the region ID. The value is the lowest allowed replica ID.
 )
@@ -141,16 +142,15 @@ type storedReplica struct {
 	log     raftLog
 }
 
-// newStoredReplica returns a replica whose log is empty and ends at applied's truncated position.
+// newStoredReplica returns a replica whose log is empty and ends at the applied position.
 func newStoredReplica(state *protocol.RegionState, applied *protocol.AppliedState, vote *protocol.VoteState) *storedReplica {
-	return &storedReplica{state: state, applied: applied, vote: vote, log: newRaftLog(applied)}
+	return &storedReplica{state: state, applied: applied, vote: vote, log: newRaftLog(getAppliedPosition(applied))}
 }
 
-func newAppliedState(appliedIndex uint64, truncated logPosition, attributes Attributes) *protocol.AppliedState {
+func newAppliedState(position logPosition, attributes Attributes) *protocol.AppliedState {
 	return &protocol.AppliedState{
-		AppliedIndex:   appliedIndex,
-		TruncatedIndex: truncated.index,
-		TruncatedTerm:  truncated.term,
+		AppliedIndex:   position.index,
+		AppliedTerm:    position.term,
 		GcSafePoint:    uint64(attributes.GCSafePoint),
 		OutcomeHorizon: uint64(attributes.OutcomeHorizon),
 		SizeBytes:      attributes.SizeBytes,
@@ -158,7 +158,7 @@ func newAppliedState(appliedIndex uint64, truncated logPosition, attributes Attr
 }
 
 func newInitialReplica(region *protocol.RegionDescriptor, attributes Attributes, vote *protocol.VoteState) *storedReplica {
-	applied := newAppliedState(initialIndex, logPosition{initialTerm, initialIndex}, attributes)
+	applied := newAppliedState(logPosition{initialTerm, initialIndex}, attributes)
 	return newStoredReplica(&protocol.RegionState{Region: region}, applied, vote)
 }
 
@@ -169,35 +169,39 @@ func (s *storedReplica) writeTo(batch *pebble.Batch) {
 	putRecord(batch, makeRecordKey(regionID, voteStateSuffix), s.vote)
 }
 
-// readStoredReplicas reads all replicas in one pass.
-func readStoredReplicas(engine *Engine) ([]*storedReplica, error) {
-	var replicas []*storedReplica
-	err := scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, replicaTag}), func(key, value []byte) error {
+// readStoredReplicas reads all replicas, and the sequences of the journal's records.
+func readStoredReplicas(engine *Engine) (replicas []*storedReplica, sequences []journalSequence, err error) {
+	err = scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, replicaTag}), func(key, value []byte) error {
 		suffix := key[regionKeyLength]
 		if suffix == appliedStateSuffix {
-			applied := new(protocol.AppliedState)
-			err := applied.UnmarshalVT(value)
-			replicas = append(replicas, newStoredReplica(new(protocol.RegionState), applied, new(protocol.VoteState)))
-			return err
-		}
-		if len(replicas) == 0 {
+			replicas = append(replicas, &storedReplica{
+				state: new(protocol.RegionState), applied: new(protocol.AppliedState), vote: new(protocol.VoteState),
+			})
+		} else if len(replicas) == 0 {
 			return fmt.Errorf("record %x belongs to no replica", key)
 		}
-		replica := replicas[len(replicas)-1]
-		switch suffix {
+		switch replica := replicas[len(replicas)-1]; suffix {
+		case appliedStateSuffix:
+			return replica.applied.UnmarshalVT(value)
 		case regionStateSuffix:
 			return replica.state.UnmarshalVT(value)
 		case voteStateSuffix:
 			return replica.vote.UnmarshalVT(value)
+		default:
+			return replica.log.loadSpilled(binary.BigEndian.Uint64(key[regionKeyLength+1:]), value)
 		}
-		index := binary.BigEndian.Uint64(key[regionKeyLength+1:])
-		if index != replica.log.lastIndex+1 {
-			return fmt.Errorf("log entry %x follows index %d", key, replica.log.lastIndex)
-		}
-		replica.log.extend(binary.BigEndian.Uint64(value), len(value))
-		return nil
 	})
-	return replicas, err
+	if err == nil {
+		sequences, err = replayJournal(engine, replicas)
+	}
+	for _, replica := range replicas {
+		if err == nil {
+			if err = replica.log.finishLoading(getAppliedPosition(replica.applied)); err != nil {
+				err = fmt.Errorf("region %d: %w", replica.state.Region.ID(), err)
+			}
+		}
+	}
+	return replicas, sequences, err
 }
 
 func putTombstone(batch *pebble.Batch, regionID protocol.RegionID, minReplicaID protocol.ReplicaID) {

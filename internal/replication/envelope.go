@@ -102,8 +102,13 @@ func (e *envelope) appendTo(buffer []byte) []byte {
 	buffer = appendUvarints(buffer, uint64(e.kind), uint64(e.regionID), uint64(e.epoch), e.idleIndex, e.truncationIndex,
 		uint64(m.GetType()), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
 		m.GetRejectHint(), encodeBool(m.GetReject()))
-	buffer = binary.AppendUvarint(appendBytes(buffer, m.Context), uint64(len(m.Entries)))
-	for _, entry := range m.Entries {
+	return appendEntries(appendBytes(buffer, m.Context), m.Entries)
+}
+
+// appendEntries encodes consecutive entries without their indexes.
+func appendEntries(buffer []byte, entries []*raftpb.Entry) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(entries)))
+	for _, entry := range entries {
 		buffer = appendBytes(appendUvarints(buffer, entry.GetTerm(), uint64(entry.GetType())), entry.Data)
 	}
 	return buffer
@@ -160,10 +165,15 @@ func (d *decoder) readEnvelope() envelope {
 	}
 	m := e.message
 	m.Context = append([]byte(nil), d.readBytes()...)
+	m.Entries = d.readEntries(m.GetIndex() + 1)
+	return e
+}
+
+func (d *decoder) readEntries(firstIndex uint64) (entries []*raftpb.Entry) {
 	for count := d.readUvarint(); count > 0 && d.err == nil; count-- {
 		term, entryType := d.readUvarint(), raftpb.EntryType(d.readUvarint())
-		// The data is copied, because the state machine may retain it long after the rest of the batch.
-		m.Entries = append(m.Entries, newEntry(term, m.GetIndex()+1+uint64(len(m.Entries)), entryType, bytes.Clone(d.readBytes())))
+		// The data is copied, because the state machine may retain it long after the rest of the input.
+		entries = append(entries, newEntry(term, firstIndex+uint64(len(entries)), entryType, bytes.Clone(d.readBytes())))
 	}
-	return e
+	return entries
 }

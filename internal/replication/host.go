@@ -61,7 +61,6 @@ func Open(config Config) (*Host, error) {
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)
 	h.scheduler.initialize()
-	h.logWriter.initialize(h)
 	h.floors.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
@@ -80,6 +79,7 @@ func Open(config Config) (*Host, error) {
 		h.startTask(h.runWorker)
 	}
 	h.startTask(h.logWriter.run)
+	h.startTask(h.runCheckpoints)
 	h.startTask(h.runTicker)
 	h.startTask(h.runFloorRefresher)
 	return h, nil
@@ -109,10 +109,11 @@ func (h *Host) loadReplicas() error {
 		return err
 	}
 	h.index.initialize(tombstones)
-	storedReplicas, err := readStoredReplicas(engine)
+	storedReplicas, sequences, err := readStoredReplicas(engine)
 	if err != nil {
 		return err
 	}
+	h.logWriter.initialize(h, sequences)
 	for _, stored := range storedReplicas {
 		machine, err := h.config.StateMachine.Load(stored.state.Region)
 		if err != nil {
@@ -120,6 +121,7 @@ func (h *Host) loadReplicas() error {
 		}
 		replica := h.newReplica(stored, machine)
 		replica.recovery = new(recovery)
+		h.logWriter.checkpoint.lastIndexes[replica] = stored.log.lastIndex
 		h.index.update(func() { h.index.addLocked(replica) })
 		replica.start()
 	}

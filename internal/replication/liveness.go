@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tessel/internal/protocol"
 )
 
@@ -89,7 +87,7 @@ func (d *failureDetector) checkPeers(now tick, delay time.Duration) {
 	}
 	if now%diskProbeTicks == 0 || !slices.Equal(suspects, d.recordedSuspects) {
 		d.recordedSuspects = suspects
-		h.logWriter.write(func(batch *pebble.Batch) { h.putHostState(batch, suspects) }, logCompletion{})
+		h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch, suspects) }, logCompletion{})
 	}
 }
 

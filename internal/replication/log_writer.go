@@ -15,14 +15,21 @@ import (
 // Logs and applied data share the engine's write-ahead log, and an entry is applied only after it was
 // synced. So a crash keeps a prefix of the applied batches, and the log of everything after it.
 type logWriter struct {
-	host     *Host
-	nonEmpty signal
+	host            *Host
+	nonEmpty        signal
+	isCheckpointDue signal
 	// syncStart is the tick at which the current sync began, or 0.
 	syncStart atomic.Int64
 
 	mutex       sync.Mutex
 	batch       *pebble.Batch
 	completions []logCompletion
+	// record is the next journal record, and sequence its sequence.
+	record   []byte
+	sequence journalSequence
+	// checkpoint describes the records since the last checkpoint, and journalSize is their size in bytes.
+	checkpoint  checkpoint
+	journalSize int
 }
 
 // logCompletion is what happens after a write and all earlier ones are durable. All fields are optional.
@@ -34,13 +41,59 @@ type logCompletion struct {
 	done    signal
 }
 
-func (w *logWriter) initialize(host *Host) {
-	w.host, w.nonEmpty, w.batch = host, newSignal(), host.config.Engine.NewBatch()
+func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
+	w.host, w.nonEmpty, w.isCheckpointDue, w.batch = host, newSignal(), newSignal(), host.config.Engine.NewBatch()
+	w.sequence = journalSequence(host.incarnation << sequenceBits)
+	w.checkpoint = checkpoint{sequences, make(map[*Replica]uint64)}
 }
 
-func (w *logWriter) write(addWrites func(*pebble.Batch), completion logCompletion) {
+// journalLocked adds an append to the next record.
+func (w *logWriter) journalLocked(r *Replica, entries []*raftpb.Entry) {
+	w.record = appendJournalOperation(w.record, r.regionID, r.log.getPosition(entries[0].GetIndex()-1), entries)
+	w.checkpoint.lastIndexes[r] = max(w.checkpoint.lastIndexes[r], entries[len(entries)-1].GetIndex())
+}
+
+// sealRecordLocked moves the next record into the batch.
+func (w *logWriter) sealRecordLocked() {
+	if len(w.record) == 0 {
+		return
+	}
+	mustSucceed(w.batch.Set(makeJournalKey(w.sequence), w.record, nil), "write a journal record")
+	w.checkpoint.sequences = append(w.checkpoint.sequences, w.sequence)
+	if w.journalSize += len(w.record); w.journalSize >= checkpointSize {
+		w.isCheckpointDue.notify()
+	}
+	if w.sequence, w.record = w.sequence+1, w.record[:0]; cap(w.record) > maxAppendSize {
+		w.record = nil
+	}
+}
+
+// startRecord returns a sequence that is above those of all earlier appends, and at most those of later ones.
+func (w *logWriter) startRecord() journalSequence {
 	w.mutex.Lock()
-	addWrites(w.batch)
+	defer w.mutex.Unlock()
+	w.sealRecordLocked()
+	return w.sequence
+}
+
+// takeCheckpoint returns the part of the journal since the last call.
+func (w *logWriter) takeCheckpoint() checkpoint {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sealRecordLocked()
+	taken := w.checkpoint
+	w.checkpoint, w.journalSize = checkpoint{lastIndexes: make(map[*Replica]uint64, len(taken.lastIndexes))}, 0
+	select {
+	case <-w.isCheckpointDue:
+	default:
+	}
+	return taken
+}
+
+// write calls addWrites with the mutex held.
+func (w *logWriter) write(addWrites func(*logWriter), completion logCompletion) {
+	w.mutex.Lock()
+	addWrites(w)
 	w.completions = append(w.completions, completion)
 	w.mutex.Unlock()
 	w.nonEmpty.notify()
@@ -49,8 +102,8 @@ func (w *logWriter) write(addWrites func(*pebble.Batch), completion logCompletio
 // sync waits until all earlier log writes and all batches committed to the engine are durable.
 func (w *logWriter) sync(ctx context.Context) error {
 	done := newSignal()
-	w.write(func(batch *pebble.Batch) {
-		mustSucceed(batch.LogData(nil, nil), "request a sync")
+	w.write(func(w *logWriter) {
+		mustSucceed(w.batch.LogData(nil, nil), "request a sync")
 	}, logCompletion{done: done})
 	select {
 	case <-done:
@@ -74,6 +127,7 @@ func (w *logWriter) run() {
 	for w.nonEmpty.wait(h.ctx) {
 		batch := h.config.Engine.NewBatch()
 		w.mutex.Lock()
+		w.sealRecordLocked()
 		batch, w.batch = w.batch, batch
 		completions, w.completions = w.completions, completions[:0]
 		w.mutex.Unlock()

@@ -6,10 +6,10 @@ import (
 )
 
 type metrics struct {
-	proposals, entries, messages, logSyncs, elections, suspicions prometheus.Counter
-	snapshotsSent, snapshotsInstalled, mergesAborted              prometheus.Counter
-	snapshotsOverSplit, snapshotsOverMerge                        prometheus.Counter
-	awakeReplicas                                                 prometheus.Gauge
+	proposals, entries, messages, logSyncs, elections, suspicions    prometheus.Counter
+	snapshotsSent, snapshotsInstalled, mergesAborted, entriesSpilled prometheus.Counter
+	snapshotsOverSplit, snapshotsOverMerge                           prometheus.Counter
+	awakeReplicas                                                    prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -21,6 +21,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		proposals:          newCounter("proposals", "Commands that this node appended to a log as the leader."),
 		entries:            newCounter("entries", "Log entries that this node appended as the leader."),
+		entriesSpilled:     newCounter("entries_spilled", "Log entries that outlived their journal record."),
 		messages:           newCounter("messages", "Raft messages sent."),
 		logSyncs:           newCounter("log_syncs", "Group commits of the Raft logs."),
 		elections:          newCounter("elections", "Elections that this node started."),

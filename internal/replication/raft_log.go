@@ -16,8 +16,12 @@ import (
 	"tessel/internal/protocol"
 )
 
-// entryHeaderSize is the size of the term and the type that precede a stored entry's data.
-const entryHeaderSize = 9
+// A spilled entry is its term, the term of the previous entry, its type and its data.
+const (
+	previousTermOffset = 8
+	entryTypeOffset    = 16
+	entryHeaderSize    = 17
+)
 
 type logPosition struct{ term, index uint64 }
 
@@ -33,14 +37,21 @@ type raftLog struct {
 	lastIndex uint64
 	// termStarts holds the first entry of each term after truncated.term, in log order.
 	termStarts []logPosition
-	// cache is a suffix of the log. It includes every entry that may not be in the engine yet.
+	// cache is a suffix of the log. It includes every entry that is only in the journal.
 	cache []*raftpb.Entry
+	// The entries from firstSpilledIndex to lastSpilledIndex have keys of their own. Both are 0 if none has.
+	firstSpilledIndex, lastSpilledIndex uint64
 	// sizeBytes is approximate.
 	sizeBytes int64
 }
 
-func newRaftLog(applied *protocol.AppliedState) raftLog {
-	return raftLog{truncated: logPosition{applied.TruncatedTerm, applied.TruncatedIndex}, lastIndex: applied.TruncatedIndex}
+func getAppliedPosition(applied *protocol.AppliedState) logPosition {
+	return logPosition{applied.AppliedTerm, applied.AppliedIndex}
+}
+
+// newRaftLog returns an empty log that ends at position.
+func newRaftLog(position logPosition) raftLog {
+	return raftLog{truncated: position, lastIndex: position.index}
 }
 
 // getPosition requires truncated.index <= index <= lastIndex.
@@ -74,38 +85,110 @@ func (l *raftLog) extend(term uint64, sizeBytes int) {
 	l.sizeBytes += int64(sizeBytes)
 }
 
-// appendEntries replaces the log from the first of entries on, in memory and in batch.
-func (l *raftLog) appendEntries(batch *pebble.Batch, regionID protocol.RegionID, entries []*raftpb.Entry) {
-	firstIndex := entries[0].GetIndex()
-	if firstIndex <= l.lastIndex {
-		deleteLogEntries(batch, regionID, firstIndex+uint64(len(entries)), l.lastIndex)
-		// Raft may still hold the replaced part of the cache, so its array is not reused.
-		l.cache = slices.Clip(l.cache[:max(0, len(l.cache)-int(l.lastIndex+1-firstIndex))])
-		l.termStarts = slices.DeleteFunc(l.termStarts, func(start logPosition) bool { return start.index >= firstIndex })
-		l.lastIndex = firstIndex - 1
+// discardAfter removes the entries after index, if there are any.
+func (l *raftLog) discardAfter(index uint64) {
+	if index < l.lastIndex {
+		l.cache = l.cache[:max(0, len(l.cache)-int(l.lastIndex-index))]
+		l.termStarts = slices.DeleteFunc(l.termStarts, func(start logPosition) bool { return start.index > index })
+		l.lastIndex = index
 	}
+}
+
+// append replaces the log from the first of entries on.
+func (l *raftLog) append(entries []*raftpb.Entry) {
+	l.discardAfter(entries[0].GetIndex() - 1)
 	for _, entry := range entries {
-		operation := batch.SetDeferred(logKeyLength, entryHeaderSize+len(entry.Data))
-		appendLogKey(operation.Key[:0], regionID, entry.GetIndex())
-		binary.BigEndian.PutUint64(operation.Value, entry.GetTerm())
-		operation.Value[entryHeaderSize-1] = byte(entry.GetType())
-		copy(operation.Value[entryHeaderSize:], entry.Data)
-		mustSucceed(operation.Finish(), "write a log entry")
 		l.extend(entry.GetTerm(), entryHeaderSize+len(entry.Data))
 	}
 	l.cache = append(l.cache, entries...)
 }
 
-// evictThrough drops entries up to index from the cache. They must be in the engine.
+// getFirstJournaledIndex returns the index from which the entries are only in the journal.
+func (l *raftLog) getFirstJournaledIndex() uint64 {
+	return max(l.truncated.index, l.lastSpilledIndex) + 1
+}
+
+// spill writes the entries that are only in the journal to batch, and returns their count.
+func (l *raftLog) spill(batch *pebble.Batch, regionID protocol.RegionID) int {
+	firstIndex := l.getFirstJournaledIndex()
+	entries := l.cache[firstIndex-l.getFirstCachedIndex():]
+	for _, entry := range entries {
+		operation := batch.SetDeferred(logKeyLength, entryHeaderSize+len(entry.Data))
+		appendLogKey(operation.Key[:0], regionID, entry.GetIndex())
+		binary.BigEndian.PutUint64(operation.Value, entry.GetTerm())
+		binary.BigEndian.PutUint64(operation.Value[previousTermOffset:], l.getPosition(entry.GetIndex()-1).term)
+		operation.Value[entryTypeOffset] = byte(entry.GetType())
+		copy(operation.Value[entryHeaderSize:], entry.Data)
+		mustSucceed(operation.Finish(), "write a log entry")
+	}
+	l.firstSpilledIndex, l.lastSpilledIndex = cmp.Or(l.firstSpilledIndex, firstIndex), l.lastIndex
+	return len(entries)
+}
+
+// deleteSpilledOutside adds to batch the deletion of the spilled entries outside [firstIndex, lastIndex].
+func (l *raftLog) deleteSpilledOutside(batch *pebble.Batch, regionID protocol.RegionID, firstIndex, lastIndex uint64) {
+	if l.lastSpilledIndex == 0 {
+		return
+	}
+	deleteLogEntries(batch, regionID, l.firstSpilledIndex, min(firstIndex-1, l.lastSpilledIndex))
+	deleteLogEntries(batch, regionID, max(lastIndex+1, l.firstSpilledIndex), l.lastSpilledIndex)
+	l.firstSpilledIndex, l.lastSpilledIndex = max(l.firstSpilledIndex, firstIndex), min(l.lastSpilledIndex, lastIndex)
+	if l.firstSpilledIndex > l.lastSpilledIndex {
+		l.firstSpilledIndex, l.lastSpilledIndex = 0, 0
+	}
+}
+
+// loadSpilled adds a spilled entry to a log that is being loaded, starting from the zero value.
+func (l *raftLog) loadSpilled(index uint64, value []byte) error {
+	if l.lastSpilledIndex == 0 {
+		*l = newRaftLog(logPosition{binary.BigEndian.Uint64(value[previousTermOffset:]), index - 1})
+		l.firstSpilledIndex = index
+	} else if index != l.lastIndex+1 {
+		return fmt.Errorf("log entry %d follows entry %d", index, l.lastIndex)
+	}
+	l.extend(binary.BigEndian.Uint64(value), len(value))
+	l.lastSpilledIndex = index
+	return nil
+}
+
+// replay repeats an append of the journal, which may be older than the spilled entries. Those are
+// never stale, because an append that replaces them deletes them in its own batch.
+func (l *raftLog) replay(previous logPosition, entries []*raftpb.Entry) {
+	entries = slices.DeleteFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() <= l.lastSpilledIndex })
+	if len(entries) == 0 {
+		l.discardAfter(l.lastSpilledIndex)
+		return
+	}
+	firstIndex := entries[0].GetIndex()
+	if firstIndex > l.lastIndex+1 && l.lastSpilledIndex != 0 {
+		return // A later append replaced this one and the entries before it.
+	} else if firstIndex > l.lastIndex+1 || firstIndex <= l.truncated.index {
+		*l = newRaftLog(previous)
+	}
+	l.append(entries)
+}
+
+// finishLoading checks the loaded log against the applied position.
+func (l *raftLog) finishLoading(applied logPosition) error {
+	if l.lastIndex == 0 {
+		*l = newRaftLog(applied)
+	} else if applied.index < l.truncated.index || applied.index > l.lastIndex || l.getPosition(applied.index) != applied {
+		return fmt.Errorf("log (%d, %d] does not contain the applied position %v", l.truncated.index, l.lastIndex, applied)
+	}
+	return nil
+}
+
+// evictThrough drops entries up to index from the cache. They must be spilled or truncated.
 func (l *raftLog) evictThrough(index uint64) {
 	if firstIndex := l.getFirstCachedIndex(); index >= l.lastIndex {
 		l.cache = nil
 	} else if index >= firstIndex {
+		clear(l.cache[:index+1-firstIndex])
 		l.cache = l.cache[index+1-firstIndex:]
 	}
 }
 
-// truncateThrough forgets the entries up to index. The caller then deletes them from the engine.
+// truncateThrough forgets the entries up to index. The caller deletes those that were spilled.
 func (l *raftLog) truncateThrough(index uint64) {
 	l.evictThrough(index)
 	l.sizeBytes = l.estimateSizeAfter(index)
@@ -159,7 +242,7 @@ func (s *raftStorage) Entries(startIndex, endIndex, maxSize uint64) ([]*raftpb.E
 		span := keys.Span{Start: appendLogKey(nil, s.regionID, startIndex), End: appendLogKey(nil, s.regionID, storedEnd)}
 		err := scanSpan(s.host.config.Engine.DB, span, func(key, value []byte) error {
 			index := binary.BigEndian.Uint64(key[regionKeyLength+1:])
-			entryType := raftpb.EntryType(value[entryHeaderSize-1])
+			entryType := raftpb.EntryType(value[entryTypeOffset])
 			return addEntry(newEntry(binary.BigEndian.Uint64(value), index, entryType, bytes.Clone(value[entryHeaderSize:])))
 		})
 		if errors.Is(err, errSizeLimit) {

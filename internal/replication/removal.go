@@ -96,6 +96,8 @@ func (r *Replica) destroy(batch *pebble.Batch, minReplicaID protocol.ReplicaID) 
 func (r *Replica) stopAndDrain() error {
 	r.stop()
 	r.mutex.Lock()
+	// A checkpoint then has nothing to write for the replica, and a crash before its deletion loses nothing.
+	r.spillThroughLocked(r.log.lastIndex)
 	hasPendingWrites := r.pendingWriteCount > 0
 	r.mutex.Unlock()
 	if hasPendingWrites {

@@ -65,6 +65,8 @@ type Replica struct {
 	outsider *member
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
+	// journalStart is the sequence of the first journal record that may hold entries of this replica.
+	journalStart journalSequence
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
 	lastAcknowledgement logPosition
 	// truncationIndex is the index through which no member is expected to need the log.
@@ -104,6 +106,7 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		},
 		reportedSize: stored.applied.SizeBytes,
 		log:          stored.log,
+		journalStart: journalSequence(stored.vote.JournalStart),
 		term:         stored.vote.Term,
 		vote:         stored.vote.Vote,
 		commitIndex:  max(stored.vote.CommitIndex, stored.applied.AppliedIndex),

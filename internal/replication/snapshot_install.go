@@ -22,7 +22,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 	for i, r := range overlapping {
 		switch {
 		case r.regionID == region.ID() && r.replicaID == replicaID:
-			if r.hasEntry(logPosition{header.Applied.TruncatedTerm, header.Applied.TruncatedIndex}) {
+			if r.hasEntry(getAppliedPosition(header.Applied)) {
 				return false, nil
 			}
 		case r.regionID == region.ID() && r.replicaID < replicaID:
@@ -82,6 +82,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 			vote.Term, vote.Vote = r.term, r.vote
 		}
 	}
+	vote.JournalStart = uint64(h.logWriter.startRecord())
 	stored := newStoredReplica(header.State, header.Applied, vote)
 	stored.writeTo(batch)
 	mustSucceed(h.visitRecords(header, records, func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }), "write a snapshot")

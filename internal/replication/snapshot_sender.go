@@ -103,7 +103,7 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 		ToReplicaId: receiver.replicaID,
 		SenderTerm:  r.term,
 		State:       r.state,
-		Applied:     newAppliedState(r.appliedIndex, r.log.getPosition(r.appliedIndex), r.attributes),
+		Applied:     newAppliedState(r.log.getPosition(r.appliedIndex), r.attributes),
 	}, r.host.config.Engine.NewSnapshot()
 }
 

@@ -225,16 +225,32 @@ func TestH50InterruptedSnapshotIsSentAgain(t *testing.T) {
 	})
 }
 
-func TestLogIsTruncatedOnceAllReplicasHaveIt(t *testing.T) {
+func TestLogIsSpilledForLaggingReplicaAndThenDeleted(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
+		countKeys := func(index int, prefix []byte) (count int) {
+			require.NoError(t, scanSpan(c.nodes[index].config.Engine.DB, keys.PrefixSpan(prefix), func(_, _ []byte) error {
+				count++
+				return nil
+			}))
+			return count
+		}
+		journalPrefix, spilledPrefix := []byte{hostPrefix, journalTag}, makeRecordKey(firstRegionID, logEntrySuffix)
 		c.writeLargeRegion()
 		c.waitUntilIdle()
+		c.crash(2)
+		c.writeLargeRegion()
+		time.Sleep(3 * checkpointInterval)
+		require.Zero(t, countKeys(1, journalPrefix))
+		require.GreaterOrEqual(t, countKeys(1, spilledPrefix), largeKeyCount)
+
+		c.restart(0)
+		c.restart(1)
+		c.start(2)
+		c.requireLargeRegion(2, 2)
+		require.Zero(t, c.sumMetric(selectSnapshots))
+		time.Sleep(3 * checkpointInterval)
 		for index := range 3 {
-			require.NoError(t, scanSpan(c.nodes[index].config.Engine.DB, keys.PrefixSpan(makeRecordKey(firstRegionID, logEntrySuffix)),
-				func(key, _ []byte) error {
-					t.Errorf("node %d still has log entry %x", index, key)
-					return nil
-				}))
+			require.Zero(t, countKeys(index, journalPrefix)+countKeys(index, spilledPrefix))
 		}
 	})
 }

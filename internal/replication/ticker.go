@@ -181,8 +181,8 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	t.isTransferring = t.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
 	if t.proposedIdleIndex = 0; isCaughtUp && !isLagging && !t.isTransferring {
 		t.proposedIdleIndex = lastIndex
+		r.updateRetentionLocked()
 		if t.isIdle = haveAllAgreed; t.isIdle {
-			r.updateRetentionLocked()
 			return
 		}
 	}

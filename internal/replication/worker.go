@@ -3,19 +3,11 @@ package replication
 import (
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"tessel/internal/protocol"
-)
-
-const (
-	// maxCachedLogSize bounds the applied entries that a leader caches for a lagging follower, in bytes.
-	maxCachedLogSize = 4 << 20
-	// minTruncationSize is the size in bytes of a truncation that does not wait for the next applied batch.
-	minTruncationSize = 16 << 10
 )
 
 // worker holds the buffers of one goroutine of the pool.
@@ -48,14 +40,13 @@ func (w *worker) process(r *Replica) {
 	if r.raft.HasReady() {
 		committed = r.handleReadyLocked(&w.output)
 	}
-	w.applier.reset(r, &w.output)
-	hasTruncated := w.applier.truncateLogLocked(committed != nil)
-	if committed != nil || hasTruncated {
+	if committed != nil {
 		r.mutex.Unlock()
-		w.applier.applyEntries(committed.GetEntries())
+		w.applier.applyEntries(r, committed.Entries, &w.output)
 		r.mutex.Lock()
 		r.finishApplyLocked(committed)
 	}
+	r.truncateLogLocked()
 	r.notifyProgressLocked()
 	r.mutex.Unlock()
 }
@@ -68,8 +59,8 @@ func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
 		r.stepLocalLocked(response)
 	}
 	r.resumeTimeoutNowLocked()
-	if !r.isLeader() {
-		r.log.evictThrough(r.appliedIndex)
+	if r.isLeader() {
+		r.updateRetentionLocked()
 	}
 	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
 		r.schedule()
@@ -171,18 +162,25 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.
 	hasConfChange := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
-	r.pendingWriteCount++
-	completion.replica = r
-	r.host.logWriter.write(func(batch *pebble.Batch) {
+	r.writeLocked(func(w *logWriter) {
 		if len(entries) > 0 {
-			r.log.appendEntries(batch, r.regionID, entries)
+			r.log.deleteSpilledOutside(w.batch, r.regionID, 1, entries[0].GetIndex()-1)
+			r.log.append(entries)
+			w.journalLocked(r, entries)
 		}
 		if hasNewVote || hasConfChange {
-			putRecord(batch, makeRecordKey(r.regionID, voteStateSuffix), &protocol.VoteState{
-				ReplicaId: uint64(r.replicaID), Term: r.term, Vote: r.vote, CommitIndex: r.commitIndex,
+			putRecord(w.batch, makeRecordKey(r.regionID, voteStateSuffix), &protocol.VoteState{
+				ReplicaId: uint64(r.replicaID), Term: r.term, Vote: r.vote, CommitIndex: r.commitIndex, JournalStart: uint64(r.journalStart),
 			})
 		}
 	}, completion)
+}
+
+// writeLocked passes a write of this replica to the log writer.
+func (r *Replica) writeLocked(addWrites func(*logWriter), completion logCompletion) {
+	r.pendingWriteCount++
+	completion.replica = r
+	r.host.logWriter.write(addWrites, completion)
 }
 
 func (r *Replica) handleNewTermLocked() {
@@ -210,24 +208,30 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 	}
 }
 
-// updateRetentionLocked makes the leader keep the log, and cache it, for the members that will need it.
-// A member that lags by more than its limit will get a snapshot instead.
+// updateRetentionLocked makes the leader keep the log for the members that will need it. A member that
+// lags by more than its limit will get a snapshot instead.
 func (r *Replica) updateRetentionLocked() {
 	maxLogSize := r.host.config.MaxLogSize
-	truncationIndex, evictionIndex := r.appliedIndex, r.appliedIndex
+	r.truncationIndex = r.appliedIndex
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := r.findMember(replicaID)
-		heldIndex := max(progress.Match, m.snapshotIndex)
-		lagSize, limit := r.log.estimateSizeAfter(heldIndex), maxLogSize
+		heldIndex, limit := max(progress.Match, m.snapshotIndex), maxLogSize
 		if !m.peer.isLive() {
 			limit = min(max(r.attributes.SizeBytes, maxLogSize/64), maxLogSize)
-		} else if lagSize <= maxCachedLogSize {
-			evictionIndex = min(evictionIndex, heldIndex)
 		}
-		if lagSize <= limit {
-			truncationIndex = min(truncationIndex, heldIndex)
+		if r.log.estimateSizeAfter(heldIndex) <= limit {
+			r.truncationIndex = min(r.truncationIndex, heldIndex)
 		}
 	})
-	r.truncationIndex = truncationIndex
-	r.log.evictThrough(evictionIndex)
+}
+
+// truncateLogLocked needs no sync: the applied state precedes the deletions in the write-ahead log.
+func (r *Replica) truncateLogLocked() {
+	index := min(r.truncationIndex, r.appliedIndex)
+	if r.isStopped || index <= r.log.truncated.index {
+		return
+	}
+	if r.log.truncateThrough(index); r.log.lastSpilledIndex != 0 {
+		r.writeLocked(func(w *logWriter) { r.log.deleteSpilledOutside(w.batch, r.regionID, index+1, r.log.lastIndex) }, logCompletion{})
+	}
 }
