@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -110,6 +111,8 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 
 // runSimulation returns the totals of the cluster's counters and of the workload's operations.
 func runSimulation(t *testing.T, seed uint64) map[string]float64 {
+	// pgx drains a failed connection in the background for up to 15 s, which must end inside the bubble.
+	t.Cleanup(func() { time.Sleep(time.Minute) })
 	random := rand.New(rand.NewPCG(seed, 0))
 	s := &simulation{t: t, random: random, Cluster: testcluster.Start(t, testcluster.Options{
 		StoreCount:    drawItem(random, 3, 4, 4, 5),
@@ -139,6 +142,7 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 			report, err = s.workload.Finish(ctx)
 		})
 	}
+	defer s.logStateIfFailed()
 	defer finish() // A failed assertion must not leave goroutines in the bubble.
 
 	for range faultCount {
@@ -157,6 +161,20 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
 	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
 	return counters
+}
+
+func (s *simulation) logStateIfFailed() {
+	if !s.t.Failed() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	status, statusErr := s.Meta.GetClusterStatus(ctx)
+	regions, regionsErr := s.Meta.ListRegions(ctx, keys.FullSpan())
+	s.t.Logf("nodes: %v %v", status.GetNodes(), errors.Join(statusErr, regionsErr))
+	for _, region := range regions {
+		s.t.Logf("%s: %v", region.Route.Region.Span(), region.Route)
+	}
 }
 
 func (s *simulation) startWorkload(seed uint64) {
