@@ -1,0 +1,43 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/testcluster"
+)
+
+// The benchmarks run the client and the whole cluster in one process, so use a profile to
+// tell the gateway's share.
+
+func startBenchmarkCluster(b *testing.B) *pgx.Conn {
+	connection := testcluster.Start(b, testcluster.Options{MetaCount: 1, GatewayCount: 1}).Connect("gateway-1")
+	_, err := connection.Exec(b.Context(), accountsSchema+`;
+		CREATE TABLE entries (account_id bigint, transfer_id bigint, amount bigint NOT NULL, PRIMARY KEY (account_id, transfer_id))`)
+	require.NoError(b, err)
+	b.ReportAllocs()
+	return connection
+}
+
+func BenchmarkPipelinedTransfer(b *testing.B) {
+	connection := startBenchmarkCluster(b)
+	for transferID := 0; b.Loop(); transferID++ {
+		batch := &pgx.Batch{}
+		batch.Queue("BEGIN")
+		batch.Queue("UPDATE accounts SET balance = balance - $1 WHERE id = $2", 5, 1)
+		batch.Queue("UPDATE accounts SET balance = balance + $1 WHERE id = $2", 5, 2)
+		batch.Queue("INSERT INTO entries VALUES ($1, $3, 0 - $4::bigint), ($2, $3, $4)", 1, 2, transferID, 5)
+		batch.Queue("COMMIT")
+		require.NoError(b, connection.SendBatch(b.Context(), batch).Close())
+	}
+}
+
+func BenchmarkPointRead(b *testing.B) {
+	connection := startBenchmarkCluster(b)
+	for b.Loop() {
+		var balance int64
+		require.NoError(b, connection.QueryRow(b.Context(), "SELECT balance FROM accounts WHERE id = $1", 1).Scan(&balance))
+	}
+}
