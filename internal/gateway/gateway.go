@@ -3,7 +3,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -21,18 +20,17 @@ import (
 	"tessel/internal/txn"
 )
 
+// The shares of the node's memory limit for one query, and for the writes of all transactions.
 const (
-	// defaultQueryMemoryLimit applies on a node without a memory limit.
-	defaultQueryMemoryLimit = 2 << 30
-	// queryMemoryDivisor is the ratio of the node's memory limit to that of one query.
-	queryMemoryDivisor = 4
+	queryMemoryPercent = 25
+	writeMemoryPercent = 50
 )
 
 // Config holds what a gateway needs from its node.
 type Config struct {
 	Meta   *metaclient.Client
 	Router *routing.Router
-	// MemoryLimit is the node's limit in bytes, or 0 for none.
+	// MemoryLimit is the node's limit in bytes.
 	MemoryLimit int64
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
@@ -56,8 +54,9 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	engine := session.NewEngine(session.Config{
 		Cluster:          cluster,
 		Router:           config.Router,
-		QueryMemoryLimit: cmp.Or(config.MemoryLimit/queryMemoryDivisor, defaultQueryMemoryLimit),
 		SpillDirectory:   config.SpillDirectory,
+		QueryMemoryLimit: config.MemoryLimit / 100 * queryMemoryPercent,
+		WriteMemoryLimit: config.MemoryLimit / 100 * writeMemoryPercent,
 		Logger:           config.Logger,
 		Registerer:       config.Registerer,
 	})

@@ -143,6 +143,9 @@ func dropPrivileges(t testing.TB, dataDirectory string) *syscall.Credential {
 	return &syscall.Credential{Uid: uint32(userID), Gid: uint32(groupID)}
 }
 
+// FindProgram returns the path of one of PostgreSQL's programs, such as psql.
+func FindProgram(t testing.TB, name string) string { return filepath.Join(findBinaryDirectory(t), name) }
+
 func findFreePort(t testing.TB) string {
 	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -47,6 +47,9 @@ func (t *Transaction) ReadTS() protocol.Timestamp { return t.startTS }
 // HasWrites reports whether Commit has anything to write.
 func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
 
+// GetWriteBytes returns the memory that the buffered writes take.
+func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
+
 // Close discards the buffered writes. It sends no message, and does nothing after Commit.
 func (t *Transaction) Close() {
 	t.hold.Release()

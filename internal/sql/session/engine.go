@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/exec/spill"
 	"tessel/internal/routing"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
 )
@@ -21,7 +22,9 @@ type Config struct {
 	QueryMemoryLimit int64
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
-	Logger         *slog.Logger
+	// WriteMemoryLimit bounds the buffered writes of all sessions together, in bytes.
+	WriteMemoryLimit int64
+	Logger           *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -32,6 +35,7 @@ type Engine struct {
 	registry      *system.Registry
 	defaults      *settings.Values
 	statements    statementCache
+	writeMemory   dml.MemoryBudget
 	lastProcessID atomic.Uint32
 
 	sessionCount    prometheus.Gauge
@@ -46,9 +50,10 @@ func NewEngine(config Config) *Engine {
 	factory := promauto.With(config.Registerer)
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 18)
 	return &Engine{
-		config:   config,
-		registry: system.NewRegistry(),
-		defaults: settings.NewDefaults(config.QueryMemoryLimit),
+		config:      config,
+		writeMemory: dml.MemoryBudget{LimitBytes: config.WriteMemoryLimit},
+		registry:    system.NewRegistry(),
+		defaults:    settings.NewDefaults(config.QueryMemoryLimit),
 
 		sessionCount: factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_sql_sessions", Help: "Open SQL sessions."}),
 		rerunCount: factory.NewCounter(prometheus.CounterOpts{

@@ -79,10 +79,8 @@ func (s *Session) endTransaction(isCommitted bool) {
 }
 
 func (t *transaction) releaseSnapshot() {
-	if t.buffer.Transaction != nil {
-		t.buffer.Transaction.Close()
-	}
-	t.buffer, t.snapshot, t.writtenTables = dml.Buffer{}, nil, nil
+	t.buffer.Close()
+	t.snapshot, t.writtenTables = nil, nil
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
@@ -160,7 +158,8 @@ func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction)
 		opened.Close()
 		return err
 	}
-	s.transaction.buffer, s.transaction.snapshot, s.lastReadTS = dml.Buffer{Transaction: opened}, snapshot, opened.ReadTS()
+	s.transaction.buffer = dml.Buffer{Transaction: opened, Memory: &s.engine.writeMemory}
+	s.transaction.snapshot, s.lastReadTS = snapshot, opened.ReadTS()
 	return nil
 }
 

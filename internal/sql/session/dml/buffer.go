@@ -19,8 +19,23 @@ type Buffer struct {
 	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their reads.
 	// The session sets it when the client cannot see a statement's result before the commit.
 	DefersChecks bool
+	// Memory is nil if the writes are not charged to a budget.
+	Memory *MemoryBudget
+	// chargedBytes is the part of Memory that Close returns.
+	chargedBytes int64
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
 	prefetched map[string][]byte
+}
+
+// Close discards the transaction, if there is one, and returns its memory.
+func (b *Buffer) Close() {
+	if b.Transaction != nil {
+		b.Transaction.Close()
+	}
+	if b.chargedBytes > 0 {
+		b.Memory.usedBytes.Add(-b.chargedBytes)
+	}
+	*b = Buffer{}
 }
 
 // Prefetch reads those of rowKeys that are not prefetched yet, with one request per store.

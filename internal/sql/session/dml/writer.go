@@ -234,8 +234,8 @@ func (w *Writer) moveRow(oldKey keys.Key) error {
 // countRow counts a written row and adds it to the result of RETURNING.
 func (w *Writer) countRow(row []types.Datum) error {
 	w.RowCount++
-	if w.Write.Returning == nil {
-		return nil
+	if err := w.Buffer.chargeMemory(); err != nil || w.Write.Returning == nil {
+		return err
 	}
 	values, err := w.evaluateAll(w.Write.Returning, row)
 	if err != nil {
@@ -275,5 +275,8 @@ func LockRows(ctx context.Context, buffer *Buffer, codec *rowcodec.Codec, lock p
 			rowKeys = append(rowKeys, codec.AppendKeyPrefix(nil, keyValues))
 		}
 	}
-	return buffer.Transaction.Lock(ctx, rowKeys)
+	if err := buffer.Transaction.Lock(ctx, rowKeys); err != nil {
+		return err
+	}
+	return buffer.chargeMemory()
 }
