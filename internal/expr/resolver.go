@@ -55,6 +55,10 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 	if e.Kind == KindParameter && isUnknown(e.Type) {
 		if isUnknown(r.getType(e)) {
 			r.ParameterTypes[e.Index] = target.WithoutModifier()
+			if IsCatalogReference(target) {
+				// Only a function with access to the catalog can read the name.
+				r.ParameterTypes[e.Index] = types.Text
+			}
 		}
 		e = r.Parameter(e.Index)
 	}

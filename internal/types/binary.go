@@ -178,6 +178,8 @@ func (r *binaryReader) readArray(elementType Type) (Datum, error) {
 // AppendBinary appends d, which must not be NULL, in PostgreSQL's binary format.
 func AppendBinary(buffer []byte, t Type, d Datum) []byte {
 	switch {
+	case t.isTuple():
+		return appendTupleBinary(buffer, t, d)
 	case t.IsArray:
 		return appendArrayBinary(buffer, t.Element(), d.Elements())
 	case t.Class() == ClassInt || t.Kind == KindFloat8:

@@ -24,12 +24,17 @@ func ParseText(t Type, text string, zone *time.Location) (Datum, error) {
 }
 
 func parseUnmodifiedText(t Type, text string, zone *time.Location) (Datum, error) {
+	if t == Int2Vector {
+		text = "{" + strings.Join(strings.Fields(text), ",") + "}"
+	}
 	if t.IsArray {
 		return parseArray(t, text, zone)
 	}
 	switch t.Kind {
 	case KindBool:
 		return parseBool(text)
+	case KindRegProc:
+		return ParseText(Text, strings.TrimPrefix(text, "pg_catalog."), zone)
 	case KindRegType:
 		if named, ok := lookupTypeSpelling(text); ok {
 			return NewInt(int64(named.OID())), nil
@@ -202,6 +207,9 @@ func FormatText(t Type, d Datum, zone *time.Location) string {
 // AppendText appends d, which must not be NULL, in PostgreSQL's text format. A
 // timestamptz is shown in zone, which is nil for UTC.
 func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
+	if t.isTuple() {
+		return appendTupleText(buffer, t, d)
+	}
 	if t.IsArray {
 		return appendArrayText(buffer, t, d, zone)
 	}

@@ -41,6 +41,11 @@ const (
 	KindRegType
 	KindVoid
 	KindRegNamespace
+	// KindRegProc holds the name of a function, because functions have no object IDs.
+	KindRegProc
+	// The kinds below occur only with IsArray. See tuple.go.
+	KindInt2Vector
+	KindExpandedElement
 	kindCount
 )
 
@@ -125,39 +130,42 @@ type kindProperties struct {
 }
 
 var kinds = [kindCount]kindProperties{
-	KindUnknown:      {"unknown", "unknown", 705, 0, -2, ClassString, CategoryUnknown},
-	KindBool:         {"bool", "boolean", 16, 1000, 1, ClassInt, CategoryBoolean},
-	KindInt2:         {"int2", "smallint", 21, 1005, 2, ClassInt, CategoryNumeric},
-	KindInt4:         {"int4", "integer", 23, 1007, 4, ClassInt, CategoryNumeric},
-	KindInt8:         {"int8", "bigint", 20, 1016, 8, ClassInt, CategoryNumeric},
-	KindFloat4:       {"float4", "real", 700, 1021, 4, ClassFloat, CategoryNumeric},
-	KindFloat8:       {"float8", "double precision", 701, 1022, 8, ClassFloat, CategoryNumeric},
-	KindNumeric:      {"numeric", "numeric", 1700, 1231, -1, ClassNumeric, CategoryNumeric},
-	KindText:         {"text", "text", 25, 1009, -1, ClassString, CategoryString},
-	KindVarchar:      {"varchar", "character varying", 1043, 1015, -1, ClassString, CategoryString},
-	KindChar:         {"bpchar", "character", 1042, 1014, -1, ClassString, CategoryString},
-	KindName:         {"name", "name", 19, 1003, 64, ClassString, CategoryString},
-	KindUUID:         {"uuid", "uuid", 2950, 2951, 16, ClassString, CategoryUser},
-	KindBytea:        {"bytea", "bytea", 17, 1001, -1, ClassString, CategoryUser},
-	KindDate:         {"date", "date", 1082, 1182, 4, ClassInt, CategoryDateTime},
-	KindTimestamp:    {"timestamp", "timestamp without time zone", 1114, 1115, 8, ClassInt, CategoryDateTime},
-	KindTimestampTZ:  {"timestamptz", "timestamp with time zone", 1184, 1185, 8, ClassInt, CategoryDateTime},
-	KindInterval:     {"interval", "interval", 1186, 1187, 16, ClassDatum, CategoryTimespan},
-	KindOID:          {"oid", "oid", 26, 1028, 4, ClassInt, CategoryNumeric},
-	KindJSONB:        {"jsonb", "jsonb", 3802, 3807, -1, ClassString, CategoryUser},
-	KindJSON:         {"json", "json", 114, 199, -1, ClassString, CategoryUser},
-	KindTime:         {"time", "time without time zone", 1083, 1183, 8, ClassInt, CategoryDateTime},
-	KindInternalChar: {"char", `"char"`, 18, 1002, 1, ClassString, CategoryInternal},
-	KindRegClass:     {"regclass", "regclass", 2205, 2210, 4, ClassInt, CategoryNumeric},
-	KindRegType:      {"regtype", "regtype", 2206, 2211, 4, ClassInt, CategoryNumeric},
-	KindRegNamespace: {"regnamespace", "regnamespace", 4089, 4090, 4, ClassInt, CategoryNumeric},
-	KindVoid:         {"void", "void", 2278, 0, 4, ClassString, CategoryPseudo},
+	KindUnknown:         {"unknown", "unknown", 705, 0, -2, ClassString, CategoryUnknown},
+	KindBool:            {"bool", "boolean", 16, 1000, 1, ClassInt, CategoryBoolean},
+	KindInt2:            {"int2", "smallint", 21, 1005, 2, ClassInt, CategoryNumeric},
+	KindInt4:            {"int4", "integer", 23, 1007, 4, ClassInt, CategoryNumeric},
+	KindInt8:            {"int8", "bigint", 20, 1016, 8, ClassInt, CategoryNumeric},
+	KindFloat4:          {"float4", "real", 700, 1021, 4, ClassFloat, CategoryNumeric},
+	KindFloat8:          {"float8", "double precision", 701, 1022, 8, ClassFloat, CategoryNumeric},
+	KindNumeric:         {"numeric", "numeric", 1700, 1231, -1, ClassNumeric, CategoryNumeric},
+	KindText:            {"text", "text", 25, 1009, -1, ClassString, CategoryString},
+	KindVarchar:         {"varchar", "character varying", 1043, 1015, -1, ClassString, CategoryString},
+	KindChar:            {"bpchar", "character", 1042, 1014, -1, ClassString, CategoryString},
+	KindName:            {"name", "name", 19, 1003, 64, ClassString, CategoryString},
+	KindUUID:            {"uuid", "uuid", 2950, 2951, 16, ClassString, CategoryUser},
+	KindBytea:           {"bytea", "bytea", 17, 1001, -1, ClassString, CategoryUser},
+	KindDate:            {"date", "date", 1082, 1182, 4, ClassInt, CategoryDateTime},
+	KindTimestamp:       {"timestamp", "timestamp without time zone", 1114, 1115, 8, ClassInt, CategoryDateTime},
+	KindTimestampTZ:     {"timestamptz", "timestamp with time zone", 1184, 1185, 8, ClassInt, CategoryDateTime},
+	KindInterval:        {"interval", "interval", 1186, 1187, 16, ClassDatum, CategoryTimespan},
+	KindOID:             {"oid", "oid", 26, 1028, 4, ClassInt, CategoryNumeric},
+	KindJSONB:           {"jsonb", "jsonb", 3802, 3807, -1, ClassString, CategoryUser},
+	KindJSON:            {"json", "json", 114, 199, -1, ClassString, CategoryUser},
+	KindTime:            {"time", "time without time zone", 1083, 1183, 8, ClassInt, CategoryDateTime},
+	KindInternalChar:    {"char", `"char"`, 18, 1002, 1, ClassString, CategoryInternal},
+	KindRegClass:        {"regclass", "regclass", 2205, 2210, 4, ClassInt, CategoryNumeric},
+	KindRegType:         {"regtype", "regtype", 2206, 2211, 4, ClassInt, CategoryNumeric},
+	KindRegNamespace:    {"regnamespace", "regnamespace", 4089, 4090, 4, ClassInt, CategoryNumeric},
+	KindInt2Vector:      {"int2vector", "int2vector", 0, 22, -1, ClassDatum, CategoryArray},
+	KindExpandedElement: {"record", "record", 0, 2249, -1, ClassDatum, CategoryArray},
+	KindRegProc:         {"regproc", "regproc", 24, 1008, 4, ClassString, CategoryString},
+	KindVoid:            {"void", "void", 2278, 0, 4, ClassString, CategoryPseudo},
 }
 
 // ListTypes returns every scalar and array type, without modifiers.
 func ListTypes() []Type {
 	all := make([]Type, 0, 2*kindCount)
-	for kind := range kindCount {
+	for kind := range KindInt2Vector {
 		all = append(all, Type{Kind: kind})
 		if kinds[kind].arrayOID != 0 {
 			all = append(all, Type{Kind: kind, IsArray: true})
@@ -183,7 +191,7 @@ func LookupName(name string) (Type, bool) {
 	name, hasUnderscore := strings.CutPrefix(name, "_")
 	for kind := range kindCount {
 		if name == kinds[kind].catalogName || name == kinds[kind].sqlName {
-			found := Type{Kind: kind, IsArray: hasBrackets || hasUnderscore}
+			found := Type{Kind: kind, IsArray: hasBrackets || hasUnderscore || kind == KindInt2Vector}
 			return found, found.OID() != 0
 		}
 	}
@@ -224,7 +232,7 @@ func (t Type) Size() int16 {
 
 // CatalogName returns pg_type.typname, such as "int4" or "_int4".
 func (t Type) CatalogName() string {
-	if t.IsArray {
+	if t.IsArray && !t.isTuple() {
 		return "_" + kinds[t.Kind].catalogName
 	}
 	return kinds[t.Kind].catalogName
@@ -234,7 +242,7 @@ func (t Type) CatalogName() string {
 func (t Type) String() string {
 	name := kinds[t.Kind].sqlName
 	switch {
-	case t.IsArray:
+	case t.IsArray && !t.isTuple():
 		return t.Element().String() + "[]"
 	case t.Modifier == 0:
 		return name
@@ -261,6 +269,9 @@ func (t Type) Array() Type {
 
 // Element returns the element type of the array type t.
 func (t Type) Element() Type {
+	if t.isTuple() {
+		return tupleFormats[t.Kind].element
+	}
 	t.IsArray = false
 	return t
 }

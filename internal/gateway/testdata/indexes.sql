@@ -39,6 +39,8 @@ DROP INDEX IF EXISTS absent, by_b
 ALTER TABLE ix DROP CONSTRAINT ix_email_key, DROP COLUMN b
 INSERT INTO ix VALUES (31, 'w', 1, 'filled'); SELECT id FROM ix WHERE note = 'filled' ORDER BY id
 SELECT indexdef FROM pg_indexes WHERE tablename = 'ix' ORDER BY indexname
+SELECT indkey, indkey[0], array_lower(indkey, 1), unnest(indkey), generate_subscripts(indkey, 1), generate_series(5, 7) FROM pg_index WHERE indexrelid = 'ix_pkey'::regclass
+SELECT information_schema._pg_expandarray(indkey), (information_schema._pg_expandarray(indkey)).n FROM pg_index WHERE indexrelid = 'ix_note_idx'::regclass
 TRUNCATE ix; SELECT count(*) FROM ix WHERE note = 'filled'
 CREATE TABLE late (k int, v int); INSERT INTO late VALUES (1, 1), (1, 2), (NULL, 3)
 ALTER TABLE late ADD PRIMARY KEY (v)

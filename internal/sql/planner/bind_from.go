@@ -160,6 +160,10 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	rejectIf(len(item.Coldeflist) > 0, "a column definition list")
 	node := item.Functions[0].GetList().Items[0]
 	name, _ := deriveName(node)
+	if call := node.GetFuncCall(); call != nil && name == "pg_get_keywords" && len(call.Args) == 0 && !item.Ordinality {
+		// The function returns several columns, which only a relation can.
+		return b.bindRangeVar(s, &pg.RangeVar{Schemaname: "pg_catalog", Relname: name, Inh: true, Alias: item.Alias})
+	}
 	var query relation
 	if call := node.GetFuncCall(); call != nil && plan.IsTableFunction(getBuiltinName(call.Funcname)) {
 		query.node = b.bindTableFunction(s, call, item.Ordinality)

@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
+	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -31,6 +32,9 @@ func (b *binder) rejectMissingFunction(name string) {
 
 func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	rejectIf(call.FuncVariadic, "VARIADIC")
+	if slices.Equal(parser.ListNames(call.Funcname), []string{"information_schema", "_pg_expandarray"}) {
+		return b.bindExpandArray(s, call)
+	}
 	name := getBuiltinName(call.Funcname)
 	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
@@ -48,10 +52,19 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		rejectIf(call.AggWithinGroup, "the hypothetical-set aggregate "+name)
 		fail(sqlerror.WrongObjectType, "window function %s requires an OVER clause", name)
 	case plan.IsTableFunction(name):
-		return b.bindSetFunction(s, call)
+		return b.bindSetFunction(s, call).Defined[0]
 	}
-	result := must(b.resolver.Call(name, b.bindExpressions(s, call.Args)...))
+	result := b.callFunction(name, b.bindExpressions(s, call.Args))
 	requireScalarSyntax(name, call)
+	return result
+}
+
+// callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
+func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
+	result := must(b.resolver.Call(name, arguments...))
+	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
+		return must(b.resolver.Operator("-", result, newInteger(1)))
+	}
 	return result
 }
 
@@ -101,24 +114,16 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 	rejectIf(call.FuncVariadic, "VARIADIC")
 	rejectIf(name == string(plan.Unnest) && len(call.Args) > 1, "unnest with several arguments")
 	requireScalarSyntax(name, call)
-	overload := must(plan.ResolveTableFunction(b.resolver, name, b.bindExpressions(s, call.Args)))
+	arguments := b.bindExpressions(s, call.Args)
+	if name == string(plan.GenerateSubscripts) && len(arguments) == 2 && arguments[0].Type == types.Int2Vector {
+		name, arguments = string(plan.GenerateSeries), []*expr.Expr{
+			b.callFunction("array_lower", arguments), b.callFunction("array_upper", arguments),
+		}
+	}
+	overload := must(plan.ResolveTableFunction(b.resolver, name, arguments))
 	columns := []*expr.Expr{b.columns.NewColumn(overload.Result)}
 	if hasOrdinality {
 		columns = append(columns, b.columns.NewColumn(types.Int8))
 	}
 	return logical.New(logical.TableFunction{Function: plan.TableFunction(name), Arguments: overload.Arguments}, columns)
-}
-
-// bindSetFunction binds a set-returning function in a select list, which is
-// joined laterally to the rows of the query.
-func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *expr.Expr {
-	rejectIf(!s.allows(setFunctions), "a set-returning function in "+s.clause.name)
-	node := b.bindTableFunction(s.enterClause("the arguments of another", s.clause.allows&^setFunctions), call, false)
-	if s.query.setFunction == nil {
-		s.query.setFunction = node
-	}
-	first, current := s.query.setFunction.Operator.(logical.TableFunction), node.Operator.(logical.TableFunction)
-	rejectIf(first.Function != current.Function || !slices.EqualFunc(first.Arguments, current.Arguments, (*expr.Expr).Equal),
-		"more than one set-returning function in a select list")
-	return s.query.setFunction.Defined[0]
 }

@@ -108,7 +108,7 @@ func (b *binder) bindGroupKey(s *scope, outputs []namedValue, item *pg.Node) int
 	case slices.ContainsFunc(state.windows, func(w window) bool { return used.Intersects(logical.CollectColumns(w.columns...)) }):
 		fail(sqlerror.WindowingError, "window functions are not allowed in GROUP BY")
 	default:
-		rejectIf(state.setFunction != nil && used.Intersects(state.setFunction.Outputs), "a set-returning function in GROUP BY")
+		rejectIf(slices.ContainsFunc(state.setFunctions, func(function *logical.Node) bool { return used.Intersects(function.Outputs) }), "a set-returning function in GROUP BY")
 	}
 	if index := slices.IndexFunc(state.groupKeys, key.Equal); index >= 0 {
 		return index

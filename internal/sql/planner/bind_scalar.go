@@ -231,8 +231,13 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 	value := b.bindTyped(s, node.Arg)
 	for _, step := range node.Indirection {
 		indices := step.GetAIndices()
-		rejectIf(indices == nil, "field selection")
 		switch {
+		case indices == nil:
+			value = b.bindField(value, step.GetString_().GetSval())
+		case value.Type == types.Int2Vector:
+			rejectIf(indices.IsSlice, "a slice of an int2vector")
+			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))
+			value = must(b.resolver.Call("subscript", value, position))
 		case value.Type == types.JSONB && !indices.IsSlice:
 			value = must(b.resolver.Operator("->", value, b.bindExpression(s, indices.Uidx)))
 		case value.Type.IsArray:

@@ -35,8 +35,8 @@ type queryState struct {
 	from source
 	grouping
 	windowing
-	// setFunction is the set-returning function of the select list, or nil.
-	setFunction *logical.Node
+	// setFunctions holds the set-returning functions of the select list, which are joined laterally to its rows.
+	setFunctions []*logical.Node
 }
 
 // selection is a SELECT before DISTINCT, ORDER BY and LIMIT apply.
@@ -117,8 +117,8 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	for i, window := range state.windows {
 		state.windows[i].operator = window.operator.MapExpressions(rewrite).(logical.Window)
 	}
-	if function := state.setFunction; function != nil {
-		state.setFunction = logical.New(function.Operator.MapExpressions(rewrite), function.Defined)
+	for i, function := range state.setFunctions {
+		state.setFunctions[i] = logical.New(function.Operator.MapExpressions(rewrite), function.Defined)
 	}
 
 	if state.isGrouped {
@@ -127,8 +127,9 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	for _, window := range state.windows {
 		result.node = b.addNode(window.operator, window.columns, result.node)
 	}
-	if function := state.setFunction; function != nil {
-		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, function.Used), function)
+	if len(state.setFunctions) > 0 {
+		functions := zipSetFunctions(state.setFunctions)
+		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, functions.Outer), functions)
 	}
 	return result
 }

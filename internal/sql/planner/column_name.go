@@ -28,6 +28,9 @@ func deriveName(node *pg.Node) (name string, isFallback bool) {
 	case *pg.Node_FuncCall:
 		return getLastName(n.FuncCall.Funcname), false
 	case *pg.Node_AIndirection:
+		if field := getLastName(n.AIndirection.Indirection); field != "" {
+			return field, false
+		}
 		return deriveName(n.AIndirection.Arg)
 	case *pg.Node_CollateClause:
 		return deriveName(n.CollateClause.Arg)

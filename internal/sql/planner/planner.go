@@ -137,7 +137,7 @@ func listLockedEntries(statement *pg.SelectStmt, state *queryState) (entries []*
 	for _, node := range statement.LockingClause {
 		locking := node.GetLockingClause()
 		rejectIf(locking.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock, "NOWAIT or SKIP LOCKED")
-		rejectIf(state == nil || state.isGrouped || len(state.windows) > 0 || state.setFunction != nil || len(statement.DistinctClause) > 0,
+		rejectIf(state == nil || state.isGrouped || len(state.windows) > 0 || len(state.setFunctions) > 0 || len(statement.DistinctClause) > 0,
 			"FOR UPDATE with a set operation, VALUES, DISTINCT, grouping, or a window or set-returning function")
 		locked := state.from.entries
 		if len(locking.LockedRels) > 0 {

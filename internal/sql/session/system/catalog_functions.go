@@ -66,6 +66,8 @@ func defineCatalogFunctions() []*expr.Function {
 		}),
 		defineFunctions("pg_get_serial_sequence(text, text) text", getSerialSequence),
 		defineFunctions("pg_table_size(regclass) int8; pg_relation_size(regclass) int8; pg_total_relation_size(regclass) int8", getTableSize),
+		defineFunctions("pg_database_size(name) int8",
+			func(state State, _ []types.Datum) (any, error) { return sumRegionSizes(state, keys.FullSpan()) }),
 		defineFunctions("pg_size_pretty(int8) text", formatSize),
 	)
 }
@@ -169,8 +171,11 @@ func getTableSize(state State, arguments []types.Datum) (any, error) {
 	if relation == nil || relation.Table == nil {
 		return 0, nil
 	}
-	regions, err := state.Cluster().Meta.ListRegions(state.Context(), keys.TableSpan(relation.Table.ID))
-	var size int64
+	return sumRegionSizes(state, keys.TableSpan(relation.Table.ID))
+}
+
+func sumRegionSizes(state State, span keys.Span) (size int64, err error) {
+	regions, err := state.Cluster().Meta.ListRegions(state.Context(), span)
 	for _, region := range regions {
 		size += int64(region.SizeBytes)
 	}

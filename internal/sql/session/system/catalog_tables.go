@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/schema"
 	"tessel/internal/types"
 )
@@ -48,7 +50,7 @@ func defineCatalogTables() []*Table {
 		define("pg_attrdef", `oid oid, adrelid oid, adnum int2, adbin text`, listForClasses(listTables, describeDefaults)),
 		define("pg_index", `indexrelid oid, indrelid oid, indnatts int2, indnkeyatts int2, indisunique bool, indnullsnotdistinct bool=f,
 			indisprimary bool, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f,
-			indisready bool=t, indislive bool=t, indisreplident bool=f, indkey _int2, indcollation _oid, indclass _oid, indoption _int2,
+			indisready bool=t, indislive bool=t, indisreplident bool=f, indkey int2vector, indcollation _oid, indclass _oid, indoption int2vector,
 			indexprs text, indpred text`, listForClasses(listTables, describeIndexes)),
 		define("pg_constraint", `oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f, condeferred bool=f,
 			convalidated bool, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
@@ -57,7 +59,7 @@ func defineCatalogTables() []*Table {
 			listForClasses(listTables, describeConstraints)),
 		define("pg_type", `oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool=f, typtype char=b,
 			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
-			typinput text, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
+			typinput regproc, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
 			typbasetype oid=0, typtypmod int4=-1, typndims int4=0, typcollation oid, typdefaultbin text, typdefault text, typacl _text`, listTypes),
 		define("pg_sequence", `seqrelid oid, seqtypid oid=20, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8=1,
 			seqcycle bool=f`, listSequences),
@@ -79,6 +81,7 @@ func defineCatalogTables() []*Table {
 		}),
 		define("pg_settings", `name text, setting text, unit text, category text, short_desc text, extra_desc text, context text=user,
 			vartype text=string, source text=default`, listSettings),
+		define("pg_get_keywords", `word text, catcode char`, listKeywords),
 		define("pg_tables", `schemaname name=public, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
 			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
 			return []row{{"tablename": table.name, "tableowner": state.Settings().User, "hasindexes": len(listIndexes(table)) > 0}}
@@ -262,6 +265,22 @@ func listViews(state State) (rows []row, err error) {
 		}
 	}
 	return rows, nil
+}
+
+// listKeywords scans the name of each of the parser's tokens. Those of some keywords end with _P.
+func listKeywords(State) (rows []row, err error) {
+	categories := map[pg.KeywordKind]string{
+		pg.KeywordKind_UNRESERVED_KEYWORD: "U", pg.KeywordKind_COL_NAME_KEYWORD: "C",
+		pg.KeywordKind_TYPE_FUNC_NAME_KEYWORD: "T", pg.KeywordKind_RESERVED_KEYWORD: "R",
+	}
+	words := strings.ReplaceAll(strings.ToLower(strings.Join(slices.Sorted(maps.Keys(pg.Token_value)), " ")+" "), "_p ", " ")
+	scanned, err := pg.Scan(words)
+	for _, token := range scanned.GetTokens() {
+		if category, isKeyword := categories[token.KeywordKind]; isKeyword {
+			rows = append(rows, row{"word": words[token.Start:token.End], "catcode": category})
+		}
+	}
+	return rows, err
 }
 
 func listSettings(state State) (rows []row, err error) {

@@ -33,8 +33,6 @@ SELECT * FROM (SELECT * FROM a FOR UPDATE) x;
 -- unsupported
 SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
 -- unsupported
-SELECT generate_series(1, 2), generate_series(1, 3);
--- unsupported
 SELECT count(*) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM a;
 -- unsupported
 WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x;
