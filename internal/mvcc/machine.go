@@ -49,7 +49,7 @@ type machine struct {
 	// batch and index belong to the command that is being applied.
 	batch *replication.ApplyBatch
 	index uint64
-	// increments were resolved by that command, and are not yet written.
+	// increments were resolved by that command; applyResolve writes them before it returns.
 	increments []committedLock
 
 	// The effects of the current batch, for Publish.
@@ -71,19 +71,11 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 	if err := command.UnmarshalVT(entry.Data); err != nil {
 		return nil, fmt.Errorf("decode the command at index %d of region %d: %w", entry.Index, m.region.RegionID, err)
 	}
-	result, err := m.applyCommand(&command, entry.MinCommitTimestamp)
-	if err == nil {
-		err = m.writeIncrements()
-	}
-	return result, err
-}
-
-func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.Timestamp) (Result, error) {
 	switch operation := command.GetOperation().(type) {
 	case *protocol.Command_Prewrite:
 		return m.applyPrewrite(operation.Prewrite)
 	case *protocol.Command_Commit:
-		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)
+		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), entry.MinCommitTimestamp)
 		return m.applyCommit(NewTransaction(operation.Commit.GetTransaction()), commitTS)
 	case *protocol.Command_Rollback:
 		return m.applyRollback(operation.Rollback)

@@ -174,8 +174,10 @@ type Prewrite struct {
 	CheckedIndex uint64 `protobuf:"varint,6,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
 	// Set by the leader: for each increment, the newest version of its row at that index, or an empty value.
 	CheckedVersions [][]byte `protobuf:"bytes,7,rep,name=checked_versions,json=checkedVersions,proto3" json:"checked_versions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Outcomes of other transactions, applied first as by Resolve. Carrying them saves a log entry.
+	CarriedResolutions []*Resolution `protobuf:"bytes,8,rep,name=carried_resolutions,json=carriedResolutions,proto3" json:"carried_resolutions,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Prewrite) Reset() {
@@ -253,6 +255,13 @@ func (x *Prewrite) GetCheckedIndex() uint64 {
 func (x *Prewrite) GetCheckedVersions() [][]byte {
 	if x != nil {
 		return x.CheckedVersions
+	}
+	return nil
+}
+
+func (x *Prewrite) GetCarriedResolutions() []*Resolution {
+	if x != nil {
+		return x.CarriedResolutions
 	}
 	return nil
 }
@@ -1727,7 +1736,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\xed\x01\n" +
+	"primaryKey\"\xb2\x02\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1736,7 +1745,8 @@ const file_store_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x01(\fR\tmutations\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12#\n" +
 	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
-	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\"_\n" +
+	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\x12C\n" +
+	"\x13carried_resolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\x12carriedResolutions\"_\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"c\n" +
@@ -1895,42 +1905,43 @@ var file_store_proto_goTypes = []any{
 	(ReplicaRead)(0),               // 31: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
-	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
-	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
-	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
-	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	28, // 4: tessel.Collect.dropped_spans:type_name -> tessel.Span
-	2,  // 5: tessel.Command.prewrite:type_name -> tessel.Prewrite
-	3,  // 6: tessel.Command.commit:type_name -> tessel.Commit
-	4,  // 7: tessel.Command.rollback:type_name -> tessel.Rollback
-	5,  // 8: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
-	7,  // 9: tessel.Command.resolve:type_name -> tessel.Resolve
-	8,  // 10: tessel.Command.collect:type_name -> tessel.Collect
-	0,  // 11: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	29, // 12: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	9,  // 13: tessel.RegionCommand.command:type_name -> tessel.Command
-	28, // 14: tessel.RegionCommand.span:type_name -> tessel.Span
-	11, // 15: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	10, // 16: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	28, // 17: tessel.ReadRejection.spans:type_name -> tessel.Span
-	30, // 18: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	31, // 19: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	28, // 20: tessel.RowsRequest.spans:type_name -> tessel.Span
-	16, // 21: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 22: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 23: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	16, // 24: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	28, // 25: tessel.LocksRequest.spans:type_name -> tessel.Span
-	24, // 26: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	16, // 27: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	28, // 28: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	28, // 29: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	16, // 30: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	6,  // 0: tessel.Prewrite.carried_resolutions:type_name -> tessel.Resolution
+	1,  // 1: tessel.Commit.transaction:type_name -> tessel.TransactionRef
+	1,  // 2: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
+	1,  // 3: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
+	6,  // 4: tessel.Resolve.resolutions:type_name -> tessel.Resolution
+	28, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
+	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
+	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
+	5,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
+	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
+	8,  // 11: tessel.Command.collect:type_name -> tessel.Collect
+	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
+	29, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	9,  // 14: tessel.RegionCommand.command:type_name -> tessel.Command
+	28, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	28, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
+	30, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	31, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	28, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
+	16, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 23: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	16, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	28, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
+	24, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	16, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	28, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	28, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	16, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

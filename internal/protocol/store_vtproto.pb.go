@@ -69,6 +69,13 @@ func (m *Prewrite) CloneVT() *Prewrite {
 		}
 		r.CheckedVersions = tmpContainer
 	}
+	if rhs := m.CarriedResolutions; rhs != nil {
+		tmpContainer := make([]*Resolution, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.CarriedResolutions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -783,6 +790,18 @@ func (m *Prewrite) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.CarriedResolutions) > 0 {
+		for iNdEx := len(m.CarriedResolutions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.CarriedResolutions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if len(m.CheckedVersions) > 0 {
 		for iNdEx := len(m.CheckedVersions) - 1; iNdEx >= 0; iNdEx-- {
@@ -2283,6 +2302,12 @@ func (m *Prewrite) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.CarriedResolutions) > 0 {
+		for _, e := range m.CarriedResolutions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3141,6 +3166,40 @@ func (m *Prewrite) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CheckedVersions = append(m.CheckedVersions, make([]byte, postIndex-iNdEx))
 			copy(m.CheckedVersions[len(m.CheckedVersions)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CarriedResolutions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CarriedResolutions = append(m.CarriedResolutions, &Resolution{})
+			if err := m.CarriedResolutions[len(m.CarriedResolutions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

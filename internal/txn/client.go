@@ -23,6 +23,7 @@ type Client struct {
 
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
+	deferred    deferredResolutions
 	groupQueue  chan *groupMember
 
 	// ctx ends at Close.

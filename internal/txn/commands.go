@@ -21,7 +21,7 @@ type commandSender[Item any] struct {
 	method transport.Method[protocol.WriteRequest, protocol.WriteResponse]
 	getKey func(Item) keys.Key
 	// build returns the command for items of one region.
-	build func(items []Item) *protocol.Command
+	build func(region *routing.Region, items []Item) *protocol.Command
 	// isOnePerItem calls build for each item instead of each region.
 	isOnePerItem bool
 	// accept, if not nil, receives each result, concurrently. Its error ends the sending.
@@ -68,7 +68,7 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Rout
 			RegionId: uint64(group.Region.ID),
 			Epoch:    uint64(group.Region.Epoch),
 			Span:     protocol.NewSpan(group.Region.Span),
-			Command:  s.build(group.Items),
+			Command:  s.build(group.Region, group.Items),
 		}
 	}
 	response, err := routing.Call(ctx, batch.Store, s.method, request)
@@ -104,7 +104,7 @@ func (c *Client) sendToPrimary(
 	err = commandSender[mvcc.Transaction]{
 		method: protocol.StoreWrite,
 		getKey: getPrimaryKey,
-		build:  func([]mvcc.Transaction) *protocol.Command { return command },
+		build:  func(*routing.Region, []mvcc.Transaction) *protocol.Command { return command },
 		accept: func(region *routing.Region, _ []mvcc.Transaction, result *protocol.CommandResult) error {
 			outcome, regionSpan = newOutcome(result), region.Span
 			return nil

@@ -65,6 +65,8 @@ type committer struct {
 	startTime time.Time
 	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
 	rejectionDeadline time.Time
+	// isBusy predicts that more prewrites will soon follow, which can carry this one's resolutions.
+	isBusy bool
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
@@ -169,7 +171,7 @@ func (c *committer) prewrite(ctx context.Context, mutations []mvcc.Mutation) err
 	return sender.send(ctx, c.client.router, mutations)
 }
 
-func (c *committer) buildPrewrite(mutations []mvcc.Mutation) *protocol.Command {
+func (c *committer) buildPrewrite(region *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
 	sizeBytes := 0
 	for _, mutation := range mutations {
 		sizeBytes += mutation.GetEncodedSize()
@@ -179,11 +181,12 @@ func (c *committer) buildPrewrite(mutations []mvcc.Mutation) *protocol.Command {
 		encoded = mvcc.AppendMutation(encoded, mutation)
 	}
 	return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
-		StartTs:    uint64(c.StartTS),
-		PrimaryKey: c.PrimaryKey,
-		ExpiryTs:   uint64(c.StartTS.Add(time.Since(c.startTime) + LockTTL)),
-		Priority:   uint64(c.priority),
-		Mutations:  encoded,
+		StartTs:            uint64(c.StartTS),
+		PrimaryKey:         c.PrimaryKey,
+		ExpiryTs:           uint64(c.StartTS.Add(time.Since(c.startTime) + LockTTL)),
+		Priority:           uint64(c.priority),
+		Mutations:          encoded,
+		CarriedResolutions: c.client.deferred.takeResolutions(region.Span),
 	}}}
 }
 

@@ -144,6 +144,7 @@ func (g *commitGroup) commit(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, err
 	}
 	committer := g.client.newCommitter(g.attempt, mutations)
+	committer.isBusy = len(g.members) > 1
 	if g.hasRejectionTimeout() {
 		committer.rejectionDeadline = time.Now().Add(groupRejectionTimeout)
 	}

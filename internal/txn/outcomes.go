@@ -123,7 +123,9 @@ func (c *Client) DecideOutcomes(ctx context.Context, transactions []mvcc.Transac
 		method:       protocol.StoreWrite,
 		getKey:       func(index int) keys.Key { return transactions[index].PrimaryKey },
 		isOnePerItem: true,
-		build:        func(indexes []int) *protocol.Command { return newRollbackCommand(transactions[indexes[0]], currentTS) },
+		build: func(_ *routing.Region, indexes []int) *protocol.Command {
+			return newRollbackCommand(transactions[indexes[0]], currentTS)
+		},
 		accept: func(_ *routing.Region, indexes []int, result *protocol.CommandResult) error {
 			outcomes[indexes[0]] = newOutcome(result)
 			c.outcomes.add(transactions[indexes[0]].StartTS, outcomes[indexes[0]])

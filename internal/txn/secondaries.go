@@ -7,6 +7,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/timeutil"
 )
 
@@ -33,7 +34,7 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 		c.client.logResolveFailure(commandSender[mvcc.Mutation]{
 			method: protocol.StoreWrite,
 			getKey: getMutationKey,
-			build:  func([]mvcc.Mutation) *protocol.Command { return NewResolveCommand(resolution) },
+			build:  func(*routing.Region, []mvcc.Mutation) *protocol.Command { return NewResolveCommand(resolution) },
 		}.send(ctx, c.client.router, c.mutations))
 		return
 	}
@@ -43,9 +44,18 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 			remaining = append(remaining, mutation)
 		}
 	}
-	if len(remaining) > 0 {
+	locks := secondaryLocks{resolution: resolution, mutations: remaining}
+	if c.isBusy && commitTS != 0 {
+		c.client.deferred.add(locks, c.client.queueSecondaries)
+	} else {
+		c.client.queueSecondaries(locks)
+	}
+}
+
+func (c *Client) queueSecondaries(locks secondaryLocks) {
+	if len(locks.mutations) > 0 {
 		select {
-		case c.client.secondaries <- secondaryLocks{resolution: resolution, mutations: remaining}:
+		case c.secondaries <- locks:
 		default:
 		}
 	}
@@ -88,7 +98,7 @@ func (c *Client) sendResolutions(locks []secondaryLock) {
 	c.logResolveFailure(commandSender[secondaryLock]{
 		method: protocol.StoreWrite,
 		getKey: func(lock secondaryLock) keys.Key { return lock.key },
-		build: func(locks []secondaryLock) *protocol.Command {
+		build: func(_ *routing.Region, locks []secondaryLock) *protocol.Command {
 			var resolutions []*protocol.Resolution
 			for i, lock := range locks {
 				if i == 0 || lock.resolution != locks[i-1].resolution {
