@@ -6,14 +6,19 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tessel/internal/faultinject"
 	"tessel/internal/server"
 )
 
 // newNodeCommand returns the command that runs one node of a role, with the flags that all roles share.
 func newNodeCommand(role, description string, config *server.Config, run func(context.Context, server.Config) error) *cobra.Command {
 	var level slog.Level
+	var faultPath string
 	command := newCommand(role, description, func(command *cobra.Command, _ []string) error {
 		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+		if faultPath != "" {
+			return faultinject.RunNode(command.Context(), faultPath, *config, run)
+		}
 		return run(command.Context(), *config)
 	})
 	flags := command.Flags()
@@ -24,6 +29,8 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "memory that the node stays within (default: a share of the machine's)")
 	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /metrics and /debug/pprof (default: not served)")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&faultPath, "fault-file", "", "file that makes the node's network, disk and clock fail, for chaos runs")
+	cobra.CheckErr(flags.MarkHidden("fault-file"))
 	return command
 }
 

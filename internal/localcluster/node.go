@@ -44,6 +44,9 @@ type Node struct {
 // GetLogPath returns the file that receives the node's output.
 func (n *Node) GetLogPath() string { return n.DataDir + ".log" }
 
+// GetFaultPath returns the node's file of package faultinject. It outlasts the data directory.
+func (n *Node) GetFaultPath() string { return n.DataDir + ".faults" }
+
 func (n *Node) getHTTPAddress() string { return strings.TrimPrefix(n.HTTPURL, httpScheme) }
 
 func (n *Node) checkPorts() error {

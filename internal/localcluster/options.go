@@ -31,6 +31,8 @@ type Options struct {
 	Retention    time.Duration `json:"retention_nanoseconds"`
 	// MemoryLimit is the memory of all nodes together, in bytes. With 0, it is 70% of the machine's.
 	MemoryLimit int64 `json:"memory_limit_bytes"`
+	// HasFaultFiles makes each node follow the file at Node.GetFaultPath.
+	HasFaultFiles bool `json:"fault_files,omitempty"`
 }
 
 // NewOptions returns the default options.
@@ -45,7 +47,9 @@ func (o Options) getNodeCounts() map[Role]int {
 	return map[Role]int{RoleGateway: o.GatewayCount, RoleMeta: o.MetaCount, RoleStore: o.StoreCount}
 }
 
-func (o Options) getPortCount() int { return portsPerNode * (o.StoreCount + o.GatewayCount + o.MetaCount) }
+func (o Options) getPortCount() int {
+	return portsPerNode * (o.StoreCount + o.GatewayCount + o.MetaCount)
+}
 
 func (o Options) validate() error {
 	for role, count := range o.getNodeCounts() {
@@ -120,6 +124,9 @@ func (c *Cluster) getArguments(node *Node) []string {
 	if node.Role == RoleMeta {
 		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),
 			"--retention", c.Options.Retention.String(), "--initial-stores", strconv.Itoa(c.Options.StoreCount))
+	}
+	if c.Options.HasFaultFiles {
+		arguments = append(arguments, "--fault-file", node.GetFaultPath())
 	}
 	return arguments
 }

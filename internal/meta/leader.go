@@ -66,6 +66,7 @@ func (l *leader) prepare() error {
 	l.state.inspect(func() {
 		isNewCluster = l.state.cluster.ClusterId == 0
 		l.oracle = newOracle(protocol.Timestamp(l.state.cluster.TimestampLimit), time.Now())
+		l.oracle.getClockOffset = l.config.GetClockOffset
 	})
 	if isNewCluster {
 		if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetClusterId{SetClusterId: membership.GenerateID()}}); err != nil {

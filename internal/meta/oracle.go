@@ -34,6 +34,8 @@ type oracle struct {
 	// anchor is a reading of the oracle's clock, taken at anchorTime.
 	anchor     protocol.Timestamp
 	anchorTime time.Time
+	// getClockOffset is Config.GetClockOffset.
+	getClockOffset func() time.Duration
 }
 
 func newOracle(previousLimit protocol.Timestamp, now time.Time) *oracle {
@@ -44,6 +46,9 @@ func newOracle(previousLimit protocol.Timestamp, now time.Time) *oracle {
 // rate: locks still expire after the wall clock was set back, and the difference shrinks.
 func (o *oracle) readClock(now time.Time) protocol.Timestamp {
 	elapsed := now.Sub(o.anchorTime)
+	if o.getClockOffset != nil {
+		now = now.Add(o.getClockOffset())
+	}
 	return max(protocol.NewTimestamp(now), o.anchor.Add(elapsed-elapsed/8))
 }
 

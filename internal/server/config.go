@@ -67,6 +67,10 @@ type Config struct {
 	FS vfs.FS
 	// Network carries all connections. The default is TCP.
 	Network transport.Network
+	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
+	GetClockOffset func() time.Duration
+	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
+	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// NewRegistry creates the registry of the node's metrics, again whenever the node rejoins under a new ID.

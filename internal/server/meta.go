@@ -29,6 +29,7 @@ func startMeta(ctx context.Context, node *node) error {
 		Retention:         config.Retention,
 		StoreDownTime:     config.StoreDownTime,
 		InitialStoreCount: config.InitialStoreCount,
+		GetClockOffset:    config.GetClockOffset,
 		Engine:            engine,
 		Server:            node.serveTransport(ctx),
 		Client:            node.client,

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"tessel/internal/mvcc"
@@ -41,7 +42,7 @@ func startStore(ctx context.Context, node *node) error {
 	segments := segment.NewStore(segment.Config{
 		FS:          config.FS,
 		Directory:   node.getPath(segmentDirectory),
-		MemoryLimit: config.MemoryLimit / 100 * segmentPercent,
+		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, config.MemoryLimit/100*segmentPercent),
 		Logger:      config.Logger,
 		Registerer:  node.registry,
 	})

@@ -9,6 +9,8 @@ import (
 
 // Stall is the time that one client needed to get an answer, failed attempts included.
 type Stall struct {
+	// ClientIndex is distinct for each of the writers and readers.
+	ClientIndex  int
 	GatewayIndex int
 	IsCommit     bool
 	StartTime    time.Time

@@ -25,16 +25,16 @@ const (
 // session is one client's connection, which it opens again when it fails.
 type session struct {
 	*Workload
-	gatewayIndex int
-	random       *rand.Rand
-	conn         *pgx.Conn
+	clientIndex, gatewayIndex int
+	random                    *rand.Rand
+	conn                      *pgx.Conn
 	// stallStart is the start of the first attempt since the last answer, or zero.
 	stallStart time.Time
 }
 
 func (w *Workload) newSession() *session {
 	index := w.sessionCount.Add(1) - 1
-	return &session{Workload: w, gatewayIndex: int(index) % w.options.GatewayCount, random: rand.New(rand.NewPCG(uint64(w.options.Seed), index))}
+	return &session{Workload: w, clientIndex: int(index), gatewayIndex: int(index) % w.options.GatewayCount, random: rand.New(rand.NewPCG(uint64(w.options.Seed), index))}
 }
 
 // attempt runs action on an open connection, with a client-side timeout, and records its error.
@@ -157,7 +157,7 @@ func (s *session) endStall(isCommit bool, endTime time.Time) {
 	if s.stallStart.IsZero() {
 		return
 	}
-	stall := Stall{GatewayIndex: s.gatewayIndex, IsCommit: isCommit, StartTime: s.stallStart, Duration: endTime.Sub(s.stallStart)}
+	stall := Stall{ClientIndex: s.clientIndex, GatewayIndex: s.gatewayIndex, IsCommit: isCommit, StartTime: s.stallStart, Duration: endTime.Sub(s.stallStart)}
 	s.stallStart = time.Time{}
 	s.recorder.updateReport(func(report *Report) { report.Stalls[stall.GatewayIndex].Add(stall) })
 	if s.options.OnStall != nil {

@@ -1,0 +1,82 @@
+package faultinject
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tessel/internal/server"
+	"tessel/internal/timeutil"
+)
+
+// pollInterval is how often the fault file is read, and how often a blocked operation looks at it.
+const pollInterval = 20 * time.Millisecond
+
+type injector struct {
+	// ctx ends when the node stops, and releases the blocked operations.
+	ctx    context.Context
+	path   string
+	faults atomic.Pointer[Faults]
+	// hasTriggered is reset when the file has no trigger.
+	hasTriggered atomic.Bool
+}
+
+// RunNode calls run with a config whose network, file system and clock follow the fault file at path.
+func RunNode(ctx context.Context, path string, config server.Config, run func(context.Context, server.Config) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	faulty := &injector{ctx: ctx, path: path}
+	if err := faulty.load(); err != nil {
+		return err
+	}
+	config.Network = network{injector: faulty}
+	config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(faulty.injectDiskFault))
+	config.GetClockOffset = func() time.Duration { return faulty.faults.Load().ClockOffset }
+	config.SegmentMemoryLimit = faulty.faults.Load().SegmentMemoryLimit
+	loadErrors := make(chan error)
+	go func() {
+		var err error
+		for err == nil && timeutil.Sleep(ctx, pollInterval) {
+			err = faulty.load()
+		}
+		cancel()
+		loadErrors <- err
+	}()
+	err := run(ctx, config)
+	cancel()
+	return errors.Join(err, <-loadErrors)
+}
+
+func (i *injector) load() error {
+	faults, err := readFaults(i.path)
+	if err != nil {
+		return err
+	}
+	if i.faults.Store(faults); faults.Trigger.Step == "" {
+		i.hasTriggered.Store(false)
+	}
+	return nil
+}
+
+func (i *injector) injectDiskFault(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		return nil
+	}
+	for i.faults.Load().IsDiskStalled && timeutil.Sleep(i.ctx, pollInterval) {
+	}
+	switch faults := i.faults.Load(); operation.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileSyncData:
+		time.Sleep(faults.SyncDelay)
+	case errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpFilePreallocate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
+		if faults.IsDiskFull {
+			return &fs.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"tessel/internal/faultinject"
+	"tessel/internal/localcluster"
+)
+
+const (
+	minSyncDelay, maxSyncDelay = 20 * time.Millisecond, 400 * time.Millisecond
+	// lowSegmentMemoryLimit is below the size of the workload's segments.
+	lowSegmentMemoryLimit = 256 << 10
+	// corruptionSpacing is the mean distance between two flipped bytes.
+	corruptionSpacing = 16 << 10
+)
+
+func (r *runner) slowDisk(ctx context.Context, node *localcluster.Node) error {
+	delay := r.drawDuration(minSyncDelay, maxSyncDelay)
+	r.logger.Info("delaying syncs", "delay", delay)
+	return r.holdFaults(ctx, node, faultinject.Faults{SyncDelay: delay})
+}
+
+func (r *runner) stallDisk(ctx context.Context, node *localcluster.Node) error {
+	return r.holdFaults(ctx, node, faultinject.Faults{IsDiskStalled: true})
+}
+
+// fillDisk allows the node to exit, because it can acknowledge nothing.
+func (r *runner) fillDisk(ctx context.Context, node *localcluster.Node) error {
+	r.mayBeDown[node] = true
+	return r.holdFaults(ctx, node, faultinject.Faults{IsDiskFull: true})
+}
+
+func (r *runner) emptyDisk(_ context.Context, node *localcluster.Node) error {
+	if err := r.killNode(node); err != nil {
+		return err
+	}
+	return os.RemoveAll(node.DataDir)
+}
+
+// rollBackDisk restores a copy of the node's disk that is less than a heartbeat old, or much older.
+func (r *runner) rollBackDisk(ctx context.Context, node *localcluster.Node) error {
+	age, copyPath := r.drawDuration(0, drawElement(r, 300*time.Millisecond, r.options.MaxHoldTime)), node.DataDir+".old"
+	r.logger.Info("copying the disk", "age", age)
+	// The sleep lets the system calls of the paused process return.
+	err := errors.Join(node.Signal(syscall.SIGSTOP), r.sleep(ctx, pollInterval), os.CopyFS(copyPath, os.DirFS(node.DataDir)), node.Signal(syscall.SIGCONT))
+	if err != nil {
+		return err
+	}
+	if err := r.sleep(ctx, age); err != nil {
+		return err
+	}
+	if err := r.emptyDisk(ctx, node); err != nil {
+		return err
+	}
+	return os.Rename(copyPath, node.DataDir)
+}
+
+// corruptSSTables restarts a store on corrupted files. It may exit, but must not answer from them.
+// Afterwards its disk is replaced, as an operator would.
+func (r *runner) corruptSSTables(ctx context.Context, node *localcluster.Node) error {
+	if err := r.killNode(node); err != nil {
+		return err
+	}
+	if err := r.corruptFiles(filepath.Join(node.DataDir, "store", "*.sst")); err != nil {
+		return err
+	}
+	if err := errors.Join(r.resumeOrStart(node), r.holdFault(ctx)); err != nil {
+		return err
+	}
+	return r.emptyDisk(ctx, node)
+}
+
+// corruptSegments restarts a store with so little memory that it reads segments from files, and corrupts those.
+func (r *runner) corruptSegments(ctx context.Context, node *localcluster.Node) error {
+	err := errors.Join(r.killNode(node), r.setFaults(node, faultinject.Faults{SegmentMemoryLimit: lowSegmentMemoryLimit}), r.resumeOrStart(node))
+	if err != nil {
+		return err
+	}
+	delete(r.mayBeDown, node)
+	result := errNotApplicable
+	for endTime := time.Now().Add(r.options.MaxHoldTime); time.Now().Before(endTime); {
+		if err := r.corruptFiles(filepath.Join(node.DataDir, "segments", "*.segment")); err == nil {
+			result = nil
+		} else if !errors.Is(err, errNotApplicable) {
+			return err
+		}
+		if err := r.sleep(ctx, minHoldTime/2); err != nil {
+			return err
+		}
+	}
+	// The restart restores the memory limit.
+	if err := r.killNode(node); err != nil {
+		return err
+	}
+	return result
+}
+
+func (r *runner) corruptFiles(pattern string) error {
+	paths, err := filepath.Glob(pattern)
+	if err != nil {
+		return err
+	}
+	if len(paths) == 0 {
+		return fmt.Errorf("%w: no file matches %s", errNotApplicable, pattern)
+	}
+	for _, path := range paths {
+		if err := r.flipBytes(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// flipBytes spares the last quarter of the file, which holds what an sstable needs to be opened at all.
+func (r *runner) flipBytes(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil || len(content) < 2 {
+		return err
+	}
+	for range 1 + len(content)/corruptionSpacing {
+		content[r.random.IntN(len(content)*3/4)] ^= 1 << r.random.IntN(8)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
+}
