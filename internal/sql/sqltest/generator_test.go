@@ -315,7 +315,9 @@ func (g *generator) generateWindowTarget(columns []column, kind valueKind) strin
 	if kind == integerKind && g.isChosen(30) {
 		call = pick(g, "rank()", "dense_rank()")
 	}
-	return fmt.Sprintf("%s OVER (%sORDER BY %s%s%s)", call, pick(g, "", "PARTITION BY "+pick(g, columns...).sql+" "),
+	// Without coalesce, PostgreSQL 15 can turn a correlated condition on the result into
+	// a "Run Condition", and then loses rows when it runs the subquery again.
+	return fmt.Sprintf("coalesce(%s OVER (%sORDER BY %s%s%s))", call, pick(g, "", "PARTITION BY "+pick(g, columns...).sql+" "),
 		g.generateColumn(columns, integerKind), pick(g, "", " DESC"),
 		pick(g, "", "", " RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING", " GROUPS BETWEEN CURRENT ROW AND 1 FOLLOWING"))
 }

@@ -47,6 +47,9 @@ func (n *Node) estimateDomain(e *expr.Expr) domain {
 			}
 		}
 	}
+	if window, isWindow := n.Operator.(Window); isWindow && len(window.PartitionBy) == 0 {
+		return domain{distinctCount: n.RowCount}
+	}
 	isIdentifier := e.Type == types.Int8 || e.Type == types.UUID
 	if _, isScan := n.Operator.(Scan); isScan {
 		for _, key := range n.listKeys() {

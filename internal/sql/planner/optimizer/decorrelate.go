@@ -29,32 +29,21 @@ func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
 		return node
 	}
 
-	var rewritten *logical.Node
+	var extended *logical.Node
 	if join.Kind == plan.InnerJoin || (join.Kind == plan.LeftJoin && join.Condition == nil) {
-		if rewritten = d.joinSingleRow(left, right); rewritten != nil {
-			rewritten = logical.NewFilter(rewritten, join.Condition)
+		if extended = d.extendRows(join.Kind, left, right); extended != nil {
+			extended = logical.NewFilter(extended, join.Condition)
 		}
 	}
-	if rewritten == nil {
-		rewritten = pullIntoJoin(node, join)
-	}
-	if rewritten != nil && (!containsAggregate(right) || rewritten.EstimateReadCount() <= estimateApplyCost(left, right)) {
-		return rewritten
-	}
-	// The right input runs once per row, so the join condition can bound its scans.
+	return chooseCheapest(extended, pullIntoJoin(node, join), pushIntoSubquery(node, join))
+}
+
+// pushIntoSubquery keeps the right input correlated. It runs once per row, so the
+// join condition can bound its scans.
+func pushIntoSubquery(node *logical.Node, join logical.Join) *logical.Node {
 	conditions, volatile := splitByColumns(join.Condition.Conjuncts(), nil)
 	join.Condition = expr.NewAnd(volatile...)
-	return logical.New(join, node.Defined, left, logical.NewFilter(right, conditions...))
-}
-
-func estimateApplyCost(left, right *logical.Node) float64 {
-	return left.EstimateReadCount() + left.RowCount*(roundTripCost+right.EstimateReadCount())
-}
-
-// containsAggregate reports whether node aggregates, which rules out a lookup join into it.
-func containsAggregate(node *logical.Node) bool {
-	_, isAggregate := node.Operator.(logical.Aggregate)
-	return isAggregate || slices.ContainsFunc(node.Inputs, containsAggregate)
+	return logical.New(join, node.Defined, node.Inputs[0], pushFilters(node.Inputs[1], conditions))
 }
 
 // pullIntoJoin moves the correlated conditions of the right input into the join, or returns nil.
@@ -133,48 +122,6 @@ func groupByCorrelation(node *logical.Node, defined []*expr.Expr, input *logical
 	aggregate := node.Operator.(logical.Aggregate)
 	aggregate.GroupBy = slices.Concat(aggregate.GroupBy, keys)
 	return logical.New(aggregate, defined, input)
-}
-
-// joinSingleRow returns left extended by the columns of right, if right always has
-// exactly one row: projections of one row of values, or of an aggregate without
-// GROUP BY. Otherwise it returns nil.
-func (d decorrelator) joinSingleRow(left, right *logical.Node) *logical.Node {
-	switch operator := right.Operator.(type) {
-	case logical.Project:
-		if joined := d.joinSingleRow(left, right.Inputs[0]); joined != nil {
-			return right.WithInputs(joined)
-		}
-	case logical.Values:
-		if len(operator.Rows) == 1 {
-			return logical.NewProject(left, right.Defined, operator.Rows[0])
-		}
-	case logical.Aggregate:
-		if len(operator.GroupBy) == 0 {
-			return d.joinScalarAggregate(left, right, operator)
-		}
-	}
-	return nil
-}
-
-// joinScalarAggregate aggregates once for all rows of left. A row without a group
-// gets the aggregates of no rows: 0 for count, and NULL for the others.
-func (d decorrelator) joinScalarAggregate(left, right *logical.Node, aggregate logical.Aggregate) *logical.Node {
-	input, conditions := pullConditions(right.Inputs[0], left.Outputs)
-	if input == nil {
-		return nil
-	}
-	results := d.columns.NewColumns(right.Defined)
-	grouped := groupByCorrelation(right, results, input, conditions, left.Outputs)
-	if grouped == nil {
-		return nil
-	}
-	values := slices.Clone(results)
-	for i, call := range aggregate.Calls {
-		if call.Function == plan.Count {
-			values[i] = &expr.Expr{Kind: expr.KindCoalesce, Type: call.Type, Arguments: []*expr.Expr{results[i], newBigint(0)}}
-		}
-	}
-	return logical.NewProject(logical.NewJoin(plan.LeftJoin, left, grouped, conditions...), right.Defined, values)
 }
 
 func newBigint(value int64) *expr.Expr { return expr.NewConstant(types.NewInt(value), types.Int8) }

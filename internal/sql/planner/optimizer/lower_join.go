@@ -10,16 +10,6 @@ import (
 	"tessel/internal/types"
 )
 
-// Costs are in units of one row that a store scans and aggregates.
-const (
-	// transferCost is the cost of sending one row to the gateway.
-	transferCost = 30
-	// lookupCost is the cost of reading one key or key prefix.
-	lookupCost = 500
-	// roundTripCost is the cost of starting a fragment.
-	roundTripCost = 5_000
-)
-
 const (
 	// A join runs on the stores if its right input has at most maxBroadcastRowCount
 	// rows and its left input at least minBroadcastRatio times as many.
@@ -80,12 +70,8 @@ func matchLookup(right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup 
 // isCheaperThanScan compares the lookup, which sends every match to the gateway,
 // with a scan of right. An inner join can run on the stores that scan right.
 func (k *lookup) isCheaperThanScan(kind plan.JoinKind, left, right *logical.Node) bool {
-	equalities := make([]*expr.Expr, k.keyCount)
-	for i := range equalities {
-		equalities[i] = expr.NewCompare(expr.Equal, k.leftKeys[i], k.rightKeys[i])
-	}
-	matchCount := logical.NewJoin(plan.InnerJoin, left, right, equalities...).RowCount
-	scanCost := roundTripCost + right.EstimateReadCount()
+	matchCount := estimateMatchCount(left, right, k.leftKeys[:k.keyCount], k.rightKeys[:k.keyCount])
+	scanCost := minScanCost + right.EstimateReadCount()
 	if kind != plan.InnerJoin || left.RowCount > maxBroadcastRowCount || left.RowCount*minBroadcastRatio > right.RowCount {
 		scanCost += right.RowCount * transferCost
 	}

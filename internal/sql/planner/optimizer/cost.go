@@ -1,0 +1,75 @@
+package optimizer
+
+import (
+	"cmp"
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+)
+
+// Costs are in units of one row that a store scans and aggregates, about 5 ns.
+const (
+	// transferCost is the cost of sending one row to the gateway.
+	transferCost = 30
+	// sortCost is the cost of sorting one row at the gateway.
+	sortCost = 60
+	// lookupCost is the cost of reading one key or key prefix in a batch.
+	lookupCost = 500
+	// minScanCost is what a scan of a small table costs more than a lookup.
+	minScanCost = 5_000
+	// roundTripCost is the cost of running a subquery once more.
+	roundTripCost = 50_000
+)
+
+// estimateMatchCount estimates the pairs of rows whose keys are equal.
+func estimateMatchCount(left, right *logical.Node, leftKeys, rightKeys []*expr.Expr) float64 {
+	equalities := make([]*expr.Expr, len(leftKeys))
+	for i := range equalities {
+		equalities[i] = expr.NewCompare(expr.Equal, leftKeys[i], rightKeys[i])
+	}
+	return logical.NewJoin(plan.InnerJoin, left, right, equalities...).RowCount
+}
+
+// estimateCost is a rough cost of one evaluation of node, to compare the forms of a subquery.
+func estimateCost(node *logical.Node) float64 {
+	if scan, _ := node.SplitScan(); scan != nil {
+		return node.EstimateReadCount()
+	}
+	cost := 0.0
+	switch operator := node.Operator.(type) {
+	case logical.Join:
+		return estimateCost(node.Inputs[0]) + estimateRightInputCost(node, operator)
+	case logical.Window:
+		cost = node.RowCount * sortCost
+	}
+	for _, input := range node.Inputs {
+		cost += estimateCost(input)
+	}
+	return cost
+}
+
+func estimateRightInputCost(node *logical.Node, join logical.Join) float64 {
+	left, right := node.Inputs[0], node.Inputs[1]
+	cost := estimateCost(right)
+	if node.IsCorrelatedJoin() {
+		return left.RowCount * (roundTripCost + cost)
+	}
+	leftKeys, rightKeys, _ := logical.SplitEqualities(join.Condition.Conjuncts(), left.Outputs, right.Outputs)
+	matchCount := estimateMatchCount(left, right, leftKeys, rightKeys)
+	// The join can be a lookup if its condition narrows a key of a scanned table.
+	scan, conditions := right.SplitScan()
+	if scan != nil && len(leftKeys) > 0 && logical.NewFilter(scan, append(conditions, join.Condition)...).EstimateReadCount() < cost {
+		return min(cost, left.RowCount*lookupCost) + matchCount*transferCost
+	}
+	return cost + min(left.RowCount, right.RowCount)*transferCost + matchCount
+}
+
+// chooseCheapest returns the cheapest of the candidates that are not nil, or nil.
+func chooseCheapest(candidates ...*logical.Node) *logical.Node {
+	if candidates = slices.DeleteFunc(candidates, func(node *logical.Node) bool { return node == nil }); len(candidates) == 0 {
+		return nil
+	}
+	return slices.MinFunc(candidates, func(a, b *logical.Node) int { return cmp.Compare(estimateCost(a), estimateCost(b)) })
+}
