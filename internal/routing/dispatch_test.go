@@ -16,6 +16,7 @@ import (
 	"tessel/internal/metaclient/metamock"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
 
 const (
@@ -93,6 +94,20 @@ func TestH40GapIsAnErrorThatNamesItsRange(t *testing.T) {
 		err = router.DispatchSpans(ctx, anyReplica, []keys.Span{newSpan(0, 9)}, accept)
 		require.ErrorContains(t, err, newSpan(3, 9).String())
 		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+// A store takes a second to reject a range without a leader, so a short timeout ends the second attempt.
+func TestTimeoutAfterOneRejectionNamesTheRange(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, _ := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 5), 1)})
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		defer cancel()
+		err := router.DispatchSpans(ctx, anyReplica, []keys.Span{newSpan(1, 2)}, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+			timeutil.Sleep(ctx, time.Second)
+			return batch.Spans, ctx.Err()
+		})
+		require.ErrorContains(t, err, newSpan(0, 5).String())
 	})
 }
 

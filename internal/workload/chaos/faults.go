@@ -149,7 +149,8 @@ func (r *runner) pauseInCommit(ctx context.Context, node *localcluster.Node) err
 
 // jumpClock moves a meta node's clock by less than a lock's TTL, by more, or by more than the retention.
 func (r *runner) jumpClock(ctx context.Context, node *localcluster.Node) error {
-	jump := drawElement(r, time.Second, 10*time.Second, time.Hour) * drawElement[time.Duration](r, -1, 1)
+	jump := drawElement(r, time.Second, 10*time.Second, time.Hour)
+	jump = drawElement(r, jump, -jump)
 	r.logger.Info("moving the clock", "jump", jump)
 	r.clockOffsets[node] += jump
 	return r.holdFaults(ctx, node, faultinject.Faults{})

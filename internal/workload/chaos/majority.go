@@ -18,6 +18,7 @@ const (
 	probeTimeout = 2 * time.Second
 	// maxProbeCount allows for regions that have a majority, but wait for another region's merge or locks.
 	maxProbeCount = 5
+	pointProbeSQL = "SELECT counter FROM history_rows WHERE id = $1"
 )
 
 // listedRegion is a region of history_rows with three replicas.
@@ -33,10 +34,10 @@ func listRegions(ctx context.Context, conn *pgx.Conn) ([]listedRegion, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[listedRegion])
 }
 
-func (l listedRegion) probe(ctx context.Context, conn *pgx.Conn) error {
+func (l listedRegion) probe(ctx context.Context, conn *pgx.Conn, sql string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*probeTimeout)
 	defer cancel()
-	_, err := conn.Exec(ctx, "SELECT counter FROM history_rows WHERE id = $1", l.FirstID)
+	_, err := conn.Exec(ctx, sql, l.FirstID)
 	return err
 }
 
@@ -63,11 +64,14 @@ func (r *runner) loseMajority(ctx context.Context) error {
 		if err := errors.Join(err, r.holdFault(ctx)); err != nil {
 			return err
 		}
-		return checkAvailability(ctx, conn, killed)
+		return checkAvailability(ctx, conn, killed, drawElement(r, pointProbeSQL,
+			"SELECT count(*) FROM history_rows WHERE id >= $1",
+			"SELECT id FROM history_rows WHERE id >= $1 ORDER BY id LIMIT 10",
+			"UPDATE history_rows SET counter = counter + 0 WHERE id = $1"))
 	})
 }
 
-func checkAvailability(ctx context.Context, conn *pgx.Conn, killed []string) error {
+func checkAvailability(ctx context.Context, conn *pgx.Conn, killed []string, sql string) error {
 	regions, err := listRegions(ctx, conn)
 	if err != nil {
 		return fmt.Errorf("list the regions without %v: %w", killed, err)
@@ -76,18 +80,18 @@ func checkAvailability(ctx context.Context, conn *pgx.Conn, killed []string) err
 		return slices.Contains(region.ReplicaNodes, killed[0]) && slices.Contains(region.ReplicaNodes, killed[1])
 	}
 	if index := slices.IndexFunc(regions, hasNoMajority); index >= 0 {
-		err = regions[index].probe(ctx, conn)
+		err = regions[index].probe(ctx, conn, sql)
 	}
 	if err == nil {
 		return fmt.Errorf("%w: the region has moved", errNotApplicable)
 	}
 	if serverError, ok := errors.AsType[*pgconn.PgError](err); !ok || !strings.Contains(serverError.Message+serverError.Detail, "key range") {
-		return fmt.Errorf("the error of a region without a majority names no key range: %w", err)
+		return fmt.Errorf("%s, in a region without a majority, gave an error that names no key range: %w", sql, err)
 	}
 	err = nil
 	regions = slices.DeleteFunc(regions, hasNoMajority)
 	for index := 0; index < len(regions); index += 1 + len(regions)/maxProbeCount {
-		if err = regions[index].probe(ctx, conn); err == nil {
+		if err = regions[index].probe(ctx, conn, pointProbeSQL); err == nil {
 			return nil
 		}
 	}
