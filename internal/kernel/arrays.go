@@ -12,9 +12,9 @@ import (
 // FindIntBounds returns the least and the greatest of values, which is not empty.
 func FindIntBounds(values []int64) (minimum, maximum int64) {
 	minimum, maximum, done := values[0], values[0], 0
-	if hasAVX512 && len(values) >= minReductionLength {
+	if accelerated := bestInstructionSet.findIntBounds; accelerated != nil && len(values) >= minReductionLength {
 		var lanes [16]int64
-		done = findIntBoundsAVX512(values, &lanes)
+		done = accelerated(values, &lanes)
 		minimum, maximum = extendBounds(minimum, maximum, lanes[:])
 	}
 	return extendBounds(minimum, maximum, values[done:])
@@ -23,9 +23,9 @@ func FindIntBounds(values []int64) (minimum, maximum int64) {
 // FindCodeBounds returns the least and the greatest of values, which is not empty.
 func FindCodeBounds(values []uint32) (minimum, maximum uint32) {
 	minimum, maximum, done := values[0], values[0], 0
-	if hasAVX512 && len(values) >= minReductionLength {
+	if accelerated := bestInstructionSet.findCodeBounds; accelerated != nil && len(values) >= minReductionLength {
 		var lanes [32]uint32
-		done = findCodeBoundsAVX512(values, &lanes)
+		done = accelerated(values, &lanes)
 		minimum, maximum = extendBounds(minimum, maximum, lanes[:])
 	}
 	return extendBounds(minimum, maximum, values[done:])
@@ -46,8 +46,8 @@ func extendBounds[T int64 | uint32](minimum, maximum T, values []T) (T, T) {
 func GatherCodes(output, table, indexes []uint32, addend uint32) {
 	output = output[:len(indexes)]
 	done := 0
-	if hasAVX512 && len(table) <= math.MaxInt32 {
-		done = gatherCodesAVX512(output, table, indexes, uint64(addend))
+	if accelerated := bestInstructionSet.gatherCodes; accelerated != nil && len(table) <= math.MaxInt32 {
+		done = accelerated(output, table, indexes, uint64(addend))
 	}
 	for i := done; i < len(indexes); i++ {
 		output[i] = table[indexes[i]] + addend
@@ -58,8 +58,8 @@ func GatherCodes(output, table, indexes []uint32, addend uint32) {
 func GatherInts(output, table []int64, indexes []uint32) {
 	output = output[:len(indexes)]
 	done := 0
-	if hasAVX512 && len(table) <= math.MaxInt32 {
-		done = gatherIntsAVX512(output, table, indexes)
+	if accelerated := bestInstructionSet.gatherInts; accelerated != nil && len(table) <= math.MaxInt32 {
+		done = accelerated(output, table, indexes)
 	}
 	for i := done; i < len(indexes); i++ {
 		output[i] = table[indexes[i]]
@@ -70,8 +70,8 @@ func GatherInts(output, table []int64, indexes []uint32) {
 func ComputeOffsets(output []uint32, values []int64, base int64, limit uint32) {
 	output = output[:len(values)]
 	done := 0
-	if hasAVX512 {
-		done = computeOffsetsAVX512(output, values, base, uint64(limit))
+	if accelerated := bestInstructionSet.computeOffsets; accelerated != nil {
+		done = accelerated(output, values, base, uint64(limit))
 	}
 	for i := done; i < len(values); i++ {
 		output[i] = uint32(min(uint64(values[i]-base), uint64(limit)))
@@ -82,8 +82,8 @@ func ComputeOffsets(output []uint32, values []int64, base int64, limit uint32) {
 func CombineCodes(output, high, low []uint32, factor uint32) {
 	output, low = output[:len(high)], low[:len(high)]
 	done := 0
-	if hasAVX512 {
-		done = combineCodesAVX512(output, high, low, uint64(factor))
+	if accelerated := bestInstructionSet.combineCodes; accelerated != nil {
+		done = accelerated(output, high, low, uint64(factor))
 	}
 	for i := done; i < len(high); i++ {
 		output[i] = high[i]*factor + low[i]
@@ -95,8 +95,8 @@ func CombineCodes(output, high, low []uint32, factor uint32) {
 func SelectNotEqual(rows, values []uint32, excluded uint32) []uint32 {
 	rows = rows[:len(values)]
 	done, count := 0, 0
-	if hasAVX512 {
-		done, count = selectNotEqualAVX512(rows, values, uint64(excluded))
+	if accelerated := bestInstructionSet.selectNotEqual; accelerated != nil {
+		done, count = accelerated(rows, values, uint64(excluded))
 	}
 	for i := done; i < len(values); i++ {
 		rows[count] = uint32(i)
@@ -113,20 +113,12 @@ const MaxFewGroups = 8
 // returns the length of the prefix, which is 0 if a sum might overflow, if groupCount
 // exceeds MaxFewGroups, or if the processor has no instructions for it.
 func SumFewGroups(groupCount int, groups []uint32, values []int64) (sums [MaxFewGroups]int64, done int) {
-	if !hasAVX512 || groupCount > MaxFewGroups || len(groups) < minReductionLength {
+	if groupCount > MaxFewGroups || bestInstructionSet.sumGroups[groupCount] == nil || len(groups) < minReductionLength {
 		return sums, 0
 	}
-	// The element after the sums receives the OR of the magnitudes.
 	var totals [MaxFewGroups + 1]int64
-	switch values = values[:len(groups)]; {
-	case groupCount == 1:
-		done = sum1GroupsAVX512(groups, values, &totals)
-	case groupCount <= 4:
-		done = sum4GroupsAVX512(groups, values, &totals)
-	default:
-		done = sum8GroupsAVX512(groups, values, &totals)
-	}
-	if bits.Len64(uint64(totals[MaxFewGroups]))+bits.Len(uint(done)) > 63 {
+	done = bestInstructionSet.sumGroups[groupCount](groups, values[:len(groups)], &totals)
+	if bits.Len64(uint64(totals[MaxFewGroups]))+bits.Len(uint(done)) > 62 {
 		return sums, 0
 	}
 	return [MaxFewGroups]int64(totals[:]), done
@@ -138,9 +130,9 @@ func CountGroupRows(counts []int64, groups []uint32) {
 		counts[0] += int64(len(groups))
 		return
 	}
-	if hasAVX512 && len(counts) <= MaxFewGroups && len(groups) >= minReductionLength {
+	if len(counts) <= MaxFewGroups && bestInstructionSet.countGroups[len(counts)] != nil && len(groups) >= minReductionLength {
 		var totals [MaxFewGroups]uint32
-		groups = groups[count8GroupsAVX512(groups[:min(len(groups), math.MaxInt32)], &totals):]
+		groups = groups[bestInstructionSet.countGroups[len(counts)](groups[:min(len(groups), math.MaxInt32)], &totals):]
 		for group := range counts {
 			counts[group] += int64(totals[group])
 		}
@@ -155,8 +147,8 @@ func CountGroupRows(counts []int64, groups []uint32) {
 func SelectFalse(rows []uint32, values []bool) []uint32 {
 	rows = rows[:len(values)]
 	done, count := 0, 0
-	if hasAVX512 {
-		done, count = selectFalseAVX512(rows, values)
+	if accelerated := bestInstructionSet.selectFalse; accelerated != nil {
+		done, count = accelerated(rows, values)
 	}
 	for i := done; i < len(values); i++ {
 		rows[count] = uint32(i)
@@ -169,8 +161,8 @@ func SelectFalse(rows []uint32, values []bool) []uint32 {
 func ConvertBits(output []bool, bits []uint32) {
 	output = output[:len(bits)]
 	done := 0
-	if hasAVX512 {
-		done = convertBitsAVX512(output, bits)
+	if accelerated := bestInstructionSet.convertBits; accelerated != nil {
+		done = accelerated(output, bits)
 	}
 	for i := done; i < len(bits); i++ {
 		output[i] = bits[i] != 0

@@ -30,6 +30,9 @@ func checkWithArrays(t *testing.T, check func(t *rapid.T, in arrayInputs)) {
 			index = (index + in.random.IntN(maxStep)) % len(in.ints)
 			in.indexes = append(in.indexes, uint32(index))
 		}
+		best := bestInstructionSet
+		defer func() { bestInstructionSet = best }()
+		bestInstructionSet = &supportedInstructionSets[rapid.IntRange(0, len(supportedInstructionSets)-1).Draw(t, "instructionSet")]
 		check(t, in)
 	})
 }

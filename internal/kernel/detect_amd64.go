@@ -6,9 +6,6 @@ import (
 	"golang.org/x/sys/cpu"
 )
 
-var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL &&
-	cpu.X86.HasAVX512VBMI && cpu.X86.HasBMI2
-
 // layout holds the constants with which the assembly extracts the values of one
 // width. The generator depends on these offsets.
 type layout = [layoutSize]byte
@@ -44,7 +41,7 @@ func buildLayouts(laneSize, loadSize int) *[65]layout {
 
 func detectVectorInstructionSets() []instructionSet {
 	var sets []instructionSet
-	if hasAVX512 {
+	if x := cpu.X86; x.HasAVX512F && x.HasAVX512BW && x.HasAVX512DQ && x.HasAVX512VL && x.HasAVX512VBMI && x.HasBMI2 {
 		sets = append(sets, newAVX512InstructionSet())
 	}
 	if cpu.X86.HasAVX2 && cpu.X86.HasPOPCNT {
@@ -53,18 +50,28 @@ func detectVectorInstructionSets() []instructionSet {
 	return sets
 }
 
+type filterKernel func(data *byte, width uint64, constants *layout, selection []uint64, low, extent, inversion uint64)
+
+func newRangeFilter(filterWide, filterNarrow filterKernel, wide, narrow *[65]layout) func(Packed, Selection, Range) {
+	return func(p Packed, selection Selection, accepted Range) {
+		filter, layouts := filterWide, wide
+		if p.Width <= MaxCodeWidth {
+			filter, layouts = filterNarrow, narrow
+		}
+		filter(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection,
+			accepted.Low, accepted.High-accepted.Low, accepted.getInversionMask())
+	}
+}
+
 func newAVX512InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 64), buildLayouts(4, 64)
-	return instructionSet{
-		name: "avx512",
-		filterRange: func(p Packed, selection Selection, accepted Range) {
-			filter, layouts := filterWideAVX512, wide
-			if p.Width <= MaxCodeWidth {
-				filter, layouts = filterNarrowAVX512, narrow
-			}
-			filter(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection,
-				accepted.Low, accepted.High-accepted.Low, accepted.getInversionMask())
-		},
+	set := instructionSet{
+		name:          "avx512",
+		findIntBounds: findIntBoundsAVX512, findCodeBounds: findCodeBoundsAVX512,
+		gatherCodes: gatherCodesAVX512, gatherInts: gatherIntsAVX512,
+		computeOffsets: computeOffsetsAVX512, combineCodes: combineCodesAVX512,
+		selectNotEqual: selectNotEqualAVX512, selectFalse: selectFalseAVX512, convertBits: convertBitsAVX512,
+		filterRange: newRangeFilter(filterWideAVX512, filterNarrowAVX512, wide, narrow),
 		unpackInts: func(p Packed, selection Selection, base int64, output []int64) int {
 			return unpackIntsAVX512(&p.Data[0], uint64(p.Width), &wide[p.Width], selection, uint64(base), &output[0])
 		},
@@ -72,21 +79,50 @@ func newAVX512InstructionSet() instructionSet {
 			return unpackCodesAVX512(&p.Data[0], uint64(p.Width), &narrow[p.Width], selection, uint64(base), &output[0])
 		},
 	}
+	for groupCount := 2; groupCount <= MaxFewGroups; groupCount++ {
+		if set.sumGroups[groupCount], set.countGroups[groupCount] = sum8GroupsAVX512, count8GroupsAVX512; groupCount <= 4 {
+			set.sumGroups[groupCount] = sum4GroupsAVX512
+		}
+	}
+	set.sumGroups[1] = sum1GroupsAVX512
+	return set
 }
 
 func newAVX2InstructionSet() instructionSet {
-	layouts := buildLayouts(8, 16)
-	return instructionSet{
-		name: "avx2",
-		filterRange: func(p Packed, selection Selection, accepted Range) {
-			filterAVX2(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection,
-				accepted.Low, accepted.High-accepted.Low, accepted.getInversionMask())
-		},
+	wide, narrow := buildLayouts(8, 16), buildLayouts(4, 16)
+	set := instructionSet{
+		name:           "avx2",
+		findCodeBounds: findCodeBoundsAVX2, combineCodes: combineCodesAVX2, gatherCodes: gatherFewCodesAVX2,
+		selectNotEqual: selectNotEqualAVX2, selectFalse: selectFalseAVX2,
+		filterRange: newRangeFilter(filterWideAVX2, filterNarrowAVX2, wide, narrow),
 		unpackInts: func(p Packed, selection Selection, base int64, output []int64) int {
-			return unpackIntsAVX2(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection, uint64(base), &output[0])
+			unpack, layouts := unpackWideIntsAVX2, wide
+			if p.Width <= MaxCodeWidth {
+				unpack, layouts = unpackNarrowIntsAVX2, narrow
+			}
+			return unpack(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection, uint64(base), &output[0])
 		},
 		unpackCodes: func(p Packed, selection Selection, base uint32, output []uint32) int {
-			return unpackCodesAVX2(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection, uint64(base), &output[0])
+			return unpackCodesAVX2(&p.Data[0], uint64(p.Width), &narrow[p.Width], selection, uint64(base), &output[0])
 		},
 	}
+	// With more groups, the accumulators of AVX2 cost as much as the updates in memory.
+	for groupCount := 2; groupCount <= 4; groupCount++ {
+		set.sumGroups[groupCount], set.countGroups[groupCount] = sum4GroupsAVX2, count4GroupsAVX2
+	}
+	set.sumGroups[1] = sum1GroupsAVX2
+	return set
+}
+
+// gatherFewCodesAVX2 handles a table that fits one register. The gather instruction
+// of processors without AVX-512 is no faster than scalar loads.
+func gatherFewCodesAVX2(output, table, indexes []uint32, addend uint64) int {
+	var lanes [8]uint32
+	if len(table) == 0 || len(table) > len(lanes) {
+		return 0
+	}
+	for i, value := range table {
+		lanes[i] = value + uint32(addend)
+	}
+	return permuteCodesAVX2(output, indexes, &lanes, uint64(len(table)-1))
 }

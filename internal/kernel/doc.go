@@ -5,8 +5,8 @@
 // to one word of a Selection, and a group whose word is zero is not read. These
 // kernels have AVX-512, AVX2 and portable implementations.
 //
-// The functions work on plain arrays. They have AVX-512 implementations, which
-// depend on its masks and two-register permutations, and portable ones.
+// The functions work on plain arrays. All have AVX-512 and portable implementations,
+// and those that gain without masks and two-register permutations have AVX2 ones.
 //
 // The assembly is generated with avo, and the implementation is chosen at run time.
 package kernel

@@ -15,15 +15,6 @@ func unpackIntsAVX512(data *byte, width uint64, constants *[168]byte, selection 
 func unpackCodesAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
 
 //go:noescape
-func filterAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
-
-//go:noescape
-func unpackIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
-
-//go:noescape
-func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
-
-//go:noescape
 func findIntBoundsAVX512(values []int64, lanes *[16]int64) int
 
 //go:noescape
@@ -61,3 +52,42 @@ func sum8GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
 
 //go:noescape
 func count8GroupsAVX512(groups []uint32, totals *[8]uint32) int
+
+//go:noescape
+func filterWideAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+
+//go:noescape
+func filterNarrowAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+
+//go:noescape
+func unpackWideIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+
+//go:noescape
+func unpackNarrowIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+
+//go:noescape
+func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+
+//go:noescape
+func findCodeBoundsAVX2(values []uint32, lanes *[32]uint32) int
+
+//go:noescape
+func permuteCodesAVX2(output []uint32, indexes []uint32, table *[8]uint32, maxIndex uint64) int
+
+//go:noescape
+func combineCodesAVX2(output []uint32, high []uint32, low []uint32, factor uint64) int
+
+//go:noescape
+func selectNotEqualAVX2(rows []uint32, values []uint32, excluded uint64) (done int, count int)
+
+//go:noescape
+func selectFalseAVX2(rows []uint32, values []bool) (done int, count int)
+
+//go:noescape
+func sum1GroupsAVX2(groups []uint32, values []int64, totals *[9]int64) int
+
+//go:noescape
+func sum4GroupsAVX2(groups []uint32, values []int64, totals *[9]int64) int
+
+//go:noescape
+func count4GroupsAVX2(groups []uint32, totals *[8]uint32) int

@@ -356,980 +356,6 @@ done:
 	MOVQ DX, ret+64(FP)
 	RET
 
-// func filterAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
-// Requires: AVX, AVX2
-TEXT ·filterAVX2(SB), NOSPLIT, $0-72
-	MOVQ         data+0(FP), AX
-	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VPBROADCASTQ 128(DX), Y0
-
-	// AVX2 compares signed integers only, so both sides have their sign bit inverted.
-	MOVQ         low+48(FP), BX
-	BTCQ         $0x3f, BX
-	VMOVQ        BX, X2
-	VPBROADCASTQ X2, Y2
-	MOVQ         extent+56(FP), BX
-	BTCQ         $0x3f, BX
-	VMOVQ        BX, X3
-	VPBROADCASTQ X3, Y3
-	MOVQ         inversion+64(FP), BX
-	NOTQ         BX
-	MOVQ         selection_base+24(FP), SI
-	MOVQ         selection_len+32(FP), DI
-	TESTQ        DI, DI
-	JZ           done
-
-loop:
-	CMPQ        (SI), $0x00
-	JE          next
-	MOVQ        AX, R8
-	XORL        R9, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x00, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x04, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x08, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x0c, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x10, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x14, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x18, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x1c, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x20, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x24, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x28, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x2c, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x30, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x34, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x38, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R8
-	SHLQ        $0x3c, R8
-	ORQ         R8, R9
-	XORQ        BX, R9
-	ANDQ        R9, (SI)
-
-next:
-	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, SI
-	DECQ DI
-	JNZ  loop
-
-done:
-	VZEROUPPER
-	RET
-
-DATA unpackIntsAVX2Table<>+0(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+8(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+16(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+24(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+32(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+40(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+48(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+56(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+64(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+72(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+80(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+88(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+96(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+104(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+112(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+120(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+128(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+136(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+144(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+152(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+160(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+168(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+176(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+184(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+192(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+200(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+208(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+216(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+224(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+232(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+240(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+248(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+256(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+264(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+272(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+280(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+288(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+296(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+304(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+312(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+320(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+328(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+336(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+344(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+352(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+360(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+368(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+376(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+384(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+392(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+400(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+408(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+416(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+424(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+432(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+440(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+448(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+456(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+464(SB)/8, $0x0000000700000006
-DATA unpackIntsAVX2Table<>+472(SB)/8, $0x0000000000000000
-DATA unpackIntsAVX2Table<>+480(SB)/8, $0x0000000100000000
-DATA unpackIntsAVX2Table<>+488(SB)/8, $0x0000000300000002
-DATA unpackIntsAVX2Table<>+496(SB)/8, $0x0000000500000004
-DATA unpackIntsAVX2Table<>+504(SB)/8, $0x0000000700000006
-GLOBL unpackIntsAVX2Table<>(SB), RODATA|NOPTR, $512
-
-// func unpackIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
-// Requires: AVX, AVX2, POPCNT
-TEXT ·unpackIntsAVX2(SB), NOSPLIT, $0-72
-	MOVQ         data+0(FP), AX
-	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VPBROADCASTQ 128(DX), Y0
-	MOVQ         base+48(FP), BX
-	VMOVQ        BX, X2
-	VPBROADCASTQ X2, Y2
-	MOVQ         output+56(FP), BX
-	LEAQ         unpackIntsAVX2Table<>+0(SB), SI
-	MOVQ         selection_base+24(FP), DI
-	MOVQ         selection_len+32(FP), R8
-	TESTQ        R8, R8
-	JZ           done
-
-loop:
-	CMPQ        (DI), $0x00
-	JE          next
-	MOVQ        AX, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     (DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     (DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     1(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     1(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     2(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     2(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     3(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     3(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     4(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     4(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     5(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     5(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     6(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     6(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     7(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     7(DI), R9
-	SHLL        $0x01, R9
-	ANDL        $0x000001e0, R9
-	VMOVDQU     (SI)(R9*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R9, R9
-	LEAQ        (BX)(R9*8), BX
-
-next:
-	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, DI
-	DECQ R8
-	JNZ  loop
-
-done:
-	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, BX
-	SHRQ $0x03, BX
-	MOVQ BX, ret+64(FP)
-	RET
-
-DATA unpackCodesAVX2Table<>+0(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+8(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+16(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+24(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+32(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+40(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+48(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+56(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+64(SB)/8, $0x0000000000000002
-DATA unpackCodesAVX2Table<>+72(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+80(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+88(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+96(SB)/8, $0x0000000200000000
-DATA unpackCodesAVX2Table<>+104(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+112(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+120(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+128(SB)/8, $0x0000000000000004
-DATA unpackCodesAVX2Table<>+136(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+144(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+152(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+160(SB)/8, $0x0000000400000000
-DATA unpackCodesAVX2Table<>+168(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+176(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+184(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+192(SB)/8, $0x0000000400000002
-DATA unpackCodesAVX2Table<>+200(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+208(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+216(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+224(SB)/8, $0x0000000200000000
-DATA unpackCodesAVX2Table<>+232(SB)/8, $0x0000000000000004
-DATA unpackCodesAVX2Table<>+240(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+248(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+256(SB)/8, $0x0000000000000006
-DATA unpackCodesAVX2Table<>+264(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+272(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+280(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+288(SB)/8, $0x0000000600000000
-DATA unpackCodesAVX2Table<>+296(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+304(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+312(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+320(SB)/8, $0x0000000600000002
-DATA unpackCodesAVX2Table<>+328(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+336(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+344(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+352(SB)/8, $0x0000000200000000
-DATA unpackCodesAVX2Table<>+360(SB)/8, $0x0000000000000006
-DATA unpackCodesAVX2Table<>+368(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+376(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+384(SB)/8, $0x0000000600000004
-DATA unpackCodesAVX2Table<>+392(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+400(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+408(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+416(SB)/8, $0x0000000400000000
-DATA unpackCodesAVX2Table<>+424(SB)/8, $0x0000000000000006
-DATA unpackCodesAVX2Table<>+432(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+440(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+448(SB)/8, $0x0000000400000002
-DATA unpackCodesAVX2Table<>+456(SB)/8, $0x0000000000000006
-DATA unpackCodesAVX2Table<>+464(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+472(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+480(SB)/8, $0x0000000200000000
-DATA unpackCodesAVX2Table<>+488(SB)/8, $0x0000000600000004
-DATA unpackCodesAVX2Table<>+496(SB)/8, $0x0000000000000000
-DATA unpackCodesAVX2Table<>+504(SB)/8, $0x0000000000000000
-GLOBL unpackCodesAVX2Table<>(SB), RODATA|NOPTR, $512
-
-// func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
-// Requires: AVX, AVX2, POPCNT
-TEXT ·unpackCodesAVX2(SB), NOSPLIT, $0-72
-	MOVQ         data+0(FP), AX
-	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VPBROADCASTQ 128(DX), Y0
-	MOVQ         base+48(FP), BX
-	VMOVQ        BX, X2
-	VPBROADCASTQ X2, Y2
-	MOVQ         output+56(FP), BX
-	LEAQ         unpackCodesAVX2Table<>+0(SB), SI
-	MOVQ         selection_base+24(FP), DI
-	MOVQ         selection_len+32(FP), R8
-	TESTQ        R8, R8
-	JZ           done
-
-loop:
-	CMPQ        (DI), $0x00
-	JE          next
-	MOVQ        AX, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     (DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     (DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     1(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     1(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     2(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     2(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     3(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     3(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     4(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     4(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     5(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     5(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     6(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     6(DI), R10
-	SHLL        $0x01, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     7(DI), R10
-	SHLL        $0x05, R10
-	ANDL        $0x000001e0, R10
-	VMOVDQU     (SI)(R10*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R10, R10
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     7(DI), R9
-	SHLL        $0x01, R9
-	ANDL        $0x000001e0, R9
-	VMOVDQU     (SI)(R9*1), Y3
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	POPCNTL     R9, R9
-	LEAQ        (BX)(R9*4), BX
-
-next:
-	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, DI
-	DECQ R8
-	JNZ  loop
-
-done:
-	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, BX
-	SHRQ $0x02, BX
-	MOVQ BX, ret+64(FP)
-	RET
-
 // func findIntBoundsAVX512(values []int64, lanes *[16]int64) int
 // Requires: AVX, AVX512F
 TEXT ·findIntBoundsAVX512(SB), NOSPLIT, $0-40
@@ -1533,10 +559,10 @@ done:
 // Requires: AVX, AVX512F
 TEXT ·combineCodesAVX512(SB), NOSPLIT, $0-88
 	XORQ         AX, AX
+	VPBROADCASTD factor+72(FP), Z0
 	MOVQ         output_base+0(FP), CX
 	MOVQ         high_base+24(FP), DX
 	MOVQ         low_base+48(FP), BX
-	VPBROADCASTD factor+72(FP), Z0
 	MOVQ         high_len+32(FP), SI
 	SUBQ         $0x10, SI
 	JL           done
@@ -2078,5 +1104,1707 @@ done:
 	VPADDD  Z0, Z7, Z7
 	VMOVD   X7, 28(CX)
 	MOVQ    AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+DATA compressWide<>+0(SB)/8, $0x0000000000000000
+DATA compressWide<>+8(SB)/8, $0x0000000000000100
+DATA compressWide<>+16(SB)/8, $0x0000000000000302
+DATA compressWide<>+24(SB)/8, $0x0000000003020100
+DATA compressWide<>+32(SB)/8, $0x0000000000000504
+DATA compressWide<>+40(SB)/8, $0x0000000005040100
+DATA compressWide<>+48(SB)/8, $0x0000000005040302
+DATA compressWide<>+56(SB)/8, $0x0000050403020100
+DATA compressWide<>+64(SB)/8, $0x0000000000000706
+DATA compressWide<>+72(SB)/8, $0x0000000007060100
+DATA compressWide<>+80(SB)/8, $0x0000000007060302
+DATA compressWide<>+88(SB)/8, $0x0000070603020100
+DATA compressWide<>+96(SB)/8, $0x0000000007060504
+DATA compressWide<>+104(SB)/8, $0x0000070605040100
+DATA compressWide<>+112(SB)/8, $0x0000070605040302
+DATA compressWide<>+120(SB)/8, $0x0706050403020100
+GLOBL compressWide<>(SB), RODATA|NOPTR, $128
+
+DATA compressNarrow<>+0(SB)/8, $0x0000000000000000
+DATA compressNarrow<>+8(SB)/8, $0x0000000000000000
+DATA compressNarrow<>+16(SB)/8, $0x0000000000000001
+DATA compressNarrow<>+24(SB)/8, $0x0000000000000100
+DATA compressNarrow<>+32(SB)/8, $0x0000000000000002
+DATA compressNarrow<>+40(SB)/8, $0x0000000000000200
+DATA compressNarrow<>+48(SB)/8, $0x0000000000000201
+DATA compressNarrow<>+56(SB)/8, $0x0000000000020100
+DATA compressNarrow<>+64(SB)/8, $0x0000000000000003
+DATA compressNarrow<>+72(SB)/8, $0x0000000000000300
+DATA compressNarrow<>+80(SB)/8, $0x0000000000000301
+DATA compressNarrow<>+88(SB)/8, $0x0000000000030100
+DATA compressNarrow<>+96(SB)/8, $0x0000000000000302
+DATA compressNarrow<>+104(SB)/8, $0x0000000000030200
+DATA compressNarrow<>+112(SB)/8, $0x0000000000030201
+DATA compressNarrow<>+120(SB)/8, $0x0000000003020100
+DATA compressNarrow<>+128(SB)/8, $0x0000000000000004
+DATA compressNarrow<>+136(SB)/8, $0x0000000000000400
+DATA compressNarrow<>+144(SB)/8, $0x0000000000000401
+DATA compressNarrow<>+152(SB)/8, $0x0000000000040100
+DATA compressNarrow<>+160(SB)/8, $0x0000000000000402
+DATA compressNarrow<>+168(SB)/8, $0x0000000000040200
+DATA compressNarrow<>+176(SB)/8, $0x0000000000040201
+DATA compressNarrow<>+184(SB)/8, $0x0000000004020100
+DATA compressNarrow<>+192(SB)/8, $0x0000000000000403
+DATA compressNarrow<>+200(SB)/8, $0x0000000000040300
+DATA compressNarrow<>+208(SB)/8, $0x0000000000040301
+DATA compressNarrow<>+216(SB)/8, $0x0000000004030100
+DATA compressNarrow<>+224(SB)/8, $0x0000000000040302
+DATA compressNarrow<>+232(SB)/8, $0x0000000004030200
+DATA compressNarrow<>+240(SB)/8, $0x0000000004030201
+DATA compressNarrow<>+248(SB)/8, $0x0000000403020100
+DATA compressNarrow<>+256(SB)/8, $0x0000000000000005
+DATA compressNarrow<>+264(SB)/8, $0x0000000000000500
+DATA compressNarrow<>+272(SB)/8, $0x0000000000000501
+DATA compressNarrow<>+280(SB)/8, $0x0000000000050100
+DATA compressNarrow<>+288(SB)/8, $0x0000000000000502
+DATA compressNarrow<>+296(SB)/8, $0x0000000000050200
+DATA compressNarrow<>+304(SB)/8, $0x0000000000050201
+DATA compressNarrow<>+312(SB)/8, $0x0000000005020100
+DATA compressNarrow<>+320(SB)/8, $0x0000000000000503
+DATA compressNarrow<>+328(SB)/8, $0x0000000000050300
+DATA compressNarrow<>+336(SB)/8, $0x0000000000050301
+DATA compressNarrow<>+344(SB)/8, $0x0000000005030100
+DATA compressNarrow<>+352(SB)/8, $0x0000000000050302
+DATA compressNarrow<>+360(SB)/8, $0x0000000005030200
+DATA compressNarrow<>+368(SB)/8, $0x0000000005030201
+DATA compressNarrow<>+376(SB)/8, $0x0000000503020100
+DATA compressNarrow<>+384(SB)/8, $0x0000000000000504
+DATA compressNarrow<>+392(SB)/8, $0x0000000000050400
+DATA compressNarrow<>+400(SB)/8, $0x0000000000050401
+DATA compressNarrow<>+408(SB)/8, $0x0000000005040100
+DATA compressNarrow<>+416(SB)/8, $0x0000000000050402
+DATA compressNarrow<>+424(SB)/8, $0x0000000005040200
+DATA compressNarrow<>+432(SB)/8, $0x0000000005040201
+DATA compressNarrow<>+440(SB)/8, $0x0000000504020100
+DATA compressNarrow<>+448(SB)/8, $0x0000000000050403
+DATA compressNarrow<>+456(SB)/8, $0x0000000005040300
+DATA compressNarrow<>+464(SB)/8, $0x0000000005040301
+DATA compressNarrow<>+472(SB)/8, $0x0000000504030100
+DATA compressNarrow<>+480(SB)/8, $0x0000000005040302
+DATA compressNarrow<>+488(SB)/8, $0x0000000504030200
+DATA compressNarrow<>+496(SB)/8, $0x0000000504030201
+DATA compressNarrow<>+504(SB)/8, $0x0000050403020100
+DATA compressNarrow<>+512(SB)/8, $0x0000000000000006
+DATA compressNarrow<>+520(SB)/8, $0x0000000000000600
+DATA compressNarrow<>+528(SB)/8, $0x0000000000000601
+DATA compressNarrow<>+536(SB)/8, $0x0000000000060100
+DATA compressNarrow<>+544(SB)/8, $0x0000000000000602
+DATA compressNarrow<>+552(SB)/8, $0x0000000000060200
+DATA compressNarrow<>+560(SB)/8, $0x0000000000060201
+DATA compressNarrow<>+568(SB)/8, $0x0000000006020100
+DATA compressNarrow<>+576(SB)/8, $0x0000000000000603
+DATA compressNarrow<>+584(SB)/8, $0x0000000000060300
+DATA compressNarrow<>+592(SB)/8, $0x0000000000060301
+DATA compressNarrow<>+600(SB)/8, $0x0000000006030100
+DATA compressNarrow<>+608(SB)/8, $0x0000000000060302
+DATA compressNarrow<>+616(SB)/8, $0x0000000006030200
+DATA compressNarrow<>+624(SB)/8, $0x0000000006030201
+DATA compressNarrow<>+632(SB)/8, $0x0000000603020100
+DATA compressNarrow<>+640(SB)/8, $0x0000000000000604
+DATA compressNarrow<>+648(SB)/8, $0x0000000000060400
+DATA compressNarrow<>+656(SB)/8, $0x0000000000060401
+DATA compressNarrow<>+664(SB)/8, $0x0000000006040100
+DATA compressNarrow<>+672(SB)/8, $0x0000000000060402
+DATA compressNarrow<>+680(SB)/8, $0x0000000006040200
+DATA compressNarrow<>+688(SB)/8, $0x0000000006040201
+DATA compressNarrow<>+696(SB)/8, $0x0000000604020100
+DATA compressNarrow<>+704(SB)/8, $0x0000000000060403
+DATA compressNarrow<>+712(SB)/8, $0x0000000006040300
+DATA compressNarrow<>+720(SB)/8, $0x0000000006040301
+DATA compressNarrow<>+728(SB)/8, $0x0000000604030100
+DATA compressNarrow<>+736(SB)/8, $0x0000000006040302
+DATA compressNarrow<>+744(SB)/8, $0x0000000604030200
+DATA compressNarrow<>+752(SB)/8, $0x0000000604030201
+DATA compressNarrow<>+760(SB)/8, $0x0000060403020100
+DATA compressNarrow<>+768(SB)/8, $0x0000000000000605
+DATA compressNarrow<>+776(SB)/8, $0x0000000000060500
+DATA compressNarrow<>+784(SB)/8, $0x0000000000060501
+DATA compressNarrow<>+792(SB)/8, $0x0000000006050100
+DATA compressNarrow<>+800(SB)/8, $0x0000000000060502
+DATA compressNarrow<>+808(SB)/8, $0x0000000006050200
+DATA compressNarrow<>+816(SB)/8, $0x0000000006050201
+DATA compressNarrow<>+824(SB)/8, $0x0000000605020100
+DATA compressNarrow<>+832(SB)/8, $0x0000000000060503
+DATA compressNarrow<>+840(SB)/8, $0x0000000006050300
+DATA compressNarrow<>+848(SB)/8, $0x0000000006050301
+DATA compressNarrow<>+856(SB)/8, $0x0000000605030100
+DATA compressNarrow<>+864(SB)/8, $0x0000000006050302
+DATA compressNarrow<>+872(SB)/8, $0x0000000605030200
+DATA compressNarrow<>+880(SB)/8, $0x0000000605030201
+DATA compressNarrow<>+888(SB)/8, $0x0000060503020100
+DATA compressNarrow<>+896(SB)/8, $0x0000000000060504
+DATA compressNarrow<>+904(SB)/8, $0x0000000006050400
+DATA compressNarrow<>+912(SB)/8, $0x0000000006050401
+DATA compressNarrow<>+920(SB)/8, $0x0000000605040100
+DATA compressNarrow<>+928(SB)/8, $0x0000000006050402
+DATA compressNarrow<>+936(SB)/8, $0x0000000605040200
+DATA compressNarrow<>+944(SB)/8, $0x0000000605040201
+DATA compressNarrow<>+952(SB)/8, $0x0000060504020100
+DATA compressNarrow<>+960(SB)/8, $0x0000000006050403
+DATA compressNarrow<>+968(SB)/8, $0x0000000605040300
+DATA compressNarrow<>+976(SB)/8, $0x0000000605040301
+DATA compressNarrow<>+984(SB)/8, $0x0000060504030100
+DATA compressNarrow<>+992(SB)/8, $0x0000000605040302
+DATA compressNarrow<>+1000(SB)/8, $0x0000060504030200
+DATA compressNarrow<>+1008(SB)/8, $0x0000060504030201
+DATA compressNarrow<>+1016(SB)/8, $0x0006050403020100
+DATA compressNarrow<>+1024(SB)/8, $0x0000000000000007
+DATA compressNarrow<>+1032(SB)/8, $0x0000000000000700
+DATA compressNarrow<>+1040(SB)/8, $0x0000000000000701
+DATA compressNarrow<>+1048(SB)/8, $0x0000000000070100
+DATA compressNarrow<>+1056(SB)/8, $0x0000000000000702
+DATA compressNarrow<>+1064(SB)/8, $0x0000000000070200
+DATA compressNarrow<>+1072(SB)/8, $0x0000000000070201
+DATA compressNarrow<>+1080(SB)/8, $0x0000000007020100
+DATA compressNarrow<>+1088(SB)/8, $0x0000000000000703
+DATA compressNarrow<>+1096(SB)/8, $0x0000000000070300
+DATA compressNarrow<>+1104(SB)/8, $0x0000000000070301
+DATA compressNarrow<>+1112(SB)/8, $0x0000000007030100
+DATA compressNarrow<>+1120(SB)/8, $0x0000000000070302
+DATA compressNarrow<>+1128(SB)/8, $0x0000000007030200
+DATA compressNarrow<>+1136(SB)/8, $0x0000000007030201
+DATA compressNarrow<>+1144(SB)/8, $0x0000000703020100
+DATA compressNarrow<>+1152(SB)/8, $0x0000000000000704
+DATA compressNarrow<>+1160(SB)/8, $0x0000000000070400
+DATA compressNarrow<>+1168(SB)/8, $0x0000000000070401
+DATA compressNarrow<>+1176(SB)/8, $0x0000000007040100
+DATA compressNarrow<>+1184(SB)/8, $0x0000000000070402
+DATA compressNarrow<>+1192(SB)/8, $0x0000000007040200
+DATA compressNarrow<>+1200(SB)/8, $0x0000000007040201
+DATA compressNarrow<>+1208(SB)/8, $0x0000000704020100
+DATA compressNarrow<>+1216(SB)/8, $0x0000000000070403
+DATA compressNarrow<>+1224(SB)/8, $0x0000000007040300
+DATA compressNarrow<>+1232(SB)/8, $0x0000000007040301
+DATA compressNarrow<>+1240(SB)/8, $0x0000000704030100
+DATA compressNarrow<>+1248(SB)/8, $0x0000000007040302
+DATA compressNarrow<>+1256(SB)/8, $0x0000000704030200
+DATA compressNarrow<>+1264(SB)/8, $0x0000000704030201
+DATA compressNarrow<>+1272(SB)/8, $0x0000070403020100
+DATA compressNarrow<>+1280(SB)/8, $0x0000000000000705
+DATA compressNarrow<>+1288(SB)/8, $0x0000000000070500
+DATA compressNarrow<>+1296(SB)/8, $0x0000000000070501
+DATA compressNarrow<>+1304(SB)/8, $0x0000000007050100
+DATA compressNarrow<>+1312(SB)/8, $0x0000000000070502
+DATA compressNarrow<>+1320(SB)/8, $0x0000000007050200
+DATA compressNarrow<>+1328(SB)/8, $0x0000000007050201
+DATA compressNarrow<>+1336(SB)/8, $0x0000000705020100
+DATA compressNarrow<>+1344(SB)/8, $0x0000000000070503
+DATA compressNarrow<>+1352(SB)/8, $0x0000000007050300
+DATA compressNarrow<>+1360(SB)/8, $0x0000000007050301
+DATA compressNarrow<>+1368(SB)/8, $0x0000000705030100
+DATA compressNarrow<>+1376(SB)/8, $0x0000000007050302
+DATA compressNarrow<>+1384(SB)/8, $0x0000000705030200
+DATA compressNarrow<>+1392(SB)/8, $0x0000000705030201
+DATA compressNarrow<>+1400(SB)/8, $0x0000070503020100
+DATA compressNarrow<>+1408(SB)/8, $0x0000000000070504
+DATA compressNarrow<>+1416(SB)/8, $0x0000000007050400
+DATA compressNarrow<>+1424(SB)/8, $0x0000000007050401
+DATA compressNarrow<>+1432(SB)/8, $0x0000000705040100
+DATA compressNarrow<>+1440(SB)/8, $0x0000000007050402
+DATA compressNarrow<>+1448(SB)/8, $0x0000000705040200
+DATA compressNarrow<>+1456(SB)/8, $0x0000000705040201
+DATA compressNarrow<>+1464(SB)/8, $0x0000070504020100
+DATA compressNarrow<>+1472(SB)/8, $0x0000000007050403
+DATA compressNarrow<>+1480(SB)/8, $0x0000000705040300
+DATA compressNarrow<>+1488(SB)/8, $0x0000000705040301
+DATA compressNarrow<>+1496(SB)/8, $0x0000070504030100
+DATA compressNarrow<>+1504(SB)/8, $0x0000000705040302
+DATA compressNarrow<>+1512(SB)/8, $0x0000070504030200
+DATA compressNarrow<>+1520(SB)/8, $0x0000070504030201
+DATA compressNarrow<>+1528(SB)/8, $0x0007050403020100
+DATA compressNarrow<>+1536(SB)/8, $0x0000000000000706
+DATA compressNarrow<>+1544(SB)/8, $0x0000000000070600
+DATA compressNarrow<>+1552(SB)/8, $0x0000000000070601
+DATA compressNarrow<>+1560(SB)/8, $0x0000000007060100
+DATA compressNarrow<>+1568(SB)/8, $0x0000000000070602
+DATA compressNarrow<>+1576(SB)/8, $0x0000000007060200
+DATA compressNarrow<>+1584(SB)/8, $0x0000000007060201
+DATA compressNarrow<>+1592(SB)/8, $0x0000000706020100
+DATA compressNarrow<>+1600(SB)/8, $0x0000000000070603
+DATA compressNarrow<>+1608(SB)/8, $0x0000000007060300
+DATA compressNarrow<>+1616(SB)/8, $0x0000000007060301
+DATA compressNarrow<>+1624(SB)/8, $0x0000000706030100
+DATA compressNarrow<>+1632(SB)/8, $0x0000000007060302
+DATA compressNarrow<>+1640(SB)/8, $0x0000000706030200
+DATA compressNarrow<>+1648(SB)/8, $0x0000000706030201
+DATA compressNarrow<>+1656(SB)/8, $0x0000070603020100
+DATA compressNarrow<>+1664(SB)/8, $0x0000000000070604
+DATA compressNarrow<>+1672(SB)/8, $0x0000000007060400
+DATA compressNarrow<>+1680(SB)/8, $0x0000000007060401
+DATA compressNarrow<>+1688(SB)/8, $0x0000000706040100
+DATA compressNarrow<>+1696(SB)/8, $0x0000000007060402
+DATA compressNarrow<>+1704(SB)/8, $0x0000000706040200
+DATA compressNarrow<>+1712(SB)/8, $0x0000000706040201
+DATA compressNarrow<>+1720(SB)/8, $0x0000070604020100
+DATA compressNarrow<>+1728(SB)/8, $0x0000000007060403
+DATA compressNarrow<>+1736(SB)/8, $0x0000000706040300
+DATA compressNarrow<>+1744(SB)/8, $0x0000000706040301
+DATA compressNarrow<>+1752(SB)/8, $0x0000070604030100
+DATA compressNarrow<>+1760(SB)/8, $0x0000000706040302
+DATA compressNarrow<>+1768(SB)/8, $0x0000070604030200
+DATA compressNarrow<>+1776(SB)/8, $0x0000070604030201
+DATA compressNarrow<>+1784(SB)/8, $0x0007060403020100
+DATA compressNarrow<>+1792(SB)/8, $0x0000000000070605
+DATA compressNarrow<>+1800(SB)/8, $0x0000000007060500
+DATA compressNarrow<>+1808(SB)/8, $0x0000000007060501
+DATA compressNarrow<>+1816(SB)/8, $0x0000000706050100
+DATA compressNarrow<>+1824(SB)/8, $0x0000000007060502
+DATA compressNarrow<>+1832(SB)/8, $0x0000000706050200
+DATA compressNarrow<>+1840(SB)/8, $0x0000000706050201
+DATA compressNarrow<>+1848(SB)/8, $0x0000070605020100
+DATA compressNarrow<>+1856(SB)/8, $0x0000000007060503
+DATA compressNarrow<>+1864(SB)/8, $0x0000000706050300
+DATA compressNarrow<>+1872(SB)/8, $0x0000000706050301
+DATA compressNarrow<>+1880(SB)/8, $0x0000070605030100
+DATA compressNarrow<>+1888(SB)/8, $0x0000000706050302
+DATA compressNarrow<>+1896(SB)/8, $0x0000070605030200
+DATA compressNarrow<>+1904(SB)/8, $0x0000070605030201
+DATA compressNarrow<>+1912(SB)/8, $0x0007060503020100
+DATA compressNarrow<>+1920(SB)/8, $0x0000000007060504
+DATA compressNarrow<>+1928(SB)/8, $0x0000000706050400
+DATA compressNarrow<>+1936(SB)/8, $0x0000000706050401
+DATA compressNarrow<>+1944(SB)/8, $0x0000070605040100
+DATA compressNarrow<>+1952(SB)/8, $0x0000000706050402
+DATA compressNarrow<>+1960(SB)/8, $0x0000070605040200
+DATA compressNarrow<>+1968(SB)/8, $0x0000070605040201
+DATA compressNarrow<>+1976(SB)/8, $0x0007060504020100
+DATA compressNarrow<>+1984(SB)/8, $0x0000000706050403
+DATA compressNarrow<>+1992(SB)/8, $0x0000070605040300
+DATA compressNarrow<>+2000(SB)/8, $0x0000070605040301
+DATA compressNarrow<>+2008(SB)/8, $0x0007060504030100
+DATA compressNarrow<>+2016(SB)/8, $0x0000070605040302
+DATA compressNarrow<>+2024(SB)/8, $0x0007060504030200
+DATA compressNarrow<>+2032(SB)/8, $0x0007060504030201
+DATA compressNarrow<>+2040(SB)/8, $0x0706050403020100
+GLOBL compressNarrow<>(SB), RODATA|NOPTR, $2048
+
+// func filterWideAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+// Requires: AVX, AVX2
+TEXT ·filterWideAVX2(SB), NOSPLIT, $0-72
+	MOVQ         data+0(FP), AX
+	MOVQ         width+8(FP), CX
+	MOVQ         constants+16(FP), DX
+	MOVQ         128(DX), BX
+	VMOVQ        BX, X0
+	VPBROADCASTQ X0, Y0
+
+	// AVX2 compares signed integers only, so both sides have their sign bit inverted.
+	MOVQ         low+48(FP), BX
+	BTCQ         $0x3f, BX
+	VMOVQ        BX, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         extent+56(FP), BX
+	BTCQ         $0x3f, BX
+	VMOVQ        BX, X3
+	VPBROADCASTQ X3, Y3
+	MOVQ         inversion+64(FP), BX
+	NOTQ         BX
+	MOVQ         selection_base+24(FP), SI
+	MOVQ         selection_len+32(FP), DI
+	TESTQ        DI, DI
+	JZ           done
+
+loop:
+	CMPQ        (SI), $0x00
+	JE          next
+	MOVQ        AX, R8
+	XORL        R9, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x00, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x04, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x08, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x0c, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x10, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x14, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x18, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x1c, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x20, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x24, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x28, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x2c, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x30, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x34, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R10
+	SHLQ        $0x38, R10
+	ORQ         R10, R9
+	MOVQ        152(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R8
+	SHLQ        $0x3c, R8
+	ORQ         R8, R9
+	XORQ        BX, R9
+	ANDQ        R9, (SI)
+
+next:
+	LEAQ (AX)(CX*8), AX
+	ADDQ $0x08, SI
+	DECQ DI
+	JNZ  loop
+
+done:
+	VZEROUPPER
+	RET
+
+// func filterNarrowAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+// Requires: AVX, AVX2
+TEXT ·filterNarrowAVX2(SB), NOSPLIT, $0-72
+	MOVQ         data+0(FP), AX
+	MOVQ         width+8(FP), CX
+	MOVQ         constants+16(FP), DX
+	MOVQ         128(DX), BX
+	VMOVQ        BX, X0
+	VPBROADCASTD X0, Y0
+
+	// AVX2 compares signed integers only, so both sides have their sign bit inverted.
+	MOVQ         low+48(FP), BX
+	BTCQ         $0x1f, BX
+	VMOVQ        BX, X2
+	VPBROADCASTD X2, Y2
+	MOVQ         extent+56(FP), BX
+	BTCQ         $0x1f, BX
+	VMOVQ        BX, X3
+	VPBROADCASTD X3, Y3
+	MOVQ         inversion+64(FP), BX
+	NOTQ         BX
+	MOVQ         selection_base+24(FP), SI
+	MOVQ         selection_len+32(FP), DI
+	TESTQ        DI, DI
+	JZ           done
+
+loop:
+	CMPQ        (SI), $0x00
+	JE          next
+	MOVQ        AX, R8
+	XORL        R9, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x00, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x08, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x10, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x18, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x20, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x28, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R10
+	SHLQ        $0x30, R10
+	ORQ         R10, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R8)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R8
+	VPSUBD      Y2, Y1, Y1
+	VPCMPGTD    Y3, Y1, Y1
+	VMOVMSKPS   Y1, R8
+	SHLQ        $0x38, R8
+	ORQ         R8, R9
+	XORQ        BX, R9
+	ANDQ        R9, (SI)
+
+next:
+	LEAQ (AX)(CX*8), AX
+	ADDQ $0x08, SI
+	DECQ DI
+	JNZ  loop
+
+done:
+	VZEROUPPER
+	RET
+
+// func unpackWideIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·unpackWideIntsAVX2(SB), NOSPLIT, $0-72
+	MOVQ         data+0(FP), AX
+	MOVQ         width+8(FP), CX
+	MOVQ         constants+16(FP), DX
+	MOVQ         128(DX), BX
+	VMOVQ        BX, X0
+	VPBROADCASTQ X0, Y0
+	MOVQ         base+48(FP), BX
+	VMOVQ        BX, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         output+56(FP), BX
+	LEAQ         compressWide<>+0(SB), SI
+	MOVQ         selection_base+24(FP), DI
+	MOVQ         selection_len+32(FP), R8
+	TESTQ        R8, R8
+	JZ           done
+
+loop:
+	CMPQ        (DI), $0x00
+	JE          next
+	MOVQ        AX, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     (DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     (DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     1(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     1(DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     2(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     2(DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     3(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     3(DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     4(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     4(DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     5(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     5(DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     6(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     6(DI), R10
+	SHRL        $0x04, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVQ     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     7(DI), R10
+	ANDL        $0x0f, R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*8), BX
+	MOVQ        152(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        160(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     32(DX), Y1, Y1
+	VPSRLVQ     96(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     7(DI), R9
+	SHRL        $0x04, R9
+	VPMOVZXBD   (SI)(R9*8), Y3
+	POPCNTL     R9, R9
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R9*8), BX
+
+next:
+	LEAQ (AX)(CX*8), AX
+	ADDQ $0x08, DI
+	DECQ R8
+	JNZ  loop
+
+done:
+	VZEROUPPER
+	MOVQ output+56(FP), AX
+	SUBQ AX, BX
+	SHRQ $0x03, BX
+	MOVQ BX, ret+64(FP)
+	RET
+
+// func unpackNarrowIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·unpackNarrowIntsAVX2(SB), NOSPLIT, $0-72
+	MOVQ         data+0(FP), AX
+	MOVQ         width+8(FP), CX
+	MOVQ         constants+16(FP), DX
+	MOVQ         128(DX), BX
+	VMOVQ        BX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         base+48(FP), BX
+	VMOVQ        BX, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         output+56(FP), BX
+	LEAQ         compressNarrow<>+0(SB), SI
+	MOVQ         selection_base+24(FP), DI
+	MOVQ         selection_len+32(FP), R8
+	TESTQ        R8, R8
+	JZ           done
+
+loop:
+	CMPQ         (DI), $0x00
+	JE           next
+	MOVQ         AX, R9
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      (DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      1(DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      2(DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      3(DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      4(DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      5(DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      6(DI), R10
+	VPMOVZXBD    (SI)(R10*8), Y3
+	POPCNTL      R10, R10
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R10*8), BX
+	MOVQ         136(DX), R10
+	VMOVDQU      (R9)(R10*1), X1
+	MOVQ         144(DX), R10
+	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB      (DX), Y1, Y1
+	VPSRLVD      64(DX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	ADDQ         CX, R9
+	MOVBLZX      7(DI), R9
+	VPMOVZXBD    (SI)(R9*8), Y3
+	POPCNTL      R9, R9
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (BX)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(BX)
+	LEAQ         (BX)(R9*8), BX
+
+next:
+	LEAQ (AX)(CX*8), AX
+	ADDQ $0x08, DI
+	DECQ R8
+	JNZ  loop
+
+done:
+	VZEROUPPER
+	MOVQ output+56(FP), AX
+	SUBQ AX, BX
+	SHRQ $0x03, BX
+	MOVQ BX, ret+64(FP)
+	RET
+
+// func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+// Requires: AVX, AVX2, POPCNT
+TEXT ·unpackCodesAVX2(SB), NOSPLIT, $0-72
+	MOVQ         data+0(FP), AX
+	MOVQ         width+8(FP), CX
+	MOVQ         constants+16(FP), DX
+	MOVQ         128(DX), BX
+	VMOVQ        BX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         base+48(FP), BX
+	VMOVQ        BX, X2
+	VPBROADCASTD X2, Y2
+	MOVQ         output+56(FP), BX
+	LEAQ         compressNarrow<>+0(SB), SI
+	MOVQ         selection_base+24(FP), DI
+	MOVQ         selection_len+32(FP), R8
+	TESTQ        R8, R8
+	JZ           done
+
+loop:
+	CMPQ        (DI), $0x00
+	JE          next
+	MOVQ        AX, R9
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     (DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     1(DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     2(DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     3(DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     4(DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     5(DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     6(DI), R10
+	VPMOVZXBD   (SI)(R10*8), Y3
+	POPCNTL     R10, R10
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R10*4), BX
+	MOVQ        136(DX), R10
+	VMOVDQU     (R9)(R10*1), X1
+	MOVQ        144(DX), R10
+	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
+	VPSHUFB     (DX), Y1, Y1
+	VPSRLVD     64(DX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	ADDQ        CX, R9
+	MOVBLZX     7(DI), R9
+	VPMOVZXBD   (SI)(R9*8), Y3
+	POPCNTL     R9, R9
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (BX)
+	LEAQ        (BX)(R9*4), BX
+
+next:
+	LEAQ (AX)(CX*8), AX
+	ADDQ $0x08, DI
+	DECQ R8
+	JNZ  loop
+
+done:
+	VZEROUPPER
+	MOVQ output+56(FP), AX
+	SUBQ AX, BX
+	SHRQ $0x02, BX
+	MOVQ BX, ret+64(FP)
+	RET
+
+// func findCodeBoundsAVX2(values []uint32, lanes *[32]uint32) int
+// Requires: AVX, AVX2
+TEXT ·findCodeBoundsAVX2(SB), NOSPLIT, $0-40
+	XORQ    AX, AX
+	MOVQ    values_base+0(FP), CX
+	VMOVDQU (CX)(AX*4), Y0
+	VMOVDQU (CX)(AX*4), Y1
+	VMOVDQU (CX)(AX*4), Y2
+	VMOVDQU (CX)(AX*4), Y3
+	MOVQ    values_len+8(FP), DX
+	SUBQ    $0x10, DX
+	JL      done
+
+loop:
+	VPMINUD (CX)(AX*4), Y0, Y0
+	VPMAXUD (CX)(AX*4), Y2, Y2
+	VPMINUD 32(CX)(AX*4), Y1, Y1
+	VPMAXUD 32(CX)(AX*4), Y3, Y3
+	ADDQ    $0x10, AX
+	CMPQ    AX, DX
+	JLE     loop
+
+done:
+	MOVQ    lanes+24(FP), CX
+	VMOVDQU Y0, (CX)
+	VMOVDQU Y1, 32(CX)
+	VMOVDQU Y2, 64(CX)
+	VMOVDQU Y3, 96(CX)
+	MOVQ    AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+// func permuteCodesAVX2(output []uint32, indexes []uint32, table *[8]uint32, maxIndex uint64) int
+// Requires: AVX, AVX2
+TEXT ·permuteCodesAVX2(SB), NOSPLIT, $0-72
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         indexes_base+24(FP), DX
+	MOVQ         table+48(FP), BX
+	VMOVDQU      (BX), Y0
+	MOVQ         maxIndex+56(FP), BX
+	VMOVQ        BX, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         indexes_len+32(FP), BX
+	SUBQ         $0x08, BX
+	JL           done
+
+loop:
+	VMOVDQU (DX)(AX*4), Y2
+	VPMAXUD Y1, Y2, Y3
+	VPXOR   Y1, Y3, Y3
+	VPTEST  Y3, Y3
+	JNZ     done
+	VPERMD  Y0, Y2, Y2
+	VMOVDQU Y2, (CX)(AX*4)
+	ADDQ    $0x08, AX
+	CMPQ    AX, BX
+	JLE     loop
+
+done:
+	MOVQ AX, ret+64(FP)
+	VZEROUPPER
+	RET
+
+// func combineCodesAVX2(output []uint32, high []uint32, low []uint32, factor uint64) int
+// Requires: AVX, AVX2
+TEXT ·combineCodesAVX2(SB), NOSPLIT, $0-88
+	XORQ         AX, AX
+	MOVQ         factor+72(FP), CX
+	VMOVQ        CX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         output_base+0(FP), CX
+	MOVQ         high_base+24(FP), DX
+	MOVQ         low_base+48(FP), BX
+	MOVQ         high_len+32(FP), SI
+	SUBQ         $0x08, SI
+	JL           done
+
+loop:
+	VPMULLD (DX)(AX*4), Y0, Y1
+	VPADDD  (BX)(AX*4), Y1, Y1
+	VMOVDQU Y1, (CX)(AX*4)
+	ADDQ    $0x08, AX
+	CMPQ    AX, SI
+	JLE     loop
+
+done:
+	MOVQ AX, ret+80(FP)
+	VZEROUPPER
+	RET
+
+// func selectNotEqualAVX2(rows []uint32, values []uint32, excluded uint64) (done int, count int)
+// Requires: AVX, AVX2, POPCNT
+TEXT ·selectNotEqualAVX2(SB), NOSPLIT, $0-72
+	XORQ         AX, AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         excluded+48(FP), DX
+	VMOVQ        DX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         rows_base+0(FP), DX
+	LEAQ         compressNarrow<>+0(SB), SI
+	XORQ         BX, BX
+	MOVQ         $0x00000000, DI
+	VMOVQ        DI, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         $0x00000008, DI
+	VMOVQ        DI, X2
+	VPBROADCASTD X2, Y2
+	MOVQ         values_len+32(FP), DI
+	SUBQ         $0x08, DI
+	JL           done
+
+loop:
+	VPCMPEQD  (CX)(AX*4), Y0, Y3
+	VMOVMSKPS Y3, R8
+	XORL      $0x000000ff, R8
+	VPMOVZXBD (SI)(R8*8), Y3
+	POPCNTL   R8, R8
+	VPADDD    Y1, Y3, Y3
+	VMOVDQU   Y3, (DX)(BX*4)
+	ADDQ      R8, BX
+	VPADDD    Y2, Y1, Y1
+	ADDQ      $0x08, AX
+	CMPQ      AX, DI
+	JLE       loop
+
+done:
+	MOVQ BX, count+64(FP)
+	MOVQ AX, done+56(FP)
+	VZEROUPPER
+	RET
+
+// func selectFalseAVX2(rows []uint32, values []bool) (done int, count int)
+// Requires: AVX, AVX2, POPCNT
+TEXT ·selectFalseAVX2(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         rows_base+0(FP), DX
+	LEAQ         compressNarrow<>+0(SB), SI
+	XORQ         BX, BX
+	MOVQ         $0x00000000, DI
+	VMOVQ        DI, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         $0x00000008, DI
+	VMOVQ        DI, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         values_len+32(FP), DI
+	SUBQ         $0x08, DI
+	JL           done
+
+loop:
+	VMOVQ     (CX)(AX*1), X2
+	VPSLLQ    $0x07, X2, X2
+	VPMOVMSKB X2, R8
+	XORL      $0x000000ff, R8
+	VPMOVZXBD (SI)(R8*8), Y2
+	POPCNTL   R8, R8
+	VPADDD    Y0, Y2, Y2
+	VMOVDQU   Y2, (DX)(BX*4)
+	ADDQ      R8, BX
+	VPADDD    Y1, Y0, Y0
+	ADDQ      $0x08, AX
+	CMPQ      AX, DI
+	JLE       loop
+
+done:
+	MOVQ BX, count+56(FP)
+	MOVQ AX, done+48(FP)
+	VZEROUPPER
+	RET
+
+// func sum1GroupsAVX2(groups []uint32, values []int64, totals *[9]int64) int
+// Requires: AVX, AVX2
+TEXT ·sum1GroupsAVX2(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVQ         values_base+24(FP), CX
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X2
+	VPBROADCASTD X2, Y2
+
+	// The first sum takes every value; the others are subtracted from it at the end.
+	MOVQ groups_len+8(FP), DX
+	SUBQ $0x04, DX
+	JL   done
+
+loop:
+	VMOVDQU  (CX)(AX*8), Y3
+	VPCMPGTQ Y3, Y0, Y4
+	VPXOR    Y3, Y4, Y4
+	VPOR     Y4, Y1, Y1
+	VPADDQ   Y3, Y2, Y2
+	ADDQ     $0x04, AX
+	CMPQ     AX, DX
+	JLE      loop
+
+done:
+	MOVQ         totals+48(FP), CX
+	VEXTRACTI128 $0x01, Y2, X0
+	VPADDQ       X0, X2, X2
+	VPSRLDQ      $0x08, X2, X0
+	VPADDQ       X0, X2, X2
+	VMOVQ        X2, (CX)
+	VEXTRACTI128 $0x01, Y1, X0
+	VPOR         X0, X1, X1
+	VPSRLDQ      $0x08, X1, X0
+	VPOR         X0, X1, X1
+	VMOVQ        X1, 64(CX)
+	MOVQ         AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func sum4GroupsAVX2(groups []uint32, values []int64, totals *[9]int64) int
+// Requires: AVX, AVX2
+TEXT ·sum4GroupsAVX2(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVQ         values_base+24(FP), DX
+	MOVQ         $0x00000000, BX
+	VMOVQ        BX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         $0x00000000, BX
+	VMOVQ        BX, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         $0x00000001, BX
+	VMOVQ        BX, X2
+	VPBROADCASTQ X2, Y2
+	MOVQ         $0x00000002, BX
+	VMOVQ        BX, X3
+	VPBROADCASTQ X3, Y3
+	MOVQ         $0x00000003, BX
+	VMOVQ        BX, X4
+	VPBROADCASTQ X4, Y4
+	MOVQ         $0x00000000, BX
+	VMOVQ        BX, X5
+	VPBROADCASTD X5, Y5
+	MOVQ         $0x00000000, BX
+	VMOVQ        BX, X6
+	VPBROADCASTD X6, Y6
+	MOVQ         $0x00000000, BX
+	VMOVQ        BX, X7
+	VPBROADCASTD X7, Y7
+	MOVQ         $0x00000000, BX
+	VMOVQ        BX, X8
+	VPBROADCASTD X8, Y8
+
+	// The first sum takes every value; the others are subtracted from it at the end.
+	MOVQ groups_len+8(FP), BX
+	SUBQ $0x04, BX
+	JL   done
+
+loop:
+	VMOVDQU   (DX)(AX*8), Y9
+	VPCMPGTQ  Y9, Y0, Y10
+	VPXOR     Y9, Y10, Y10
+	VPOR      Y10, Y1, Y1
+	VPADDQ    Y9, Y5, Y5
+	VPMOVZXDQ (CX)(AX*4), Y11
+	VPCMPEQQ  Y11, Y2, Y10
+	VPAND     Y9, Y10, Y10
+	VPADDQ    Y10, Y6, Y6
+	VPCMPEQQ  Y11, Y3, Y10
+	VPAND     Y9, Y10, Y10
+	VPADDQ    Y10, Y7, Y7
+	VPCMPEQQ  Y11, Y4, Y10
+	VPAND     Y9, Y10, Y10
+	VPADDQ    Y10, Y8, Y8
+	ADDQ      $0x04, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ         totals+48(FP), CX
+	VPSUBQ       Y6, Y5, Y5
+	VPSUBQ       Y7, Y5, Y5
+	VPSUBQ       Y8, Y5, Y5
+	VEXTRACTI128 $0x01, Y5, X0
+	VPADDQ       X0, X5, X5
+	VPSRLDQ      $0x08, X5, X0
+	VPADDQ       X0, X5, X5
+	VMOVQ        X5, (CX)
+	VEXTRACTI128 $0x01, Y6, X0
+	VPADDQ       X0, X6, X6
+	VPSRLDQ      $0x08, X6, X0
+	VPADDQ       X0, X6, X6
+	VMOVQ        X6, 8(CX)
+	VEXTRACTI128 $0x01, Y7, X0
+	VPADDQ       X0, X7, X7
+	VPSRLDQ      $0x08, X7, X0
+	VPADDQ       X0, X7, X7
+	VMOVQ        X7, 16(CX)
+	VEXTRACTI128 $0x01, Y8, X0
+	VPADDQ       X0, X8, X8
+	VPSRLDQ      $0x08, X8, X0
+	VPADDQ       X0, X8, X8
+	VMOVQ        X8, 24(CX)
+	VEXTRACTI128 $0x01, Y1, X0
+	VPOR         X0, X1, X1
+	VPSRLDQ      $0x08, X1, X0
+	VPOR         X0, X1, X1
+	VMOVQ        X1, 64(CX)
+	MOVQ         AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func count4GroupsAVX2(groups []uint32, totals *[8]uint32) int
+// Requires: AVX, AVX2
+TEXT ·count4GroupsAVX2(SB), NOSPLIT, $0-40
+	XORQ         AX, AX
+	MOVQ         groups_base+0(FP), CX
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         $0x00000001, DX
+	VMOVQ        DX, X1
+	VPBROADCASTD X1, Y1
+	MOVQ         $0x00000002, DX
+	VMOVQ        DX, X2
+	VPBROADCASTD X2, Y2
+	MOVQ         $0x00000003, DX
+	VMOVQ        DX, X3
+	VPBROADCASTD X3, Y3
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X4
+	VPBROADCASTD X4, Y4
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X5
+	VPBROADCASTD X5, Y5
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X6
+	VPBROADCASTD X6, Y6
+	MOVQ         $0x00000000, DX
+	VMOVQ        DX, X7
+	VPBROADCASTD X7, Y7
+	MOVQ         groups_len+8(FP), DX
+	SUBQ         $0x08, DX
+	JL           done
+
+loop:
+	VMOVDQU  (CX)(AX*4), Y8
+	VPCMPEQD Y8, Y0, Y9
+	VPSUBD   Y9, Y4, Y4
+	VPCMPEQD Y8, Y1, Y9
+	VPSUBD   Y9, Y5, Y5
+	VPCMPEQD Y8, Y2, Y9
+	VPSUBD   Y9, Y6, Y6
+	VPCMPEQD Y8, Y3, Y9
+	VPSUBD   Y9, Y7, Y7
+	ADDQ     $0x08, AX
+	CMPQ     AX, DX
+	JLE      loop
+
+done:
+	MOVQ         totals+24(FP), CX
+	VEXTRACTI128 $0x01, Y4, X0
+	VPADDD       X0, X4, X4
+	VPSRLDQ      $0x08, X4, X0
+	VPADDD       X0, X4, X4
+	VPSRLDQ      $0x04, X4, X0
+	VPADDD       X0, X4, X4
+	VMOVD        X4, (CX)
+	VEXTRACTI128 $0x01, Y5, X0
+	VPADDD       X0, X5, X5
+	VPSRLDQ      $0x08, X5, X0
+	VPADDD       X0, X5, X5
+	VPSRLDQ      $0x04, X5, X0
+	VPADDD       X0, X5, X5
+	VMOVD        X5, 4(CX)
+	VEXTRACTI128 $0x01, Y6, X0
+	VPADDD       X0, X6, X6
+	VPSRLDQ      $0x08, X6, X0
+	VPADDD       X0, X6, X6
+	VPSRLDQ      $0x04, X6, X0
+	VPADDD       X0, X6, X6
+	VMOVD        X6, 8(CX)
+	VEXTRACTI128 $0x01, Y7, X0
+	VPADDD       X0, X7, X7
+	VPSRLDQ      $0x08, X7, X0
+	VPADDD       X0, X7, X7
+	VPSRLDQ      $0x04, X7, X0
+	VPADDD       X0, X7, X7
+	VMOVD        X7, 12(CX)
+	MOVQ         AX, ret+32(FP)
 	VZEROUPPER
 	RET

@@ -79,7 +79,8 @@ func (c *codeCache) computeIndexes(keys []*vector.Vector, rowCount int) (isAppli
 func (c *codeCache) findIDs(keys []*vector.Vector, resolve func(keys []*vector.Vector, rowCount int) []uint32) []uint32 {
 	c.ids, c.missingRows = vector.ResizeSlice(c.ids, len(c.indexes)), vector.ResizeSlice(c.missingRows, len(c.indexes))
 	kernel.GatherCodes(c.ids, c.entries, c.indexes, unknownID)
-	isComplete := len(kernel.SelectNotEqual(c.missingRows, c.ids, unknownID)) == len(c.ids)
+	_, maxID := kernel.FindCodeBounds(c.ids)
+	isComplete := maxID < unknownID || len(kernel.SelectNotEqual(c.missingRows, c.ids, unknownID)) == len(c.ids)
 	if c.missingRows = c.missingRows[:0]; isComplete {
 		return c.ids
 	}

@@ -28,10 +28,10 @@ func main() {
 	generateFilterAVX512("filterNarrowAVX512", narrowLanes)
 	generateUnpackAVX512("unpackIntsAVX512", "int64", wideLanes)
 	generateUnpackAVX512("unpackCodesAVX512", "uint32", narrowLanes)
-	generateFilterAVX2()
-	generateUnpackAVX2("unpackIntsAVX2", "int64", 8)
-	generateUnpackAVX2("unpackCodesAVX2", "uint32", 4)
 	generateArrayKernels()
+	tables := declareCompressTables()
+	generatePackedKernelsAVX2(tables)
+	generateArrayKernelsAVX2(tables)
 	build.Generate()
 }
 

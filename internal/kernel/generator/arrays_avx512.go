@@ -196,15 +196,19 @@ func generateComputeOffsets() {
 
 func generateCombineCodes() {
 	loop := declareArrayKernel("combineCodesAVX512", "func(output, high, low []uint32, factor uint64) int")
-	output, high, low := loop.getElement("output", 4), loop.getElement("high", 4), loop.getElement("low", 4)
-	factor := narrowLanes.broadcastParameter("factor")
-	loop.emit("high", 16, func() {
-		combined := build.ZMM()
+	loop.emitCombination(16, narrowLanes.broadcastParameter("factor"), build.ZMM(), func(source, destination operand.Op) {
+		build.VMOVDQU32(source, destination)
+	})
+}
+
+func (l arrayLoop) emitCombination(laneCount int, factor, combined reg.VecVirtual, store func(source, destination operand.Op)) {
+	output, high, low := l.getElement("output", 4), l.getElement("high", 4), l.getElement("low", 4)
+	l.emit("high", laneCount, func() {
 		build.VPMULLD(high, factor, combined)
 		build.VPADDD(low, combined, combined)
-		build.VMOVDQU32(combined, output)
+		store(combined, output)
 	})
-	loop.emitReturn()
+	l.emitReturn()
 }
 
 func generateSelections() {
@@ -290,17 +294,24 @@ func generateSumGroups(groupCount int) {
 			build.VPADDQ(current, sums[i+1], mask, sums[i+1])
 		}
 	})
+	loop.emitSums(sums, magnitudes, func(sum reg.VecVirtual) { emitReduction(sum, 8, build.VPADDQ) }, func() {
+		emitReduction(magnitudes, 8, build.VPORQ)
+	})
+}
+
+// emitSums stores the results of a kernel whose first sum has taken every value, and returns.
+func (l arrayLoop) emitSums(sums []reg.VecVirtual, magnitudes reg.VecVirtual, reduceSum func(reg.VecVirtual), reduceMagnitudes func()) {
 	totals := operand.Mem{Base: loadParameter("totals")}
 	for _, sum := range sums[1:] {
 		build.VPSUBQ(sum, sums[0], sums[0])
 	}
 	for group, sum := range sums {
-		emitReduction(sum, 8, build.VPADDQ)
+		reduceSum(sum)
 		build.VMOVQ(sum.AsX(), totals.Offset(8*group))
 	}
-	emitReduction(magnitudes, 8, build.VPORQ)
+	reduceMagnitudes()
 	build.VMOVQ(magnitudes.AsX(), totals.Offset(8*maxFewGroups))
-	loop.emitReturn()
+	l.emitReturn()
 }
 
 func generateCountGroups() {
