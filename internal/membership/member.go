@@ -52,7 +52,8 @@ type Member struct {
 	meta   *metaclient.Client
 	logger *slog.Logger
 
-	identity *protocol.NodeIdentity
+	identity  *protocol.NodeIdentity
+	hasJoined bool
 	// syncStart is when the sync in progress began, or nil.
 	syncStart atomic.Pointer[time.Time]
 }
@@ -96,7 +97,9 @@ func (m *Member) Join(ctx context.Context) (*protocol.HeartbeatResponse, error) 
 		return nil, err
 	}
 	m.identity.ClusterId = response.ClusterId
-	return m.renew(ctx)
+	response, err = m.renew(ctx)
+	m.hasJoined = err == nil
+	return response, err
 }
 
 // Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
@@ -142,7 +145,7 @@ func (m *Member) syncIdentity() error {
 func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse, error) {
 	for {
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
-			Node: m.node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: measureUsage(),
+			Node: m.node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: measureUsage(), IsJoining: !m.hasJoined,
 		})
 		switch {
 		case ctx.Err() != nil:

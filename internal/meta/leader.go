@@ -27,7 +27,8 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness livenessTracker
+	liveness   livenessTracker
+	heartbeats heartbeatGate
 	// operatorEnds fires after Scheduler.Finish.
 	operatorEnds signal
 }

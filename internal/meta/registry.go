@@ -64,6 +64,9 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		return nil, errors.New("the heartbeat has no node ID")
 	}
 	l.liveness.record(id, request.Usage)
+	if !request.IsJoining {
+		l.heartbeats.wait(ctx)
+	}
 	request.Usage = nil
 	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
 	if err != nil {

@@ -955,6 +955,8 @@ type HeartbeatRequest struct {
 	// The GC safe point must not pass this timestamp. 0 holds nothing.
 	HeldTimestamp uint64     `protobuf:"varint,4,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
 	Usage         *NodeUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Whether the node waits for the response before it serves. Other heartbeats may be delayed a little.
+	IsJoining     bool `protobuf:"varint,6,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1024,13 @@ func (x *HeartbeatRequest) GetUsage() *NodeUsage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *HeartbeatRequest) GetIsJoining() bool {
+	if x != nil {
+		return x.IsJoining
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -2221,14 +2230,16 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc6\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xe5\x01\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\x04R\tclusterId\x12!\n" +
 	"\fdisk_counter\x18\x03 \x01(\x04R\vdiskCounter\x12%\n" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12'\n" +
-	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\"\xdc\x02\n" +
+	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12\x1d\n" +
+	"\n" +
+	"is_joining\x18\x06 \x01(\bR\tisJoining\"\xdc\x02\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
