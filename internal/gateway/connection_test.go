@@ -138,3 +138,31 @@ func TestIncompleteCopyLoadsNothing(t *testing.T) {
 		f.second.requireResult("SELECT count(*) FROM accounts", "3")
 	})
 }
+
+func TestExecuteDoesNotReuseTheSnapshotOfAnEarlierParse(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		frontend := f.first.PgConn().Frontend()
+		frontend.Send(&pgproto3.Parse{Query: readBalance})
+		frontend.Send(&pgproto3.Flush{})
+		require.NoError(t, frontend.Flush())
+		_, err := frontend.Receive()
+		require.NoError(t, err)
+		f.second.run(addToBalance)
+		require.Contains(t, exchange(t, f.first.Conn, "", &pgproto3.Bind{}, &pgproto3.Execute{}, &pgproto3.Sync{}), "101")
+	})
+}
+
+func TestOversizedInputIsRefused(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireError("SELECT 1"+strings.Repeat(" ", 8<<20), sqlerror.ProgramLimitExceeded)
+		f.first.run("CREATE TABLE blobs (name text PRIMARY KEY, body text)")
+		f.first.requireError("INSERT INTO blobs VALUES (repeat('x', 10000))", sqlerror.ProgramLimitExceeded)
+		// A gateway of the test cluster has 128 MiB for writes.
+		const insertBlobs = "BEGIN; INSERT INTO blobs SELECT i, repeat('x', 1000000) FROM generate_series(1, 80) i"
+		f.first.run(insertBlobs)
+		neighbor := client{f.Connect("gateway-1"), f.first.t}
+		neighbor.requireError(insertBlobs, sqlerror.OutOfMemory)
+		f.first.run("ROLLBACK")
+		neighbor.run("ROLLBACK; " + insertBlobs)
+	})
+}

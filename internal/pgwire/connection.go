@@ -84,6 +84,7 @@ func (c *connection) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer c.session.Close()
+	c.reader.beforeRead = c.session.DiscardSpareSnapshot
 	_, _ = rand.Read(c.secretKey[:]) // Documented never to fail.
 	if err := c.server.register(c); err != nil {
 		return err

@@ -21,8 +21,10 @@ const (
 type socketReader struct {
 	socket       net.Conn
 	onDisconnect func()
-	timer        *time.Timer
-	isWatching   bool
+	// beforeRead, if not nil, is called at the start of each Read.
+	beforeRead func()
+	timer      *time.Timer
+	isWatching bool
 	// watcherDone receives one value from each run of readAhead.
 	watcherDone chan struct{}
 	// buffered and err belong to the watcher while isWatching.
@@ -37,6 +39,9 @@ func newSocketReader(socket net.Conn, onDisconnect func()) *socketReader {
 // Read ends the watch, if there is one, and reads.
 func (r *socketReader) Read(buffer []byte) (int, error) {
 	r.stopWatching()
+	if r.beforeRead != nil {
+		r.beforeRead()
+	}
 	if len(r.buffered) > 0 {
 		count := copy(buffer, r.buffered)
 		r.buffered = r.buffered[count:]

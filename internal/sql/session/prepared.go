@@ -115,9 +115,12 @@ func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot
 	}
 	readTS := s.settings.ReadTimestamp
 	if readTS == 0 {
-		if readTS, err = s.engine.config.Meta.GetTimestamp(ctx); err != nil {
-			return nil, err
+		if s.spare == nil {
+			if s.spare, err = s.engine.config.Transactions.Begin(ctx); err != nil {
+				return nil, err
+			}
 		}
+		readTS = s.spare.ReadTS()
 	}
 	return s.engine.config.Catalog.GetSnapshot(ctx, readTS)
 }

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
 
 // Session is the SQL state of one connection. Only Cancel may be called concurrently with other methods.
@@ -28,6 +29,9 @@ type Session struct {
 	prepared                                    map[string]*Prepared
 	portals                                     map[string]*Portal
 	lastReadTS, lastCommitTS                    protocol.Timestamp
+	// spare is the transaction whose timestamp Prepare has used, or nil. It began after every message
+	// that the session has been given, and after its last commit, so the next statement may run in it.
+	spare *txn.Transaction
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -91,7 +95,17 @@ func parseStartupOptions(options string) (assignments []string) {
 // Close rolls back the open transaction.
 func (s *Session) Close() {
 	s.endTransaction(false)
+	s.DiscardSpareSnapshot()
 	s.engine.sessionCount.Dec()
+}
+
+// DiscardSpareSnapshot must be called before more input is read from the client. A statement in
+// that input may follow writes that an older snapshot lacks.
+func (s *Session) DiscardSpareSnapshot() {
+	if s.spare != nil {
+		s.spare.Close()
+		s.spare = nil
+	}
 }
 
 // ProcessID identifies the session on its gateway.

@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// maxTextBytes bounds one query string, whose syntax tree takes over 100 times as much memory.
+	maxTextBytes = 8 << 20
 	// maxCachedTextBytes is the longest SQL text that the gateway caches.
 	maxCachedTextBytes = 16 << 10
 	// cacheGenerationBytes is the SQL text in one generation of the cache. Trees and plans take about 30 times as much.
@@ -154,6 +156,10 @@ type statementKey struct{ sql, declaredTypes string }
 
 // parse returns the statements of sql. Text without one yields an empty statement, whose Node is nil.
 func (c *statementCache) parse(sql string, declaredTypes []types.Type) ([]*statement, error) {
+	if len(sql) > maxTextBytes {
+		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "the query has %d bytes, above the limit of %d bytes", len(sql), maxTextBytes).
+			WithHint("Send large values as parameters, and many rows through COPY.")
+	}
 	key := statementKey{sql: sql}
 	if len(declaredTypes) > 0 {
 		key.declaredTypes = fmt.Sprint(declaredTypes)

@@ -69,6 +69,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 		return
 	}
 	s.closePortals()
+	s.DiscardSpareSnapshot()
 	t.releaseSnapshot()
 	s.settings = t.initialSettings
 	if isCommitted && t.sessionSettings != t.initialSettings {
@@ -128,6 +129,10 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 			return nil, err
 		}
 		return cluster.Transactions.BeginAt(readTS)
+	case x.session.spare != nil:
+		opened := x.session.spare
+		x.session.spare = nil
+		return opened, nil
 	default:
 		return cluster.Transactions.Begin(x.ctx)
 	}
