@@ -3,13 +3,10 @@ package faultinject
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tessel/internal/server"
 	"tessel/internal/timeutil"
@@ -36,7 +33,7 @@ func RunNode(ctx context.Context, path string, config server.Config, run func(co
 		return err
 	}
 	config.Network = network{injector: faulty}
-	config.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(faulty.injectDiskFault))
+	config.FS = newFaultyFS(vfs.Default, faulty.injectDiskFault)
 	config.GetClockOffset = func() time.Duration { return faulty.faults.Load().ClockOffset }
 	config.SegmentMemoryLimit = faulty.faults.Load().SegmentMemoryLimit
 	loadErrors := make(chan error)
@@ -60,23 +57,6 @@ func (i *injector) load() error {
 	}
 	if i.faults.Store(faults); faults.Trigger.Step == "" {
 		i.hasTriggered.Store(false)
-	}
-	return nil
-}
-
-func (i *injector) injectDiskFault(operation errorfs.Op) error {
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
-		return nil
-	}
-	for i.faults.Load().IsDiskStalled && timeutil.Sleep(i.ctx, pollInterval) {
-	}
-	switch faults := i.faults.Load(); operation.Kind {
-	case errorfs.OpFileSync, errorfs.OpFileSyncData:
-		time.Sleep(faults.SyncDelay)
-	case errorfs.OpCreate, errorfs.OpMkdirAll, errorfs.OpFilePreallocate, errorfs.OpFileWrite, errorfs.OpFileWriteAt:
-		if faults.IsDiskFull {
-			return &fs.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
-		}
 	}
 	return nil
 }

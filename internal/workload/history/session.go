@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
@@ -134,7 +136,8 @@ func (s *session) recordError(err error) {
 	}
 	s.recorder.updateReport(func(report *Report) { report.ErrorCounts[code]++ })
 	if !isRefusal(err) {
-		s.options.Logger.Info("statement failed", "gateway", s.gatewayIndex+1, "error", err)
+		serverError, _ := errors.AsType[*pgconn.PgError](err)
+		s.options.Logger.Info("statement failed", "gateway", s.gatewayIndex+1, "error", err, "detail", cmp.Or(serverError, &pgconn.PgError{}).Detail)
 	}
 }
 
