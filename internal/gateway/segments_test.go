@@ -27,3 +27,20 @@ func TestScansMoveToSegmentsAndStayCurrent(t *testing.T) {
 		checkQuery("4|108", "Rows from row store: 4")
 	})
 }
+
+func TestLeaderWithoutSegmentsDeclinesToFollower(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const query = "SELECT count(*) FROM notes"
+		f.first.run(`CREATE TABLE notes (id bigint PRIMARY KEY, body text);
+			INSERT INTO notes SELECT id, repeat('x', 1000) FROM generate_series(1, 3000) AS id`)
+		time.Sleep(5 * time.Second)
+		f.second.run("SET tessel.replica_read = 'follower'")
+		f.second.requireResult(query, "3000")
+		time.Sleep(time.Second)
+		analysis := f.first.run("EXPLAIN ANALYZE " + query)
+		require.Contains(t, analysis, "Stores: 2")
+		require.Contains(t, analysis, "Rows from segments: 3000  Rows from row store: 0")
+		time.Sleep(time.Second)
+		require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), "Stores: 1")
+	})
+}

@@ -36,7 +36,9 @@ type FragmentRequest struct {
 	// Makes the store read only the row store.
 	BypassesSegments bool `protobuf:"varint,7,opt,name=bypasses_segments,json=bypassesSegments,proto3" json:"bypasses_segments,omitempty"`
 	// If not 0, the store may retain the rows of a large page for this exchange.
-	ExchangeId    uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	ExchangeId uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	// Lets the store decline large spans for which it has no column segments.
+	MayDecline    bool `protobuf:"varint,9,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *FragmentRequest) GetExchangeId() uint64 {
 	return 0
 }
 
+func (x *FragmentRequest) GetMayDecline() bool {
+	if x != nil {
+		return x.MayDecline
+	}
+	return false
+}
+
 // RowPatch overrides the stored state of one row.
 type RowPatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -188,7 +197,7 @@ func (x *RowPatch) GetIsDeleted() bool {
 	return false
 }
 
-// FragmentResponse is one page of a fragment's result. Spans that are neither covered nor rejected did not fit.
+// FragmentResponse is one page of a fragment's result. Spans that are not covered, rejected or declined did not fit.
 type FragmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The result over exactly the spans of covered.
@@ -200,8 +209,10 @@ type FragmentResponse struct {
 	Error      *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Statistics *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// If not 0, the page has no rows, and the store retains them as this output of output_size bytes.
-	OutputId      uint64 `protobuf:"varint,6,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
-	OutputSize    int64  `protobuf:"varint,7,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
+	OutputId   uint64 `protobuf:"varint,6,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
+	OutputSize int64  `protobuf:"varint,7,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
+	// Spans that another replica should read. Sorted, and disjoint from covered and rejection.
+	Declined      []*Span `protobuf:"bytes,8,rep,name=declined,proto3" json:"declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +294,13 @@ func (x *FragmentResponse) GetOutputSize() int64 {
 		return x.OutputSize
 	}
 	return 0
+}
+
+func (x *FragmentResponse) GetDeclined() []*Span {
+	if x != nil {
+		return x.Declined
+	}
+	return nil
 }
 
 // QueryError is an error with a SQLSTATE.
@@ -826,7 +844,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xbf\x02\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xe0\x02\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
@@ -836,12 +854,14 @@ const file_fragment_proto_rawDesc = "" +
 	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\x12+\n" +
 	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\x12\x1f\n" +
 	"\vexchange_id\x18\b \x01(\x04R\n" +
-	"exchangeId\"Q\n" +
+	"exchangeId\x12\x1f\n" +
+	"\vmay_decline\x18\t \x01(\bR\n" +
+	"mayDecline\"Q\n" +
 	"\bRowPatch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xa7\x02\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xd1\x02\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12&\n" +
 	"\acovered\x18\x02 \x03(\v2\f.tessel.SpanR\acovered\x123\n" +
@@ -852,7 +872,8 @@ const file_fragment_proto_rawDesc = "" +
 	"statistics\x12\x1b\n" +
 	"\toutput_id\x18\x06 \x01(\x04R\boutputId\x12\x1f\n" +
 	"\voutput_size\x18\a \x01(\x03R\n" +
-	"outputSize\"f\n" +
+	"outputSize\x12(\n" +
+	"\bdeclined\x18\b \x03(\v2\f.tessel.SpanR\bdeclined\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -931,13 +952,14 @@ var file_fragment_proto_depIdxs = []int32{
 	14, // 4: tessel.FragmentResponse.rejection:type_name -> tessel.ReadRejection
 	3,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
 	4,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	6,  // 7: tessel.ReduceRequest.sources:type_name -> tessel.RetainedOutputs
-	3,  // 8: tessel.ReduceResponse.error:type_name -> tessel.QueryError
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 7: tessel.FragmentResponse.declined:type_name -> tessel.Span
+	6,  // 8: tessel.ReduceRequest.sources:type_name -> tessel.RetainedOutputs
+	3,  // 9: tessel.ReduceResponse.error:type_name -> tessel.QueryError
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }

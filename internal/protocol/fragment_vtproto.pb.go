@@ -29,6 +29,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.MemoryLimit = m.MemoryLimit
 	r.BypassesSegments = m.BypassesSegments
 	r.ExchangeId = m.ExchangeId
+	r.MayDecline = m.MayDecline
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -107,6 +108,13 @@ func (m *FragmentResponse) CloneVT() *FragmentResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Covered = tmpContainer
+	}
+	if rhs := m.Declined; rhs != nil {
+		tmpContainer := make([]*Span, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Declined = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -356,6 +364,16 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayDecline {
+		i--
+		if m.MayDecline {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ExchangeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExchangeId))
 		i--
@@ -506,6 +524,18 @@ func (m *FragmentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Declined) > 0 {
+		for iNdEx := len(m.Declined) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Declined[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.OutputSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputSize))
@@ -1103,6 +1133,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.ExchangeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExchangeId))
 	}
+	if m.MayDecline {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1161,6 +1194,12 @@ func (m *FragmentResponse) SizeVT() (n int) {
 	}
 	if m.OutputSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputSize))
+	}
+	if len(m.Declined) > 0 {
+		for _, e := range m.Declined {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1584,6 +1623,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayDecline", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayDecline = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1988,6 +2047,40 @@ func (m *FragmentResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Declined", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Declined = append(m.Declined, &Span{})
+			if err := m.Declined[len(m.Declined)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

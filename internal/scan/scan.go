@@ -89,6 +89,11 @@ type Morsel struct {
 	segment *segment.Segment
 }
 
+// LacksSegment reports whether morsel reads the row store although the scan could use segments.
+func (s *Scan) LacksSegment(morsel *Morsel) bool {
+	return s.segments != nil && !s.options.IsOrdered && morsel.segment == nil
+}
+
 // EstimateCost returns about the number of bytes of the row store that take as long to
 // process as m does.
 func (m *Morsel) EstimateCost() int64 {

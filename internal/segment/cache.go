@@ -34,7 +34,6 @@ type cacheState struct {
 
 // register counts a segment that joins its table.
 func (s *Segment) register() {
-	s.cache.lastUse.refresh(s.table.store)
 	s.table.store.baseBytes.Add(s.cache.fixedBytes + int64(s.sumColumnSizes()))
 }
 

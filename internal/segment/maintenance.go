@@ -16,6 +16,8 @@ const (
 	maintenanceInterval = 100 * time.Millisecond
 	// tableIdleTimeout is how long a table keeps its segments without a scan.
 	tableIdleTimeout = 6 * time.Hour
+	// segmentIdleTimeout is how long the overlay of a segment is kept ready after a read.
+	segmentIdleTimeout = 10 * time.Second
 	// failureBackoff suspends builds after an error, which would probably recur.
 	failureBackoff = 10 * time.Second
 	maxWorkerCount = 4
@@ -90,12 +92,12 @@ func (w *worker) maintainSegment(s *Segment) {
 		return
 	}
 	var err error
-	startTime, versions := time.Now(), s.log.getVersions()
+	startTime, versions, isIdle := time.Now(), s.log.getVersions(), s.isIdle()
 	if mergeTS := max(table.readLag.getMergeTS(), s.baseTS); s.isRebuildDue(versions, mergeTS) {
 		err = w.rebuildSegment(s, mergeTS)
 		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
 		store.evictColumns()
-	} else if s.hasKeysInMemory() {
+	} else if !isIdle && s.hasKeysInMemory() {
 		w.finder.reset(s)
 		s.overlay.mutex.Lock()
 		err = s.overlay.catchUp(versions, &w.finder)
@@ -109,6 +111,12 @@ func (w *worker) maintainSegment(s *Segment) {
 	if len(versions) >= s.getRebuildThreshold() && !s.log.setQueued(true) {
 		store.queue.push(s)
 	}
+}
+
+// isIdle reports whether s has not been read recently, as on a follower. Its versions are
+// then indexed only for a rebuild: all at once, they take a fraction of the cache misses.
+func (s *Segment) isIdle() bool {
+	return s.cache.lastUse.getIdleTime(s.table.store) > segmentIdleTimeout
 }
 
 func (s *Store) closeIdleTables() {

@@ -18,7 +18,11 @@ const (
 )
 
 func (s *Segment) getRebuildThreshold() int {
-	return max(s.rowCount/rowsPerVersion, minRebuildVersionCount)
+	threshold := max(s.rowCount/rowsPerVersion, minRebuildVersionCount)
+	if s.isIdle() {
+		return 2 * threshold
+	}
+	return threshold
 }
 
 // isRebuildDue reports whether a rebuild would merge enough of versions. Those that

@@ -155,6 +155,7 @@ func (t *Table) addPlaceholder(span keys.Span) *Segment {
 		return nil
 	}
 	placeholder := t.newPlaceholder(span)
+	placeholder.cache.lastUse.refresh(t.store)
 	t.spliceLocked(span, placeholder)
 	return placeholder
 }
@@ -167,6 +168,9 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 	defer t.mutex.Unlock()
 	if t.findSegmentLocked(old.span.Start) != old || old.log.isOverflowed.Load() {
 		return false
+	}
+	for _, s := range replacements {
+		s.cache.lastUse.Store(old.cache.lastUse.Load())
 	}
 	t.spliceLocked(old.span, replacements...)
 	versions, s := old.log.getVersions(), replacements[0]

@@ -72,14 +72,28 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 
 // readUnordered reads the pages of one store's batch. It returns the spans to route again.
 func (g *gather) readUnordered(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-	return g.readPages(ctx, batch.Store, batch.Spans)
+	return g.readPages(ctx, batch.Store, batch.Spans, g.Transaction.ReplicaRead == protocol.ReplicaRead_REPLICA_READ_ANY)
+}
+
+// readDeclined reads spans from followers. A leader that has just restarted or received
+// a replica lacks column segments, and would take a hundred times as long.
+func (g *gather) readDeclined(ctx context.Context, spans []keys.Span) error {
+	if len(spans) == 0 {
+		return nil
+	}
+	return g.Router.DispatchSpans(ctx, protocol.ReplicaRead_REPLICA_READ_FOLLOWER, spans,
+		func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+			return g.readPages(ctx, batch.Store, batch.Spans, false)
+		})
 }
 
 // readPages requests pages until the store has covered spans or rejected a part of them. It returns
 // the spans that are not covered.
-func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []keys.Span) ([]keys.Span, error) {
+func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []keys.Span, mayDecline bool) ([]keys.Span, error) {
 	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
-		response, err := routing.Call(ctx, store, protocol.StoreRunFragment, g.newRequest(remaining.Spans()))
+		request := g.newRequest(remaining.Spans())
+		request.MayDecline = mayDecline
+		response, err := routing.Call(ctx, store, protocol.StoreRunFragment, request)
 		isRejected := err != nil || len(response.GetRejection().GetSpans()) > 0
 		g.statistics.record(store.ID, response.GetStatistics(), isRejected)
 		if err != nil {
@@ -89,13 +103,17 @@ func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []ke
 			return nil, convertQueryError(response.Error)
 		}
 		covered := keys.NewSpanSet(protocol.KeySpans(response.Covered)...)
-		if !remaining.ContainsSet(covered) || covered.IsEmpty() && !isRejected {
+		declined := keys.NewSpanSet(protocol.KeySpans(response.Declined)...)
+		if !remaining.ContainsSet(covered) || covered.IsEmpty() && declined.IsEmpty() && !isRejected {
 			return nil, fmt.Errorf("store %d covered %v in response to a request for %v", store.ID, covered.Spans(), remaining.Spans())
 		}
 		if err := g.submitPage(ctx, page{store: store, response: response, covered: covered.Spans()}); err != nil {
 			return nil, err
 		}
-		if remaining = remaining.Subtract(covered); isRejected {
+		if err := g.readDeclined(ctx, declined.Spans()); err != nil {
+			return nil, err
+		}
+		if remaining = remaining.Subtract(covered).Subtract(declined); isRejected {
 			g.Router.UpdateRoutes(response.Rejection.Routes)
 			return remaining.Spans(), nil
 		}

@@ -58,7 +58,7 @@ func (g *gather) readOrdered(ctx context.Context, batch routing.SpanBatch) ([]ke
 		slices.Reverse(runs)
 	}
 	for i, run := range runs {
-		if rest, err := g.readPages(ctx, batch.Store, run); err != nil || len(rest) > 0 {
+		if rest, err := g.readPages(ctx, batch.Store, run, false); err != nil || len(rest) > 0 {
 			return append(slices.Concat(runs[i+1:]...), rest...), err
 		}
 	}

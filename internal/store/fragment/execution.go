@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,8 @@ const (
 	pageSize = 4 << 20
 	// minBytesPerWorker is the cost, in bytes of the row store, that justifies setting up another worker.
 	minBytesPerWorker = 2 << 20
+	// minDeclinedBytes of the row store take longer to scan than a request to another replica.
+	minDeclinedBytes = 1 << 20
 )
 
 // execution runs the morsels of one request.
@@ -41,6 +44,21 @@ type execution struct {
 
 func (e *execution) addView(view *mvcc.View, patches []mvcc.Patch) {
 	e.morsels = e.scan.AppendMorsels(e.morsels, view, patches)
+}
+
+// declineRowStoreMorsels removes the morsels that lack a segment, if they are large, and returns their spans.
+func (e *execution) declineRowStoreMorsels() (declined []keys.Span) {
+	var cost int64
+	for i := range e.morsels {
+		if morsel := &e.morsels[i]; e.scan.LacksSegment(morsel) {
+			cost, declined = cost+morsel.EstimateCost(), append(declined, morsel.Span)
+		}
+	}
+	if cost < minDeclinedBytes {
+		return nil
+	}
+	e.morsels = slices.DeleteFunc(e.morsels, func(morsel scan.Morsel) bool { return e.scan.LacksSegment(&morsel) })
+	return keys.NewSpanSet(declined...).Spans()
 }
 
 // run processes morsels until none is left or the page is complete.

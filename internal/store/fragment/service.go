@@ -112,6 +112,10 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	for _, view := range views {
 		e.addView(view.View, mvcc.MergePatches(view.Patches, mvcc.SelectPatches(ownWrites, view.View.Span)))
 	}
+	var declined []keys.Span
+	if request.MayDecline {
+		declined = e.declineRowStoreMorsels()
+	}
 	if err := e.run(ctx); err != nil {
 		return nil, err
 	}
@@ -123,9 +127,9 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	covered := keys.NewSpanSet(e.covered...)
 	if fragment.IsSatisfied() {
 		// The rows that the LIMIT cuts off cannot be part of the query's result.
-		covered, response.Rejection = keys.NewSpanSet(spans...), nil
+		covered, response.Rejection, declined = keys.NewSpanSet(spans...), nil, nil
 	}
-	response.Covered = protocol.NewSpans(covered.Spans())
+	response.Covered, response.Declined = protocol.NewSpans(covered.Spans()), protocol.NewSpans(declined)
 	response.Statistics.RegionCount = countFinishedRegions(views, covered)
 	if request.ExchangeId != 0 && fragment.OutputSize() >= minRetainedSize && s.outputs.hasCapacity(fragment.OutputSize()) {
 		return response, s.retainOutput(request.ExchangeId, fragment, response)
