@@ -90,6 +90,25 @@ func (r *Router) newUnavailableError(pending keys.Span, cause error) error {
 	return &UnavailableError{Span: pending, Cause: cause}
 }
 
+// CheckMajority returns an *UnavailableError with cause if most voters of the key's region are
+// suspected. It explains the timeout of a caller that has not sent its requests itself.
+func (r *Router) CheckMajority(key keys.Key, cause error) error {
+	region := r.Snapshot().Find(key)
+	if region == nil {
+		return nil
+	}
+	healthyCount := 0
+	for _, id := range region.Voters {
+		if r.GetStore(id).isHealthy() {
+			healthyCount++
+		}
+	}
+	if 2*healthyCount > len(region.Voters) {
+		return nil
+	}
+	return &UnavailableError{Span: region.Span, Cause: cause}
+}
+
 func (t *Table) findGaps(spans []keys.Span) []keys.Span {
 	var gaps []keys.Span
 	for _, span := range spans {

@@ -99,7 +99,7 @@ func (c *Client) waitForGroup(member *groupMember) error {
 	case <-member.ctx.Done():
 	case <-c.ctx.Done():
 	}
-	err := errors.Join(member.ctx.Err(), c.ctx.Err())
+	err := c.explainTimeout(member)
 	if member.isClaimed.CompareAndSwap(false, true) {
 		return err
 	}
@@ -111,6 +111,17 @@ func (c *Client) waitForGroup(member *groupMember) error {
 	case <-timer.C:
 		return &UnknownOutcomeError{Cause: err}
 	}
+}
+
+// explainTimeout returns the error of a member that stops waiting, with the key range that it probably waited for.
+func (c *Client) explainTimeout(member *groupMember) error {
+	cause := errors.Join(member.ctx.Err(), c.ctx.Err())
+	for _, mutation := range member.mutations {
+		if err := c.router.CheckMajority(mutation.Key, cause); err != nil {
+			return err
+		}
+	}
+	return cause
 }
 
 // formGroups takes the queued transactions and starts their commits, until the client closes.
