@@ -11,7 +11,10 @@ import (
 
 // A barrier at T, which the oracle issued before the barrier began, has three parts:
 //
-//  1. The leader of term t raises max_read_ts to T and takes its last log index, atomically.
+//  1. The leader of term t raises max_read_ts to T and takes an index, atomically. The index covers its
+//     committed entries, those of earlier terms, and each entry in flight that has a commit timestamp or
+//     changes the region. Any other entry in flight is acknowledged after T was issued, so the
+//     transaction that it belongs to either has its locks in a committed entry or commits above T.
 //  2. A quorum confirms that it has seen no term above t. So every later leader is elected after T was
 //     issued, and raises max_read_ts above T before it proposes a commit.
 //  3. The replica applies that index while its term is t and its epoch is unchanged. The unchanged epoch
@@ -34,6 +37,8 @@ type readState struct {
 	maxReadTS                      protocol.Timestamp
 	isFloorValid, isFloorRequested bool
 	floorGeneration                uint64
+	// lastOrderedIndex is, on a leader, the last entry that a barrier waits for even if it is uncommitted.
+	lastOrderedIndex uint64
 	// safeTS is the highest T whose barrier this replica has passed.
 	safeTS protocol.Timestamp
 	// waits are confirmed barriers whose index is not applied yet.
@@ -45,6 +50,16 @@ const (
 	waitPending int32 = iota
 	waitPassed
 	waitFailed
+)
+
+type barrierKind int
+
+const (
+	readBarrier barrierKind = iota
+	// forcedReadBarrier ignores safeTS.
+	forcedReadBarrier
+	// leadershipCheck requires local leadership, and waits only for the start of the term.
+	leadershipCheck
 )
 
 // barrierRound is one attempt for a set of reads.
@@ -68,9 +83,8 @@ type barrierWait struct {
 	epoch   protocol.Epoch
 	term    uint64
 	// index is 0 until the leader has answered.
-	index uint64
-	// confirmations has a bit for each position in replica.members.
-	confirmations   uint16
+	index           uint64
+	confirmations   memberSet
 	unansweredCount int8
 	isConfirmed     bool
 	outcome         atomic.Int32
@@ -106,20 +120,19 @@ type BarrierOptions struct {
 // PassBarrier waits until each replica may serve reads at readTS, which the oracle must have issued.
 // It sets Err on the reads that did not pass within a bounded time.
 func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads []Read, options BarrierOptions) {
-	var pending []*Read
-	hasPassed := false
+	pending := make([]*Read, 0, len(reads))
 	for i := range reads {
-		if read := &reads[i]; read.Err != nil {
-			continue
-		} else if !options.IgnoreSafeTimestamp && read.Replica.isSafeAt(readTS, read.Region) {
-			hasPassed = true
-		} else {
-			pending = append(pending, read)
+		if reads[i].Err == nil {
+			pending = append(pending, &reads[i])
 		}
+	}
+	kind, hasPassed := readBarrier, false
+	if options.IgnoreSafeTimestamp {
+		kind = forcedReadBarrier
 	}
 	start := time.Now()
 	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
-		round, waits := startBarrierRound(readTS, pending, false)
+		round, waits := startBarrierRound(readTS, pending, kind)
 		isExpired := func() bool {
 			hasPassed = hasPassed || hasPassedWait(waits)
 			elapsed := time.Since(start)
@@ -161,7 +174,7 @@ func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID
 	}
 	for start := time.Now(); time.Since(start) < barrierTimeout && ctx.Err() == nil; time.Sleep(maxRetryDelay / 8) {
 		read := &Read{Replica: r, Region: r.Region()}
-		round, waits := startBarrierRound(0, []*Read{read}, true)
+		round, waits := startBarrierRound(0, []*Read{read}, leadershipCheck)
 		if read.Err != nil && read.Region == r.Region() {
 			return 0, read.Err
 		} else if round.wait(ctx, barrierTimeout) && waits[0].outcome.Load() == waitPassed {
@@ -171,16 +184,8 @@ func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID
 	return 0, newUnavailableError(regionID, "no quorum confirmed the leadership")
 }
 
-// isSafeAt checks the epoch too, because safeTS of a narrower region says nothing about a wider one.
-func (r *Replica) isSafeAt(readTS protocol.Timestamp, region *protocol.RegionDescriptor) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return readTS <= r.reads.safeTS && region.Epoch == r.state.Region.Epoch
-}
-
-// startBarrierRound sets Err on the reads that no further round can help. With isLeaderCheck, it
-// requires local leadership, and waits only for the start of the term.
-func startBarrierRound(readTS protocol.Timestamp, reads []*Read, isLeaderCheck bool) (*barrierRound, []barrierWait) {
+// startBarrierRound sets Err on the reads that no further round can help.
+func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKind) (*barrierRound, []barrierWait) {
 	round := &barrierRound{readTS: readTS, done: newSignal()}
 	round.pendingCount.Store(int64(len(reads)))
 	waits := make([]barrierWait, len(reads))
@@ -189,13 +194,15 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, isLeaderCheck b
 		w.round, w.replica, w.epoch = round, r, protocol.Epoch(read.Region.Epoch)
 		r.mutex.Lock()
 		read.Err = r.checkServing(w.epoch)
-		if read.Err == nil && isLeaderCheck && !r.isLeader() && !r.election.isDesignated {
+		if read.Err == nil && kind == leadershipCheck && !r.isLeader() && !r.election.isDesignated {
 			read.Err = newNotLeaderError(r.regionID)
 		}
-		if read.Err == nil {
-			r.startWaitLocked(w, isLeaderCheck)
-		} else {
+		if read.Err != nil {
 			w.finish(waitFailed)
+		} else if kind == readBarrier && readTS <= r.reads.safeTS {
+			w.finish(waitPassed)
+		} else {
+			r.startWaitLocked(w, kind)
 		}
 		r.mutex.Unlock()
 	}
@@ -220,51 +227,52 @@ func (b *barrierRound) wait(ctx context.Context, timeout time.Duration) bool {
 	return b.pendingCount.Load() == 0
 }
 
-func (b *barrierRound) addProbe(w *barrierWait, position int, m *member) {
+func (b *barrierRound) addProbe(w *barrierWait, m *member) {
 	i := slices.IndexFunc(b.probes, func(group peerProbes) bool { return group.peer == m.peer })
 	if i < 0 {
 		i, b.probes = len(b.probes), append(b.probes, peerProbes{peer: m.peer})
 	}
-	b.probes[i].probes = append(b.probes[i].probes, barrierProbe{w, m.replicaID, position})
+	b.probes[i].probes = append(b.probes[i].probes, barrierProbe{w, w.replica.regionID, m.replicaID, m.bit})
 	w.unansweredCount++
 }
 
-func (r *Replica) startWaitLocked(w *barrierWait, isLeaderCheck bool) {
+func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 	leader := r.leader
-	if r.recovery != nil || leader == nil || !leader.peer.isLive() || r.findMember(leader.replicaID) == nil {
+	if r.recovery != nil || leader == nil || !leader.peer.isLive() || leader.bit == 0 {
 		r.election.isUrgent = true
 		w.finish(waitFailed)
 		return
 	}
 	w.term = r.term
-	if isLeaderCheck {
+	if kind == leadershipCheck {
 		w.index = r.termStartIndex
 	} else if r.isLeader() {
 		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS)
 	}
-	isLeaderEnough := isQuorum(r.members, func(_ int, m *member) bool { return m.peer == nil || m == leader })
-	for position, m := range r.members {
-		if m.peer == nil {
-			w.confirmations |= 1 << position
-		} else if m == leader || !isLeaderEnough && m.isVoter() && m.peer.isLive() {
-			w.round.addProbe(w, position, m)
+	if w.confirmations = r.self; leader.bit != r.self {
+		w.round.addProbe(w, leader)
+	}
+	if !r.voters.isQuorum(r.self | leader.bit) {
+		for _, m := range r.members {
+			if m.peer != nil && m != leader && m.isVoter() && m.peer.isLive() {
+				w.round.addProbe(w, m)
+			}
 		}
 	}
 	r.advanceWaitLocked(w)
 }
 
-// raiseMaxReadTimestampLocked returns the last log index, which covers the commits that are in flight.
+// raiseMaxReadTimestampLocked returns the index of a barrier.
 func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp) uint64 {
 	r.reads.maxReadTS = max(r.reads.maxReadTS, readTS)
-	return r.log.lastIndex
+	return max(r.commitIndex, r.reads.lastOrderedIndex)
 }
 
 // advanceWaitLocked finishes w if its outcome is known, and queues it once it needs only the applied index.
 func (r *Replica) advanceWaitLocked(w *barrierWait) {
-	hasQuorum := w.isConfirmed ||
-		w.index != 0 && isQuorum(r.members, func(position int, _ *member) bool { return w.confirmations>>position&1 != 0 })
+	hasQuorum := w.index != 0 && r.voters.isQuorum(w.confirmations)
 	switch {
-	case w.term != r.term || w.epoch != r.getEpoch() || r.isStopped || r.state.IsFrozen, !hasQuorum && w.unansweredCount == 0:
+	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen, !hasQuorum && w.unansweredCount == 0:
 		w.finish(waitFailed)
 	case hasQuorum && w.index <= r.appliedIndex:
 		r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)

@@ -24,9 +24,10 @@ const (
 // never shares an answer that was requested before it began.
 type barrierProbe struct {
 	wait      *barrierWait
+	regionID  protocol.RegionID
 	replicaID uint64
-	// position is the member's index in the descriptor at the wait's epoch.
-	position int
+	// bit is the member at the wait's epoch.
+	bit memberSet
 }
 
 func (p *peer) confirmTerms(probes []barrierProbe) {
@@ -42,7 +43,7 @@ func (p *peer) confirmTerms(probes []barrierProbe) {
 		Terms: columns[2*count : 3*count], ReadTimestamps: columns[3*count:],
 	}
 	for i, probe := range probes {
-		request.RegionIds[i], request.ReplicaIds[i] = uint64(probe.wait.replica.regionID), probe.replicaID
+		request.RegionIds[i], request.ReplicaIds[i] = uint64(probe.regionID), probe.replicaID
 		request.Terms[i], request.ReadTimestamps[i] = probe.wait.term, uint64(probe.wait.round.readTS)
 	}
 	answers := make([]uint64, count)
@@ -65,7 +66,7 @@ func (r *Replica) handleAnswer(probe barrierProbe, answer uint64) {
 	w := probe.wait
 	w.unansweredCount--
 	if answer != answerRefused {
-		w.confirmations |= 1 << probe.position
+		w.confirmations |= probe.bit
 	}
 	if answer > answerConfirmed {
 		w.index = answer
@@ -79,8 +80,8 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 		return nil, errors.New("lists of a barrier request differ in length")
 	}
 	answers := make([]uint64, count)
-	for i, regionID := range request.RegionIds {
-		if r := h.GetReplica(protocol.RegionID(regionID)); r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
+	for i, r := range h.index.getReplicas(request.RegionIds) {
+		if r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
 			answers[i] = r.answerProbe(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]))
 		}
 	}

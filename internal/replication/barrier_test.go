@@ -88,6 +88,21 @@ func TestBarrierCoversCommitInFlight(t *testing.T) {
 	})
 }
 
+func TestBarrierWaitsForPlainCommandOnlyOnceItIsAcknowledged(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key, written := makeKey(0), make(chan Result, 1)
+		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
+		c.getHost(0).Submit(Proposal{RegionID: firstRegionID, Epoch: 1, Data: encodeIncrement(key, 0)}, func(result Result) { written <- result })
+		time.Sleep(settleTime)
+		require.Equal(t, readResult{}, <-c.startRead(2, key))
+		resumeFirst()
+		expected := (<-written).Value.(counter)
+		results := c.startRead(2, key)
+		resumeSecond()
+		require.Equal(t, readResult{value: expected}, <-results)
+	})
+}
+
 func TestBarrierIsRepeatedAfterTermChange(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
@@ -169,7 +184,9 @@ func TestH27SafeTimestampIsInheritedMergedAndReset(t *testing.T) {
 		left, right := makeKey(0), makeKey(1)
 		isSafe := func(key keys.Key, readTS protocol.Timestamp) bool {
 			r := c.getHost(2).FindReplica(key)
-			return r.isSafeAt(readTS, r.Region())
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			return readTS <= r.reads.safeTS
 		}
 		c.read(2, left)
 		beforeSplit := protocol.Timestamp(c.clock.Load())

@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"tessel/internal/protocol"
 )
@@ -12,22 +13,26 @@ import (
 // engine snapshot or iterator and the machines' published state. It must be quick and must not block.
 // reads may be in any order and may repeat a replica.
 func (h *Host) Capture(reads []Read, capture func()) {
-	replicas := make([]*Replica, 0, len(reads))
+	type lock struct {
+		sequence uint64
+		mutex    *sync.RWMutex
+	}
+	locks := make([]lock, 0, len(reads))
 	for i := range reads {
-		if reads[i].Err == nil {
-			replicas = append(replicas, reads[i].Replica)
+		if r := reads[i].Replica; reads[i].Err == nil {
+			locks = append(locks, lock{r.sequence, &r.viewMutex})
 		}
 	}
 	// A common order prevents a deadlock among captures that queue behind waiting writers.
 	// No writer holds two view mutexes, so any common order will do.
-	slices.SortFunc(replicas, func(a, b *Replica) int { return cmp.Compare(a.sequence, b.sequence) })
-	replicas = slices.Compact(replicas)
-	for _, r := range replicas {
-		r.viewMutex.RLock()
+	slices.SortFunc(locks, func(a, b lock) int { return cmp.Compare(a.sequence, b.sequence) })
+	locks = slices.Compact(locks)
+	for _, l := range locks {
+		l.mutex.RLock()
 	}
 	defer func() {
-		for _, r := range replicas {
-			r.viewMutex.RUnlock()
+		for _, l := range locks {
+			l.mutex.RUnlock()
 		}
 	}()
 	for i := range reads {

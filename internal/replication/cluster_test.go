@@ -359,7 +359,7 @@ func (c *testCluster) tryMerge(index int, key keys.Key) (*protocol.RegionDescrip
 	host := c.getHost(index)
 	if left := host.FindReplica(key); left != nil {
 		if right := host.FindReplica(left.Region().EndKey); right != nil {
-			return host.Merge(c.t.Context(), left.regionID, left.getEpoch(), right.regionID)
+			return host.Merge(c.t.Context(), left.regionID, protocol.Epoch(left.Region().Epoch), right.regionID)
 		}
 	}
 	return nil, errors.New("node lacks one of the regions")

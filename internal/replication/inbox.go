@@ -93,7 +93,7 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 		return sender
 	} else if e.kind == replicaMissing {
 		return nil
-	} else if e.epoch < r.getEpoch() {
+	} else if e.epoch < r.epoch {
 		// The sender is in its own, older descriptor, and replica IDs are never reused.
 		notice := newNotice(replicaRemoved, e)
 		output.send(&notice)

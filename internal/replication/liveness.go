@@ -137,6 +137,9 @@ func (r *Replica) handlePeerChange(p *peer, hasRestarted bool) {
 	if r.isStopped {
 		return
 	}
+	if limits := r.voteLimits; hasRestarted && limits != nil && limits.lastHolder == p {
+		limits.lastHolder = nil
+	}
 	if r.isLeader() {
 		if m := r.findMemberOnPeer(p); m != nil && p.isLive() {
 			r.requestHeartbeatLocked(m)

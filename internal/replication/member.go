@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +24,8 @@ type member struct {
 	// peer is nil for the local replica.
 	peer *peer
 	role protocol.ReplicaRole
+	// bit is the set of only this member. It is empty if the member is not in the descriptor.
+	bit memberSet
 	// idleIndex is the log index at which the member has agreed to be idle, or 0.
 	idleIndex uint64
 	// missingSince is the tick since which the member's node has reported no replica, or 0.
@@ -35,6 +38,9 @@ type member struct {
 
 func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {
 	members := make([]*member, len(region.Replicas))
+	for _, m := range r.members {
+		m.bit = 0
+	}
 	for i, replica := range region.Replicas {
 		m := r.findSender(replica.ReplicaId)
 		if m == nil {
@@ -43,12 +49,15 @@ func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {
 				m.peer = r.host.peers.getPeer(m.nodeID)
 			}
 		}
-		m.role = replica.Role
+		m.role, m.bit = replica.Role, 1<<i
+		if m.peer == nil {
+			r.self = m.bit
+		}
 		members[i] = m
 	}
 	countMembers(members, 1)
 	countMembers(r.members, -1)
-	r.members = members
+	r.members, r.voters = members, newVoterSets(region)
 }
 
 func countMembers(members []*member, delta int64) {
@@ -91,28 +100,41 @@ func (r *Replica) findMemberOnPeer(p *peer) *member {
 
 func (m *member) isVoter() bool { return m != nil && m.role != roleLearner }
 
-// isQuorum reports whether the members that isCounted accepts are a majority of both the old and the
-// new voters. Outside joint consensus, these are the same.
-func isQuorum(members []*member, isCounted func(index int, m *member) bool) bool {
-	oldMargin, newMargin := 0, 0
-	for i, m := range members {
-		weight := -1
-		if isCounted(i, m) {
-			weight = 1
+// memberSet has a bit for each position in a descriptor's list of replicas.
+type memberSet uint16
+
+// voterSets holds the old and the new voters. Outside joint consensus, they are the same.
+type voterSets struct{ old, new memberSet }
+
+func newVoterSets(region *protocol.RegionDescriptor) (sets voterSets) {
+	for position, replica := range region.Replicas {
+		if replica.Role == roleVoter || replica.Role == roleOutgoing {
+			sets.old |= 1 << position
 		}
-		if m.role == roleVoter || m.role == roleOutgoing {
-			oldMargin += weight
-		}
-		if m.role == roleVoter || m.role == roleIncoming {
-			newMargin += weight
+		if replica.Role == roleVoter || replica.Role == roleIncoming {
+			sets.new |= 1 << position
 		}
 	}
-	return oldMargin > 0 && newMargin > 0
+	return sets
 }
 
-func (r *Replica) hasLiveQuorumLocked() bool {
-	return isQuorum(r.members, func(_ int, m *member) bool { return m.peer.isLive() })
+func (v voterSets) isQuorum(members memberSet) bool {
+	isMajority := func(voters memberSet) bool {
+		return 2*bits.OnesCount16(uint16(members&voters)) > bits.OnesCount16(uint16(voters))
+	}
+	return isMajority(v.old) && isMajority(v.new)
 }
+
+func (r *Replica) getLiveMembersLocked() (live memberSet) {
+	for _, m := range r.members {
+		if m.peer.isLive() {
+			live |= m.bit
+		}
+	}
+	return live
+}
+
+func (r *Replica) hasLiveQuorumLocked() bool { return r.voters.isQuorum(r.getLiveMembersLocked()) }
 
 func findRole(region *protocol.RegionDescriptor, roles ...protocol.ReplicaRole) *protocol.Replica {
 	for _, replica := range region.Replicas {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// maxVoterCount keeps a set of members, with a learner, within barrierWait.confirmations.
+	// maxVoterCount keeps the voters and a learner within a memberSet.
 	maxVoterCount = 15
 	// maxPromotionLag is the size in bytes of the log that a learner may lack when it becomes a voter.
 	maxPromotionLag = 1 << 20
@@ -138,14 +138,10 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 	} else if next.Epoch != r.state.Region.Epoch+1 {
 		return false, newStaleEpochError(r.state.Region, protocol.Epoch(next.Epoch-1))
 	}
-	members := make([]*member, len(r.members))
-	for i, m := range r.members {
-		members[i] = &member{peer: m.peer, role: next.Replicas[i].Role}
-	}
 	incoming := findRole(next, roleIncoming)
 	if incoming != nil && !r.findMember(incoming.ReplicaId).peer.isLive() {
 		return false, newUnavailableError(r.regionID, fmt.Sprintf("node %d is not live", incoming.NodeId))
-	} else if !isQuorum(members, func(_ int, m *member) bool { return m.peer.isLive() }) {
+	} else if !newVoterSets(next).isQuorum(r.getLiveMembersLocked()) {
 		return false, newUnavailableError(r.regionID, "the new voters would have no live majority")
 	} else if incoming == nil {
 		return true, nil

@@ -247,7 +247,9 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	*lastIndex++
 	callbacks := make([]func(Result), len(group))
 	for i := range group {
-		callbacks[i] = group[i].done
+		if callbacks[i] = group[i].done; group[i].NeedsCommitTimestamp || group[i].admin != nil {
+			r.reads.lastOrderedIndex = *lastIndex
+		}
 	}
 	r.proposals.appended = append(r.proposals.appended,
 		appendedEntry{logPosition{r.term, *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks})

@@ -35,7 +35,8 @@ type voteLimits struct {
 	// committed is the most recent reported commit position. A candidate's log must reach it.
 	committed logPosition
 	// last is the most recent reported log end. A candidate's log must reach it until lastDeadline, or
-	// while lastHolder is live. Without that bound, the loss of lastHolder would block all elections.
+	// while lastHolder is live and has not restarted. Without that bound, the loss of an uncommitted
+	// entry would block all elections.
 	last         logPosition
 	lastHolder   *peer
 	lastDeadline tick
@@ -84,9 +85,9 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 
 func (h *Host) handleReportLogPositions(_ context.Context, request *protocol.LogPositionsRequest) (*protocol.LogPositionsResponse, error) {
 	response := &protocol.LogPositionsResponse{}
-	for _, regionID := range request.RegionIds {
+	for _, r := range h.index.getReplicas(request.RegionIds) {
 		report := &protocol.LogPositionReport{}
-		if r := h.GetReplica(protocol.RegionID(regionID)); r != nil {
+		if r != nil {
 			r.mutex.Lock()
 			report.Term, report.IsLeader = r.term, r.isLeader()
 			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
@@ -142,7 +143,7 @@ func (r *Replica) isLogElectableLocked(position logPosition) bool {
 	if limits == nil {
 		return true
 	}
-	isLastRequired := r.host.getTick() < limits.lastDeadline || limits.lastHolder.isLive() && r.findMemberOnPeer(limits.lastHolder).isVoter()
+	isLastRequired := r.host.getTick() < limits.lastDeadline || limits.lastHolder != nil && limits.lastHolder.isLive() && r.findMemberOnPeer(limits.lastHolder).isVoter()
 	return !position.isBefore(limits.committed) && !(isLastRequired && position.isBefore(limits.last))
 }
 

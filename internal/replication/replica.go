@@ -25,48 +25,52 @@ const (
 // Locks are taken in the order ownership, viewMutex, mutex; ownerships of several replicas in key order.
 // The host's own mutexes come last.
 type Replica struct {
-	host      *Host
+	// A scan touches thousands of replicas once, so the fields that a read uses are adjacent.
+
 	regionID  protocol.RegionID
 	replicaID protocol.ReplicaID
-	machine   RegionMachine
 	// sequence is unique among the handles of a host.
 	sequence uint64
+	machine  RegionMachine
 	// region is state.Region, for readers that hold no lock.
-	region          atomic.Pointer[protocol.RegionDescriptor]
-	schedulingState atomic.Int32
-	inbox           inbox
+	region atomic.Pointer[protocol.RegionDescriptor]
 
-	// ownership is held by the worker that processes the replica, or by whoever destroys it.
-	ownership semaphore
 	// viewMutex is held exclusively from the commit of a batch until its publication.
 	viewMutex sync.RWMutex
 	mutex     sync.Mutex
 
 	// Writing these requires all three locks, so any one of them allows reading.
 	state        *protocol.RegionState // Immutable.
+	epoch        protocol.Epoch        // A copy from state.
 	appliedIndex uint64
 	attributes   Attributes
+	isFrozen     bool // A copy from state.
 	isStopped    bool
 
-	// The rest is guarded by mutex.
+	// These are guarded by mutex.
 
-	raft *raft.RawNode
-	log  raftLog
+	// self is the local member.
+	self   memberSet
+	voters voterSets
 	// term, vote, commitIndex, role and leader are as of Raft's last Ready. No message that the replica
 	// has sent reveals a later state.
 	term, vote, commitIndex uint64
 	role                    raft.StateType
 	leader                  *member // nil if unknown.
-	// termStartIndex is the index of an entry of the current term, on the leader.
-	termStartIndex uint64
+	// recovery is nil unless the replica waits for the reports of its peers after a restart.
+	recovery *recovery
 	// members are those of state.Region, in the same order.
 	members []*member
+	reads   readState
+	// termStartIndex is the index of an entry of the current term, on the leader.
+	termStartIndex uint64
+
+	raft *raft.RawNode
+	log  raftLog
 	// outsider is the last sender that is in a newer descriptor than state.Region.
 	outsider *member
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
-	// journalStart is the sequence of the first journal record that may hold entries of this replica.
-	journalStart journalSequence
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
 	lastAcknowledgement logPosition
 	// truncationIndex is the index through which no member is expected to need the log.
@@ -78,15 +82,21 @@ type Replica struct {
 	// isAdminRunning is true during a move or a merge that this node coordinates.
 	isAdminRunning   bool
 	isRemovalStarted bool
-
-	proposals proposalQueue
-	reads     readState
-	timers    timers
-	election  election
-	// recovery is nil unless the replica waits for the reports of its peers after a restart.
-	recovery *recovery
+	proposals        proposalQueue
+	timers           timers
+	election         election
 	// voteLimits is nil unless the replica has completed a recovery.
 	voteLimits *voteLimits
+
+	// These need no lock of the replica.
+
+	host *Host
+	// journalStart is the sequence of the first journal record that may hold entries of this replica.
+	journalStart journalSequence
+	// ownership is held by the worker that processes the replica, or by whoever destroys it.
+	ownership       semaphore
+	schedulingState atomic.Int32
+	inbox           inbox
 }
 
 // newReplica returns a replica that is inactive until start.
@@ -170,10 +180,8 @@ func (r *Replica) setStateLocked(state *protocol.RegionState) {
 		r.setMembersLocked(state.Region)
 		r.reads.invalidateFloor()
 	}
-	r.state = state
+	r.state, r.epoch, r.isFrozen = state, protocol.Epoch(state.Region.Epoch), state.IsFrozen
 }
-
-func (r *Replica) getEpoch() protocol.Epoch { return protocol.Epoch(r.Region().Epoch) }
 
 // isLeader requires mutex.
 func (r *Replica) isLeader() bool { return r.role == raft.StateLeader }
@@ -183,9 +191,9 @@ func (r *Replica) checkServing(epoch protocol.Epoch) error {
 	switch {
 	case r.isStopped:
 		return newNotFoundError(r.regionID)
-	case epoch != r.getEpoch():
+	case epoch != r.epoch:
 		return newStaleEpochError(r.state.Region, epoch)
-	case r.state.IsFrozen:
+	case r.isFrozen:
 		return newUnavailableError(r.regionID, "frozen for a merge")
 	}
 	return nil

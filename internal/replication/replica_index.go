@@ -63,6 +63,17 @@ func (x *replicaIndex) getMinReplicaID(regionID protocol.RegionID) protocol.Repl
 
 func (x *replicaIndex) listReplicas() []*Replica { return x.findOverlapping(keys.FullSpan()) }
 
+// getReplicas returns the replica of each region, or nil.
+func (x *replicaIndex) getReplicas(regionIDs []uint64) []*Replica {
+	replicas := make([]*Replica, len(regionIDs))
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for i, regionID := range regionIDs {
+		replicas[i] = x.byRegion[protocol.RegionID(regionID)]
+	}
+	return replicas
+}
+
 // findLastLocked returns the replica with the highest start key that is at most key, or nil.
 func (x *replicaIndex) findLastLocked(key keys.Key) (replica *Replica) {
 	x.byStartKey.Descend(indexEntry{startKey: key}, func(entry indexEntry) bool {

@@ -161,6 +161,10 @@ func (r *Replica) tick(round *tickRound) bool {
 
 func (r *Replica) tickLeaderLocked(round *tickRound) {
 	t, lastIndex := &r.timers, r.log.lastIndex
+	isDue := t.isHeartbeatRequested || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
+	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && !t.isTransferring {
+		return // All followers are caught up, and the heartbeat that proposes to go idle is not due.
+	}
 	isCaughtUp := r.appliedIndex == lastIndex && r.proposals.isEmpty() && r.state.PendingMerge == nil && !isMoving(r.state.Region)
 	isLagging, haveAllAgreed := false, true
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -176,7 +180,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 		}
 	})
 	if lastIndex != t.previousLastIndex {
-		t.previousLastIndex, t.lastAppend = lastIndex, round.now
+		t.previousLastIndex, t.lastAppend, isDue = lastIndex, round.now, t.isHeartbeatRequested
 	}
 	t.isTransferring = t.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
 	if t.proposedIdleIndex = 0; isCaughtUp && !isLagging && !t.isTransferring {
@@ -189,8 +193,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	if !isLagging {
 		t.retryTicks = 0
 	}
-	isDue := t.isHeartbeatRequested || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks ||
-		isLagging && round.now-t.lastHeartbeat > t.retryTicks
+	isDue = isDue || isLagging && round.now-t.lastHeartbeat > t.retryTicks
 	if t.isTransferring || isDue && round.takeBudget() {
 		t.isHeartbeatRequested, t.lastHeartbeat, t.retryTicks = false, round.now, min(t.retryTicks+1, heartbeatTicks/2)
 		r.raft.Tick()

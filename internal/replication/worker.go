@@ -127,7 +127,7 @@ func (r *Replica) isRepeatedAcknowledgementLocked(response *raftpb.Message) bool
 }
 
 func (r *Replica) newEnvelope(message *raftpb.Message) envelope {
-	e := envelope{regionID: r.regionID, epoch: r.getEpoch(), truncationIndex: r.truncationIndex, message: message}
+	e := envelope{regionID: r.regionID, epoch: r.epoch, truncationIndex: r.truncationIndex, message: message}
 	if receiver := r.findSender(message.GetTo()); receiver != nil {
 		e.peer = receiver.peer
 	}
@@ -197,7 +197,7 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 		r.election.reset()
 	}
 	if r.isLeader() {
-		r.termStartIndex = r.log.lastIndex
+		r.termStartIndex, r.reads.lastOrderedIndex = r.log.lastIndex, r.log.lastIndex
 	}
 	if r.isLeader() || r.leader == nil {
 		r.wakeLocked()
