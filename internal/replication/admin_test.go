@@ -207,6 +207,34 @@ func TestH36LearnerCountsInNoQuorum(t *testing.T) {
 	})
 }
 
+func TestH36RegionElectsWhenOnlyDemotedReplicaKnowsOfCommit(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		const source, target = 2, 3
+		c.addLearner()
+		proposeNextStep := func() {
+			region := c.getRegion(0, makeKey(0))
+			next, err := planMoveStep(region, c.nodes[source].id, c.nodes[target].id)
+			require.NoError(t, err)
+			c.getHost(0).enqueueProposal(newAdminProposal(region.ID(), &protocol.AdminCommand{
+				Kind: commandChangeReplicas, Epoch: region.Epoch, Regions: []*protocol.RegionDescriptor{next},
+			})).schedule()
+		}
+		proposeNextStep() // Enters joint consensus.
+		time.Sleep(settleTime)
+		proposeNextStep() // Leaves it. Only the source learns of the commit, and gets the next entry.
+		time.Sleep(3 * networkDelay / 2)
+		c.network.Block("node0", "node1")
+		c.network.Block("node0", "node3")
+		time.Sleep(settleTime)
+		proposeNextStep()
+		time.Sleep(settleTime)
+		c.crash(0)
+		require.True(t, isJoint(c.getRegion(target, makeKey(0))))
+		require.False(t, isJoint(c.getRegion(source, makeKey(0))))
+		require.EqualValues(t, 1, c.increment(makeKey(0)).count)
+	})
+}
+
 func TestAbandonedLearnerIsRemoved(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.increment(makeKey(0))

@@ -11,6 +11,8 @@ const (
 	electionTicks = 5
 	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
 	maxCampaignBackoffTicks = 20
+	// leaderlessWarningAttempts is the number of failed campaigns, about 10 s, after which a replica logs its state.
+	leaderlessWarningAttempts = 11
 	// leaderSilenceTicks is how long a follower that is not idle trusts a silent leader on a live node.
 	leaderSilenceTicks = 50
 )
@@ -83,16 +85,42 @@ func (r *Replica) tickFollowerLocked(round *tickRound) {
 	}
 	e.attemptCount, e.isUrgent, e.isDesignated = e.attemptCount+1, false, false
 	r.postponeCampaignLocked(0)
-	if r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.getLastPosition()) {
+	mayCampaign := r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.getLastPosition())
+	if mayCampaign {
 		r.host.metrics.elections.Inc()
 		_ = r.raft.Campaign() // It never fails for a voter.
 		round.output.schedule(r)
-		return
 	}
 	for _, m := range r.members {
-		if m.peer != nil {
+		if m.peer != nil && (!mayCampaign || e.attemptCount > 1 || isMoving(r.state.Region)) {
 			r.sendNoticeLocked(leaderInquiry, m, &round.output)
 		}
+	}
+	if e.attemptCount == leaderlessWarningAttempts {
+		r.host.config.Logger.Warn("region has no leader although a majority of its nodes is live",
+			"region_id", r.regionID, "replicas", r.state.Region.Replicas, "epoch", r.epoch, "term", r.term,
+			"last_index", r.log.lastIndex, "commit_index", r.commitIndex, "may_campaign", mayCampaign)
+	}
+}
+
+// handleInquiryLocked adopts the commit position of a replica without a leader.
+//
+// Membership changes take effect when they are applied. If the leader fails before all replicas know
+// that one is committed, a replica with the older configuration may need the vote of one that has a
+// longer log and has become a learner. Neither could ever win, unless the first learns of the commit.
+func (r *Replica) handleInquiryLocked(inquiry *raftpb.Message, sender *member) {
+	r.requestHeartbeatLocked(sender)
+	committed := logPosition{inquiry.GetLogTerm(), inquiry.GetIndex()}
+	if r.isLeader() || r.hasLiveLeaderLocked() || committed.index <= r.commitIndex || committed.index > r.log.lastIndex ||
+		r.log.getPosition(committed.index) != committed {
+		return
+	}
+	// r.log is as of the last Ready, so the sender must repeat the inquiry if Raft has a newer state.
+	// The sender's term keeps out the leaders from before the commit.
+	if !r.raft.HasReady() {
+		heartbeat := r.newLocalMessage(raftpb.MsgHeartbeat, 0, max(r.term, inquiry.GetTerm()))
+		*heartbeat.Commit = committed.index
+		r.stepLocalLocked(heartbeat)
 	}
 }
 

@@ -15,7 +15,7 @@ type envelopeKind uint8
 
 const (
 	raftMessage envelopeKind = iota
-	// leaderInquiry comes from a learner without a leader. It has the side effects of a pre-vote request.
+	// leaderInquiry comes from a replica without a leader, and carries its term and commit position.
 	leaderInquiry
 	// replicaMissing means that the sender needs a snapshot before it can take part.
 	replicaMissing
@@ -25,7 +25,7 @@ const (
 	regionMerged
 )
 
-// envelope is a message between two replicas of a region. A notice uses only message.From and message.To.
+// envelope is a message between two replicas of a region. A notice uses some fields of message.
 type envelope struct {
 	kind     envelopeKind
 	regionID protocol.RegionID

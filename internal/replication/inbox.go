@@ -77,7 +77,7 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	case replicaMissing:
 		r.handleMissingReplicaLocked(sender)
 	case leaderInquiry:
-		r.requestHeartbeatLocked(sender)
+		r.handleInquiryLocked(e.message, sender)
 	case raftMessage:
 		sender.missingSince = 0
 		if r.acceptMessageLocked(e, sender) {

@@ -191,7 +191,10 @@ func (a *applier) applyChangeReplicas(region *protocol.RegionDescriptor) bool {
 }
 
 func (r *Replica) sendNoticeLocked(kind envelopeKind, receiver *member, output *dispatcher) {
-	e := r.newEnvelope(newMessage(messageValues{from: uint64(r.replicaID), to: receiver.replicaID}))
+	committed := r.log.getPosition(r.commitIndex)
+	e := r.newEnvelope(newMessage(messageValues{
+		from: uint64(r.replicaID), to: receiver.replicaID, term: r.term, logTerm: committed.term, index: committed.index,
+	}))
 	e.kind, e.peer = kind, receiver.peer
 	output.send(&e)
 }

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -17,14 +18,13 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first_seed", 1, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seed_count", 4, "number of seeds of TestRandomFaults")
+	firstSeed = flag.Uint64("first_seed", 1, "first seed of the random tests")
+	seedCount = flag.Uint64("seed_count", 4, "number of seeds of the random tests")
 )
 
 const (
 	randomNodeCount = 5
 	randomKeyCount  = 12
-	randomDuration  = 30 * time.Second
 )
 
 // keyHistory is what clients have observed of one counter.
@@ -45,38 +45,80 @@ type randomRun struct {
 	histories [randomKeyCount]keyHistory
 }
 
-// TestRandomFaults runs increments and reads during splits, merges, moves, crashes and partitions.
-// A seed fixes the actions, but not the interleaving of goroutines.
-func TestRandomFaults(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+// runSeeds runs test for seedFactor times the requested number of seeds. A seed fixes the actions, but
+// not the interleaving of goroutines.
+func runSeeds(t *testing.T, seedFactor uint64, test func(c *randomRun, seed uint64)) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount*seedFactor; seed++ {
 		t.Run(fmt.Sprintf("first_seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
 			// A small log makes most lagging replicas need a snapshot.
 			options := clusterOptions{randomNodeCount, 3, func(config *Config) { config.MaxLogSize = 256 << (seed % 3 * 5) }}
-			runCluster(t, options, func(t *testing.T, c *testCluster) { (&randomRun{testCluster: c}).run(seed) })
+			runCluster(t, options, func(t *testing.T, c *testCluster) { test(&randomRun{testCluster: c}, seed) })
 		})
 	}
 }
 
-func (c *randomRun) run(seed uint64) {
+// TestRandomFaults runs increments and reads during splits, merges, moves, crashes and partitions.
+func TestRandomFaults(t *testing.T) {
+	runSeeds(t, 1, func(c *randomRun, seed uint64) {
+		c.runActors(seed, 30*time.Second, actor{c.injectFault, 3 * time.Second})
+		c.checkConvergence()
+		for i := range c.histories {
+			c.histories[i].checkTimestamps(c.t)
+		}
+	})
+}
+
+// TestRandomLossOfNode checks that every region stays available when a node and its messages in flight
+// are lost for good, at any step of a split, a merge or a move.
+func TestRandomLossOfNode(t *testing.T) {
+	runSeeds(t, 4, func(c *randomRun, seed uint64) {
+		c.splitEvenly(randomKeyCount)
+		lost := int(seed % 2)
+		// Each peer receives a different prefix of the node's last messages.
+		random := rand.New(rand.NewPCG(seed, seed))
+		for _, node := range c.nodes {
+			time.AfterFunc(time.Duration(700+random.IntN(120))*time.Millisecond, func() { c.network.Block(c.nodes[lost].name, node.name) })
+		}
+		c.runActors(seed, time.Second, slices.Repeat([]actor{{c.changeRandomRegion, 10 * time.Millisecond}}, 12)...)
+		c.crash(lost)
+		for number := range randomKeyCount {
+			c.waitUntil(fmt.Sprintf("key %d accepts a write", number), func() bool {
+				index, _ := c.waitForLeader(makeKey(number))
+				_, err := c.tryIncrement(index, makeKey(number), 0)
+				return err == nil
+			})
+		}
+	})
+}
+
+// actor is an action that is repeated at random intervals.
+type actor struct {
+	act         func(*rand.Rand)
+	maxInterval time.Duration
+}
+
+// runActors runs writers, readers, region changes and extraActors.
+func (c *randomRun) runActors(seed uint64, duration time.Duration, extraActors ...actor) {
 	for i := range c.histories {
 		c.histories[i].commitTimestamps = make(map[uint64]protocol.Timestamp)
 		c.histories[i].acknowledged = make(map[uint64]bool)
 		c.histories[i].maxReadTS = make(map[uint64]protocol.Timestamp)
 	}
 	delays := rand.New(rand.NewPCG(seed, 0))
-	c.network.SetDelay(func(string, string) time.Duration { return time.Duration(1+delays.IntN(8)) * time.Millisecond })
-	deadline := time.Now().Add(randomDuration)
+	c.network.SetDelay(func(string, string) time.Duration {
+		if delays.IntN(32) == 0 {
+			return time.Duration(delays.IntN(80)) * time.Millisecond
+		}
+		return time.Duration(1+delays.IntN(6)) * time.Millisecond
+	})
+	deadline := time.Now().Add(duration)
 	var actors sync.WaitGroup
-	for i, actor := range []struct {
-		act         func(*rand.Rand)
-		maxInterval time.Duration
-	}{
-		{c.writeRandomKey, 40 * time.Millisecond}, {c.writeRandomKey, 40 * time.Millisecond}, {c.writeRandomKey, 40 * time.Millisecond},
-		{c.readRandomKey, 20 * time.Millisecond}, {c.readRandomKey, 20 * time.Millisecond}, {c.readRandomKey, 20 * time.Millisecond},
-		{c.changeRandomRegion, 100 * time.Millisecond}, {c.changeRandomRegion, 100 * time.Millisecond},
-		{c.removeStaleReplicas, 500 * time.Millisecond}, {c.injectFault, 3 * time.Second},
-	} {
+	for i, actor := range slices.Concat(
+		slices.Repeat([]actor{{c.writeRandomKey, 40 * time.Millisecond}, {c.readRandomKey, 20 * time.Millisecond}}, 3),
+		slices.Repeat([]actor{{c.changeRandomRegion, 100 * time.Millisecond}}, 2),
+		[]actor{{c.removeStaleReplicas, 500 * time.Millisecond}}, extraActors,
+	) {
 		random := rand.New(rand.NewPCG(seed, uint64(i+1)))
 		actors.Go(func() {
 			for time.Now().Before(deadline) {
@@ -86,10 +128,6 @@ func (c *randomRun) run(seed uint64) {
 		})
 	}
 	actors.Wait()
-	c.checkConvergence()
-	for i := range c.histories {
-		c.histories[i].checkTimestamps(c.t)
-	}
 }
 
 func (c *randomRun) writeRandomKey(random *rand.Rand) {
