@@ -1,0 +1,60 @@
+package mutation
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var runsMutations = flag.Bool("mutate", false, "run the tests against each mutation, which takes several minutes")
+
+// mutation replaces the only occurrence of original in file. Paths are relative to internal/.
+type mutation struct {
+	name        string
+	file        string
+	original    string
+	replacement string
+	// checkPackage has a test that must fail.
+	checkPackage string
+}
+
+var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
+
+func TestMutationsAreCaught(t *testing.T) {
+	for _, m := range mutations {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs(filepath.Join("..", m.file))
+			require.NoError(t, err)
+			source, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.Equal(t, 1, strings.Count(string(source), m.original), "occurrences of %q in %s", m.original, m.file)
+			if !*runsMutations {
+				return
+			}
+			overlayPath := writeOverlay(t, path, strings.Replace(string(source), m.original, m.replacement, 1))
+			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-failfast", "../"+m.checkPackage).CombinedOutput()
+			failure := failedTestPattern.FindSubmatch(output)
+			require.NotNil(t, failure, "no test has failed:\n%s", output)
+			t.Logf("%s: caught by %s %s", m.name, m.checkPackage, failure[1])
+		})
+	}
+}
+
+// writeOverlay returns the path of an overlay file that gives the file at path the content source.
+func writeOverlay(t *testing.T, path, source string) string {
+	directory := t.TempDir()
+	sourcePath, overlayPath := filepath.Join(directory, filepath.Base(path)), filepath.Join(directory, "overlay.json")
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {path: sourcePath}})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(sourcePath, []byte(source), 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
+}

@@ -1,0 +1,114 @@
+package mutation
+
+var mutations = []mutation{
+	{
+		"follower does not wait for the read index", "replication/barrier.go",
+		"case hasQuorum && w.index <= r.appliedIndex:", "case hasQuorum:", "replication",
+	},
+	{
+		"barrier ignores entries in flight", "replication/barrier.go",
+		"return r.log.lastIndex", "return r.appliedIndex", "replication",
+	},
+	{
+		"barrier does not raise max_read_ts", "replication/barrier.go",
+		"r.reads.maxReadTS = max(r.reads.maxReadTS, readTS)", "", "replication",
+	},
+	{
+		"leader confirms itself without a quorum", "replication/barrier.go",
+		"hasQuorum := w.isConfirmed ||", "hasQuorum := w.isConfirmed || r.isLeader() ||", "replication",
+	},
+	{
+		"replica confirms an old term", "replication/barrier_probe.go",
+		" || r.term > term:", ":", "replication",
+	},
+	{
+		"no epoch check after the barrier", "replication/capture.go",
+		"protocol.Epoch(read.Region.Epoch)", "protocol.Epoch(r.state.Region.Epoch)", "replication",
+	},
+	{
+		"no epoch check at apply", "replication/apply.go",
+		"protocol.Epoch(input.readUvarint())", "protocol.Epoch(max(input.readUvarint(), a.replica.state.Region.Epoch))", "replication",
+	},
+	{
+		"no max_read_ts refresh after a term or epoch change", "replication/floor.go",
+		"s.isFloorValid = false", "", "replication",
+	},
+	{
+		"merge keeps the higher safe_ts", "replication/merge.go",
+		"min(r.reads.safeTS, rightSafeTS)", "max(r.reads.safeTS, rightSafeTS)", "replication",
+	},
+	{
+		"no fsync of the Raft log", "replication/log_writer.go",
+		"commitBatch(batch, pebble.Sync)", "commitBatch(batch, pebble.NoSync)", "simulation",
+	},
+	{
+		"commit ignores max_read_ts", "mvcc/machine.go",
+		"max(protocol.Timestamp(operation.Commit.GetCommitTs()), entry.MinCommitTimestamp)",
+		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
+	},
+	{
+		"commit without the primary lock", "mvcc/outcome.go",
+		"if primary == nil {\n\t\t\treturn newOutcome(0)", "if false {\n\t\t\treturn newOutcome(0)", "mvcc",
+	},
+	{
+		"no write conflict check", "mvcc/version_check.go",
+		"case commitTS > c.group.StartTS:", "case commitTS > c.group.StartTS && false:", "simulation",
+	},
+	{
+		"sweeper rolls back without asking the primary", "store/sweeper.go",
+		"s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)",
+		"slices.Repeat([]txn.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
+	},
+	{
+		"reader skips committed locks", "store/read.go",
+		"if outcome.Status == mvcc.StatusCommitted {", "if false {", "simulation",
+	},
+	{
+		"outcome look-up passes no barrier", "store/read_handlers.go",
+		"readTS != 0 && len(undecided) > 0", "readTS != 0 && false", "simulation",
+	},
+	{
+		"read below the GC safe point", "store/read.go",
+		"request.ReadTS < view.read.Attributes.GCSafePoint", "false", "store",
+	},
+	{
+		"reader skips a lock whose outcome was collected", "store/read.go",
+		"if outcome.Status == mvcc.StatusBelowSafePoint {", "if false {", "store",
+	},
+	{
+		"pending outcome is cached", "txn/outcomes.go",
+		"if !outcome.IsDecided() {\n\t\treturn", "if false {\n\t\treturn", "simulation",
+	},
+	{
+		"commit timestamp is taken before the prewrite", "txn/commit.go",
+		"CommitTs: uint64(oracleCommitTS)}", "CommitTs: uint64(min(oracleCommitTS, c.StartTS+1))}", "simulation",
+	},
+	{
+		"unknown outcome is reported as a failure", "txn/commit.go",
+		"return 0, &UnknownOutcomeError{Cause: commitErr}", "return 0, &ConflictError{}", "simulation",
+	},
+	{
+		"retry overlaps delivered ranges", "sql/distributor/gather.go",
+		"return remaining.Spans(), err", "return spans, err", "sql/distributor",
+	},
+	{
+		"ordered pages are delivered as they arrive", "sql/distributor/ordered.go",
+		"if !g.pending.overlaps(preceding) {", "if !g.pending.overlaps(preceding) || true {", "sql/distributor",
+	},
+	{
+		"oracle does not confirm its term", "meta/oracle.go",
+		"err = l.confirmTerm(ctx)", "", "meta",
+	},
+	{
+		"new oracle ignores the previous reservation", "meta/oracle.go",
+		"next: previousLimit, limit: previousLimit, anchor: previousLimit,", "", "meta",
+	},
+	{
+		"old disk is accepted", "meta/state_nodes.go",
+		"request.DiskCounter < known.GetDiskCounter()", "false", "testcluster",
+	},
+	{
+		"segments survive the loss of their range", "segment/store.go",
+		"func (s *Store) InvalidateSpan(span keys.Span) {", "func (s *Store) InvalidateSpan(span keys.Span) {\n\treturn", "scan",
+	},
+}
