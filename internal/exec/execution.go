@@ -3,6 +3,7 @@ package exec
 import (
 	"context"
 	"errors"
+	"maps"
 	"runtime/debug"
 
 	"tessel/internal/expr"
@@ -129,6 +130,15 @@ func (x *execution) withParameters(firstIndex int, values ...types.Datum) *execu
 	copy(environment.Parameters, x.environment.Parameters)
 	copy(environment.Parameters[firstIndex:], values)
 	scope.environment = &environment
+	return &scope
+}
+
+// withWorkTable returns a scope in which the work table numbered index holds rows.
+func (x *execution) withWorkTable(index int, rows *vector.Batch) *execution {
+	scope := *x
+	scope.workTables = map[int]*vector.Batch{}
+	maps.Copy(scope.workTables, x.workTables)
+	scope.workTables[index] = rows
 	return &scope
 }
 

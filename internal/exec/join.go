@@ -117,6 +117,14 @@ func (x *execution) runApplyInput(node *plan.Node, out consumer) error {
 }
 
 func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
+	if node.InitPlanKind == plan.InitPlanRows {
+		buffer := x.newRowBuffer(node.Inputs[1], "result of a WITH query")
+		defer buffer.release()
+		if err := x.run(node.Inputs[1], newSerialConsumer(buffer.add)); err != nil {
+			return err
+		}
+		return x.withWorkTable(node.Index, buffer.rows).run(node.Inputs[0], out)
+	}
 	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
 	if err != nil {
 		return err

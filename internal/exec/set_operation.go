@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"maps"
-
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -111,9 +109,7 @@ func (x *execution) runRecursiveUnion(node *plan.Node, out consumer) error {
 	if !node.IsAll {
 		receive = x.newDistinctSink(node, node.ListColumns(), &distinctMemory, receive)
 	}
-	scope := *x
-	scope.workTables = map[int]*vector.Batch{}
-	maps.Copy(scope.workTables, x.workTables)
+	scope := x.withWorkTable(node.Index, nil)
 	err := x.run(node.Inputs[0], newSerialConsumer(receive))
 	for err == nil && added.rows.RowCount > 0 {
 		workMemory.release()

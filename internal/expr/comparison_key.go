@@ -24,10 +24,9 @@ const (
 )
 
 func (r *registry) defineComparisonKeys() {
-	const name = "comparison_key"
-	r.define(name+"(jsonb) bytea", func(_ *Call, arguments []datum) (datum, error) { return computeJSONKey(arguments[0]) })
-	r.jsonKey = r.byName[name][0]
-	delete(r.byName, name) // SQL cannot call it.
+	r.jsonKey = r.defineHidden(func() {
+		r.define("comparison_key(jsonb) bytea", func(_ *Call, arguments []datum) (datum, error) { return computeJSONKey(arguments[0]) })
+	})["comparison_key"][0]
 }
 
 // NewComparisonKey returns an expression whose datums types.Compare orders as SQL

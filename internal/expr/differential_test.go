@@ -149,7 +149,9 @@ func checkExpression(t *testing.T, r reference, e *Expr, rowTypes []types.Type, 
 }
 
 func listFunctionKeys() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(builtins.byKey)), func(key string) bool { return key == builtins.jsonKey.key })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(builtins.byKey)), func(key string) bool {
+		return builtins.byName[builtins.byKey[key].Name] == nil
+	})
 }
 
 // checkFunctions calls every overload of every deterministic built-in function.

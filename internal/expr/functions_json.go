@@ -144,13 +144,18 @@ func extractJSON(call *Call, arguments []datum) (datum, error) {
 	default:
 		document = findJSONKey(document, arguments[1].Text())
 	}
-	switch isText := call.Expr.Type == types.Text; {
-	case document == "" || (isText && document == "null"):
-		return types.Null, nil
-	case isText && document[0] == '"':
-		return types.NewString(decodeJSONString(document)), nil
+	return convertJSONMember(document, call.Expr.Type), nil
+}
+
+// convertJSONMember converts a part of a document, or "" for a missing one, to text, json or jsonb.
+func convertJSONMember(member string, target types.Type) datum {
+	switch isText := target == types.Text; {
+	case member == "" || (isText && member == "null"):
+		return types.Null
+	case isText && member[0] == '"':
+		return types.NewString(decodeJSONString(member))
 	default:
-		return types.NewString(document), nil
+		return types.NewString(member)
 	}
 }
 
@@ -300,6 +305,18 @@ func encodeJSON(call *Call, t types.Type, value datum) string {
 	return types.NewJSONB(text).Text()
 }
 
+// encodeJSONKey returns the string literal for the key of an object.
+func encodeJSONKey(call *Call, t types.Type, value datum) (string, error) {
+	if value.IsNull() || t.IsArray || isJSON(t) {
+		return "", sqlerror.New(sqlerror.InvalidParameterValue, "the key of a JSON object must be a scalar and not null")
+	}
+	key := encodeJSON(call, t, value)
+	if getJSONType(key) != "string" {
+		key = `"` + key + `"`
+	}
+	return key, nil
+}
+
 func buildJSONArray(call *Call, arguments []datum) (datum, error) {
 	elements := make([]string, len(arguments))
 	for i, argument := range arguments {
@@ -311,13 +328,12 @@ func buildJSONArray(call *Call, arguments []datum) (datum, error) {
 func buildJSONObject(call *Call, arguments []datum) (datum, error) {
 	var members []string
 	for i := 0; i < len(arguments); i += 2 {
-		keyType := call.Expr.Arguments[i].Type
-		if i+1 == len(arguments) || arguments[i].IsNull() || keyType.IsArray || isJSON(keyType) {
-			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "argument %d must be a non-null scalar key followed by a value", i+1)
+		if i+1 == len(arguments) {
+			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "argument list must have an even number of elements")
 		}
-		key := encodeJSON(call, keyType, arguments[i])
-		if getJSONType(key) != "string" {
-			key = `"` + key + `"`
+		key, err := encodeJSONKey(call, call.Expr.Arguments[i].Type, arguments[i])
+		if err != nil {
+			return types.Null, err
 		}
 		members = append(members, key+" : "+encodeJSON(call, call.Expr.Arguments[i+1].Type, arguments[i+1]))
 	}

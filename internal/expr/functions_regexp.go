@@ -28,10 +28,12 @@ func (r *registry) defineRegexp() {
 		}
 		return types.Null
 	}))
-	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		return newTextArray(pattern.Split(text, -1))
-	}))
+	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern))
 	r.define("regexp_replace(text, text, text, text?) text", replaceMatches)
+}
+
+func splitByPattern(pattern *regexp.Regexp, text string) datum {
+	return newTextArray(pattern.Split(text, -1))
 }
 
 // translatedEscapes maps PostgreSQL's escapes to those of package regexp.

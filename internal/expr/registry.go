@@ -12,7 +12,8 @@ type registry struct {
 	byName map[string][]*Function
 	byKey  map[string]*Function
 	// jsonKey computes the comparison key of a jsonb value.
-	jsonKey *Function
+	jsonKey    *Function
+	arrayForms map[string][]*Function
 }
 
 var builtins = newRegistry()
@@ -22,6 +23,7 @@ func newRegistry() *registry {
 	r.defineArithmetic()
 	r.defineConditional()
 	r.defineComparisonKeys()
+	r.defineArrayForms()
 	r.defineDateTime()
 	r.defineDateTimeFormatting()
 	r.defineMath()
@@ -76,6 +78,15 @@ func (r *registry) define(declarations string, evaluate implementation, options 
 		}
 		r.add(names, function)
 	}
+}
+
+// defineHidden returns the functions that define registers, by name. SQL cannot call them.
+func (r *registry) defineHidden(define func()) (hidden map[string][]*Function) {
+	visible := r.byName
+	r.byName = map[string][]*Function{}
+	define()
+	hidden, r.byName = r.byName, visible
+	return hidden
 }
 
 func (r *registry) add(names string, template Function) {

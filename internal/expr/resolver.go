@@ -179,6 +179,10 @@ func (r *Resolver) Call(name string, arguments ...*Expr) (*Expr, error) {
 	if target, isType := types.LookupName(name); len(functions) == 0 && isType && len(arguments) == 1 {
 		return r.Coerce(arguments[0], target, Explicit)
 	}
+	return r.resolveCall(name, functions, arguments)
+}
+
+func (r *Resolver) resolveCall(name string, functions []*Function, arguments []*Expr) (*Expr, error) {
 	signatures := make([]Signature, len(functions))
 	for i, function := range functions {
 		signatures[i] = function.Signature

@@ -188,7 +188,7 @@ var (
 		InnerJoin: "Inner", LeftJoin: "Left", RightJoin: "Right", FullJoin: "Full",
 		SemiJoin: "Semi", AntiJoin: "Anti", MarkJoin: "Mark", SingleJoin: "Single",
 	}
-	initPlanKindNames = [...]string{InitPlanScalar: "Scalar", InitPlanExists: "Exists", InitPlanArray: "Array"}
+	initPlanKindNames = [...]string{InitPlanScalar: "Scalar", InitPlanExists: "Exists", InitPlanArray: "Array", InitPlanRows: "Rows"}
 	setOperationNames = [...]string{Intersect: "Intersect", Except: "Except"}
 )
 
@@ -210,7 +210,11 @@ func getTitle(node *Node) string {
 	}
 	switch node.Kind {
 	case KindInitPlan:
-		words = append(words, initPlanKindNames[node.InitPlanKind], fmt.Sprintf("InitPlan (sets $%d)", node.Index+1))
+		target := fmt.Sprintf("$%d", node.Index+1)
+		if node.InitPlanKind == InitPlanRows {
+			target = fmt.Sprintf("work table %d", node.Index)
+		}
+		words = append(words, initPlanKindNames[node.InitPlanKind], "InitPlan (sets "+target+")")
 	case KindSetOperation:
 		words = append(words, setOperationNames[node.SetOperation])
 	default:

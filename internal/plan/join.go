@@ -101,6 +101,8 @@ const (
 	InitPlanExists
 	// InitPlanArray is the array of the first column, in order.
 	InitPlanArray
+	// InitPlanRows sets no parameter. It stores all rows as the work table with the parameter's index.
+	InitPlanRows
 )
 
 // NewInitPlan runs subquery, stores its value in the parameter at parameterIndex,

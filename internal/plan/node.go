@@ -214,7 +214,7 @@ func NewRecursiveUnion(workTableIndex int, isAll bool, initial, step *Node) *Nod
 	}
 }
 
-// NewWorkTable reads the work table of the enclosing RecursiveUnion numbered index.
+// NewWorkTable reads the work table of the enclosing RecursiveUnion or InitPlan numbered index.
 func NewWorkTable(index int, columnTypes []types.Type) *Node {
 	return &Node{Kind: KindWorkTable, Types: columnTypes, Index: index}
 }

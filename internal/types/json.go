@@ -22,39 +22,95 @@ func parseJSON(t Type, text string) (Datum, error) {
 
 // DecodeJSON parses text into nil, bool, string, Numeric, []any and map[string]any.
 func DecodeJSON(text string) (any, error) {
-	decoder := json.NewDecoder(strings.NewReader(text))
-	decoder.UseNumber()
-	var value any
-	if decoder.Decode(&value) != nil || strings.Trim(text[decoder.InputOffset():], " \t\r\n") != "" {
+	if !json.Valid(viewBytes(text)) {
 		return nil, sqlerror.New(sqlerror.InvalidTextRepresentation, "invalid input syntax for type json")
 	}
-	return convertJSONScalars(value)
+	decoder := jsonDecoder{remaining: text}
+	return decoder.decodeValue()
 }
 
-// convertJSONScalars replaces numbers by Numeric and rejects strings that text cannot hold.
-func convertJSONScalars(value any) (converted any, err error) {
-	switch value := value.(type) {
-	case json.Number:
-		return ParseNumeric(string(value))
-	case string:
-		if strings.IndexByte(value, 0) >= 0 {
-			return nil, sqlerror.New(sqlerror.UntranslatableCharacter, `unsupported Unicode escape sequence \u0000`)
-		}
-	case []any:
-		for i := 0; i < len(value) && err == nil; i++ {
-			value[i], err = convertJSONScalars(value[i])
-		}
-	case map[string]any:
-		for key, member := range value {
-			if _, err = convertJSONScalars(key); err != nil {
-				return nil, err
-			}
-			if value[key], err = convertJSONScalars(member); err != nil {
-				return nil, err
-			}
+// jsonDecoder reads valid JSON, whose nesting json.Valid has also bounded. It
+// avoids the buffers and the reflection of encoding/json.
+type jsonDecoder struct{ remaining string }
+
+// peek returns the first byte of the next token that is not a comma or a colon.
+func (d *jsonDecoder) peek() byte {
+	for d.remaining[0] <= ' ' || d.remaining[0] == ',' || d.remaining[0] == ':' {
+		d.remaining = d.remaining[1:]
+	}
+	return d.remaining[0]
+}
+
+func (d *jsonDecoder) take(length int) (token string) {
+	token, d.remaining = d.remaining[:length], d.remaining[length:]
+	return token
+}
+
+// decodeMembers calls decodeMember for each member of the array or object that starts here.
+func (d *jsonDecoder) decodeMembers(decodeMember func() error) error {
+	for d.take(1); d.peek() != ']' && d.peek() != '}'; {
+		if err := decodeMember(); err != nil {
+			return err
 		}
 	}
-	return value, err
+	d.take(1)
+	return nil
+}
+
+func (d *jsonDecoder) decodeValue() (any, error) {
+	switch first := d.peek(); first {
+	case '"':
+		return d.decodeString()
+	case '[':
+		elements := []any{}
+		err := d.decodeMembers(func() error {
+			element, err := d.decodeValue()
+			elements = append(elements, element)
+			return err
+		})
+		return elements, err
+	case '{':
+		object := map[string]any{}
+		return object, d.decodeMembers(func() error {
+			key, err := d.decodeString()
+			if err == nil {
+				object[key], err = d.decodeValue()
+			}
+			return err
+		})
+	}
+	length := strings.IndexAny(d.remaining, ",]} \t\r\n")
+	if length < 0 {
+		length = len(d.remaining)
+	}
+	switch token := d.take(length); token {
+	case "null":
+		return nil, nil
+	case "true", "false":
+		return token == "true", nil
+	default:
+		return ParseNumeric(token)
+	}
+}
+
+// decodeString also rejects the character that text cannot hold.
+func (d *jsonDecoder) decodeString() (string, error) {
+	end, hasEscape := 1, false
+	for ; d.remaining[end] != '"'; end++ {
+		if d.remaining[end] == '\\' {
+			end, hasEscape = end+1, true
+		}
+	}
+	literal := d.take(end + 1)
+	if !hasEscape {
+		return literal[1:end], nil
+	}
+	var text string
+	err := json.Unmarshal(viewBytes(literal), &text)
+	if strings.IndexByte(text, 0) >= 0 {
+		return "", sqlerror.New(sqlerror.UntranslatableCharacter, `unsupported Unicode escape sequence \u0000`)
+	}
+	return text, err
 }
 
 // NewJSONB returns the jsonb datum for a value of the form that DecodeJSON returns.

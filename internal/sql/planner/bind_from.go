@@ -165,7 +165,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 		return b.bindRangeVar(s, &pg.RangeVar{Schemaname: "pg_catalog", Relname: name, Inh: true, Alias: item.Alias})
 	}
 	var query relation
-	if call := node.GetFuncCall(); call != nil && plan.IsTableFunction(getBuiltinName(call.Funcname)) {
+	if call := node.GetFuncCall(); call != nil && isSetFunction(getBuiltinName(call.Funcname)) {
 		query.node = b.bindTableFunction(s, call, item.Ordinality)
 		query.columns = mapSlice(query.node.Defined, func(column *expr.Expr) namedValue { return namedValue{value: column} })
 		if arguments := b.attachDeferred(logical.NewSingleRow(), query.node.Used); arguments.Size > 1 {
@@ -178,7 +178,9 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 		}
 	}
 	query.columns[0].name = name
-	if item.Alias != nil {
+	if returnsJSONElements(name) {
+		query.columns[0].name = "value"
+	} else if item.Alias != nil {
 		query.columns[0].name = item.Alias.Aliasname
 	}
 	if item.Ordinality {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -23,7 +24,7 @@ var postgreSQLFunctions string
 
 // rejectMissingFunction tells a function that Tessel lacks (0A000) from a misspelled one (42883).
 func (b *binder) rejectMissingFunction(name string) {
-	if b.resolver.HasFunction(name) || plan.IsAggregate(name) || plan.IsWindowFunction(name) || plan.IsTableFunction(name) {
+	if b.resolver.HasFunction(name) || plan.IsAggregate(name) || plan.IsWindowFunction(name) || isSetFunction(name) || isArrayAggregate(name) {
 		return
 	}
 	_, isCast := types.LookupName(name)
@@ -44,6 +45,8 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		fail(sqlerror.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 	}
 	switch {
+	case isArrayAggregate(name):
+		return b.bindArrayAggregate(s, name, call)
 	case call.Over != nil:
 		return b.bindWindowCall(s, name, call)
 	case plan.IsAggregate(name):
@@ -51,7 +54,7 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	case plan.IsWindowFunction(name):
 		rejectIf(call.AggWithinGroup, "the hypothetical-set aggregate "+name)
 		fail(sqlerror.WrongObjectType, "window function %s requires an OVER clause", name)
-	case plan.IsTableFunction(name):
+	case isSetFunction(name):
 		return b.bindSetFunction(s, call).Defined[0]
 	}
 	result := b.callFunction(name, b.bindExpressions(s, call.Args))
@@ -100,12 +103,41 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 	if isExtreme || call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
 		rejectComparisonKeys(name, call.Arguments)
 	}
-	if isExtreme && call.Type == types.Char {
-		call.Type = call.Arguments[0].Type // The length determines the padding of the result.
+	if call.Type.Kind == types.KindChar {
+		call.Type.Modifier = call.Arguments[len(call.Arguments)-1].Type.Modifier // The length determines the padding.
 	}
 	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
 	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
 	return b.addAggregate(s, call)
+}
+
+// isArrayAggregate reports whether name is an aggregate with an array form.
+func isArrayAggregate(name string) bool {
+	return slices.Contains([]string{"json_agg", "jsonb_agg", "json_object_agg", "jsonb_object_agg"}, name)
+}
+
+// bindArrayAggregate applies the array form of an aggregate to the array_agg of each argument.
+// The arrays correspond, because one aggregate node sees each row once for all its calls.
+func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *expr.Expr {
+	b.chargeExpansion(proto.Size(call))
+	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
+	return must(b.resolver.CallArrayForm(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {
+		collect := proto.CloneOf(call)
+		collect.Funcname, collect.Args = []*pg.Node{pg.MakeStrNode(string(plan.ArrayAgg))}, []*pg.Node{argument}
+		return b.bindFunction(s, collect)
+	})...))
+}
+
+// isSetFunction reports whether name is a set-returning function, of the executor or with an array form.
+func isSetFunction(name string) bool {
+	return plan.IsTableFunction(name) || returnsJSONElements(name) ||
+		slices.Contains([]string{"json_object_keys", "jsonb_object_keys", "string_to_table", "regexp_split_to_table"}, name)
+}
+
+// returnsJSONElements reports whether name is json[b]_array_elements[_text], whose column is called value.
+func returnsJSONElements(name string) bool {
+	name = strings.TrimSuffix(name, "_text")
+	return name == "json_array_elements" || name == "jsonb_array_elements"
 }
 
 // bindTableFunction binds a call of a set-returning function to a node without inputs.
@@ -119,6 +151,9 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 		name, arguments = string(plan.GenerateSeries), []*expr.Expr{
 			b.callFunction("array_lower", arguments), b.callFunction("array_upper", arguments),
 		}
+	}
+	if !plan.IsTableFunction(name) {
+		name, arguments = string(plan.Unnest), []*expr.Expr{must(b.resolver.CallArrayForm(name, arguments...))}
 	}
 	overload := must(plan.ResolveTableFunction(b.resolver, name, arguments))
 	columns := []*expr.Expr{b.columns.NewColumn(overload.Result)}

@@ -235,6 +235,12 @@ func (g *grouping) isInEverySet(key *expr.Expr) bool {
 func (b *binder) addGrouping(state *queryState, input *logical.Node) *logical.Node {
 	union := logical.SetOperation{Kind: logical.Union, IsAll: true}
 	var branches []*logical.Node
+	var stored *materialization
+	all := b.addNode(logical.Aggregate{GroupBy: state.keyColumns, Calls: state.calls}, state.callColumns, input)
+	if input = all.Inputs[0]; len(state.groupingSets) > 1 && mayVary(input) {
+		stored = b.materialize(input, b.columns.ListColumns(all.Used.Intersect(input.Outputs)))
+		input = logical.New(stored.table, stored.values)
+	}
 	for _, set := range state.groupingSets {
 		aggregate := logical.Aggregate{Calls: state.calls}
 		keys := mapSlice(state.keyColumns, func(column *expr.Expr) *expr.Expr { return newNull(column.Type) })
@@ -242,15 +248,14 @@ func (b *binder) addGrouping(state *queryState, input *logical.Node) *logical.No
 			keys[index], aggregate.GroupBy = state.keyColumns[index], append(aggregate.GroupBy, state.keyColumns[index])
 		}
 		masks := mapSlice(state.maskArguments, func(arguments []*expr.Expr) *expr.Expr { return state.computeMask(set, arguments) })
-		branch := b.addNode(aggregate, state.callColumns, input)
+		branch := logical.New(aggregate, state.callColumns, input)
 		if len(state.groupingSets) == 1 {
 			return logical.NewProject(branch, state.maskColumns, masks)
 		}
 		b.chargeExpansion(branch.Size)
 		branches, union.InputColumns = append(branches, branch), append(union.InputColumns, slices.Concat(keys, state.callColumns, masks))
 	}
-	rejectIf(input.IsVolatile, "a volatile function below several grouping sets")
-	return logical.New(union, slices.Concat(state.keyColumns, state.callColumns, state.maskColumns), branches...)
+	return stored.enclose(logical.New(union, slices.Concat(state.keyColumns, state.callColumns, state.maskColumns), branches...))
 }
 
 // computeMask returns the value of GROUPING(arguments) for the rows of set.

@@ -13,7 +13,7 @@ import (
 
 func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 	rejectIf(statement.Override == pg.OverridingKind_OVERRIDING_USER_VALUE, "OVERRIDING USER VALUE")
-	outer := b.bindWith(nil, statement.WithClause)
+	outer := b.bindWith(nil, statement)
 	target := b.bindWriteTarget(statement.Relation)
 	table := target.relation.Table
 	result := boundStatement{Statement: Statement{Write: &Write{Kind: Insert, Table: table, Checks: b.bindChecks(table)}}}

@@ -62,10 +62,10 @@ func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
 }
 
 // bindQuery binds any form of SELECT. state is nil for VALUES and set operations.
-func (b *binder) bindQuery(outer *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
+func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
 	b.countRelation()
 	rejectIf(statement.IntoClause != nil, "SELECT INTO")
-	outer = b.bindWith(outer, statement.WithClause)
+	outer := b.bindWith(enclosing, statement)
 	var result selection
 	switch {
 	case statement.Larg != nil:
@@ -76,7 +76,7 @@ func (b *binder) bindQuery(outer *scope, statement *pg.SelectStmt) (query relati
 		state = &queryState{from: b.bindFrom(outer, source{}, statement.FromClause)}
 		result = b.bindSimpleSelect(&scope{parent: outer, namespace: state.from.namespace, query: state}, statement)
 	}
-	return b.finishSelection(outer, result, statement), state
+	return b.finishWith(outer, enclosing, b.finishSelection(outer, result, statement)), state
 }
 
 func (b *binder) bindResultOrder(outer *scope, query relation, sortClause []*pg.Node) selection {

@@ -13,14 +13,14 @@ import (
 
 // modification holds the clauses of an UPDATE, or of a DELETE if it has no assignments.
 type modification struct {
-	with                         *pg.WithClause
+	syntax                       statementWithClause
 	relation                     *pg.RangeVar
 	where                        *pg.Node
 	from, assignments, returning []*pg.Node
 }
 
 func (b *binder) bindModification(statement modification) boundStatement {
-	outer := b.bindWith(nil, statement.with)
+	outer := b.bindWith(nil, statement.syntax)
 	target := b.bindWriteTarget(statement.relation)
 	table, oldRow := target.relation.Table, target.node.Defined
 	from := b.bindFrom(outer, target.source, statement.from)

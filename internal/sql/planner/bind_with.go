@@ -2,6 +2,7 @@ package planner
 
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
@@ -9,8 +10,8 @@ import (
 	"tessel/internal/types"
 )
 
-// commonTable is a WITH item. Each reference gets its own copy of the query, into
-// which the optimizer pushes that reference's filters.
+// commonTable is a WITH item. Unless it is materialized, each reference gets its own
+// copy of the query, into which the optimizer pushes that reference's filters.
 type commonTable struct {
 	definition *pg.CommonTableExpr
 	// outer is the scope of the definition.
@@ -18,6 +19,8 @@ type commonTable struct {
 	isRecursive bool
 	// unusedCopy is the copy that validated the definition, until a reference takes it.
 	unusedCopy *relation
+	// materialized is set if every reference reads the stored rows of unusedCopy.
+	materialized *materialization
 	// recursion is set for the name of a recursive item within its own query.
 	recursion *recursion
 }
@@ -29,10 +32,20 @@ type recursion struct {
 	isReferenced bool
 }
 
-// bindWith returns outer extended by the items of clause, which may be nil.
-func (b *binder) bindWith(outer *scope, clause *pg.WithClause) *scope {
-	names := map[string]bool{}
-	for _, item := range clause.GetCtes() {
+// statementWithClause is a SELECT, INSERT, UPDATE or DELETE.
+type statementWithClause interface {
+	protoreflect.ProtoMessage
+	GetWithClause() *pg.WithClause
+}
+
+// bindWith returns outer extended by the WITH items of statement.
+func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
+	clause := statement.GetWithClause()
+	if clause == nil {
+		return outer
+	}
+	names, referenceCounts := map[string]bool{}, countReferences(statement)
+	for _, item := range clause.Ctes {
 		definition := item.GetCommonTableExpr()
 		rejectIf(definition.Ctequery.GetSelectStmt() == nil, "a data-modifying statement in WITH")
 		rejectIf(definition.SearchClause != nil || definition.CycleClause != nil, "SEARCH or CYCLE in WITH")
@@ -41,10 +54,27 @@ func (b *binder) bindWith(outer *scope, clause *pg.WithClause) *scope {
 		}
 		names[definition.Ctename] = true
 		table := &commonTable{definition: definition, outer: outer, isRecursive: clause.Recursive}
-		table.unusedCopy = new(b.bindCommonTable(table))
+		query := b.bindCommonTable(table)
+		table.unusedCopy = &query
+		isShared := referenceCounts[definition.Ctename] > 1
+		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && definition.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever
+		if query.node.IsVolatile || (isShared && mayVary(query.node)) || isWorthStoring {
+			table.materialized = b.materialize(query.node, listValues(query.columns))
+		}
 		outer = &scope{parent: outer, commonTable: table}
 	}
 	return outer
+}
+
+// finishWith completes query, which was bound in inner, a result of bindWith(outer).
+func (b *binder) finishWith(inner, outer *scope, query relation) relation {
+	for ; inner != outer; inner = inner.parent {
+		if stored := inner.commonTable.materialized; stored.isLocal() {
+			query = b.projectRelation(query)
+			query.node = stored.enclose(query.node)
+		}
+	}
+	return query
 }
 
 func (s *scope) findCommonTable(name *pg.RangeVar) *commonTable {
@@ -64,13 +94,22 @@ func (b *binder) bindCommonTableReference(table *commonTable) relation {
 		state.isReferenced = true
 		return *state.workTable
 	}
-	if query := table.unusedCopy; query != nil {
+	query := table.unusedCopy
+	switch {
+	case table.materialized != nil:
+		return b.readWorkTable(table.materialized.table, query.columns)
+	case query != nil:
 		table.unusedCopy = nil
 		return *query
+	default:
+		return b.bindCommonTable(table)
 	}
-	query := b.bindCommonTable(table)
-	rejectIf(query.node.IsVolatile, "a second reference to a WITH query that calls a volatile function")
-	return query
+}
+
+// readWorkTable returns the rows of table as new columns with the names and types of columns.
+func (b *binder) readWorkTable(table logical.WorkTable, columns []namedValue) relation {
+	node := logical.New(table, b.columns.NewColumns(listValues(columns)))
+	return relation{node, replaceValues(columns, node.Defined)}
 }
 
 func (b *binder) bindCommonTable(table *commonTable) relation {
@@ -90,11 +129,10 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 		return rename(b.bindCopy(outer, statement))
 	}
 
-	operandScope := b.bindWith(outer, statement.WithClause)
+	operandScope := b.bindWith(outer, statement)
 	initial := rename(b.bindCopy(operandScope, statement.Larg))
 	id := b.columns.NewColumn(types.Void)
-	workColumns := b.columns.NewColumns(listValues(initial.columns))
-	state.workTable = &relation{node: logical.New(logical.WorkTable{ID: id}, workColumns), columns: replaceValues(initial.columns, workColumns)}
+	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
 	step := b.bindCopy(operandScope, statement.Rarg)
 	if !state.isReferenced {
 		return rename(b.bindCopy(outer, statement))
@@ -111,5 +149,5 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 				definition.Ctename, i+1, initialType, column.value.Type)
 		}
 	}
-	return union
+	return b.finishWith(operandScope, outer, union)
 }

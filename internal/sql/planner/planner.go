@@ -89,10 +89,10 @@ func (b *binder) bindStatement(node *pg.Node) boundStatement {
 		return b.bindInsert(n.InsertStmt)
 	case *pg.Node_UpdateStmt:
 		s := n.UpdateStmt
-		return b.bindModification(modification{s.WithClause, s.Relation, s.WhereClause, s.FromClause, s.TargetList, s.ReturningList})
+		return b.bindModification(modification{s, s.Relation, s.WhereClause, s.FromClause, s.TargetList, s.ReturningList})
 	case *pg.Node_DeleteStmt:
 		s := n.DeleteStmt
-		return b.bindModification(modification{s.WithClause, s.Relation, s.WhereClause, s.UsingClause, nil, s.ReturningList})
+		return b.bindModification(modification{s, s.Relation, s.WhereClause, s.UsingClause, nil, s.ReturningList})
 	case *pg.Node_MergeStmt:
 		panic(newUnsupported("MERGE"))
 	default:

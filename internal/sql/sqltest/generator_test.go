@@ -225,7 +225,11 @@ func (g *generator) generateFromItem(outer []column, depth int) (sql string, col
 	for i, kind := range kinds {
 		columns = append(columns, column{fmt.Sprintf("%s.c%d", alias, i), kind})
 	}
-	return fmt.Sprintf("LATERAL (%s) %s", g.generateSelect(outer, kinds, depth-1), alias), columns
+	query := g.generateSelect(outer, kinds, depth-1)
+	if g.isChosen(20) {
+		query = fmt.Sprintf("WITH w AS (%s) %s", query, pick(g, "TABLE w", "TABLE w UNION TABLE w", "SELECT * FROM w WHERE c0 IN (SELECT c0 FROM w)"))
+	}
+	return fmt.Sprintf("LATERAL (%s) %s", query, alias), columns
 }
 
 func (g *generator) generateFrom(outer []column, depth int) (sql string, columns []column) {

@@ -36,6 +36,14 @@ func (a *ColumnAllocator) NewColumns(values []*expr.Expr) []*expr.Expr {
 // GetColumn returns a reference to an existing column.
 func (a *ColumnAllocator) GetColumn(id ColumnID) *expr.Expr { return a.references[id] }
 
+// ListColumns returns a reference to each column of set.
+func (a *ColumnAllocator) ListColumns(set ColumnSet) (columns []*expr.Expr) {
+	for id := range set.All() {
+		columns = append(columns, a.references[id])
+	}
+	return columns
+}
+
 // CountColumns returns the number of columns so far.
 func (a *ColumnAllocator) CountColumns() int { return len(a.references) }
 

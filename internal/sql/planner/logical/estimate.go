@@ -12,7 +12,7 @@ import (
 // The only statistic is the row count of each table. These constants stand in for the others.
 const (
 	maxRowCount = 1e18
-	// defaultRowCount applies to set-returning functions and work tables.
+	// defaultRowCount applies to set-returning functions.
 	defaultRowCount = 100
 	// defaultListLength applies to arrays and to LIMIT with a parameter.
 	defaultListLength = 50
@@ -97,8 +97,12 @@ func (n *Node) estimateRowCount() float64 {
 		return operator.RowCount
 	case Values:
 		return float64(len(operator.Rows))
-	case TableFunction, WorkTable:
+	case WorkTable:
+		return operator.RowCount
+	case TableFunction:
 		return defaultRowCount
+	case Materialize:
+		return n.Inputs[0].RowCount
 	case Filter:
 		return n.Inputs[0].RowCount * n.Inputs[0].estimateSelectivity(operator.Condition)
 	case Join:

@@ -41,7 +41,7 @@ type InitPlan struct {
 	Column *expr.Expr
 	Kind   plan.InitPlanKind
 	Root   *Node
-	// Values holds the one column of Root that is used, or none for InitPlanExists.
+	// Values holds the columns of Root that are used.
 	Values []*expr.Expr
 }
 
@@ -90,6 +90,8 @@ func New(operator Operator, defined []*expr.Expr, inputs ...*Node) *Node {
 		available = CollectColumns(operator.GroupBy...)
 	case SetOperation:
 		available, node.Outer = nil, node.Outer.Subtract(CollectColumns(operator.WorkTable))
+	case Materialize:
+		available, node.Outer = inputs[0].Outputs, node.Outer.Subtract(CollectColumns(operator.ID))
 	case Join:
 		if !operator.Kind.HasRightColumns() {
 			available = inputs[0].Outputs
@@ -181,7 +183,7 @@ func (n *Node) IsNeverNull(e *expr.Expr) bool {
 	switch operator := n.Operator.(type) {
 	case Scan:
 		return operator.Table.Columns[FindColumn(n.Defined, e.Index)].NotNull
-	case SetOperation:
+	case SetOperation, Materialize:
 		return false
 	case Join:
 		if operator.Kind == plan.FullJoin {
@@ -211,7 +213,7 @@ func (n *Node) deriveAtMostOneRow() bool {
 	case Join:
 		keepsRowCount := !operator.Kind.HasRightColumns() || operator.Kind == plan.SingleJoin
 		return n.Inputs[0].HasAtMostOneRow && (keepsRowCount || (operator.Kind != plan.FullJoin && n.Inputs[1].HasAtMostOneRow))
-	case Project, Sort, Distinct, Window:
+	case Project, Sort, Distinct, Window, Materialize:
 		return n.Inputs[0].HasAtMostOneRow
 	default:
 		return false

@@ -68,8 +68,19 @@ type TableFunction struct {
 	Arguments []*expr.Expr
 }
 
-// WorkTable defines the columns of the previous iteration of the recursive union with ID.
-type WorkTable struct{ ID *expr.Expr }
+// WorkTable defines the columns of stored rows: those of the InitPlan or Materialize
+// with ID, or of the previous iteration of the recursive union with ID.
+type WorkTable struct {
+	ID       *expr.Expr
+	RowCount float64
+}
+
+// Materialize stores Values of each row of its second input as the work table ID,
+// and then returns its first input.
+type Materialize struct {
+	ID     *expr.Expr
+	Values []*expr.Expr
+}
 
 // Filter keeps the rows for which Condition is true.
 type Filter struct{ Condition *expr.Expr }
@@ -136,7 +147,7 @@ func (o TableFunction) MapExpressions(r Rewriter) Operator {
 }
 
 // MapExpressions implements Operator.
-func (o WorkTable) MapExpressions(r Rewriter) Operator { return WorkTable{r(o.ID)} }
+func (o WorkTable) MapExpressions(r Rewriter) Operator { return WorkTable{r(o.ID), o.RowCount} }
 
 // MapExpressions implements Operator.
 func (o Filter) MapExpressions(r Rewriter) Operator { return Filter{r(o.Condition)} }
@@ -178,4 +189,9 @@ func (o Limit) MapExpressions(r Rewriter) Operator {
 func (o SetOperation) MapExpressions(r Rewriter) Operator {
 	o.InputColumns = mapEach(o.InputColumns, r.ApplyAll)
 	return o
+}
+
+// MapExpressions implements Operator.
+func (o Materialize) MapExpressions(r Rewriter) Operator {
+	return Materialize{o.ID, r.ApplyAll(o.Values)}
 }

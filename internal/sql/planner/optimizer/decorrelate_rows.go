@@ -97,9 +97,8 @@ func (d decorrelator) aggregateAfterJoin(left, right, input *logical.Node, condi
 		call.Filter = expr.NewAnd(expr.NewNot(expr.NewIsNull(marker)), call.Filter)
 		aggregate.Calls = append(aggregate.Calls, call)
 	}
-	for id := range left.Outputs.All() {
-		defined = append(defined, d.columns.GetColumn(id))
-		aggregate.Calls = append(aggregate.Calls, newAnyValue(d.columns.GetColumn(id)))
+	for _, column := range d.columns.ListColumns(left.Outputs) {
+		defined, aggregate.Calls = append(defined, column), append(aggregate.Calls, newAnyValue(column))
 	}
 	result := logical.New(aggregate, defined, logical.NewJoin(plan.LeftJoin, numbered, input, conditions...))
 	if hasOrder(left) {

@@ -13,7 +13,8 @@ import (
 // lowering converts logical nodes to physical ones, from the root down.
 type lowering struct {
 	columns *logical.ColumnAllocator
-	// parameters maps each outer column in scope to the parameter that holds it.
+	// parameters maps each outer column in scope to the parameter that holds it, and
+	// each work table to its number, which is unique among the parameters.
 	parameters     map[logical.ColumnID]int
 	parameterCount int
 }
@@ -185,7 +186,7 @@ func keepsEveryRow(operator logical.Operator) bool {
 
 func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 	if filter, isFilter := node.Operator.(logical.Filter); isFilter && isConstant(filter.Condition, types.NewBool(false)) {
-		layout := l.listColumns(r.columns.Intersect(node.Outputs))
+		layout := l.columns.ListColumns(r.columns.Intersect(node.Outputs))
 		return stream{node: plan.NewValues(plan.ListTypes(layout), nil), layout: layout, isOrdered: true}
 	}
 	if scan, conditions := node.SplitScan(); scan != nil {
@@ -201,7 +202,7 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 		arguments := compileOperator(l, operator, nil).Arguments
 		return stream{node: plan.NewTableFunction(operator.Function, arguments, node.Defined[0].Type, len(node.Defined) > 1), layout: node.Defined}
 	case logical.WorkTable:
-		return stream{node: plan.NewWorkTable(operator.ID.Index, plan.ListTypes(node.Defined)), layout: node.Defined}
+		return stream{node: plan.NewWorkTable(l.parameters[operator.ID.Index], plan.ListTypes(node.Defined)), layout: node.Defined}
 	case logical.Filter:
 		input := l.lowerInput(node, r)
 		input.node = plan.NewFilter(input.node, compileOperator(l, operator, input.layout).Condition)
@@ -218,6 +219,12 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 		needed := r.columns.Union(node.Used)
 		input := l.lower(node.Inputs[0], request{columns: needed}).gather(needed)
 		return stream{node: plan.NewDistinct(input.node, compileOperator(l, operator, input.layout).Keys), layout: input.layout}
+	case logical.Materialize:
+		l.addParameter(operator.ID.Index)
+		index, rows := l.parameters[operator.ID.Index], l.lowerColumns(node.Inputs[1], operator.Values)
+		result := l.lower(node.Inputs[0], r).gather(r.columns)
+		result.node = plan.NewInitPlan(result.node, rows, plan.InitPlanRows, index)
+		return result
 	case logical.Sort:
 		return l.lowerSort(node, nil, r)
 	case logical.Limit:
@@ -225,13 +232,6 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 	default:
 		return l.lowerSetOperation(node, operator.(logical.SetOperation), r)
 	}
-}
-
-func (l *lowering) listColumns(set logical.ColumnSet) (columns []*expr.Expr) {
-	for id := range set.All() {
-		columns = append(columns, l.columns.GetColumn(id))
-	}
-	return columns
 }
 
 // selectColumns returns the indexes and the elements of columns that are in needed.
@@ -253,6 +253,12 @@ func selectElements[T any](items []T, indexes []int) []T {
 }
 
 func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r request) stream {
+	for i, value := range project.Values {
+		// A function of the session, such as nextval, may have a side effect.
+		if value.IsVolatile() && !value.IsSerializable() {
+			r = r.withColumns(logical.CollectColumns(node.Defined[i]))
+		}
+	}
 	indexes, defined := selectColumns(node.Defined, r.columns)
 	if len(defined) == 0 {
 		return l.lower(node.Inputs[0], r)
@@ -367,6 +373,9 @@ func (l *lowering) lowerSetOperation(node *logical.Node, operator logical.SetOpe
 	if operator.Kind != logical.Union {
 		r.columns = node.Outputs // Every column takes part in comparing rows.
 	}
+	if operator.WorkTable != nil {
+		l.addParameter(operator.WorkTable.Index)
+	}
 	indexes, layout := selectColumns(node.Defined, r.columns)
 	inputs := make([]*plan.Node, len(node.Inputs))
 	for i, input := range node.Inputs {
@@ -381,7 +390,7 @@ func (l *lowering) lowerSetOperation(node *logical.Node, operator logical.SetOpe
 	case logical.Except:
 		result.node = plan.NewSetOperation(plan.Except, operator.IsAll, inputs[0], inputs[1])
 	case logical.RecursiveUnion:
-		result.node = plan.NewRecursiveUnion(operator.WorkTable.Index, operator.IsAll, inputs[0], inputs[1])
+		result.node = plan.NewRecursiveUnion(l.parameters[operator.WorkTable.Index], operator.IsAll, inputs[0], inputs[1])
 	}
 	return result
 }

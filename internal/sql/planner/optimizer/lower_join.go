@@ -42,7 +42,7 @@ func planLookup(kind plan.JoinKind, left, right *logical.Node, leftKeys, rightKe
 // matchLookup returns the lookup of right by the longest key prefix that the join keys and constants supply, or nil.
 func matchLookup(right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup {
 	scan, filter := right.SplitScan()
-	if scan == nil || !expr.NewAnd(filter...).IsSerializable() {
+	if scan == nil || right.IsVolatile || !expr.NewAnd(filter...).IsSerializable() {
 		return nil
 	}
 	result := &lookup{scan: scan, filter: filter}
@@ -183,8 +183,12 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 // hasOrder reports whether the rows of node may have the order of an ORDER BY. An
 // outer join must keep it, because the subqueries of a select list are joined last.
 func hasOrder(node *logical.Node) bool {
-	_, isSort := node.Operator.(logical.Sort)
-	return isSort || (len(node.Inputs) > 0 && hasOrder(node.Inputs[0]))
+	switch node.Operator.(type) {
+	case logical.Sort, logical.WorkTable:
+		return true
+	default:
+		return len(node.Inputs) > 0 && hasOrder(node.Inputs[0])
+	}
 }
 
 func (l *lowering) lowerLookupJoin(j joinInputs, lookup *lookup, r request) stream {
@@ -212,7 +216,7 @@ func (l *lowering) lowerApply(j joinInputs, r request) stream {
 		j.right = limitToOneRow(j.right)
 	}
 	enclosing, firstParameter := maps.Clone(l.parameters), l.parameterCount
-	arguments := l.listColumns(j.right.Outer.Intersect(j.left.Outputs))
+	arguments := l.columns.ListColumns(j.right.Outer.Intersect(j.left.Outputs))
 	for _, argument := range arguments {
 		l.addParameter(argument.Index)
 	}

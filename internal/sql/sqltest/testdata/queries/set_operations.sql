@@ -18,3 +18,11 @@ WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r) SELECT * FROM r
 WITH RECURSIVE reachable AS (SELECT 1::int8 AS node UNION SELECT b.k FROM reachable JOIN b ON b.id = node) SELECT * FROM reachable x, reachable y;
 WITH RECURSIVE x AS (SELECT 1 AS i UNION SELECT 2), y AS (SELECT i FROM x) SELECT * FROM y;
 SELECT id, (WITH RECURSIVE r (i) AS (SELECT a.id UNION ALL SELECT i - 3 FROM r WHERE i > 0) SELECT count(*) FROM r) FROM a;
+-- Every reference sees the same rows, also where the query does not determine them.
+WITH x AS (SELECT id, random() AS r FROM a) SELECT count(*) FROM x JOIN x y USING (id, r);
+WITH x AS (SELECT k, ts, id FROM b LIMIT 7) SELECT count(*) FROM (TABLE x EXCEPT TABLE x) difference;
+WITH x AS (SELECT id, row_number() OVER () AS position FROM a) SELECT count(*) FROM x NATURAL JOIN x y;
+WITH x AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r + id - id * 1 > -1 AND r = (SELECT r FROM x) FROM x)) FROM a;
+WITH x AS (SELECT id FROM a ORDER BY id DESC LIMIT 3) SELECT id, (SELECT count(*) FROM x y WHERE y.id < x.id) FROM x;
+SELECT count(DISTINCT total) FROM (SELECT sum(id) AS total FROM (SELECT id, 1 AS one FROM b LIMIT 7) x GROUP BY ROLLUP (one)) y;
+SELECT (WITH x AS (SELECT random() + id AS r) SELECT count(*) + (SELECT count(*) FROM x) FROM x JOIN x y USING (r)) FROM a;

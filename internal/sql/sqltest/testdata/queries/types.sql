@@ -28,3 +28,14 @@ SELECT min(code), max(code) FROM documents;
 -- unsupported
 SELECT coalesce(code, 'x') LIKE 'x' FROM documents;
 SELECT ts AT TIME ZONE 'america/port-au-prince', ts AT TIME ZONE 'EST5EDT', ts AT TIME ZONE 'Etc/GMT+5', ts AT TIME ZONE 'UTC+3' FROM a;
+SELECT json_agg(t ORDER BY id), jsonb_agg(n ORDER BY id DESC) FILTER (WHERE f), json_agg(DISTINCT k), jsonb_agg(ts ORDER BY id) FROM a;
+SELECT json_object_agg(id, code ORDER BY id), jsonb_object_agg(id, body), (SELECT json_agg(id) FROM empty) FROM documents;
+SELECT id, jsonb_agg(s) OVER (ORDER BY id ROWS 1 PRECEDING) FROM a;
+SELECT id, element.* FROM documents, jsonb_array_elements(body) WITH ORDINALITY element WHERE id BETWEEN 9 AND 13;
+SELECT json_array_elements_text(' [ "a\n", null , {"b" : [1, 2]} ] '), jsonb_object_keys('{"bb": 1, "c\"": {"d": 2}}');
+SELECT * FROM regexp_split_to_table('a, b,c', ', *') x, string_to_table('1-2', '-', '2');
+SELECT ' { "a" : [ ] , "b\\" : [ { } , -1.5e2,true ,null] ,"a":"\u00e9" } '::jsonb;
+-- fails
+SELECT jsonb_array_elements('{}');
+-- fails
+SELECT jsonb_object_agg(t, id) FROM a;

@@ -37,8 +37,6 @@ SELECT count(*) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM a;
 -- unsupported
 WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x;
 -- unsupported
-WITH x AS (SELECT random()) SELECT * FROM x, x y;
--- unsupported
 UPDATE a SET k = b.k FROM b WHERE a.id = b.id RETURNING b.s;
 -- unsupported
 DELETE FROM totals;

@@ -1,0 +1,74 @@
+package expr
+
+import (
+	"strings"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// Some aggregates and set-returning functions have an array form: a scalar function
+// that takes the array_agg of each argument, or returns an array to unnest.
+
+func (r *registry) defineArrayForms() {
+	r.arrayForms = r.defineHidden(func() {
+		r.define(forTypes("$_agg(anyarray) $", jsonTypes), aggregateJSONArray)
+		r.define(forTypes("$_object_agg(any, any) $", jsonTypes), aggregateJSONObject)
+		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements)
+		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys)
+		r.define("string_to_table(text, text, text?) _text", splitString, acceptingNull)
+		r.define("regexp_split_to_table(text, text, text?) _text", liftRegexp(splitByPattern))
+	})
+}
+
+// CallArrayForm resolves the array form of the aggregate or set-returning function name.
+func (r *Resolver) CallArrayForm(name string, arguments ...*Expr) (*Expr, error) {
+	return r.resolveCall(name, builtins.arrayForms[name], arguments)
+}
+
+// encodeJSONElements returns the JSON text of each element of the array argument at index.
+func encodeJSONElements(call *Call, arguments []datum, index int) []string {
+	var texts []string
+	for _, element := range arguments[index].Elements() {
+		texts = append(texts, encodeJSON(call, call.Expr.Arguments[index].Type.Element(), element))
+	}
+	return texts
+}
+
+func aggregateJSONArray(call *Call, arguments []datum) (datum, error) {
+	return types.ParseText(call.Expr.Type, "["+strings.Join(encodeJSONElements(call, arguments, 0), ", ")+"]", nil)
+}
+
+func aggregateJSONObject(call *Call, arguments []datum) (datum, error) {
+	members := encodeJSONElements(call, arguments, 1)
+	for i, key := range arguments[0].Elements() {
+		literal, err := encodeJSONKey(call, call.Expr.Arguments[0].Type.Element(), key)
+		if err != nil {
+			return types.Null, err
+		}
+		members[i] = literal + " : " + members[i]
+	}
+	return types.ParseText(call.Expr.Type, "{ "+strings.Join(members, ", ")+" }", nil)
+}
+
+// listJSONMembers returns an array of convert(key, value) for the members of a document of expectedType.
+func listJSONMembers(call *Call, document, expectedType string, convert func(key, value string) datum) (datum, error) {
+	if jsonType := getJSONType(document); jsonType != expectedType {
+		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot call %s on a JSON %s", call.Expr.Function.Name, jsonType)
+	}
+	var elements []datum
+	for key, value := range iterateJSONMembers(document) {
+		elements = append(elements, convert(key, value))
+	}
+	return types.NewArray(elements), nil
+}
+
+func listJSONElements(call *Call, arguments []datum) (datum, error) {
+	return listJSONMembers(call, arguments[0].Text(), "array", func(_, value string) datum {
+		return convertJSONMember(value, call.Expr.Type.Element())
+	})
+}
+
+func listJSONKeys(call *Call, arguments []datum) (datum, error) {
+	return listJSONMembers(call, arguments[0].Text(), "object", func(key, _ string) datum { return types.NewString(decodeJSONString(key)) })
+}
