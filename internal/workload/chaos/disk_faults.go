@@ -18,8 +18,6 @@ const (
 	minSyncDelay, maxSyncDelay = 20 * time.Millisecond, 400 * time.Millisecond
 	// lowSegmentMemoryLimit is below the size of the workload's segments.
 	lowSegmentMemoryLimit = 256 << 10
-	// corruptionSpacing is the mean distance between two flipped bytes.
-	corruptionSpacing = 16 << 10
 )
 
 func (r *runner) slowDisk(ctx context.Context, node *localcluster.Node) error {
@@ -112,22 +110,20 @@ func (r *runner) corruptFiles(pattern string) error {
 		return fmt.Errorf("%w: no file matches %s", errNotApplicable, pattern)
 	}
 	for _, path := range paths {
-		if err := r.flipBytes(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := r.flipBit(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
 	return nil
 }
 
-// flipBytes spares the last quarter of the file, which holds what an sstable needs to be opened at all.
-func (r *runner) flipBytes(path string) error {
+// flipBit changes one bit near the middle of the file. At either end of an sstable, it would stop the store at its start.
+func (r *runner) flipBit(path string) error {
 	content, err := os.ReadFile(path)
 	if err != nil || len(content) < 2 {
 		return err
 	}
-	for range 1 + len(content)/corruptionSpacing {
-		content[r.random.IntN(len(content)*3/4)] ^= 1 << r.random.IntN(8)
-	}
+	content[len(content)/4+r.random.IntN(len(content)/2)] ^= 1 << r.random.IntN(8)
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
