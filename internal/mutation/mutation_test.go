@@ -25,7 +25,8 @@ type mutation struct {
 	checkPackage string
 }
 
-var failedTestPattern = regexp.MustCompile(`(?m)^--- FAIL: (\S+)`)
+// failurePattern matches a failed test, or an assertion of the product that a test has triggered.
+var failurePattern = regexp.MustCompile(`(?m)^(?:--- FAIL|panic): (.+)`)
 
 func TestMutationsAreCaught(t *testing.T) {
 	for _, m := range mutations {
@@ -41,7 +42,7 @@ func TestMutationsAreCaught(t *testing.T) {
 			}
 			overlayPath := writeOverlay(t, path, strings.Replace(string(source), m.original, m.replacement, 1))
 			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-failfast", "../"+m.checkPackage).CombinedOutput()
-			failure := failedTestPattern.FindSubmatch(output)
+			failure := failurePattern.FindSubmatch(output)
 			require.NotNil(t, failure, "no test has failed:\n%s", output)
 			t.Logf("%s: caught by %s %s", m.name, m.checkPackage, failure[1])
 		})

@@ -85,7 +85,7 @@ var mutations = []mutation{
 	},
 	{
 		"unknown outcome is reported as a failure", "txn/commit.go",
-		"return 0, &UnknownOutcomeError{Cause: commitErr}", "return 0, &ConflictError{}", "simulation",
+		"return 0, &UnknownOutcomeError{Cause: commitErr}", "return 0, &ConflictError{}", "txn",
 	},
 	{
 		"retry overlaps delivered ranges", "sql/distributor/gather.go",

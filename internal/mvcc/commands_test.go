@@ -93,6 +93,13 @@ func TestH07RollbackRecordRefusesLatePrimaryPrewrite(t *testing.T) {
 	require.Equal(t, []testRow{{"a", 0}}, s.readAll(30))
 }
 
+func TestCommitWithoutPrimaryLockRollsBack(t *testing.T) {
+	s, transaction := openSplitStore(t), newTransaction(10, "a")
+	s.lockEach(transaction, s.newPut("z", 2))
+	require.Equal(t, mvcc.StatusRolledBack, s.commit(transaction, 20).Status)
+	require.Empty(t, s.readAll(30))
+}
+
 func TestH11DuplicatePrewriteAfterCommitLocksNothing(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("y", 100))
