@@ -126,7 +126,7 @@ func (a *applier) commit(publishLocked func()) {
 
 	results := a.results
 	for _, entry := range a.entries {
-		r.proposals.completeThrough(r.regionID, entry.position, results[:entry.resultCount])
+		r.completeProposalsLocked(entry.position, results[:entry.resultCount])
 		results = results[entry.resultCount:]
 	}
 	r.completeAppliedWaitsLocked()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -132,12 +133,12 @@ func (w *logWriter) run() {
 		completions, w.completions = w.completions, completions[:0]
 		w.mutex.Unlock()
 
-		if !batch.Empty() {
-			h.metrics.logSyncs.Inc()
-		}
+		isEmpty, start := batch.Empty(), time.Now()
 		w.syncStart.Store(int64(h.getTick()))
 		commitBatch(batch, pebble.Sync)
-		w.syncStart.Store(0)
+		if w.syncStart.Store(0); !isEmpty {
+			h.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+		}
 
 		for _, completion := range completions {
 			for i := range completion.remote {

@@ -6,9 +6,10 @@ import (
 )
 
 type metrics struct {
-	proposals, entries, messages, logSyncs, elections, suspicions    prometheus.Counter
+	proposals, entries, messages, elections, suspicions              prometheus.Counter
 	snapshotsSent, snapshotsInstalled, mergesAborted, entriesSpilled prometheus.Counter
 	snapshotsOverSplit, snapshotsOverMerge                           prometheus.Counter
+	syncSeconds, applySeconds, entrySeconds                          prometheus.Histogram
 	awakeReplicas                                                    prometheus.Gauge
 }
 
@@ -18,12 +19,18 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: prefix + name + "_total", Help: help})
 	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		buckets := prometheus.ExponentialBuckets(0.000_25, 2, 14)
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: prefix + name + "_seconds", Help: help, Buckets: buckets})
+	}
 	return &metrics{
+		syncSeconds:        newHistogram("log_sync", "Duration of a group commit of the Raft logs."),
+		applySeconds:       newHistogram("apply", "Duration of applying a replica's committed entries."),
+		entrySeconds:       newHistogram("entry", "Time from the first proposal of an entry to its result."),
 		proposals:          newCounter("proposals", "Commands that this node appended to a log as the leader."),
 		entries:            newCounter("entries", "Log entries that this node appended as the leader."),
 		entriesSpilled:     newCounter("entries_spilled", "Log entries that outlived their journal record."),
 		messages:           newCounter("messages", "Raft messages sent."),
-		logSyncs:           newCounter("log_syncs", "Group commits of the Raft logs."),
 		elections:          newCounter("elections", "Elections that this node started."),
 		suspicions:         newCounter("suspicions", "Times that this node began to suspect a peer."),
 		snapshotsSent:      newCounter("snapshots_sent", "Snapshots that a receiver acknowledged."),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -63,12 +64,15 @@ type appendedEntry struct {
 	position  logPosition
 	callbacks []func(Result)
 	deadline  tick
+	start     time.Time
 }
 
 // proposalQueue holds a replica's proposals until their outcome is known.
 type proposalQueue struct {
 	queued     []queuedProposal
 	queuedSize int
+	// queuedSince is when queued last became non-empty.
+	queuedSince time.Time
 	// appended is in order of proposal.
 	appended []appendedEntry
 }
@@ -156,6 +160,9 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 		return false, newUnavailableError(r.regionID, "too many proposals are waiting")
 	}
 	proposal.deadline = r.host.getTick() + proposalTimeoutTicks
+	if len(r.proposals.queued) == 0 {
+		r.proposals.queuedSince = time.Now()
+	}
 	r.proposals.queued = append(r.proposals.queued, proposal)
 	r.proposals.queuedSize += len(proposal.Data)
 	r.wakeLocked()
@@ -252,7 +259,7 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 		}
 	}
 	r.proposals.appended = append(r.proposals.appended,
-		appendedEntry{logPosition{r.term, *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks})
+		appendedEntry{logPosition{r.term, *lastIndex}, callbacks, r.host.getTick() + proposalTimeoutTicks, r.proposals.queuedSince})
 	r.host.metrics.proposals.Add(float64(len(group)))
 	r.host.metrics.entries.Inc()
 	return true
@@ -280,11 +287,13 @@ func encodeAdminEntry(region *protocol.RegionDescriptor, command *protocol.Admin
 	return &raftpb.Entry{Type: raftpb.EntryConfChangeV2.Enum(), Data: data}
 }
 
-// completeThrough reports the outcomes that are known once the entry at position is applied.
+// completeProposalsLocked reports the outcomes that are known once the entry at position is applied.
 // results are those of that entry's commands.
-func (q *proposalQueue) completeThrough(regionID protocol.RegionID, position logPosition, results []Result) {
+func (r *Replica) completeProposalsLocked(position logPosition, results []Result) {
+	q, regionID := &r.proposals, r.regionID
 	for len(q.appended) > 0 && !position.isBefore(q.appended[0].position) {
 		entry := q.popAppended()
+		r.host.metrics.entrySeconds.Observe(time.Since(entry.start).Seconds())
 		for i, done := range entry.callbacks {
 			if entry.position != position {
 				// Terms never decrease along a log, so an entry of an earlier term cannot follow this one.

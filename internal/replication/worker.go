@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,7 +43,9 @@ func (w *worker) process(r *Replica) {
 	}
 	if committed != nil {
 		r.mutex.Unlock()
+		start := time.Now()
 		w.applier.applyEntries(r, committed.Entries, &w.output)
+		r.host.metrics.applySeconds.Observe(time.Since(start).Seconds())
 		r.mutex.Lock()
 		r.finishApplyLocked(committed)
 	}
