@@ -20,8 +20,9 @@ const (
 	MaxProposalSize = 64 << 20
 	// maxQueuedSize bounds the proposals of one region that wait for a log position, in bytes.
 	maxQueuedSize = 64 << 20
-	// minPipelinedSize is the size in bytes of queued commands that do not wait for the previous entry.
-	minPipelinedSize = 64 << 10
+	// Commands accumulate while maxUncommittedEntries are in flight, up to minPipelinedSize bytes.
+	maxUncommittedEntries = 2
+	minPipelinedSize      = 64 << 10
 	// proposalTimeoutTicks bounds the wait for a log position, and then again the wait for the result.
 	proposalTimeoutTicks = 100
 )
@@ -150,7 +151,7 @@ func (h *Host) enqueueProposal(proposal queuedProposal) *Replica {
 	return nil
 }
 
-// enqueueProposal needs no worker if the proposal waits for the previous entry, whose commit schedules one.
+// enqueueProposal needs no worker if the proposal waits for an earlier entry, whose commit schedules one.
 func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -169,10 +170,10 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 	return !r.isAccumulatingLocked(r.commitIndex), nil
 }
 
-// isAccumulatingLocked reports whether the queued proposals wait for the commit of the last entry. An
-// entry costs far more than a command in it, so a busy region has one entry in flight.
+// isAccumulatingLocked reports whether the queued proposals wait for the commit of an entry. An entry
+// costs far more than a command in it, so a busy region has few entries in flight.
 func (r *Replica) isAccumulatingLocked(commitIndex uint64) bool {
-	return r.isLeader() && commitIndex < r.log.lastIndex && r.proposals.queuedSize < minPipelinedSize
+	return r.isLeader() && commitIndex+maxUncommittedEntries <= r.log.lastIndex && r.proposals.queuedSize < minPipelinedSize
 }
 
 // checkProposalLocked accepts proposals on a candidate too, which is about to lead or to follow.

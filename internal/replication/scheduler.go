@@ -1,9 +1,16 @@
 package replication
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
-// workerBatchSize is the number of replicas that a worker processes between two flushes of its messages.
-const workerBatchSize = 16
+// A worker flushes its messages after workerBatchSize replicas, or before it exceeds maxBatchApplySize
+// bytes of entries, which take about 100 µs to apply.
+const (
+	workerBatchSize   = 16
+	maxBatchApplySize = 2 << 10
+)
 
 // The values of Replica.schedulingState.
 const (
@@ -29,6 +36,16 @@ func (s *scheduler) push(replicas ...*Replica) {
 	s.queue = append(s.queue, replicas...)
 	s.mutex.Unlock()
 	s.nonEmpty.Signal()
+}
+
+// putBack returns replicas from pop to the front of the queue.
+func (s *scheduler) putBack(replicas []*Replica) {
+	if len(replicas) > 0 {
+		s.mutex.Lock()
+		s.queue = slices.Insert(s.queue, 0, replicas...)
+		s.mutex.Unlock()
+		s.nonEmpty.Signal()
+	}
 }
 
 // pop waits for replicas and appends some to batch. It returns nil after close.
@@ -89,9 +106,11 @@ func (r *Replica) releaseOwnership() {
 
 func (h *Host) runWorker() {
 	w := worker{output: dispatcher{host: h}}
-	batch := make([]*Replica, 0, workerBatchSize)
-	for batch = h.scheduler.pop(batch); batch != nil; batch = h.scheduler.pop(batch[:0]) {
-		for _, replica := range batch {
+	buffer := make([]*Replica, 0, workerBatchSize)
+	for w.batch = h.scheduler.pop(buffer); w.batch != nil; w.batch = h.scheduler.pop(buffer) {
+		for len(w.batch) > 0 {
+			replica := w.batch[0]
+			w.batch[0], w.batch = nil, w.batch[1:]
 			replica.schedulingState.Store(running)
 			if replica.ownership.tryAcquire() {
 				w.process(replica)
@@ -101,7 +120,6 @@ func (h *Host) runWorker() {
 				w.output.schedule(replica)
 			}
 		}
-		clear(batch)
-		w.output.flush()
+		w.flush()
 	}
 }

@@ -16,6 +16,10 @@ type worker struct {
 	output    dispatcher
 	envelopes []envelope
 	applier   applier
+	// batch holds the replicas that the worker has taken from the scheduler and not yet started.
+	batch []*Replica
+	// appliedSize is the size in bytes of the entries that were applied since the last flush.
+	appliedSize int
 }
 
 // process does the pending work of a replica. The caller has its ownership.
@@ -43,6 +47,7 @@ func (w *worker) process(r *Replica) {
 	}
 	if committed != nil {
 		r.mutex.Unlock()
+		w.prepareForApply(committed.Entries)
 		start := time.Now()
 		w.applier.applyEntries(r, committed.Entries, &w.output)
 		r.host.metrics.applySeconds.Observe(time.Since(start).Seconds())
@@ -52,6 +57,23 @@ func (w *worker) process(r *Replica) {
 	r.truncateLogLocked()
 	r.notifyProgressLocked()
 	r.mutex.Unlock()
+}
+
+// prepareForApply keeps a long apply from delaying the worker's messages and its other replicas.
+func (w *worker) prepareForApply(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		w.appliedSize += len(entry.Data)
+	}
+	if w.appliedSize >= maxBatchApplySize {
+		w.output.host.scheduler.putBack(w.batch)
+		w.batch = nil
+		w.flush()
+	}
+}
+
+func (w *worker) flush() {
+	w.output.flush()
+	w.appliedSize = 0
 }
 
 func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
