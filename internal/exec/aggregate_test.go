@@ -124,3 +124,42 @@ func TestAggregateWithManyGroups(t *testing.T) {
 	_, err := database.Query(t.Context(), root, exec.Options{MemoryLimit: 1 << 16})
 	require.Equal(t, sqlerror.OutOfMemory, sqlerror.GetCode(err))
 }
+
+// The key distributions make workers bypass their tables, return to them, and flush them.
+// The reference is the aggregate at the gateway, which does none of that.
+func TestPartialAggregatesAgreeWithACompleteOne(t *testing.T) {
+	const rowCount = 40_000
+	table := newTable(100, 1, types.Int8, types.Int8, types.NumericType, types.Int8)
+	columns := newScan(table).ListColumns()
+	key, numeric, value := columns[1], columns[2], columns[3]
+	filtered, distinct := newAggregateCall("sum", value), newAggregateCall("count", key)
+	filtered.Filter, distinct.IsDistinct = newOperator(">", numeric, newInt(3)), true
+	calls := []plan.AggregateCall{
+		newAggregateCall("count"), newAggregateCall("sum", value), newAggregateCall("avg", numeric), newAggregateCall("max", numeric), filtered,
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	for name, getKey := range map[string]func(index int64) int64{
+		"clustered": func(index int64) int64 { return index/5 - 1000 },
+		"cyclic":    func(index int64) int64 { return index % 5000 },
+		"scattered": func(int64) int64 { return random.Int64N(30_000) * 0x1000193 << 23 },
+	} {
+		database := exectest.NewDatabase(random.Uint64())
+		for index := range int64(rowCount) {
+			fixed := types.NewNumeric(types.NumericFromFixed(random.Int64N(900), 2))
+			values := row{types.NewInt(index), types.NewInt(getKey(index)), fixed, types.NewInt(random.Int64() >> (index / 10_000 % 2 * 40))}
+			if column := random.IntN(10_000); column > 0 && column < len(values) {
+				values[column] = types.Null
+			}
+			database.Put(table, values)
+		}
+		for _, aggregate := range []plan.Aggregate{
+			{GroupBy: []*expr.Expr{key}, Calls: calls},
+			{GroupBy: []*expr.Expr{numeric, key}, Calls: calls[:2]},
+			{Calls: append(calls[:3:3], distinct)},
+		} {
+			expected := queryText(t, database, sortByAllColumns(plan.NewAggregate(plan.NewGather(newScan(table)), aggregate)))
+			actual := queryText(t, database, sortByAllColumns(plan.NewDistributedAggregate(newScan(table), aggregate)))
+			require.True(t, expected == actual, "%s keys, %d of them", name, len(aggregate.GroupBy))
+		}
+	}
+}

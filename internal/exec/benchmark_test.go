@@ -70,7 +70,7 @@ func (d *decodedTables) Gather(ctx context.Context, request *exec.GatherRequest,
 }
 
 func runPage(ctx context.Context, request *exec.GatherRequest, batches []*vector.Batch) (page []byte, rest []*vector.Batch, err error) {
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, 0)
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, exec.NewBudget(0, nil))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -121,10 +121,10 @@ func (r *partialResults) addAll(inputs [][]byte) error {
 }
 
 // Reduce runs the fragment of a Reduction on results of PartitionSet.Read for one
-// range of partitions, and returns a page. A memoryLimit of 0 means DefaultMemoryLimit.
-func Reduce(ctx context.Context, encoded []byte, inputs [][]byte, memoryLimit int64) (page []byte, err error) {
+// range of partitions, and returns a page.
+func Reduce(ctx context.Context, encoded []byte, inputs [][]byte, budget *Budget) (page []byte, err error) {
 	defer recoverAsError(&err)
-	f, err := decodeFragment(ctx, encoded, memoryLimit)
+	f, err := decodeFragment(ctx, encoded, budget)
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func (c consumer) prepend(node *plan.Node, newInstance stage) consumer {
 type execution struct {
 	ctx           context.Context
 	environment   *expr.Environment
-	budget        *budget
+	budget        *Budget
 	tables        TableReader
 	virtualTables VirtualTableReader
 	statistics    *Statistics

@@ -45,7 +45,7 @@ type Fragment struct {
 }
 
 // decodeFragment returns a fragment whose operators are not prepared.
-func decodeFragment(ctx context.Context, encoded []byte, memoryLimit int64) (*Fragment, error) {
+func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragment, error) {
 	var message fragmentMessage
 	if err := message.decode(encoded); err != nil {
 		return nil, err
@@ -55,7 +55,7 @@ func decodeFragment(ctx context.Context, encoded []byte, memoryLimit int64) (*Fr
 		return nil, err
 	}
 	f := &Fragment{
-		execution: &execution{ctx: ctx, environment: message.Environment, budget: newBudget(memoryLimit), broadcasts: message.Broadcasts},
+		execution: &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
 		nodes:     []*plan.Node{root},
 	}
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
@@ -68,10 +68,9 @@ func decodeFragment(ctx context.Context, encoded []byte, memoryLimit int64) (*Fr
 }
 
 // PrepareFragment decodes GatherRequest.Fragment and builds its hash tables.
-// A memoryLimit of 0 means DefaultMemoryLimit.
-func PrepareFragment(ctx context.Context, encoded []byte, memoryLimit int64) (f *Fragment, err error) {
+func PrepareFragment(ctx context.Context, encoded []byte, budget *Budget) (f *Fragment, err error) {
 	defer recoverAsError(&err)
-	if f, err = decodeFragment(ctx, encoded, memoryLimit); err != nil {
+	if f, err = decodeFragment(ctx, encoded, budget); err != nil {
 		return nil, err
 	}
 	f.stages = make([]stage, len(f.nodes))

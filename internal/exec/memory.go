@@ -13,31 +13,78 @@ import (
 // DefaultMemoryLimit is the budget in bytes of a query or fragment that sets none.
 const DefaultMemoryLimit = 1 << 30
 
-// budget is the memory account of one query or fragment.
-type budget struct {
+// smallQueriesPerPool sets the size up to which a query runs even in an exhausted pool,
+// so that large queries cannot make look-ups fail.
+const smallQueriesPerPool = 256
+
+// minSpillsPerBudget keeps writes large even when other queries have exhausted the pool.
+const minSpillsPerBudget = 256
+
+// MemoryPool bounds the sum of the budgets in use on one node.
+type MemoryPool struct {
+	Limit int64
+	used  atomic.Int64
+}
+
+// Budget is the memory account of one query or fragment.
+type Budget struct {
 	limit int64
 	used  atomic.Int64
+	// pool is nil, or includes used.
+	pool *MemoryPool
 	// spillDirectory is nil if nothing may be written to disk.
 	spillDirectory *spill.Directory
 }
 
-func newBudget(limit int64) *budget {
+// NewBudget returns a budget of limit bytes, where 0 means DefaultMemoryLimit. If pool
+// is not nil, the budget must be closed.
+func NewBudget(limit int64, pool *MemoryPool) *Budget {
 	if limit <= 0 {
 		limit = DefaultMemoryLimit
 	}
-	return &budget{limit: limit}
+	if pool != nil {
+		limit = min(limit, pool.Limit)
+	}
+	return &Budget{limit: limit, pool: pool}
+}
+
+// Close returns the memory that is still reserved to the pool.
+func (b *Budget) Close() { _ = b.add(-b.used.Load()) } // Only growth fails.
+
+// add records growth, which may be negative, and fails if that exceeds a limit.
+func (b *Budget) add(growth int64) *sqlerror.Error {
+	used := b.used.Add(growth)
+	isPoolExhausted := b.pool != nil && b.pool.used.Add(growth) > b.pool.Limit && used > b.pool.Limit/smallQueriesPerPool
+	switch {
+	case growth <= 0:
+	case used > b.limit:
+		return sqlerror.New(sqlerror.OutOfMemory, "query exceeds its memory budget of %d bytes", b.limit).
+			WithHint("Increase tessel.query_memory_limit.")
+	case isPoolExhausted:
+		return sqlerror.New(sqlerror.OutOfMemory, "concurrent queries exceed the node's %d bytes of query memory", b.pool.Limit)
+	}
+	return nil
+}
+
+// getAvailable returns the bytes that can still be reserved.
+func (b *Budget) getAvailable() int64 {
+	available := b.limit - b.used.Load()
+	if b.pool != nil {
+		available = min(available, b.pool.Limit-b.pool.used.Load())
+	}
+	return available
 }
 
 // reservation is the part of a budget that one data structure holds. Its methods
 // are not safe for concurrent use.
 type reservation struct {
-	budget *budget
+	budget *Budget
 	// purpose names the data structure in errors.
 	purpose string
 	size    int64
 }
 
-func (b *budget) newReservation(purpose string) reservation {
+func (b *Budget) newReservation(purpose string) reservation {
 	return reservation{budget: b, purpose: purpose}
 }
 
@@ -48,31 +95,28 @@ func (r *reservation) resize(size int64) error {
 	}
 	growth := size - r.size
 	r.size = size
-	if r.budget.used.Add(growth) > r.budget.limit && growth > 0 {
-		return sqlerror.New(sqlerror.OutOfMemory, "query exceeds its memory budget of %d bytes", r.budget.limit).
-			WithDetail("The %s holds %d bytes.", r.purpose, size)
+	if err := r.budget.add(growth); err != nil {
+		return err.WithDetail("The %s holds %d bytes.", r.purpose, size)
 	}
 	return nil
 }
 
-// shouldSpill reports whether the data structure should move to disk, which it does if
-// it is a significant part of a budget that is a third used. The rest of the budget
+// shouldSpill reports whether the data structure should move to disk: the query has used
+// a third of what it can get, and the structure is a significant part of that. The rest
 // is for sorting or indexing what is in memory.
 func (r *reservation) shouldSpill() bool {
-	return r.budget.spillDirectory != nil && r.budget.used.Load() > r.budget.limit/3 && r.size > r.budget.limit/16
+	used := r.budget.used.Load()
+	return r.budget.spillDirectory != nil && 2*used > r.budget.getAvailable() && r.size > max(used/8, r.budget.limit/minSpillsPerBudget)
 }
 
 func (r *reservation) grow(size int64) error { return r.resize(r.size + size) }
 
-func (r *reservation) release() {
-	r.budget.used.Add(-r.size)
-	r.size = 0
-}
+func (r *reservation) release() { _ = r.resize(0) } // Only growth fails.
 
 // spillFile is a temporary file that is created by its first write. It must be closed.
 type spillFile struct{ *spill.File }
 
-func (f *spillFile) write(b *budget, data []byte) (extent spill.Extent, err error) {
+func (f *spillFile) write(b *Budget, data []byte) (extent spill.Extent, err error) {
 	if f.File == nil {
 		if f.File, err = b.spillDirectory.Create(); err != nil {
 			return extent, err

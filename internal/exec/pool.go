@@ -84,7 +84,7 @@ func (x *execution) runPerPartition(sets []*PartitionSet, out consumer, newWorke
 		}
 	}
 	tableSize := tableBytesPerEncodedByte*sets[0].Size()/int64(len(partitions)+1) + minTableSize
-	affordableCount := int((x.budget.limit - x.budget.used.Load()) / 2 / tableSize)
+	affordableCount := int(x.budget.getAvailable() / 2 / tableSize)
 	pool := newWorkerPool(x.ctx, len(partitions), func() func(int) error { return newWorker(out.newSink()) })
 	pool.maxWorkerCount = max(min(pool.maxWorkerCount, len(partitions)/minPartitionsPerWorker, affordableCount), 1)
 	var err error

@@ -56,6 +56,8 @@ type Options struct {
 	VirtualTables VirtualTableReader
 	// MemoryLimit is the budget in bytes. 0 means DefaultMemoryLimit.
 	MemoryLimit int64
+	// MemoryPool is nil, or is shared with the other queries of the node.
+	MemoryPool *MemoryPool
 	// SpillDirectory is nil, or lets aggregates, sorts and joins exceed the budget on disk.
 	SpillDirectory *spill.Directory
 	// Statistics is nil, or receives the figures of EXPLAIN ANALYZE.
@@ -83,9 +85,10 @@ func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vecto
 func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer) (err error) {
 	defer recoverAsError(&err)
 	x := &execution{
-		ctx: ctx, environment: options.Environment, budget: newBudget(options.MemoryLimit),
+		ctx: ctx, environment: options.Environment, budget: NewBudget(options.MemoryLimit, options.MemoryPool),
 		tables: options.Tables, virtualTables: options.VirtualTables, statistics: options.Statistics,
 	}
+	defer x.budget.Close()
 	x.budget.spillDirectory = options.SpillDirectory
 	return x.run(root, out)
 }

@@ -74,7 +74,7 @@ func TestErrorsHaveTheirSQLState(t *testing.T) {
 		_, err := exectest.NewDatabase(1).Query(t.Context(), testCase.root, exec.Options{MemoryLimit: 1 << 20})
 		require.Equal(t, testCase.expected, sqlerror.GetCode(err), err)
 	}
-	_, err := exec.PrepareFragment(t.Context(), []byte{0xA1, 1, 9}, 0)
+	_, err := exec.PrepareFragment(t.Context(), []byte{0xA1, 1, 9}, exec.NewBudget(0, nil))
 	require.ErrorContains(t, err, "version 9")
 }
 

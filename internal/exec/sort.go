@@ -112,11 +112,11 @@ type candidateFilter struct {
 }
 
 func (f *candidateFilter) push(batch *vector.Batch) (err error) {
-	for start, end := 0, 0; start < batch.RowCount && err == nil; start = end {
-		end = min(start+f.sliceLength, batch.RowCount)
+	for start := 0; start < batch.RowCount && err == nil; {
+		end := min(start+f.sliceLength, batch.RowCount)
 		f.sliceLength = min(2*f.sliceLength, vector.BatchSize)
 		rows, threshold := batch.Slice(start, end), f.threshold.Load()
-		if threshold == nil {
+		if start = end; threshold == nil {
 			err = f.add(rows)
 			continue
 		}

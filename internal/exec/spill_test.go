@@ -64,3 +64,19 @@ func TestSpillingDoesNotChangeResults(t *testing.T) {
 		require.Empty(t, requireValue(directory.FS.List(directory.Path)), name)
 	}
 }
+
+func TestQueriesShareTheMemoryOfTheirNode(t *testing.T) {
+	database, pool := exectest.NewDatabase(1), &exec.MemoryPool{Limit: 8 << 20}
+	options, large := exec.Options{Environment: &expr.Environment{}, MemoryPool: pool}, sortByAllColumns(newSeries(1, 120_000))
+	suspended := exec.Open(t.Context(), large, options)
+	require.NotNil(t, requireValue(suspended.Next()))
+
+	_, err := database.Query(t.Context(), large, options)
+	require.ErrorContains(t, err, "concurrent queries")
+	spilling := options
+	spilling.SpillDirectory = &spill.Directory{FS: vfs.NewMem(), Path: "/temporary", Limit: 1 << 30}
+	require.Len(t, requireValue(database.Query(t.Context(), large, spilling)), 120_000)
+
+	suspended.Close()
+	require.Len(t, requireValue(database.Query(t.Context(), large, options)), 120_000)
+}

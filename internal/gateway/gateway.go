@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/metaclient"
 	"tessel/internal/pgwire"
@@ -20,10 +21,11 @@ import (
 	"tessel/internal/txn"
 )
 
-// The shares of the node's memory limit for one query, and for the writes of all transactions.
+// The shares of the node's memory limit for one query, for all queries, and for the writes of all transactions.
 const (
-	queryMemoryPercent = 25
-	writeMemoryPercent = 50
+	queryMemoryPercent      = 25
+	allQueriesMemoryPercent = 40
+	writeMemoryPercent      = 50
 )
 
 // Config holds what a gateway needs from its node.
@@ -54,6 +56,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	engine := session.NewEngine(session.Config{
 		Cluster:          cluster,
 		Router:           config.Router,
+		QueryMemory:      &exec.MemoryPool{Limit: config.MemoryLimit / 100 * allQueriesMemoryPercent},
 		SpillDirectory:   config.SpillDirectory,
 		QueryMemoryLimit: config.MemoryLimit / 100 * queryMemoryPercent,
 		WriteMemoryLimit: config.MemoryLimit / 100 * writeMemoryPercent,

@@ -40,9 +40,10 @@ func (d *description) addProperty(name string, values ...string) {
 // explain prints a broadcast input below its Broadcast node, where its rows are used.
 func (e explainer) explain(node *Node) description {
 	inputNodes := node.Inputs
-	if node.Kind == KindGather {
+	switch node.Kind {
+	case KindGather:
 		inputNodes, e.broadcasts = node.Inputs[:1], node.Inputs[1:]
-	} else if node.Kind == KindBroadcast {
+	case KindBroadcast:
 		inputNodes = e.broadcasts[node.Index : node.Index+1]
 	}
 	var inputLines []string

@@ -23,7 +23,7 @@ type fragmentRunner struct {
 }
 
 func (r fragmentRunner) Gather(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) error {
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, 0)
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, exec.NewBudget(0, nil))
 	if err != nil {
 		return err
 	}

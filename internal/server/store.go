@@ -13,10 +13,11 @@ import (
 	"tessel/internal/store/fragment"
 )
 
-// The shares of a store's memory limit. The rest is for Raft, locks, queries and the garbage collector.
+// The shares of a store's memory limit. The rest is for Raft, locks and the garbage collector.
 const (
 	engineCachePercent = 25
-	exchangePercent    = 10
+	exchangePercent    = 5
+	queryPercent       = 20
 	segmentPercent     = 35
 )
 
@@ -65,6 +66,7 @@ func startStore(ctx context.Context, node *node) error {
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
+		QueryMemoryLimit:  config.MemoryLimit / 100 * queryPercent,
 		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
 	})
 	storeAgent, err := agent.Start(agent.Config{

@@ -108,7 +108,7 @@ func findBestRows[T int64 | float64 | string](bestRows, groups []uint32, values 
 				low, high = high, low
 			}
 			// NaN, the only value that differs from itself, is the greatest.
-			if isLess := low < high || high != high && low == low; !isLess { //nolint:staticcheck,gocritic // Tests for NaN.
+			if isLess := low < high || high != high && low == low; !isLess { //nolint:gocritic // Tests for NaN.
 				continue
 			}
 		}

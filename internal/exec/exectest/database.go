@@ -132,7 +132,7 @@ func (d *Database) splitRows(rows []storedRow, maxLength int, isOrdered bool) (p
 }
 
 func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest, rows []storedRow) ([]byte, error) {
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, 0)
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, exec.NewBudget(0, nil))
 	if err != nil {
 		return nil, err
 	}

@@ -182,9 +182,10 @@ func (c *call) getNeighbor(row, direction int) types.Datum {
 // getFrameValue computes first_value, last_value and nth_value over the rows [start, end).
 func (c *call) getFrameValue(row, start, end int) (types.Datum, error) {
 	index := start
-	if c.WindowFunction == plan.LastValue {
+	switch c.WindowFunction {
+	case plan.LastValue:
 		index = end - 1
-	} else if c.WindowFunction == plan.NthValue {
+	case plan.NthValue:
 		position := c.values[1].Get(row)
 		if !position.IsNull() && position.Int() <= 0 {
 			return types.Null, sqlerror.New(sqlerror.InvalidArgumentForNthValue, "argument of nth_value must be greater than zero")

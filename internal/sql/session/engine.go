@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/routing"
 	"tessel/internal/sql/session/dml"
@@ -20,6 +21,8 @@ type Config struct {
 	Router *routing.Router
 	// QueryMemoryLimit is the default of tessel.query_memory_limit, in bytes.
 	QueryMemoryLimit int64
+	// QueryMemory is nil, or bounds the sum of the budgets of all queries.
+	QueryMemory *exec.MemoryPool
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
 	// WriteMemoryLimit bounds the buffered writes of all sessions together, in bytes.

@@ -62,7 +62,7 @@ func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
 	}
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, VirtualTables: x, Statistics: statistics,
-		MemoryLimit: x.settings.QueryMemoryLimit, SpillDirectory: x.session.engine.config.SpillDirectory,
+		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.QueryMemory, SpillDirectory: x.session.engine.config.SpillDirectory,
 	}
 }
 

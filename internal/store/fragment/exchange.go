@@ -119,7 +119,9 @@ func (s *Service) handleReduce(ctx context.Context, request *protocol.ReduceRequ
 	inputs, lostStoreIDs := s.fetchInputs(ctx, request)
 	var err error
 	if len(lostStoreIDs) == 0 {
-		response.Page, err = exec.Reduce(ctx, request.Fragment, inputs, request.MemoryLimit)
+		budget := exec.NewBudget(request.MemoryLimit, s.memory)
+		defer budget.Close()
+		response.Page, err = exec.Reduce(ctx, request.Fragment, inputs, budget)
 	}
 	switch {
 	case ctx.Err() != nil:

@@ -10,6 +10,7 @@ package fragment
 
 import (
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 
@@ -33,8 +34,9 @@ type Config struct {
 	Segments *segment.Store
 	// Router reaches the other stores of an exchange.
 	Router *routing.Router
-	// OutputMemoryLimit bounds the bytes that the store retains for exchanges.
-	OutputMemoryLimit int64
+	// QueryMemoryLimit bounds the bytes of all running fragments, and OutputMemoryLimit
+	// those that the store retains for exchanges.
+	QueryMemoryLimit, OutputMemoryLimit int64
 }
 
 // Service serves protocol.StoreRunFragment and the methods of an exchange.
@@ -44,6 +46,7 @@ type Service struct {
 	segments *segment.Store
 	router   *routing.Router
 	outputs  outputRegistry
+	memory   *exec.MemoryPool
 	// slots is a semaphore for running a morsel. Its queue is first in, first out, so concurrent
 	// requests share the cores, and it is smaller than the core count, so that writes find an idle core.
 	slots chan struct{}
@@ -55,6 +58,7 @@ func Register(config Config) {
 	service := &Service{
 		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
 		slots:   make(chan struct{}, coreCount-coreCount/4),
+		memory:  &exec.MemoryPool{Limit: config.QueryMemoryLimit},
 		outputs: outputRegistry{limit: config.OutputMemoryLimit, byID: map[uint64]*retainedOutput{}},
 	}
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
@@ -82,7 +86,9 @@ func newQueryError(err error) *protocol.QueryError {
 
 func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
 	defer recoverError(&err)
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, request.MemoryLimit)
+	budget := exec.NewBudget(request.MemoryLimit, s.memory)
+	defer budget.Close()
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +97,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	if err != nil {
 		return nil, err
 	}
-	defer result.Close()
+	defer func() { err = errors.Join(err, result.Close()) }()
 
 	description, segments := fragment.Scan(), s.segments
 	if request.BypassesSegments {
