@@ -59,7 +59,10 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	for _, address := range addresses {
 		client.goroutines.Go(func() { client.watchLeadership(address) })
 	}
-	client.goroutines.Go(func() { client.sendTimestampBatches(addresses) })
+	requester := newTimestampRequester(client, addresses)
+	for range maxTimestampRequestCount {
+		client.goroutines.Go(func() { client.sendTimestampBatches(requester) })
+	}
 	client.goroutines.Go(client.watchNodes)
 	return client
 }

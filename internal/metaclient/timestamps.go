@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,9 +9,18 @@ import (
 	"tessel/internal/protocol"
 )
 
+// With one request in flight, a caller would wait for one and a half round trips on average. More
+// requests shorten that on a slow network, and the interval keeps them from adding load on a fast one.
+const (
+	maxTimestampRequestCount    = 4
+	minTimestampRequestInterval = 500 * time.Microsecond
+)
+
 // timestampBatch is one request to the oracle, shared by count callers.
 type timestampBatch struct {
 	count uint32
+	// hasSender tells whether a sender has been woken for the batch.
+	hasSender bool
 	// done is closed once first or err is set.
 	done  chan struct{}
 	first protocol.Timestamp
@@ -34,6 +42,9 @@ type timestampBatcher struct {
 	mutex sync.Mutex
 	// pending is the batch that callers join. It has not been sent. Nil if no caller waits for it.
 	pending *timestampBatch
+	// requestCount is the number of batches that have a sender and no response.
+	requestCount    int
+	lastRequestTime time.Time
 }
 
 // GetTimestamp returns a timestamp that is unique in the cluster, and greater than all that were
@@ -86,10 +97,22 @@ func (b *timestampBatcher) joinPendingBatch() (batch *timestampBatch, index uint
 	defer b.mutex.Unlock()
 	if b.pending == nil {
 		b.pending = &timestampBatch{done: make(chan struct{})}
-		b.hasPending <- struct{}{} // Never blocks: the sender receives before it takes the batch.
 	}
 	b.pending.count++
+	b.wakeSenderIfDue()
 	return b.pending, b.pending.count - 1
+}
+
+// wakeSenderIfDue runs with the mutex held, when a caller joins and when a request ends.
+func (b *timestampBatcher) wakeSenderIfDue() {
+	if b.pending == nil || b.pending.hasSender || b.requestCount == maxTimestampRequestCount {
+		return
+	}
+	if now := time.Now(); b.requestCount == 0 || now.Sub(b.lastRequestTime) >= minTimestampRequestInterval {
+		b.pending.hasSender, b.lastRequestTime = true, now
+		b.requestCount++
+		b.hasPending <- struct{}{} // Never blocks: a sender receives before it takes the batch.
+	}
 }
 
 func (b *timestampBatcher) takePendingBatch() *timestampBatch {
@@ -100,8 +123,15 @@ func (b *timestampBatcher) takePendingBatch() *timestampBatch {
 	return batch
 }
 
-func (c *Client) sendTimestampBatches(addresses []string) {
-	requester := timestampRequester{client: c, addresses: addresses, rotation: rand.N(max(len(addresses), 1))}
+func (b *timestampBatcher) endRequest(catalogWatermark uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.catalogWatermark.Store(max(b.catalogWatermark.Load(), catalogWatermark))
+	b.requestCount--
+	b.wakeSenderIfDue()
+}
+
+func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 	for {
 		select {
 		case <-c.timestamps.hasPending:
@@ -111,9 +141,7 @@ func (c *Client) sendTimestampBatches(addresses []string) {
 		batch := c.timestamps.takePendingBatch()
 		response, err := requester.request(batch.count)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
-		if response.GetCatalogWatermark() > c.timestamps.catalogWatermark.Load() {
-			c.timestamps.catalogWatermark.Store(response.CatalogWatermark)
-		}
+		c.timestamps.endRequest(response.GetCatalogWatermark())
 		close(batch.done)
 	}
 }

@@ -3,8 +3,10 @@ package metaclient
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/protocol"
@@ -19,35 +21,44 @@ const (
 
 var errTooFewWitnesses = errors.New("too few followers have confirmed the term")
 
-// timestampRequester sends one client's requests to the oracle, one at a time.
+// timestampRequester sends one client's requests to the oracle. It is safe for concurrent use.
 type timestampRequester struct {
 	client    *Client
 	addresses []string
-	// rotation selects the followers to ask.
+	choice    atomic.Pointer[witnessChoice]
+}
+
+type witnessChoice struct {
+	// rotation selects the followers to ask, from fallbackEnd on.
 	rotation    int
 	fallbackEnd time.Time
 }
 
+func newTimestampRequester(client *Client, addresses []string) *timestampRequester {
+	requester := &timestampRequester{client: client, addresses: addresses}
+	requester.choice.Store(&witnessChoice{rotation: int(rand.Int32() / 2)})
+	return requester
+}
+
 func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsResponse, error) {
-	if leader := r.client.leader.Load(); leader.address != "" && time.Now().After(r.fallbackEnd) {
-		response, err := r.requestWithWitnesses(leader, count)
+	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && time.Now().After(choice.fallbackEnd) {
+		response, err := r.requestWithWitnesses(leader, choice.rotation, count)
 		if err == nil {
 			return response, nil
 		}
-		r.rotation++
-		r.fallbackEnd = time.Now().Add(fallbackDuration)
+		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration)})
 	}
 	return Call(r.client.ctx, r.client, protocol.GetTimestamps, &protocol.GetTimestampsRequest{Count: count})
 }
 
-func (r *timestampRequester) requestWithWitnesses(leader *leadership, count uint32) (*protocol.GetTimestampsResponse, error) {
+func (r *timestampRequester) requestWithWitnesses(leader *leadership, rotation int, count uint32) (*protocol.GetTimestampsResponse, error) {
 	ctx, cancel := context.WithTimeout(leader.ctx, witnessTimeout)
 	defer cancel()
 	followers := slices.DeleteFunc(slices.Clone(r.addresses), func(address string) bool { return address == leader.address })
 	witnessIDs := make([]uint64, len(r.addresses)/2)
 	var calls sync.WaitGroup
 	for i := range witnessIDs {
-		address := followers[(r.rotation+i)%len(followers)]
+		address := followers[(rotation+i)%len(followers)]
 		calls.Go(func() {
 			response, _ := protocol.WitnessTerm.Call(ctx, r.client.transport, address, &protocol.WitnessTermRequest{Term: leader.term})
 			witnessIDs[i] = response.GetNodeId() // 0 after a failure.
