@@ -69,7 +69,7 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 	if len(operator.Targets) == 1 {
 		return nil
 	}
-	return l.executeSteps(ctx, operator.Targets[0].RegionID, l.planMerge(operator.Targets[1].RegionID))
+	return l.executeSteps(ctx, operator.Targets[0].RegionID, planMerge(operator.Targets[1]))
 }
 
 // planPlacement moves one replica at a time, the leader's last, and then the leadership.
@@ -101,16 +101,15 @@ func (l *leader) planPlacement(target placement.Target) stepPlanner {
 	}
 }
 
-func (l *leader) planMerge(rightID protocol.RegionID) stepPlanner {
-	return func(left *routing.Region, _ bool) (*protocol.ExecuteStepRequest, error) {
-		right := l.state.findRegion(rightID)
-		if right == nil {
+func planMerge(right placement.Target) stepPlanner {
+	return func(left *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		if hasSucceeded || left.Span.ContainsKey(right.StartKey) {
 			return nil, nil
 		}
-		if !slices.Equal(left.Span.End, right.Span.Start) {
-			return nil, fmt.Errorf("region %d has split, and no longer borders on region %d: %w", left.ID, rightID, placement.ErrBusy)
+		if !slices.Equal(left.Span.End, right.StartKey) {
+			return nil, fmt.Errorf("region %d has split, and no longer borders on region %d: %w", left.ID, right.RegionID, placement.ErrBusy)
 		}
-		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MERGE, RightRegionId: uint64(rightID)}, nil
+		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MERGE, RightRegionId: uint64(right.RegionID)}, nil
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	"tessel/internal/protocol"
 )
 
+// lostCounterMargin is assumed to exceed the region IDs and versions that a lost state had used.
+const lostCounterMargin = 1 << 30
+
 // endpoint is what only one node can have at a time.
 type endpoint struct {
 	address string
@@ -35,6 +38,12 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	}
 	if request.DiskCounter < known.GetDiskCounter() {
 		return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_OLD_DISK
+	}
+	// A node raises its counter only after the last one was recorded. So this group has lost state:
+	// its only node, or all of them, returned with old disks. The stores will report their regions again.
+	if request.DiskCounter > known.GetDiskCounter()+1 && request.Node.Role == protocol.NodeRole_NODE_ROLE_STORE {
+		s.cluster.LastRegionId += lostCounterMargin
+		s.cluster.LastVersion += lostCounterMargin
 	}
 	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id {
 		s.updateNode(previousID, func(record *protocol.NodeRecord) {

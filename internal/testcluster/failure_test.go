@@ -146,6 +146,34 @@ func TestH42LostWriteIsNotOutvoted(t *testing.T) {
 	}
 }
 
+func TestOnlyMetaNodeWithOldDiskReusesNoRegionID(t *testing.T) {
+	runCluster(t, testcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		bank := startBank(t, cluster)
+		disk := cluster.CopyDisk("meta-1")
+		splitAccounts(t, cluster, 4)
+		time.Sleep(2 * time.Second)
+		before := cluster.ListRegions()
+		cluster.ReplaceDisk("meta-1", disk)
+		cluster.Restart("meta-1")
+		cluster.WaitUntil("the stores have reported their regions", func() bool { return len(cluster.ListRegions()) == len(before) })
+		splitAccounts(t, cluster, 8)
+		require.Len(t, cluster.ListRegions(), len(before)+4)
+		bank.stop()
+	})
+}
+
+func TestFiveMetaNodesSurviveTwoLosses(t *testing.T) {
+	runCluster(t, testcluster.Options{MetaCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
+		bank := startBank(t, cluster)
+		for range 2 {
+			time.Sleep(2 * time.Second)
+			cluster.Crash(cluster.GetMetaLeaderName())
+		}
+		time.Sleep(2 * time.Second)
+		require.Less(t, bank.stop(), failoverBound)
+	})
+}
+
 func TestWholeClusterRestartsAfterPowerLoss(t *testing.T) {
 	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 		bank := startBank(t, cluster)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -53,6 +54,7 @@ const (
 // Target is the placement that an operator gives to one region.
 type Target struct {
 	RegionID protocol.RegionID
+	StartKey keys.Key
 	// Stores are to hold the region's voters, and its only replicas.
 	Stores []protocol.NodeID
 	// Leader is one of Stores, or 0 if any may lead.
@@ -101,7 +103,9 @@ func newTarget(region *region, stores []*store) Target {
 }
 
 func newTargetWithLeader(region *region, stores []*store, leader *store) Target {
-	target := Target{RegionID: region.Region.ID, Stores: listStoreIDs(stores), region: region, stores: stores, leader: leader}
+	target := Target{
+		RegionID: region.Region.ID, StartKey: region.Region.Span.Start, Stores: listStoreIDs(stores), region: region, stores: stores, leader: leader,
+	}
 	if leader != nil && leader != region.leader {
 		target.Leader = leader.ID
 	}
