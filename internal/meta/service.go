@@ -18,7 +18,7 @@ import (
 	"tessel/internal/transport"
 )
 
-var errNotLeader = errors.New("this meta node is not the leader")
+var errNoReplica = errors.New("this meta node has no replica yet")
 
 // Config configures Open.
 type Config struct {
@@ -81,7 +81,8 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			prometheus.CounterOpts{Name: "tessel_meta_operators_total", Help: "Placement operators that have ended."},
 			[]string{"purpose", "succeeded"}),
 	}}
-	service.registerHandlers()
+	protocol.GetMetaPeerStatus.Handle(config.Server, service.getPeerStatus)
+	protocol.AwaitLeadership.Handle(config.Server, service.awaitLeadership)
 	initialGroup, err := service.joinGroup(ctx)
 	if err != nil {
 		return nil, err
@@ -107,7 +108,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			return nil, err
 		}
 	}
-	protocol.WitnessTerm.Handle(config.Server, service.witnessTerm)
+	service.registerReplicaHandlers()
 	service.router = routing.NewRouter(config.Meta, config.Client)
 	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	service.goroutines.Go(func() { service.followLeadership(ctx) })
@@ -122,9 +123,8 @@ func (s *Service) Close() {
 	s.host.Close()
 }
 
-func (s *Service) registerHandlers() {
-	protocol.GetMetaPeerStatus.Handle(s.config.Server, s.getPeerStatus)
-	protocol.AwaitLeadership.Handle(s.config.Server, s.awaitLeadership)
+func (s *Service) registerReplicaHandlers() {
+	protocol.WitnessTerm.Handle(s.config.Server, s.witnessTerm)
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
@@ -138,14 +138,19 @@ func (s *Service) registerHandlers() {
 	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
 }
 
-// handleAsLeader registers a handler that runs only on the leader, with a context that ends with its term.
+// handleAsLeader registers a handler that runs only on the leader, with a context that ends with its
+// term. Other nodes relay the call.
 func handleAsLeader[Request, Response any](
 	service *Service, method transport.Method[Request, Response], handle func(*leader, context.Context, *Request) (*Response, error),
 ) {
 	method.Handle(service.config.Server, func(ctx context.Context, request *Request) (*Response, error) {
 		serving := service.serving.Load()
 		if serving == nil {
-			return nil, errNotLeader
+			replica := service.host.GetReplica(firstRegionID)
+			if replica == nil {
+				return nil, errNoReplica
+			}
+			return metaclient.Relay(ctx, service.config.Meta, service.config.Node.Address, replica.Status().Term, method, request)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
 
@@ -25,16 +24,6 @@ var ErrUnavailable = errors.New("the meta group has no reachable leader")
 
 var errNoLeaderKnown = errors.New("no meta node has announced its leadership")
 
-// leadership is one term of the meta group, as far as the client knows.
-type leadership struct {
-	// address is empty until a leader is known.
-	address string
-	term    uint64
-	// ctx ends when the client learns of a later term, or is closed.
-	ctx    context.Context
-	cancel context.CancelFunc
-}
-
 // Client is safe for concurrent use.
 type Client struct {
 	transport  *transport.Client
@@ -42,22 +31,26 @@ type Client struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	leader     atomic.Pointer[leadership]
-	timestamps timestampBatcher
-	holds      holdRegistry
-	directory  directory
+	leader       atomic.Pointer[leadership]
+	hasSuspicion chan struct{}
+	timestamps   timestampBatcher
+	holds        holdRegistry
+	directory    directory
 }
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
 func New(transportClient *transport.Client, addresses []string) *Client {
-	client := &Client{transport: transportClient}
+	client := &Client{transport: transportClient, hasSuspicion: make(chan struct{}, 1)}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
-	client.leader.Store(client.newLeadership("", 0))
+	client.replaceLeadership(nil, leadership{})
 	client.timestamps.hasPending = make(chan struct{}, 1)
 	client.holds.counts = map[protocol.Timestamp]int{}
 	client.directory.stores.Store(&map[protocol.NodeID]*protocol.Node{})
 	for _, address := range addresses {
 		client.goroutines.Go(func() { client.watchLeadership(address) })
+	}
+	if len(addresses) > 1 {
+		client.goroutines.Go(func() { client.switchRelays(addresses) })
 	}
 	requester := newTimestampRequester(client, addresses)
 	for range maxTimestampRequestCount {
@@ -73,30 +66,6 @@ func (c *Client) Close() {
 	c.goroutines.Wait()
 }
 
-// LeaderAddress returns the address of the last known meta leader, or "".
-func (c *Client) LeaderAddress() string { return c.leader.Load().address }
-
-func (c *Client) newLeadership(address string, term uint64) *leadership {
-	ctx, cancel := context.WithCancel(c.ctx)
-	return &leadership{address: address, term: term, ctx: ctx, cancel: cancel}
-}
-
-func (c *Client) watchLeadership(address string) {
-	for c.ctx.Err() == nil {
-		request := &protocol.AwaitLeadershipRequest{KnownTerm: c.leader.Load().term}
-		response, err := protocol.AwaitLeadership.Call(c.ctx, c.transport, address, request)
-		if err != nil {
-			timeutil.Sleep(c.ctx, retryDelay)
-			continue
-		}
-		for known := c.leader.Load(); known.term < response.Term; known = c.leader.Load() {
-			if c.leader.CompareAndSwap(known, c.newLeadership(address, response.Term)) {
-				known.cancel()
-			}
-		}
-	}
-}
-
 // Call calls a method of the meta leader, and repeats it across failures and changes of leader.
 func Call[Request, Response any](
 	ctx context.Context, client *Client, method transport.Method[Request, Response], request *Request,
@@ -104,10 +73,12 @@ func Call[Request, Response any](
 	var firstFailure time.Time
 	for {
 		leader := client.leader.Load()
+		slowTimer := time.AfterFunc(slowCallTime, client.suspectLeader)
 		response, err := callLeader(ctx, client, leader, method, request)
-		if err == nil {
+		if slowTimer.Stop(); err == nil {
 			return response, nil
 		}
+		client.suspectLeader()
 		if firstFailure.IsZero() {
 			firstFailure = time.Now()
 		}

@@ -3,8 +3,8 @@
 //
 // The client keeps one AwaitLeadership call open to each meta node, so it learns of a new leader one
 // message after the election. It then cancels its calls to the former leader, which may be paused
-// or cut off, and sends them again. A call fails with ErrUnavailable if no leader has answered it
-// for UnavailableTimeout.
+// or cut off, and sends them again. If only this client is cut off from the leader, a follower
+// relays its calls. A call fails with ErrUnavailable if no leader has answered it for UnavailableTimeout.
 //
 // A timestamp from GetTimestamp is greater than every timestamp that any client had received when
 // the call began. Concurrent callers share a request, but only one that has not been sent yet: a

@@ -41,11 +41,12 @@ func newTimestampRequester(client *Client, addresses []string) *timestampRequest
 }
 
 func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsResponse, error) {
-	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && time.Now().After(choice.fallbackEnd) {
+	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && !leader.isRelayed && time.Now().After(choice.fallbackEnd) {
 		response, err := r.requestWithWitnesses(leader, choice.rotation, count)
 		if err == nil {
 			return response, nil
 		}
+		r.client.suspectLeader()
 		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration)})
 	}
 	return Call(r.client.ctx, r.client, protocol.GetTimestamps, &protocol.GetTimestampsRequest{Count: count})

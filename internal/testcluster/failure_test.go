@@ -64,6 +64,20 @@ func TestCommitsResumeAfterLossOfLeader(t *testing.T) {
 	}
 }
 
+func TestFollowerRelaysForNodesCutOffFromMetaLeader(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		bank := startBank(t, cluster)
+		time.Sleep(time.Second)
+		leader := cluster.GetMetaLeaderName()
+		cluster.Network.Partition([]string{leader}, append(cluster.ListNames("store"), "client"))
+		time.Sleep(5 * time.Second)
+		require.False(t, slices.ContainsFunc(getStatus(t, cluster).Nodes, func(status *protocol.NodeStatus) bool { return !status.Node.IsLive }))
+		require.Less(t, bank.stop(), failoverBound)
+		cluster.Network.Heal()
+		cluster.WaitUntil("the client calls the leader directly", func() bool { return cluster.GetMetaLeaderName() == leader })
+	})
+}
+
 func TestDownStoreIsReplacedAndRejoins(t *testing.T) {
 	runCluster(t, testcluster.Options{StoreCount: 4, StoreDownTime: 5 * time.Second}, func(t *testing.T, cluster *testcluster.Cluster) {
 		bank := startBank(t, cluster)

@@ -1,0 +1,107 @@
+package metaclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+	"tessel/internal/transport"
+)
+
+const (
+	// slowCallTime is how long a call takes before the client checks that it can reach the leader.
+	slowCallTime = 250 * time.Millisecond
+	probeTimeout = 500 * time.Millisecond
+)
+
+// leadership is how the client reaches the leader of one term.
+type leadership struct {
+	// address is empty until a leader is known.
+	address string
+	// isRelayed means that address need not be the leader's: that node forwards the calls.
+	isRelayed bool
+	term      uint64
+	// ctx ends when the client replaces this value, or is closed.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// LeaderAddress returns the address of the last known meta leader, or "". While the client cannot
+// reach that node, it is the address of a relay.
+func (c *Client) LeaderAddress() string { return c.leader.Load().address }
+
+// replaceLeadership does nothing unless known is current. known is nil at first.
+func (c *Client) replaceLeadership(known *leadership, next leadership) {
+	next.ctx, next.cancel = context.WithCancel(c.ctx)
+	if !c.leader.CompareAndSwap(known, &next) {
+		next.cancel()
+	} else if known != nil {
+		known.cancel()
+	}
+}
+
+// watchLeadership waits for the node at address to lead in a later term, or, while calls are
+// relayed, to be reachable in the known one.
+func (c *Client) watchLeadership(address string) {
+	for c.ctx.Err() == nil {
+		known := c.leader.Load()
+		request := &protocol.AwaitLeadershipRequest{KnownTerm: known.term}
+		if known.isRelayed {
+			request.KnownTerm = max(known.term, 1) - 1
+		}
+		if response, err := protocol.AwaitLeadership.Call(known.ctx, c.transport, address, request); err == nil {
+			c.replaceLeadership(known, leadership{address: address, term: response.Term})
+		} else {
+			timeutil.Sleep(known.ctx, retryDelay)
+		}
+	}
+}
+
+func (c *Client) suspectLeader() {
+	select {
+	case c.hasSuspicion <- struct{}{}:
+	default:
+	}
+}
+
+// switchRelays sends the calls through the next meta node whenever the current one is unreachable.
+// No election ends a partition that separates the leader from this client alone.
+func (c *Client) switchRelays(addresses []string) {
+	for timeutil.Sleep(c.ctx, retryDelay) {
+		select {
+		case <-c.hasSuspicion:
+		case <-c.ctx.Done():
+			return
+		}
+		if known := c.leader.Load(); !c.probeLeader(known) {
+			next := addresses[(slices.Index(addresses, known.address)+1)%len(addresses)]
+			c.replaceLeadership(known, leadership{address: next, isRelayed: true, term: known.term})
+		}
+	}
+}
+
+func (c *Client) probeLeader(known *leadership) (isReachable bool) {
+	ctx, cancel := context.WithTimeout(known.ctx, probeTimeout)
+	defer cancel()
+	var err error
+	if known.isRelayed || known.address == "" {
+		_, err = callLeader(ctx, c, known, protocol.GetTimestamps, &protocol.GetTimestampsRequest{})
+	} else {
+		_, err = protocol.AwaitLeadership.Call(ctx, c.transport, known.address, &protocol.AwaitLeadershipRequest{KnownTerm: known.term - 1})
+	}
+	return err == nil
+}
+
+// Relay forwards a call that the meta node at ownAddress, in the Raft term ownTerm, has received while
+// it does not lead. A further hop can only go to the leader of a later term, so calls cannot circle.
+func Relay[Request, Response any](
+	ctx context.Context, client *Client, ownAddress string, ownTerm uint64, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	leader := client.leader.Load()
+	if leader.isRelayed || leader.address == ownAddress || leader.term < ownTerm {
+		return nil, errNoLeaderKnown
+	}
+	return callLeader(ctx, client, leader, method, request)
+}
