@@ -1,0 +1,68 @@
+# The routing table and placement
+
+Figures are single runs on a shared 32-core machine, at load averages from 25 to 110.
+
+## The routing table is replicated
+
+The alternative was soft state, which stores report again to each new leader. At 1.5 million regions that is over 100 MB into the leader
+during the very second in which it must serve, and every gateway's watch would start over. We did not build it. With descriptors,
+leaders, sizes and watch versions all in the Raft log, failover took 0.65, 0.59 and 0.85 s at 15,000, 225,000 and 1.5 million regions.
+The cost is a slow restart of a meta node (17 s at 1.5 million), during which the other two serve.
+
+The watch needs no deletions and no history: regions are indexed by the version of their last change, and a newer descriptor evicts
+whatever it overlaps. A full load is the same call from version 0.
+
+Reports can be lost, and a replica can miss its own removal. A periodic comparison of all replicas would cost meta work per region.
+Instead each heartbeat response carries a sum of hashes of the store's (region, epoch) pairs, and only a lasting difference starts a
+comparison. A plain count would miss a stale replica that blocks the snapshot of a missing one.
+
+## Copysets are groups of stores
+
+Fixed triples need two or three moves for any repair. Groups of 8 to 17 stores bound a store's peers as well, repair with one move,
+and survive growth: a group that reaches 18 is divided. Dealing its stores alternately gave groups with 4, 4 and 3 stores a zone,
+and a test found a store 32% above the mean. The odd store of each zone now goes to the same half.
+
+## Balancing must not look at all stores
+
+The first balancer compared each store with the least loaded one of the cluster. Many stores exceed that minimum and still have no
+better placement, and each was sampled again after every change. One change with its scheduling (`BenchmarkChange`):
+
+| Stores | Against all stores | Within the changed copyset, and between copyset means |
+| --- | --- | --- |
+| 36 | 87 µs | 34 µs |
+| 450 | 17,000 µs | 480 µs |
+| 3,000 | did not finish | 190 µs |
+
+## Tables with increasing keys
+
+Splits create regions where their parent is, so such a table lands on three stores and nearly every replica must move. Loading 1.5
+million rows into about 21,000 regions of 16 KiB on 12 stores:
+
+| | Replicas on the fullest store after the load (mean 5,300) | Moves |
+| --- | --- | --- |
+| Balancer alone | 18,946 | 23,500 after 20 more seconds, and half done |
+| The table's last region moves first | 5,681 | 10,100, balanced after 10 more seconds |
+
+The machine was busier in the first run, so compare the counts, not the times. The move only works if the store delays its splits until
+100 ms after a membership change: the left part keeps the region's ID, so otherwise the operator goes on with the wrong part.
+
+Bulk splits use the same idea. `tessel.presplit` scatters 32 regions a store and then splits those in place: 150,000 regions on 30 stores
+took 13.5 s and 3,000 moves, and the balancer made 3,200 more. Scattering ran at 550 regions a second on 6 stores, which would be 270 s
+for all (extrapolated).
+
+## Heartbeats
+
+With 3,000 simulated stores, 1,400 to 1,900 of them were suspected at once. Each suspicion woke 3,000 watchers of the node directory,
+which delayed more heartbeats. Watchers now pause for 0.2 ms per store between calls. After that, 306 were suspected while all 3,000
+joined at once from one process, and none at failover.
+
+Heartbeats are Raft commands, because the disk counter must be durable. They wait up to 100 ms for each other, in batches of at most 32.
+The idle meta group used 0.16 to 0.19 cores for 16 nodes before, and 0.135 for 34 nodes after (not the same cluster).
+
+Wrong guess: half of the idle CPU in the fleet benchmark was not meta's, but the crashable in-memory file system, which copies a whole
+file at each sync.
+
+## Grouping a scan by store
+
+Cutting 30,000 of 150,000 regions and grouping them by store took 6.1 ms and 7.0 MB. Choosing each leader once and doubling the span
+slices together brought that to 4.0 ms and 3.5 MB; we did not measure them apart.
