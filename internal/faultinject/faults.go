@@ -40,6 +40,8 @@ const (
 
 // Trigger makes a gateway send a signal to itself, once, at the next message of a step.
 type Trigger struct {
+	// ID is not 0, and differs from that of the node's previous trigger.
+	ID          uint64
 	Step        CommitStep
 	IsAfterSend bool
 	Signal      syscall.Signal
@@ -60,7 +62,7 @@ type Faults struct {
 	Trigger            Trigger
 }
 
-// Save replaces the fault file at path, and rearms its trigger.
+// Save replaces the fault file at path, and resets HasTriggered.
 func (f Faults) Save(path string) error {
 	content, err := json.Marshal(f)
 	if err != nil {

@@ -20,8 +20,8 @@ type injector struct {
 	ctx    context.Context
 	path   string
 	faults atomic.Pointer[Faults]
-	// hasTriggered is reset when the file has no trigger.
-	hasTriggered atomic.Bool
+	// firedTriggerID is the ID of the last trigger that fired.
+	firedTriggerID atomic.Uint64
 }
 
 // RunNode calls run with a config whose network, file system and clock follow the fault file at path.
@@ -52,11 +52,8 @@ func RunNode(ctx context.Context, path string, config server.Config, run func(co
 
 func (i *injector) load() error {
 	faults, err := readFaults(i.path)
-	if err != nil {
-		return err
+	if err == nil {
+		i.faults.Store(faults)
 	}
-	if i.faults.Store(faults); faults.Trigger.Step == "" {
-		i.hasTriggered.Store(false)
-	}
-	return nil
+	return err
 }

@@ -68,7 +68,7 @@ func (c *connection) Write(buffer []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	trigger := c.injector.faults.Load().Trigger
-	if trigger.Step == "" || !containsStep(buffer, trigger.Step) || c.injector.hasTriggered.Swap(true) {
+	if trigger.ID == 0 || !containsStep(buffer, trigger.Step) || c.injector.firedTriggerID.Swap(trigger.ID) == trigger.ID {
 		return c.Conn.Write(buffer)
 	}
 	sentCount := 0

@@ -118,7 +118,8 @@ func (r *runner) killGateway(ctx context.Context, node *localcluster.Node) error
 // signalInCommit makes a gateway send signal to itself before or after one of the messages of a commit.
 func (r *runner) signalInCommit(ctx context.Context, node *localcluster.Node, signal syscall.Signal) error {
 	trigger := faultinject.Trigger{
-		Step: drawElement(r, faultinject.StepPrewrite, faultinject.StepCommit, faultinject.StepResolve), IsAfterSend: drawElement(r, false, true), Signal: signal,
+		ID: r.random.Uint64() | 1, Signal: signal, IsAfterSend: drawElement(r, false, true),
+		Step: drawElement(r, faultinject.StepPrewrite, faultinject.StepCommit, faultinject.StepResolve),
 	}
 	r.logger.Info("arming a trigger", "step", trigger.Step, "is_after_send", trigger.IsAfterSend)
 	if err := r.setFaults(node, faultinject.Faults{Trigger: trigger}); err != nil {
