@@ -48,6 +48,7 @@ func newChaosCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "time after which no further fault begins")
 	flags.StringSliceVar(&options.FaultNames, "faults", nil, "kinds of fault (default: all of "+strings.Join(chaos.ListFaultNames(), ", ")+")")
 	flags.DurationVar(&options.MaxHoldTime, "max-hold-time", options.MaxHoldTime, "longest time until a fault is healed")
+	flags.DurationVar(&options.FaultInterval, "fault-interval", 0, "time between a recovery and the next fault")
 	flags.Float64Var(&options.ChurnRatePerMinute, "churn-rate", options.ChurnRatePerMinute, "forced splits, merges and moves per minute")
 	flags.IntVar(&options.Cluster.StoreCount, "stores", options.Cluster.StoreCount, "number of stores, at least 5")
 	flags.Var((*byteSize)(&options.Cluster.RegionSize), "region-size", "size above which a region splits")

@@ -43,7 +43,9 @@ type Options struct {
 	// FaultNames restricts the faults to some of ListFaultNames.
 	FaultNames []string
 	// MaxHoldTime is the longest time between injecting and healing a fault.
-	MaxHoldTime        time.Duration
+	MaxHoldTime time.Duration
+	// FaultInterval precedes each fault. With 0, a fault meets the aftermath of the last, which finds more bugs but lengthens the stalls.
+	FaultInterval      time.Duration
 	ChurnRatePerMinute float64
 	// Progress receives a line for each fault.
 	Progress io.Writer
@@ -190,6 +192,9 @@ func (r *runner) runFaults(ctx context.Context) error {
 }
 
 func (r *runner) runFault(ctx context.Context, kind faultKind) error {
+	if err := r.sleep(ctx, r.options.FaultInterval); err != nil {
+		return err
+	}
 	r.logger.Info("injecting", "fault", kind.name)
 	r.stalls.beginFault()
 	if err := kind.inject(r, ctx); errors.Is(err, errNotApplicable) {
