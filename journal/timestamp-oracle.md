@@ -32,8 +32,8 @@ Mean wait on virtual time, with a round trip of 2 ms and Poisson arrivals:
 | 2,000 | 3.01 ms, 498 requests/s | 2.29 ms, 1,212 requests/s |
 | 20,000 | 3.01 ms, 500 requests/s | 2.28 ms, 1,836 requests/s |
 
-We took the shorter wait. The cost is up to 2,000 requests a second from each gateway, so a meta leader for 100 busy gateways needs
-several cores. The spacing needs no timer: it is checked when a caller arrives and when a request ends.
+We took the shorter wait. Up to 2,000 requests a second from each of 100 gateways would only queue at the leader, so the spacing
+grows by 100 µs for each gateway beyond five (reasoned, not measured). It needs no timer: it is checked when a caller arrives and when a request ends.
 
 ## The reservation
 

@@ -71,6 +71,7 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 	if err != nil {
 		return nil, err
 	}
+	c.timestamps.gatewayCount.Store(response.GatewayCount)
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
 	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))

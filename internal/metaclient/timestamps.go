@@ -14,6 +14,9 @@ import (
 const (
 	maxTimestampRequestCount    = 4
 	minTimestampRequestInterval = 500 * time.Microsecond
+	// requestIntervalPerGateway bounds the additional requests of all gateways to 10,000 a second. More
+	// would only queue at the leader.
+	requestIntervalPerGateway = 100 * time.Microsecond
 )
 
 // timestampBatch is one request to the oracle, shared by count callers.
@@ -36,6 +39,7 @@ type recentTimestamp struct {
 type timestampBatcher struct {
 	hasPending       chan struct{}
 	catalogWatermark atomic.Uint64
+	gatewayCount     atomic.Uint32
 	// staleRead is the timestamp that stale reads share until it is too old for one of them.
 	staleRead atomic.Pointer[recentTimestamp]
 
@@ -108,7 +112,8 @@ func (b *timestampBatcher) wakeSenderIfDue() {
 	if b.pending == nil || b.pending.hasSender || b.requestCount == maxTimestampRequestCount {
 		return
 	}
-	if now := time.Now(); b.requestCount == 0 || now.Sub(b.lastRequestTime) >= minTimestampRequestInterval {
+	interval := max(minTimestampRequestInterval, time.Duration(b.gatewayCount.Load())*requestIntervalPerGateway)
+	if now := time.Now(); b.requestCount == 0 || now.Sub(b.lastRequestTime) >= interval {
 		b.pending.hasSender, b.lastRequestTime = true, now
 		b.requestCount++
 		b.hasPending <- struct{}{} // Never blocks: a sender receives before it takes the batch.

@@ -1045,8 +1045,10 @@ type HeartbeatResponse struct {
 	BootstrapRegion *RegionDescriptor `protobuf:"bytes,6,opt,name=bootstrap_region,json=bootstrapRegion,proto3" json:"bootstrap_region,omitempty"`
 	// The sum of the fingerprints of the regions that the routing table places on the node.
 	ReplicaFingerprint uint64 `protobuf:"varint,7,opt,name=replica_fingerprint,json=replicaFingerprint,proto3" json:"replica_fingerprint,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// About how many gateways share the oracle.
+	GatewayCount  uint32 `protobuf:"varint,8,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1124,6 +1126,13 @@ func (x *HeartbeatResponse) GetBootstrapRegion() *RegionDescriptor {
 func (x *HeartbeatResponse) GetReplicaFingerprint() uint64 {
 	if x != nil {
 		return x.ReplicaFingerprint
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetGatewayCount() uint32 {
+	if x != nil {
+		return x.GatewayCount
 	}
 	return 0
 }
@@ -2239,7 +2248,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12'\n" +
 	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12\x1d\n" +
 	"\n" +
-	"is_joining\x18\x06 \x01(\bR\tisJoining\"\xdc\x02\n" +
+	"is_joining\x18\x06 \x01(\bR\tisJoining\"\x81\x03\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2249,7 +2258,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x15retention_nanoseconds\x18\x04 \x01(\x03R\x14retentionNanoseconds\x12*\n" +
 	"\x11region_size_bytes\x18\x05 \x01(\x04R\x0fregionSizeBytes\x12C\n" +
 	"\x10bootstrap_region\x18\x06 \x01(\v2\x18.tessel.RegionDescriptorR\x0fbootstrapRegion\x12/\n" +
-	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\"8\n" +
+	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\x12#\n" +
+	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +

@@ -295,6 +295,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.RegionSizeBytes = m.RegionSizeBytes
 	r.BootstrapRegion = m.BootstrapRegion.CloneVT()
 	r.ReplicaFingerprint = m.ReplicaFingerprint
+	r.GatewayCount = m.GatewayCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1445,6 +1446,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GatewayCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayCount))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ReplicaFingerprint != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaFingerprint))
@@ -2728,6 +2734,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.ReplicaFingerprint != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaFingerprint))
+	}
+	if m.GatewayCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4793,6 +4802,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicaFingerprint |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayCount", wireType)
+			}
+			m.GatewayCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

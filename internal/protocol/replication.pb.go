@@ -320,7 +320,7 @@ func (x *BarrierRequest) GetReadTimestamps() []uint64 {
 type BarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0: not confirmed. 1: the replica has seen no higher term. Otherwise it leads in the term, has
-	// raised max_read_ts, and this is its last log index.
+	// raised max_read_ts, and this is the index that the requester must apply.
 	Answers       []uint64 `protobuf:"varint,1,rep,packed,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
