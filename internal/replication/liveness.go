@@ -69,13 +69,17 @@ type failureDetector struct {
 	host *Host
 	// recentDelay is a decaying maximum of how late this node's ticks ran. When the machine is saturated,
 	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
-	recentDelay time.Duration
+	recentDelay   time.Duration
+	lastHeartbeat tick
 	// recordedSuspects is the durable list of suspected nodes.
 	recordedSuspects []uint64
 }
 
-func (d *failureDetector) checkPeers(now tick, delay time.Duration) {
-	h := d.host
+func (d *failureDetector) checkPeers(now tick, due time.Time) {
+	h, delay := d.host, time.Since(due)
+	if due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
+		d.lastHeartbeat = now
+	}
 	d.recentDelay = max(min(delay, time.Second), d.recentDelay-d.recentDelay/32)
 	timeout := suspicionTicks + min(tick(8*d.recentDelay/tickInterval), maxGraceTicks)
 	var suspects []uint64
@@ -118,7 +122,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			replica.handlePeerChange(p, hasRestarted)
 		}
 	}
-	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now%peerHeartbeatTicks == 0) {
+	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat) {
 		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
 			FromNodeId:        uint64(h.config.NodeID),
 			ToNodeId:          uint64(p.nodeID),

@@ -84,19 +84,24 @@ func (t *tickRound) takeBudget() bool {
 	return t.budget >= 0
 }
 
+// runTicker ticks at multiples of tickInterval on the wall clock. The heartbeats of all peers then
+// arrive together, and an idle process wakes once for them instead of once for each.
 func (h *Host) runTicker() {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(tickInterval)
+	defer timer.Stop()
 	detector := failureDetector{host: h}
 	for due := time.Now(); ; {
 		now := tick(h.clock.Add(1))
-		detector.checkPeers(now, time.Since(due))
+		detector.checkPeers(now, due)
 		h.tickReplicas(now)
 		if now%snapshotSessionTicks == 0 {
 			h.startTask(func() { h.receiver.expireSessions(now) })
 		}
+		current := time.Now()
+		due = current.Add(tickInterval - time.Duration(current.UnixNano())%tickInterval)
+		timer.Reset(due.Sub(current))
 		select {
-		case due = <-ticker.C:
+		case <-timer.C:
 		case <-h.ctx.Done():
 			return
 		}
