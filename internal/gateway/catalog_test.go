@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,17 @@ func TestUnsupportedStatementsAreNamed(t *testing.T) {
 			_, err := f.first.Exec(t.Context(), sql)
 			require.Equal(t, sqlerror.FeatureNotSupported, getCode(err), sql)
 			require.ErrorContains(t, err, construct)
+		}
+	})
+}
+
+func TestEverySystemTableCanBeRead(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE t (id serial PRIMARY KEY, a text UNIQUE CHECK (a <> '')); CREATE VIEW v AS SELECT a FROM t")
+		names := strings.Fields(f.first.run("SELECT table_schema || '.' || table_name FROM information_schema.tables"))
+		require.Subset(t, names, []string{"public.v", "tessel.regions", "pg_catalog.pg_class"})
+		for _, name := range names {
+			f.first.run("SELECT * FROM " + name)
 		}
 	})
 }

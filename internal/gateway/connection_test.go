@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -14,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 func TestStatementTimeout(t *testing.T) {
@@ -105,29 +105,34 @@ func TestMalformedMessagesEndTheConnection(t *testing.T) {
 	})
 }
 
+// The test runs on real time, because pgx waits for a mutex during COPY, which stops a virtual clock.
 func TestLargeCopyAndResult(t *testing.T) {
 	const rowCount = 30_000
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		source := pgx.CopyFromSlice(rowCount, func(i int) ([]any, error) { return []any{i + 4, i}, nil })
-		copiedCount, err := f.first.CopyFrom(t.Context(), pgx.Identifier{"accounts"}, []string{"id", "balance"}, source)
-		require.NoError(t, err)
-		require.EqualValues(t, rowCount, copiedCount)
-		rows, _ := f.second.Query(t.Context(), "SELECT id FROM accounts ORDER BY id")
-		ids, err := pgx.CollectRows(rows, pgx.RowTo[int])
-		require.NoError(t, err)
-		require.Len(t, ids, rowCount+3)
-		for i, id := range ids {
-			require.Equal(t, i+1, id)
-		}
-	})
+	t.Parallel()
+	c := client{testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1}).Connect("gateway-1"), t}
+	c.run(accountsSchema)
+	source := pgx.CopyFromSlice(rowCount, func(i int) ([]any, error) { return []any{i + 4, i}, nil })
+	copiedCount, err := c.CopyFrom(t.Context(), pgx.Identifier{"accounts"}, []string{"id", "balance"}, source)
+	require.NoError(t, err)
+	require.EqualValues(t, rowCount, copiedCount)
+	rows, _ := c.Query(t.Context(), "SELECT id FROM accounts ORDER BY id")
+	ids, err := pgx.CollectRows(rows, pgx.RowTo[int])
+	require.NoError(t, err)
+	require.Len(t, ids, rowCount+3)
+	for i, id := range ids {
+		require.Equal(t, i+1, id)
+	}
+	// The backfill takes more than one chunk.
+	c.run("CREATE UNIQUE INDEX ON accounts (id, balance)")
+	c.run("CREATE INDEX ON accounts (balance)")
+	c.requireResult("SELECT count(*) FROM accounts WHERE balance >= 0", fmt.Sprint(rowCount+3))
 }
 
 func TestIncompleteCopyLoadsNothing(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		const copyAccounts = "COPY accounts FROM STDIN"
-		failing := io.MultiReader(strings.NewReader("4\t4\n"), iotest.ErrReader(iotest.ErrTimeout))
-		_, err := f.first.PgConn().CopyFrom(t.Context(), failing, copyAccounts)
-		require.Equal(t, sqlerror.QueryCanceled, getCode(err))
+		require.Contains(t, exchange(t, f.first.Conn, "", &pgproto3.Query{String: copyAccounts},
+			&pgproto3.CopyData{Data: []byte("4\t4\n")}, &pgproto3.CopyFail{Message: "disk error"}), "error 57014 at COPY accounts, line 1")
 
 		f.first.PgConn().Frontend().Send(&pgproto3.Query{String: copyAccounts})
 		f.first.PgConn().Frontend().Send(&pgproto3.CopyData{Data: []byte("4\t4\n")})

@@ -122,3 +122,36 @@ func TestInteractiveIncrementsOfOneRowDoNotFail(t *testing.T) {
 		f.first.requireResult(readBalance, "102")
 	})
 }
+
+// A repeated write-only statement starts at a timestamp from before the other gateway's change.
+func TestWriteOnlyStatementSeesTheLatestSchemaAndRows(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE notes (id serial PRIMARY KEY, v int NOT NULL, n numeric(5,1))")
+		execute := func(sql string, arguments ...any) (string, sqlerror.Code) {
+			tag, err := f.first.Exec(t.Context(), sql, arguments...)
+			return tag.String(), getCode(err)
+		}
+		requireTag := func(expected, sql string, arguments ...any) {
+			tag, code := execute(sql, arguments...)
+			require.Equal(t, sqlerror.SuccessfulCompletion, code, sql)
+			require.Equal(t, expected, tag, sql)
+		}
+		const insert, increment = "INSERT INTO notes (v) VALUES ($1)", "UPDATE notes SET n = n + $1 WHERE id = $2"
+		requireTag("INSERT 0 1", insert, 1)
+		requireTag("UPDATE 1", increment, "1", 1)
+
+		f.second.run("INSERT INTO notes VALUES (500, 1, 1)")
+		// The amount has more digits than the column, so the statement reads its row after all.
+		requireTag("UPDATE 1", increment, "0.25", 500)
+		f.second.run("ALTER TABLE notes ALTER v DROP NOT NULL")
+		requireTag("INSERT 0 1", insert, nil)
+		f.second.run("SELECT setval('notes_id_seq', 1000)")
+		requireTag("INSERT 0 1", insert, 7)
+		f.second.requireResult("SELECT id FROM notes WHERE v = 7", "1001")
+
+		requireTag("INSERT 0 1", insert, 8)
+		f.second.run("DROP TABLE notes")
+		_, code := execute(increment, "1", nil)
+		require.Equal(t, sqlerror.UndefinedTable, code)
+	})
+}

@@ -49,6 +49,30 @@ type timestampBatcher struct {
 	// requestCount is the number of batches that have a sender and no response.
 	requestCount    int
 	lastRequestTime time.Time
+	// needsSpares makes the next request ask for spareTimestampCount more than its callers need.
+	needsSpares bool
+	// The unused timestamps are [nextSpare, spareEnd). They were requested at spareTime.
+	nextSpare, spareEnd protocol.Timestamp
+	spareTime           time.Time
+}
+
+const (
+	spareTimestampCount = 256
+	maxSpareAge         = 50 * time.Millisecond
+)
+
+// TakeSpareTimestamp returns, without waiting, a timestamp that is unique in the cluster but may precede
+// writes acknowledged since requestTime. ok is false if none is recent; a later call then finds one.
+func (c *Client) TakeSpareTimestamp() (timestamp protocol.Timestamp, requestTime time.Time, ok bool) {
+	b := &c.timestamps
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.needsSpares = true
+	if b.nextSpare == b.spareEnd || time.Since(b.spareTime) > maxSpareAge {
+		return 0, time.Time{}, false
+	}
+	b.nextSpare++
+	return b.nextSpare - 1, b.spareTime, true
 }
 
 // GetTimestamp returns a timestamp that is unique in the cluster, and greater than all that were
@@ -120,12 +144,20 @@ func (b *timestampBatcher) wakeSenderIfDue() {
 	}
 }
 
-func (b *timestampBatcher) takePendingBatch() *timestampBatch {
+func (b *timestampBatcher) takePendingBatch() (batch *timestampBatch, spareCount uint32) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	batch := b.pending
-	b.pending = nil
-	return batch
+	if b.needsSpares {
+		spareCount = spareTimestampCount
+	}
+	batch, b.pending = b.pending, nil
+	return batch, spareCount
+}
+
+func (b *timestampBatcher) setSpares(first protocol.Timestamp, count uint32, requestTime time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.needsSpares, b.nextSpare, b.spareEnd, b.spareTime = false, first, first+protocol.Timestamp(count), requestTime
 }
 
 func (b *timestampBatcher) endRequest(catalogWatermark uint64) {
@@ -143,10 +175,14 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		case <-c.ctx.Done():
 			return
 		}
-		batch := c.timestamps.takePendingBatch()
-		response, err := requester.request(batch.count)
+		batch, spareCount := c.timestamps.takePendingBatch()
+		requestTime := time.Now()
+		response, err := requester.request(batch.count + spareCount)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
 		c.timestamps.endRequest(response.GetCatalogWatermark())
+		if err == nil && spareCount > 0 {
+			c.timestamps.setSpares(batch.first+protocol.Timestamp(batch.count), spareCount, requestTime)
+		}
 		close(batch.done)
 	}
 }

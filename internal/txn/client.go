@@ -59,11 +59,26 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.beginWritable(startTS, time.Now())
+}
+
+// BeginProvisional starts a transaction without a round trip, or returns nil if it cannot. Its snapshot
+// may lack the latest writes, so the caller must discard it once HasRead is true.
+func (c *Client) BeginProvisional() *Transaction {
+	startTS, requestTime, ok := c.meta.TakeSpareTimestamp()
+	if !ok {
+		return nil
+	}
+	transaction, _ := c.beginWritable(startTS, requestTime) // nil if startTS is below the safe point.
+	return transaction
+}
+
+func (c *Client) beginWritable(startTS protocol.Timestamp, startTime time.Time) (*Transaction, error) {
 	transaction, err := c.BeginAt(startTS)
 	if err != nil {
 		return nil, err
 	}
-	transaction.priority, transaction.startTime = startTS, time.Now()
+	transaction.priority, transaction.startTime = startTS, startTime
 	return transaction, nil
 }
 

@@ -173,6 +173,15 @@ func (c *Catalog) CheckTablesUnchanged(ctx context.Context, snapshot *Snapshot, 
 	return nil
 }
 
+// CheckUnchanged fails with ErrTableChanged unless snapshot is the catalog at commitTS.
+func (c *Catalog) CheckUnchanged(ctx context.Context, snapshot *Snapshot, commitTS protocol.Timestamp) error {
+	current, err := c.GetSnapshot(ctx, commitTS)
+	if err == nil && current.version != snapshot.version {
+		return ErrTableChanged
+	}
+	return err
+}
+
 // runTransaction commits what body writes, and runs it again after a conflict.
 func (c *Catalog) runTransaction(ctx context.Context, body func(*txn.Transaction) error) error {
 	transaction, err := c.transactions.Begin(ctx)

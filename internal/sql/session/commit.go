@@ -75,10 +75,8 @@ func (s *Session) commit(ctx context.Context) error {
 		if !isConflict && !clustererror.HasType[*txn.DuplicateKeyError](err) && !errors.Is(err, catalog.ErrTableChanged) {
 			break
 		}
-		failedWriter, rerunErr := s.rerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
-		if failedWriter != nil {
-			failedWriter.Reset()
-			failedWriter.DiscardFollowing()
+		hasStatementFailed, rerunErr := s.rerun(ctx, cmp.Or(conflict, &txn.ConflictError{}))
+		if hasStatementFailed {
 			return rerunErr
 		}
 		if err = rerunErr; err != nil {
@@ -102,19 +100,26 @@ func observeDuration(histogram prometheus.Observer, startTime time.Time) {
 func (s *Session) commitWrites(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
 	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, writtenTables := t.snapshot, t.writtenTables
+	snapshot, writtenTables, isProvisional := t.snapshot, t.writtenTables, t.isProvisional
 	if t.snapshot.HasUncommittedChanges() {
 		if err := definitions.PrepareCommit(ctx, t.buffer.Transaction); err != nil {
 			return err
 		}
 	}
 	commitTS, err := t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+		if isProvisional {
+			return definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS)
+		}
 		return definitions.CheckTablesUnchanged(ctx, snapshot, writtenTables, oracleCommitTS)
 	})
 	if err != nil {
 		return err
 	}
 	s.lastCommitTS = cmp.Or(commitTS, s.lastCommitTS)
+	if isProvisional {
+		// The transaction is equivalent to one that started just before its commit.
+		s.lastReadTS = commitTS - 1
+	}
 	if t.snapshot.HasUncommittedChanges() {
 		definitions.FinishCommit(ctx, t.snapshot)
 	}
@@ -122,24 +127,24 @@ func (s *Session) commitWrites(ctx context.Context) error {
 }
 
 // rerun repeats the logged statements in a new snapshot, and defers no check to the commit. If one
-// whose result is unsent fails, it returns its writer.
-func (s *Session) rerun(ctx context.Context, conflict *txn.ConflictError) (failedWriter ResultWriter, err error) {
+// whose result is unsent fails, its response becomes the last.
+func (s *Session) rerun(ctx context.Context, conflict *txn.ConflictError) (hasStatementFailed bool, err error) {
 	s.engine.rerunCount.Inc()
 	t := &s.transaction
 	t.releaseSnapshot()
 	opened, err := s.engine.config.Transactions.BeginRerun(ctx, conflict)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
 	if err := s.adoptTransaction(ctx, opened); err != nil {
-		return nil, err
+		return false, err
 	}
 	calls := make([]call, len(t.log))
 	for i, logged := range t.log {
 		calls[i] = logged.call
 	}
 	if err := s.prefetchKeys(ctx, calls); err != nil {
-		return nil, err
+		return false, err
 	}
 	for i := range t.log {
 		logged := &t.log[i]
@@ -151,17 +156,19 @@ func (s *Session) rerun(ctx context.Context, conflict *txn.ConflictError) (faile
 		tag, err := x.runRepeatable()
 		switch {
 		case !isSent && err != nil:
-			return logged.writer, err
+			logged.writer.Reset()
+			logged.writer.DiscardFollowing()
+			return true, err
 		case !isSent:
 			logged.tag = tag
 			logged.writer.Complete(tag)
 		case err != nil:
-			return nil, err
+			return false, err
 		case tag != logged.tag:
-			return nil, errResultChanged
+			return false, errResultChanged
 		}
 	}
-	return nil, nil
+	return false, nil
 }
 
 // describeDuplicateKey turns a duplicate key that the commit has found into a unique violation.

@@ -147,6 +147,9 @@ func (x *execution) runStatement() (CommandTag, error) {
 // runLogged runs a statement that a rerun of the transaction repeats.
 func (x *execution) runLogged() (CommandTag, error) {
 	tag, err := x.runRepeatable()
+	if x.session.transaction.mayBeStale(err) {
+		tag, err = x.rerunFresh()
+	}
 	if err == nil {
 		x.session.transaction.logStatement(x, tag)
 	}

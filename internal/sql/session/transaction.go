@@ -41,6 +41,8 @@ type transaction struct {
 	// buffer.Transaction and snapshot are nil until the first statement that reads.
 	buffer   dml.Buffer
 	snapshot *catalog.Snapshot
+	// isProvisional is set while the snapshot may be slightly stale. See provisional.go.
+	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
 
@@ -81,7 +83,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 
 func (t *transaction) releaseSnapshot() {
 	t.buffer.Close()
-	t.snapshot, t.writtenTables = nil, nil
+	t.snapshot, t.writtenTables, t.isProvisional = nil, nil, false
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
@@ -109,6 +111,7 @@ func (x *execution) acquireSnapshot() error {
 			return err
 		}
 		if err := s.adoptTransaction(x.ctx, opened); err != nil {
+			s.transaction.isProvisional = false
 			return err
 		}
 	}
@@ -133,9 +136,13 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 		opened := x.session.spare
 		x.session.spare = nil
 		return opened, nil
-	default:
-		return cluster.Transactions.Begin(x.ctx)
+	case x.isWriteOnlyPipeline():
+		if opened := cluster.Transactions.BeginProvisional(); opened != nil {
+			x.session.transaction.isProvisional = true
+			return opened, nil
+		}
 	}
+	return cluster.Transactions.Begin(x.ctx)
 }
 
 // isTransactionReadOnly reports whether the transaction is declared read-only, or ends within the pipeline without a write.

@@ -63,7 +63,7 @@ func (r *Reader) ReadRow(row []types.Datum) error {
 		}
 		return io.EOF
 	default:
-		return r.layout.AnnotateError(err, r.lineNumber)
+		return r.layout.AnnotateError(err, max(r.lineNumber, 1))
 	}
 }
 

@@ -30,7 +30,7 @@ import (
 )
 
 const (
-	// A backfill transaction covers up to maxChunkRowCount rows, and fewer after a conflict.
+	// A backfill transaction covers about maxChunkRowCount rows, and fewer after a conflict.
 	maxChunkRowCount    = 16 << 10
 	backfillWorkerCount = 8
 	lockPollInterval    = 20 * time.Millisecond
@@ -60,7 +60,7 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending); err != nil {
 		return err
 	}
-	if _, err := b.backfillChunk(ctx, transaction, pending.Relation, pending, keys.TableSpan(pending.Relation.Table.ID), math.MaxInt64); err != nil {
+	if _, err := b.backfillChunk(ctx, &dml.Buffer{Transaction: transaction}, pending.Relation, pending, keys.TableSpan(pending.Relation.Table.ID), math.MaxInt64); err != nil {
 		return err
 	}
 	return pending.publish(ctx, editor)
@@ -164,43 +164,60 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 	return nil
 }
 
-// backfillTable works on several regions at once. Their bounds only divide span, so they may be out of date.
+// backfillTable cuts span into chunks of rows, which is fast, and has several workers index them.
 func (b *Builder) backfillTable(ctx context.Context, pending Pending, span keys.Span) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(backfillWorkerCount)
-	for piece := range b.Router.Snapshot().Cut(span) {
-		group.Go(func() error { return b.backfillSpan(ctx, pending, piece) })
-	}
+	group.SetLimit(1 + backfillWorkerCount)
+	group.Go(func() error {
+		for !span.IsEmpty() {
+			chunk := span
+			err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
+				relation := pending.findTable(snapshot)
+				chunk.End, err = b.scanChunk(ctx, transaction, relation, relation.Table.PrimaryKey, span, maxChunkRowCount, nil)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			span.Start = chunk.End
+			group.Go(func() error { return b.backfillSpan(ctx, pending, chunk) })
+		}
+		return nil
+	})
 	return group.Wait()
 }
 
 func (b *Builder) backfillSpan(ctx context.Context, pending Pending, span keys.Span) error {
-	const maxConflictCount = 1000
-	rowLimit, conflictCount := int64(maxChunkRowCount), 0
+	const maxFailureCount = 1000
+	// The first attempt assumes that no entry exists yet, and leaves the check to its commit.
+	rowLimit, failureCount, defersChecks := int64(2*maxChunkRowCount), 0, true
 	for !span.IsEmpty() {
 		var resumeKey keys.Key
 		err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
-			resumeKey, err = b.backfillChunk(ctx, transaction, pending.findTable(snapshot), pending, span, rowLimit)
+			buffer := &dml.Buffer{Transaction: transaction, DefersChecks: defersChecks}
+			resumeKey, err = b.backfillChunk(ctx, buffer, pending.findTable(snapshot), pending, span, rowLimit)
 			return err
 		})
 		// A chunk can be repeated, so an unknown outcome counts as a conflict.
 		isConflict := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err)
-		isTooLarge := clustererror.HasType[*txn.TooLargeError](err)
+		isTooLarge := clustererror.HasType[*txn.TooLargeError](err) && rowLimit > 1
 		switch {
 		case err == nil:
-			span.Start, rowLimit, conflictCount = resumeKey, min(2*rowLimit, maxChunkRowCount), 0
-		case (isConflict || (isTooLarge && rowLimit > 1)) && conflictCount < maxConflictCount:
-			rowLimit, conflictCount = max(rowLimit/4, 1), conflictCount+1
+			span.Start, rowLimit, failureCount = resumeKey, min(2*rowLimit, maxChunkRowCount), 0
+		case defersChecks && clustererror.HasType[*txn.DuplicateKeyError](err):
+		case (isConflict || isTooLarge) && failureCount < maxFailureCount:
+			rowLimit, failureCount = max(rowLimit/4, 1), failureCount+1
 		default:
 			return err
 		}
+		defersChecks = false
 	}
 	return nil
 }
 
 // backfillChunk indexes the first rowLimit rows of span, and returns the key at which the rest starts.
 func (b *Builder) backfillChunk(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, pending Pending, span keys.Span, rowLimit int64,
+	ctx context.Context, buffer *dml.Buffer, relation *catalog.Relation, pending Pending, span keys.Span, rowLimit int64,
 ) (resumeKey keys.Key, err error) {
 	indexes := slices.DeleteFunc(slices.Clone(relation.IndexCodecs()), func(codec *rowcodec.IndexCodec) bool { return !pending.hasIndex(*codec.Index) })
 	var ordinals []int
@@ -210,23 +227,38 @@ func (b *Builder) backfillChunk(
 	if slices.Sort(ordinals); len(ordinals) == 0 {
 		return span.End, nil
 	}
-	ordinals = slices.Compact(ordinals)
-	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}
-	options := exec.Options{Environment: b.Environment, Tables: spanReader{b.newReader(transaction), span}}
-	err = exec.Run(ctx, newChunkQuery(relation.Table, ordinals, rowLimit), options, func(batch *vector.Batch) error {
-		rows := dml.NewRows(batch.RowCount, len(relation.Table.Columns))
-		for i, row := range rows {
-			for column, ordinal := range ordinals {
-				row[ordinal] = batch.Columns[column].Get(i)
-			}
-		}
-		rowLimit, resumeKey = rowLimit-int64(len(rows)), keys.Next(relation.Codec().AppendKey(nil, rows[len(rows)-1]))
+	writer := dml.Writer{Buffer: buffer, Table: relation}
+	return b.scanChunk(ctx, buffer.Transaction, relation, slices.Compact(ordinals), span, rowLimit, func(rows [][]types.Datum) error {
 		for _, index := range indexes {
 			if err := writer.Backfill(ctx, index, rows); err != nil {
 				return err
 			}
 		}
 		return nil
+	})
+}
+
+// scanChunk passes the first rowLimit rows of span to consume, if that is not nil, and returns the key at
+// which the rest starts. The rows have only the columns at ordinals, which include the primary key.
+func (b *Builder) scanChunk(
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, ordinals []int, span keys.Span, rowLimit int64,
+	consume func(rows [][]types.Datum) error,
+) (resumeKey keys.Key, err error) {
+	options := exec.Options{Environment: b.Environment, Tables: spanReader{b.newReader(transaction), span}}
+	err = exec.Run(ctx, newChunkQuery(relation.Table, ordinals, rowLimit), options, func(batch *vector.Batch) error {
+		if rowLimit -= int64(batch.RowCount); consume == nil {
+			batch = batch.Slice(batch.RowCount-1, batch.RowCount)
+		}
+		rows := dml.NewRows(batch.RowCount, len(relation.Table.Columns))
+		for i, row := range rows {
+			for column, ordinal := range ordinals {
+				row[ordinal] = batch.Columns[column].Get(i)
+			}
+		}
+		if resumeKey = keys.Next(relation.Codec().AppendKey(nil, rows[len(rows)-1])); consume == nil {
+			return nil
+		}
+		return consume(rows)
 	})
 	if rowLimit > 0 {
 		resumeKey = span.End

@@ -75,12 +75,12 @@ func (w *Writer) updateEntries(ctx context.Context, oldRow, newRow []types.Datum
 }
 
 // Backfill writes the entries of existing table rows to an index that is building. Concurrent
-// transactions may have written some of them.
+// transactions may have written some of them, which with DefersChecks is a *txn.DuplicateKeyError.
 func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows [][]types.Datum) error {
 	entries := make([]rowcodec.Entry, len(rows))
 	var uniqueKeys []keys.Key
 	for i, row := range rows {
-		if entries[i] = index.EncodeEntry(row); entries[i].IsUnique {
+		if entries[i] = index.EncodeEntry(row); entries[i].IsUnique && !w.Buffer.DefersChecks {
 			uniqueKeys = append(uniqueKeys, entries[i].Key)
 		}
 	}
@@ -88,16 +88,23 @@ func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows 
 		return err
 	}
 	for i, entry := range entries {
-		if entry.IsUnique {
-			if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, rows[i]); err != nil {
-				return err
-			} else if isTaken {
-				return NewUniqueViolation(w.Table, entry.Key)
-			}
-		}
-		if err := w.Buffer.beginWrite(entry.Key).Put(entry.Key, entry.Value); err != nil {
+		if err := w.backfillEntry(ctx, index, entry, rows[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (w *Writer) backfillEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
+	if entry.IsUnique && w.Buffer.DefersChecks {
+		return w.Buffer.beginWrite(entry.Key).Insert(entry.Key, entry.Value)
+	}
+	if entry.IsUnique {
+		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); err != nil {
+			return err
+		} else if isTaken {
+			return NewUniqueViolation(w.Table, entry.Key)
+		}
+	}
+	return w.Buffer.beginWrite(entry.Key).Put(entry.Key, entry.Value)
 }

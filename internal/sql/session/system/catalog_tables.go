@@ -144,9 +144,10 @@ func listNamespaces(State) (rows []row, err error) {
 func describeClass(_ State, described class) []row {
 	values := row{"oid": described.oid, "relname": described.name, "relnamespace": schemaOIDs[described.schemaName],
 		"relkind": described.kind, "relnatts": len(described.columns)}
-	if described.kind == "r" {
+	switch described.kind {
+	case "r":
 		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
-	} else if described.kind == "i" {
+	case "i":
 		values["relam"] = btreeOID
 	}
 	return []row{values}
