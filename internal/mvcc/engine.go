@@ -48,6 +48,9 @@ type Engine struct {
 
 	snapshotCount atomic.Uint64
 
+	// lockedRegions has the regions that hold locks, so that a sweep costs nothing for the others.
+	lockedRegions regionSet
+
 	mutex   sync.RWMutex
 	regions map[protocol.RegionID]*region
 }
@@ -93,6 +96,7 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 	defer e.mutex.Unlock()
 	for _, old := range removed {
 		old.retire()
+		e.lockedRegions.setMember(old, false)
 		if e.regions[old.RegionID] == old {
 			delete(e.regions, old.RegionID)
 		}
@@ -100,7 +104,9 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 	for _, created := range added {
 		if old := e.regions[created.RegionID]; old != nil {
 			old.retire()
+			e.lockedRegions.setMember(old, false)
 		}
+		e.lockedRegions.setMember(created, !created.locks.isEmpty())
 		e.regions[created.RegionID] = created
 	}
 }

@@ -1,7 +1,9 @@
 package mvcc
 
 import (
+	"maps"
 	"slices"
+	"sync"
 
 	"tessel/internal/protocol"
 )
@@ -12,13 +14,43 @@ type LockHolder struct {
 	RegionID protocol.RegionID
 }
 
+// regionSet is a set of regions that is safe for concurrent use. The zero value is empty.
+type regionSet struct {
+	mutex   sync.Mutex
+	members map[*region]struct{}
+}
+
+func (s *regionSet) setMember(member *region, isMember bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !isMember {
+		delete(s.members, member)
+		return
+	}
+	if s.members == nil {
+		s.members = map[*region]struct{}{}
+	}
+	s.members[member] = struct{}{}
+}
+
+func (s *regionSet) list() []*region {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Collect(maps.Keys(s.members))
+}
+
+// HasLocks reports whether any region holds a lock.
+func (e *Engine) HasLocks() bool { return len(e.lockedRegions.list()) > 0 }
+
 // ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a
 // lock whose own expiry is at or before currentTS. Only the primary lock's expiry is authoritative.
 func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected func(protocol.RegionID) bool) []LockHolder {
 	var holders []LockHolder
 	isExpired := func(group *lockGroup) bool { return protocol.Timestamp(group.expiryTS.Load()) <= currentTS }
-	for _, candidate := range e.listRegions() {
-		previousCount := len(holders)
+	for _, candidate := range e.lockedRegions.list() {
+		if !isSelected(candidate.RegionID) {
+			continue
+		}
 		candidate.mutex.RLock()
 		for _, groups := range candidate.locks.groups {
 			if slices.ContainsFunc(groups, isExpired) {
@@ -26,18 +58,6 @@ func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected fun
 			}
 		}
 		candidate.mutex.RUnlock()
-		if len(holders) > previousCount && !isSelected(candidate.RegionID) {
-			holders = holders[:previousCount]
-		}
 	}
 	return holders
-}
-
-// HasLocks reports whether any region holds a lock.
-func (e *Engine) HasLocks() bool {
-	return slices.ContainsFunc(e.listRegions(), func(candidate *region) bool {
-		candidate.mutex.RLock()
-		defer candidate.mutex.RUnlock()
-		return !candidate.locks.isEmpty()
-	})
 }

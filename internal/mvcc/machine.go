@@ -112,6 +112,9 @@ func (m *machine) Publish() {
 	}
 	published.publishedIndex = max(published.publishedIndex, m.index)
 	published.mutex.Unlock()
+	if len(m.resolvedGroups) > 0 && published.locks.isEmpty() {
+		m.engine.lockedRegions.setMember(published, false)
+	}
 
 	// An idle replica keeps no buffers.
 	*m = machine{engine: m.engine, region: m.region}

@@ -108,6 +108,9 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	if result, err := checker.check(m.batch, unchecked); err != nil || result.Status != StatusOK {
 		return result, err
 	}
+	if locks.isEmpty() {
+		m.engine.lockedRegions.setMember(m.region, true)
+	}
 	m.region.mutex.Lock()
 	locks.add(group)
 	m.region.mutex.Unlock()

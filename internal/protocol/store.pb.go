@@ -106,6 +106,56 @@ func (CommandStatus) EnumDescriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{0}
 }
 
+type RowState int32
+
+const (
+	// The store does not lead the key's region, or a put or a deletion has locked the key.
+	RowState_ROW_STATE_UNKNOWN RowState = 0
+	RowState_ROW_STATE_PRESENT RowState = 1
+	RowState_ROW_STATE_ABSENT  RowState = 2
+)
+
+// Enum value maps for RowState.
+var (
+	RowState_name = map[int32]string{
+		0: "ROW_STATE_UNKNOWN",
+		1: "ROW_STATE_PRESENT",
+		2: "ROW_STATE_ABSENT",
+	}
+	RowState_value = map[string]int32{
+		"ROW_STATE_UNKNOWN": 0,
+		"ROW_STATE_PRESENT": 1,
+		"ROW_STATE_ABSENT":  2,
+	}
+)
+
+func (x RowState) Enum() *RowState {
+	p := new(RowState)
+	*p = x
+	return p
+}
+
+func (x RowState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RowState) Descriptor() protoreflect.EnumDescriptor {
+	return file_store_proto_enumTypes[1].Descriptor()
+}
+
+func (RowState) Type() protoreflect.EnumType {
+	return &file_store_proto_enumTypes[1]
+}
+
+func (x RowState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RowState.Descriptor instead.
+func (RowState) EnumDescriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
+}
+
 // TransactionRef names a transaction and the key whose region records its outcome.
 type TransactionRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1241,7 +1291,7 @@ func (x *RowsResponse) GetIsTooOld() bool {
 	return false
 }
 
-// ProbeRequest asks a leader, without a read barrier, which keys have a row that no put or delete has locked.
+// ProbeRequest asks a leader, without a read barrier, for the newest state of rows.
 type ProbeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1288,8 +1338,8 @@ func (x *ProbeRequest) GetKeys() [][]byte {
 
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each key. False also if the store does not lead the key's region.
-	IsPresent     []bool `protobuf:"varint,1,rep,packed,name=is_present,json=isPresent,proto3" json:"is_present,omitempty"`
+	// One for each key.
+	States        []RowState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=tessel.RowState" json:"states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1324,9 +1374,9 @@ func (*ProbeResponse) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *ProbeResponse) GetIsPresent() []bool {
+func (x *ProbeResponse) GetStates() []RowState {
 	if x != nil {
-		return x.IsPresent
+		return x.States
 	}
 	return nil
 }
@@ -1811,10 +1861,9 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"\"\n" +
 	"\fProbeRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\".\n" +
-	"\rProbeResponse\x12\x1d\n" +
-	"\n" +
-	"is_present\x18\x01 \x03(\bR\tisPresent\"f\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"9\n" +
+	"\rProbeResponse\x12(\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x10.tessel.RowStateR\x06states\"f\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xa7\x01\n" +
@@ -1854,7 +1903,11 @@ const file_store_proto_rawDesc = "" +
 	"\x19COMMAND_STATUS_INCOMPLETE\x10\t\x12\x1a\n" +
 	"\x16COMMAND_STATUS_INVALID\x10\n" +
 	"\x12\x1e\n" +
-	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\vB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v*N\n" +
+	"\bRowState\x12\x15\n" +
+	"\x11ROW_STATE_UNKNOWN\x10\x00\x12\x15\n" +
+	"\x11ROW_STATE_PRESENT\x10\x01\x12\x14\n" +
+	"\x10ROW_STATE_ABSENT\x10\x02B\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -1868,80 +1921,82 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
-	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
-	(*Prewrite)(nil),               // 2: tessel.Prewrite
-	(*Commit)(nil),                 // 3: tessel.Commit
-	(*Rollback)(nil),               // 4: tessel.Rollback
-	(*ExtendLock)(nil),             // 5: tessel.ExtendLock
-	(*Resolution)(nil),             // 6: tessel.Resolution
-	(*Resolve)(nil),                // 7: tessel.Resolve
-	(*Collect)(nil),                // 8: tessel.Collect
-	(*Command)(nil),                // 9: tessel.Command
-	(*CommandResult)(nil),          // 10: tessel.CommandResult
-	(*RegionCommand)(nil),          // 11: tessel.RegionCommand
-	(*WriteRequest)(nil),           // 12: tessel.WriteRequest
-	(*WriteResponse)(nil),          // 13: tessel.WriteResponse
-	(*ReserveRequest)(nil),         // 14: tessel.ReserveRequest
-	(*ReserveResponse)(nil),        // 15: tessel.ReserveResponse
-	(*ReadRejection)(nil),          // 16: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 17: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 18: tessel.RowsResponse
-	(*ProbeRequest)(nil),           // 19: tessel.ProbeRequest
-	(*ProbeResponse)(nil),          // 20: tessel.ProbeResponse
-	(*OutcomesRequest)(nil),        // 21: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 22: tessel.OutcomesResponse
-	(*LocksRequest)(nil),           // 23: tessel.LocksRequest
-	(*LockInfo)(nil),               // 24: tessel.LockInfo
-	(*LocksResponse)(nil),          // 25: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 26: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 27: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 28: tessel.Span
-	(*RegionError)(nil),            // 29: tessel.RegionError
-	(*RegionRoute)(nil),            // 30: tessel.RegionRoute
-	(ReplicaRead)(0),               // 31: tessel.ReplicaRead
+	(RowState)(0),                  // 1: tessel.RowState
+	(*TransactionRef)(nil),         // 2: tessel.TransactionRef
+	(*Prewrite)(nil),               // 3: tessel.Prewrite
+	(*Commit)(nil),                 // 4: tessel.Commit
+	(*Rollback)(nil),               // 5: tessel.Rollback
+	(*ExtendLock)(nil),             // 6: tessel.ExtendLock
+	(*Resolution)(nil),             // 7: tessel.Resolution
+	(*Resolve)(nil),                // 8: tessel.Resolve
+	(*Collect)(nil),                // 9: tessel.Collect
+	(*Command)(nil),                // 10: tessel.Command
+	(*CommandResult)(nil),          // 11: tessel.CommandResult
+	(*RegionCommand)(nil),          // 12: tessel.RegionCommand
+	(*WriteRequest)(nil),           // 13: tessel.WriteRequest
+	(*WriteResponse)(nil),          // 14: tessel.WriteResponse
+	(*ReserveRequest)(nil),         // 15: tessel.ReserveRequest
+	(*ReserveResponse)(nil),        // 16: tessel.ReserveResponse
+	(*ReadRejection)(nil),          // 17: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 18: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 19: tessel.RowsResponse
+	(*ProbeRequest)(nil),           // 20: tessel.ProbeRequest
+	(*ProbeResponse)(nil),          // 21: tessel.ProbeResponse
+	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
+	(*LocksRequest)(nil),           // 24: tessel.LocksRequest
+	(*LockInfo)(nil),               // 25: tessel.LockInfo
+	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 29: tessel.Span
+	(*RegionError)(nil),            // 30: tessel.RegionError
+	(*RegionRoute)(nil),            // 31: tessel.RegionRoute
+	(ReplicaRead)(0),               // 32: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
-	6,  // 0: tessel.Prewrite.carried_resolutions:type_name -> tessel.Resolution
-	1,  // 1: tessel.Commit.transaction:type_name -> tessel.TransactionRef
-	1,  // 2: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
-	1,  // 3: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
-	6,  // 4: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	28, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
-	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
-	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
-	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
-	5,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
-	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
-	8,  // 11: tessel.Command.collect:type_name -> tessel.Collect
+	7,  // 0: tessel.Prewrite.carried_resolutions:type_name -> tessel.Resolution
+	2,  // 1: tessel.Commit.transaction:type_name -> tessel.TransactionRef
+	2,  // 2: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
+	2,  // 3: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
+	7,  // 4: tessel.Resolve.resolutions:type_name -> tessel.Resolution
+	29, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	3,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
+	4,  // 7: tessel.Command.commit:type_name -> tessel.Commit
+	5,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
+	6,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
+	8,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
+	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	29, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	9,  // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	28, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
-	11, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	10, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	28, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
-	30, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	31, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	28, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
-	16, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 23: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	16, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	28, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
-	24, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	16, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	28, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	28, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	16, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	30, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
+	29, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	12, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	11, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	29, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
+	31, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	32, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	29, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
+	17, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 23: tessel.ProbeResponse.states:type_name -> tessel.RowState
+	2,  // 24: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	17, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	29, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
+	25, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	17, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	29, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	29, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	17, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1963,7 +2018,7 @@ func file_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -12,7 +12,7 @@ var (
 	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassDefault)
 	// StoreReadRows reads rows at a timestamp.
 	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
-	// StoreProbeRows tells which rows an increment is likely to find.
+	// StoreProbeRows tells whether increments and inserts are likely to succeed.
 	StoreProbeRows = transport.NewMethod[ProbeRequest, ProbeResponse]("store.ProbeRows", transport.ClassDefault)
 	// StoreReadOutcomes reads the outcome records of transactions.
 	StoreReadOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("store.ReadOutcomes", transport.ClassDefault)

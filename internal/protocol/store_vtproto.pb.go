@@ -525,10 +525,10 @@ func (m *ProbeResponse) CloneVT() *ProbeResponse {
 		return (*ProbeResponse)(nil)
 	}
 	r := new(ProbeResponse)
-	if rhs := m.IsPresent; rhs != nil {
-		tmpContainer := make([]bool, len(rhs))
+	if rhs := m.States; rhs != nil {
+		tmpContainer := make([]RowState, len(rhs))
 		copy(tmpContainer, rhs)
-		r.IsPresent = tmpContainer
+		r.States = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1836,16 +1836,24 @@ func (m *ProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.IsPresent) > 0 {
-		for iNdEx := len(m.IsPresent) - 1; iNdEx >= 0; iNdEx-- {
-			i--
-			if m.IsPresent[iNdEx] {
-				dAtA[i] = 1
-			} else {
-				dAtA[i] = 0
-			}
+	if len(m.States) > 0 {
+		var pksize2 int
+		for _, num := range m.States {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IsPresent)))
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.States {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -2702,8 +2710,12 @@ func (m *ProbeResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if len(m.IsPresent) > 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.IsPresent))) + len(m.IsPresent)*1
+	if len(m.States) > 0 {
+		l = 0
+		for _, e := range m.States {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5309,7 +5321,7 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType == 0 {
-				var v int
+				var v RowState
 				for shift := uint(0); ; shift += 7 {
 					if shift >= 64 {
 						return protohelpers.ErrIntOverflow
@@ -5319,12 +5331,12 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 					}
 					b := dAtA[iNdEx]
 					iNdEx++
-					v |= int(b&0x7F) << shift
+					v |= RowState(b&0x7F) << shift
 					if b < 0x80 {
 						break
 					}
 				}
-				m.IsPresent = append(m.IsPresent, bool(v != 0))
+				m.States = append(m.States, v)
 			} else if wireType == 2 {
 				var packedLen int
 				for shift := uint(0); ; shift += 7 {
@@ -5352,12 +5364,11 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 					return io.ErrUnexpectedEOF
 				}
 				var elementCount int
-				elementCount = packedLen
-				if elementCount != 0 && len(m.IsPresent) == 0 {
-					m.IsPresent = make([]bool, 0, elementCount)
+				if elementCount != 0 && len(m.States) == 0 {
+					m.States = make([]RowState, 0, elementCount)
 				}
 				for iNdEx < postIndex {
-					var v int
+					var v RowState
 					for shift := uint(0); ; shift += 7 {
 						if shift >= 64 {
 							return protohelpers.ErrIntOverflow
@@ -5367,15 +5378,15 @@ func (m *ProbeResponse) UnmarshalVT(dAtA []byte) error {
 						}
 						b := dAtA[iNdEx]
 						iNdEx++
-						v |= int(b&0x7F) << shift
+						v |= RowState(b&0x7F) << shift
 						if b < 0x80 {
 							break
 						}
 					}
-					m.IsPresent = append(m.IsPresent, bool(v != 0))
+					m.States = append(m.States, v)
 				}
 			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsPresent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field States", wireType)
 			}
 		default:
 			iNdEx = preIndex

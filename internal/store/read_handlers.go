@@ -78,12 +78,14 @@ func (s *Store) handleProbeRows(_ context.Context, request *protocol.ProbeReques
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.ProbeResponse{IsPresent: make([]bool, len(spans))}
+	response := &protocol.ProbeResponse{States: make([]protocol.RowState, len(spans))}
 	var iterator mvcc.Iterator
 	for i := range snapshot.Views {
 		if view := &snapshot.Views[i]; !view.IsRejected && !view.HasExclusiveLock() {
 			iterator.Reset(view, view.Span, nil, false)
-			response.IsPresent[i] = iterator.Next()
+			if response.States[i] = protocol.RowState_ROW_STATE_ABSENT; iterator.Next() {
+				response.States[i] = protocol.RowState_ROW_STATE_PRESENT
+			}
 			err = errors.Join(err, iterator.Err())
 		}
 	}

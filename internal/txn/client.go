@@ -25,6 +25,7 @@ type Client struct {
 	secondaries chan secondaryLocks
 	deferred    deferredResolutions
 	groupQueue  chan *groupMember
+	probeQueue  chan *probe
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -39,11 +40,25 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		router:      router,
 		logger:      logger,
 		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
-		groupQueue:  make(chan *groupMember, maxQueuedCommits),
+		groupQueue:  make(chan *groupMember, maxQueuedItemCount),
+		probeQueue:  make(chan *probe, maxQueuedItemCount),
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
-	client.goroutines.Go(client.formGroups)
+	commits := batcher[*groupMember]{
+		queue:    client.groupQueue,
+		getSize:  func(member *groupMember) int { return member.sizeBytes },
+		fullSize: fullGroupBytes,
+		runBatch: func(members []*groupMember) { client.newCommitGroup(members).run(client.ctx) },
+	}
+	probes := batcher[*probe]{
+		queue:    client.probeQueue,
+		getSize:  func(request *probe) int { return len(request.keys) },
+		fullSize: fullProbeBatchSize,
+		runBatch: client.sendProbes,
+	}
+	client.goroutines.Go(func() { commits.run(client.ctx) })
+	client.goroutines.Go(func() { probes.run(client.ctx) })
 	return client
 }
 

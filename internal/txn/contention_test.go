@@ -94,9 +94,9 @@ func TestIncrementsOfOneRowNeverConflictAndDoNotStarveAReader(t *testing.T) {
 func TestIncrementAfterAReadConflicts(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		prober, reader := f.Begin(f.Transactions), f.Begin(f.Transactions)
-		isPresent, err := prober.Exists(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.LeftRow)})
+		isAsExpected, err := prober.ExpectRows(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.LeftRow)}, true)
 		require.NoError(f.T, err)
-		require.Equal(f.T, []bool{true}, isPresent)
+		require.True(f.T, isAsExpected)
 		for _, transaction := range []*txn.Transaction{prober, prober, reader} {
 			require.NoError(f.T, transaction.Increment(txntest.EncodeKey(txntest.LeftRow), f.EncodeDeltas(1)))
 		}
@@ -110,15 +110,20 @@ func TestIncrementAfterAReadConflicts(t *testing.T) {
 	})
 }
 
-func TestExistsSeesAcknowledgedDeletion(t *testing.T) {
+func TestExpectRowsSeesAcknowledgedWrites(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		writer := f.BeginPut(f.Transactions, 1, txntest.LeftRow)
+		writer := f.BeginPut(f.Transactions, 1, 5, txntest.RightRow+1)
 		require.NoError(f.T, writer.Delete(txntest.EncodeKey(txntest.RightRow)))
 		f.Commit(writer)
-		prober := f.Begin(f.Transactions)
-		isPresent, err := prober.Exists(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.RightRow), txntest.EncodeKey(txntest.LeftRow), txntest.EncodeKey(5)})
-		require.NoError(f.T, err)
-		require.Equal(f.T, []bool{false, true, false}, isPresent)
+		for row, hasRow := range map[int]bool{txntest.RightRow: false, txntest.RightRow + 1: true, txntest.LeftRow: true, 6: false} {
+			for _, isPresent := range []bool{false, true} {
+				prober := f.Begin(f.Transactions)
+				isAsExpected, err := prober.ExpectRows(f.T.Context(), []keys.Key{txntest.EncodeKey(row)}, isPresent)
+				require.NoError(f.T, err)
+				require.Equal(f.T, hasRow == isPresent, isAsExpected, "row %d", row)
+				require.Equal(f.T, !isAsExpected, prober.HasRead())
+			}
+		}
 	})
 }
 

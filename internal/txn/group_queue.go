@@ -17,15 +17,8 @@ import (
 const (
 	// maxGroupMemberBytes is the size above which a transaction gains little from a group.
 	maxGroupMemberBytes = 16 << 10
-	maxGroupBytes       = chunkBytes
-	maxQueuedCommits    = 4096
-	// A group starts at once while fewer than promptGroupCount groups or promptMemberCount transactions
-	// are committing. So a few clients never wait, and under load groups grow with the commit latency.
-	// Otherwise it waits at most groupDelayStep for each running one: stalled groups cannot block all
-	// others, and an overload does not multiply them.
-	promptGroupCount  = 2
-	promptMemberCount = 16
-	groupDelayStep    = 5 * time.Millisecond
+	// fullGroupBytes keeps a group within one chunk.
+	fullGroupBytes = chunkBytes - maxGroupMemberBytes
 )
 
 // groupMember is a write-only transaction that is being committed.
@@ -88,16 +81,8 @@ func (c *Client) renewAttempt(ctx context.Context, current *attempt) error {
 
 // waitForGroup queues the member, and returns nil when it is done.
 func (c *Client) waitForGroup(member *groupMember) error {
-	select {
-	case c.groupQueue <- member:
-		select {
-		case <-member.done:
-			return nil
-		case <-member.ctx.Done():
-		case <-c.ctx.Done():
-		}
-	case <-member.ctx.Done():
-	case <-c.ctx.Done():
+	if submit(member.ctx, c, c.groupQueue, member, member.done) == nil {
+		return nil
 	}
 	err := c.explainTimeout(member)
 	if member.isClaimed.CompareAndSwap(false, true) {
@@ -122,49 +107,4 @@ func (c *Client) explainTimeout(member *groupMember) error {
 		}
 	}
 	return cause
-}
-
-// formGroups takes the queued transactions and starts their commits, until the client closes.
-func (c *Client) formGroups() {
-	var members []*groupMember
-	var sizeBytes, activeCount, activeMemberCount int
-	finished := make(chan int)
-	timer := time.NewTimer(groupDelayStep)
-	defer timer.Stop()
-	for {
-		// While members wait for a start, later ones stay queued and wake nobody.
-		queue, delayElapsed, isDue := c.groupQueue, timer.C, false
-		if len(members) > 0 {
-			queue = nil
-		} else {
-			delayElapsed = nil
-		}
-		select {
-		case first := <-queue:
-			members, sizeBytes = append(members, first), first.sizeBytes
-			timer.Reset(time.Duration(activeCount) * groupDelayStep)
-		case memberCount := <-finished:
-			activeCount, activeMemberCount = activeCount-1, activeMemberCount-memberCount
-		case <-delayElapsed:
-			isDue = true
-		case <-c.ctx.Done():
-			return
-		}
-		if len(members) == 0 || !isDue && activeCount >= promptGroupCount && activeMemberCount >= promptMemberCount {
-			continue
-		}
-		for len(c.groupQueue) > 0 && sizeBytes+maxGroupMemberBytes <= maxGroupBytes {
-			members = append(members, <-c.groupQueue)
-			sizeBytes += members[len(members)-1].sizeBytes
-		}
-		group := c.newCommitGroup(members)
-		members, activeCount, activeMemberCount = nil, activeCount+1, activeMemberCount+len(members)
-		c.goroutines.Go(func() {
-			group.run(c.ctx)
-			select {
-			case finished <- len(group.members):
-			case <-c.ctx.Done():
-			}
-		})
-	}
 }

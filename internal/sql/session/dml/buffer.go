@@ -25,6 +25,8 @@ type Buffer struct {
 	chargedBytes int64
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
 	prefetched map[string][]byte
+	// presumedAbsent holds keys that may be inserted, because the commit checks them again. A write removes its key.
+	presumedAbsent map[string]bool
 }
 
 // Close discards the transaction, if there is one, and returns its memory.
@@ -61,9 +63,28 @@ func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
 	return nil
 }
 
+// prefetchInserted is Prefetch for keys that are about to be inserted. It is cheaper if none has a row.
+func (b *Buffer) prefetchInserted(ctx context.Context, rowKeys []keys.Key) error {
+	if len(rowKeys) == 0 || len(b.prefetched) > 0 {
+		return b.Prefetch(ctx, rowKeys)
+	}
+	areAbsent, err := b.Transaction.ExpectRows(ctx, rowKeys, false)
+	if err != nil {
+		return err
+	}
+	if !areAbsent {
+		return b.Prefetch(ctx, rowKeys)
+	}
+	b.presumedAbsent = make(map[string]bool, len(rowKeys))
+	for _, key := range rowKeys {
+		b.presumedAbsent[string(key)] = true
+	}
+	return nil
+}
+
 // RollbackTo undoes the writes since savepoint.
 func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
-	b.prefetched = nil
+	b.prefetched, b.presumedAbsent = nil, nil
 	b.Transaction.RollbackTo(savepoint)
 }
 
@@ -84,8 +105,9 @@ func (b *Buffer) checkPresence(ctx context.Context, key keys.Key, isExpected boo
 	case isPrefetched:
 		isPresent = value != nil
 	case isExpected:
-		found, err := b.Transaction.Exists(ctx, []keys.Key{key})
-		return err == nil && found[0], err
+		return b.Transaction.ExpectRows(ctx, []keys.Key{key}, true)
+	case b.presumedAbsent[string(key)]:
+		return false, nil
 	default:
 		values, err := b.Transaction.Peek(ctx, []keys.Key{key})
 		if err != nil {
@@ -102,5 +124,6 @@ func (b *Buffer) checkPresence(ctx context.Context, key keys.Key, isExpected boo
 // beginWrite returns the transaction, in which the caller writes key.
 func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
 	delete(b.prefetched, string(key))
+	delete(b.presumedAbsent, string(key))
 	return b.Transaction
 }

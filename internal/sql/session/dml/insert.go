@@ -36,7 +36,11 @@ func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []ke
 }
 
 func (w *Writer) prefetchCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
-	return w.Buffer.Prefetch(ctx, slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) }))
+	uniqueKeys = slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) })
+	if w.Write.OnConflict != nil {
+		return w.Buffer.Prefetch(ctx, uniqueKeys)
+	}
+	return w.Buffer.prefetchInserted(ctx, uniqueKeys)
 }
 
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.

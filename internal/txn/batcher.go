@@ -1,0 +1,79 @@
+package txn
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	maxQueuedItemCount = 4096
+	// A batch starts at once while fewer than promptBatchCount batches or promptItemCount items are
+	// running. So a few clients never wait, and under load batches grow with their latency.
+	promptBatchCount = 2
+	promptItemCount  = 16
+	// Otherwise it starts batchInterval after the previous one, and that much later for each running batch
+	// beyond pipelinedBatchCount: stalled batches cannot block all others, and an overload does not multiply them.
+	batchInterval       = 5 * time.Millisecond
+	pipelinedBatchCount = 4
+)
+
+// batcher runs the items that callers put into queue in batches, each on its own goroutine.
+type batcher[Item any] struct {
+	queue chan Item
+	// A batch takes no more items once their sizes add up to fullSize.
+	getSize  func(Item) int
+	fullSize int
+	runBatch func([]Item)
+}
+
+// run forms batches until ctx ends, and then waits for the running ones.
+func (b batcher[Item]) run(ctx context.Context) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	var batch []Item
+	var runningBatchCount, runningItemCount int
+	var lastStartTime time.Time
+	finishedItemCounts := make(chan int)
+	timer := time.NewTimer(batchInterval)
+	defer timer.Stop()
+	for {
+		// While the first item waits for a start, later ones stay queued and wake nobody.
+		queue, intervalElapsed := b.queue, (<-chan time.Time)(nil)
+		if len(batch) > 0 {
+			delay := time.Duration(1+max(runningBatchCount-pipelinedBatchCount, 0))*batchInterval - time.Since(lastStartTime)
+			if delay <= 0 || runningBatchCount < promptBatchCount || runningItemCount < promptItemCount {
+				started := b.fill(batch)
+				batch, lastStartTime = nil, time.Now()
+				runningBatchCount, runningItemCount = runningBatchCount+1, runningItemCount+len(started)
+				batches.Go(func() {
+					b.runBatch(started)
+					select {
+					case finishedItemCounts <- len(started):
+					case <-ctx.Done():
+					}
+				})
+				continue
+			}
+			timer.Reset(delay)
+			queue, intervalElapsed = nil, timer.C
+		}
+		select {
+		case first := <-queue:
+			batch = append(batch, first)
+		case itemCount := <-finishedItemCounts:
+			runningBatchCount, runningItemCount = runningBatchCount-1, runningItemCount-itemCount
+		case <-intervalElapsed:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// fill appends the queued items to a batch of one.
+func (b batcher[Item]) fill(batch []Item) []Item {
+	for size := b.getSize(batch[0]); len(b.queue) > 0 && size < b.fullSize; size += b.getSize(batch[len(batch)-1]) {
+		batch = append(batch, <-b.queue)
+	}
+	return batch
+}
