@@ -3,6 +3,7 @@ package exec
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -65,6 +66,14 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 		f.rowCounts = make([]atomic.Int64, len(f.nodes))
 	}
 	return f, nil
+}
+
+// HasScalarCall reports whether the fragment calls a function without a kernel for its rows.
+func (f *Fragment) HasScalarCall() bool {
+	return f.Scan().Filter.HasScalarCall() ||
+		slices.ContainsFunc(f.nodes, func(node *plan.Node) bool {
+			return slices.ContainsFunc(node.ListExpressions(), (*expr.Expr).HasScalarCall)
+		})
 }
 
 // PrepareFragment decodes GatherRequest.Fragment and builds its hash tables.

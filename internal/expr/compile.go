@@ -15,6 +15,26 @@ type Evaluator struct {
 	// root and filter are compiled on first use.
 	root   node
 	filter predicate
+	// hasRun is set after the first batch. If that has one row, as that of a point
+	// read or of a subquery has, it is interpreted, which is cheaper than compiling.
+	hasRun bool
+}
+
+// interpretFirstRow returns the value of the only row of the first batch. isInterpreted is false for other batches.
+func (e *Evaluator) interpretFirstRow(batch *vector.Batch) (value types.Datum, isInterpreted bool, err error) {
+	isInterpreted, e.hasRun = !e.hasRun && batch.RowCount == 1, true
+	if !isInterpreted {
+		return types.Null, false, nil
+	}
+	row := make([]types.Datum, len(batch.Columns))
+	e.expr.Walk(func(node *Expr) bool {
+		if node.Kind == KindColumn {
+			row[node.Index] = batch.Columns[node.Index].Get(0)
+		}
+		return true
+	})
+	value, err = e.expr.Evaluate(e.compiler.environment, row)
+	return value, true, err
 }
 
 // Compile returns an evaluator of e. environment must not change while it is in use.
@@ -28,6 +48,12 @@ func (e *Evaluator) Evaluate(batch *vector.Batch) (*vector.Vector, error) {
 	if batch.RowCount == 0 {
 		return vector.New(e.expr.Type), nil
 	}
+	if e.expr.Kind == KindColumn {
+		return batch.Columns[e.expr.Index], nil
+	}
+	if value, isInterpreted, err := e.interpretFirstRow(batch); isInterpreted {
+		return vector.NewConstant(e.expr.Type, value, 1), err
+	}
 	if e.root == nil {
 		e.root = e.compiler.compile(e.expr)
 	}
@@ -40,6 +66,9 @@ func (e *Evaluator) Select(batch *vector.Batch, rows []uint32) ([]uint32, error)
 	candidates := input{batch: batch, rows: rows}
 	if candidates.length() == 0 {
 		return []uint32{}, nil
+	}
+	if value, isInterpreted, err := e.interpretFirstRow(batch); isInterpreted {
+		return make([]uint32, toInt(value.Bool())), err
 	}
 	if e.filter == nil {
 		e.filter = e.compiler.compilePredicate(e.expr)

@@ -326,16 +326,40 @@ func buildJSONArray(call *Call, arguments []datum) (datum, error) {
 }
 
 func buildJSONObject(call *Call, arguments []datum) (datum, error) {
-	var members []string
-	for i := 0; i < len(arguments); i += 2 {
-		if i+1 == len(arguments) {
-			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "argument list must have an even number of elements")
-		}
-		key, err := encodeJSONKey(call, call.Expr.Arguments[i].Type, arguments[i])
+	if len(arguments)%2 != 0 {
+		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "argument list must have an even number of elements")
+	}
+	members, isCanonical := make([]jsonMember, len(arguments)/2), call.Expr.Type == types.JSONB
+	for i := range members {
+		key, err := encodeJSONKey(call, call.Expr.Arguments[2*i].Type, arguments[2*i])
 		if err != nil {
 			return types.Null, err
 		}
-		members = append(members, key+" : "+encodeJSON(call, call.Expr.Arguments[i+1].Type, arguments[i+1]))
+		valueType := call.Expr.Arguments[2*i+1].Type
+		members[i] = jsonMember{key, encodeJSON(call, valueType, arguments[2*i+1])}
+		isCanonical = isCanonical && !valueType.IsArray && valueType != types.JSON && valueType.Class() != types.ClassFloat
 	}
-	return types.ParseText(call.Expr.Type, "{"+strings.Join(members, ", ")+"}", nil)
+	if !isCanonical {
+		return types.ParseText(call.Expr.Type, joinJSONMembers(members, " : "), nil)
+	}
+	// The values are in jsonb's form already, so sorting replaces parsing. The last of equal keys wins.
+	slices.Reverse(members)
+	slices.SortStableFunc(members, func(a, b jsonMember) int {
+		return types.CompareJSONKeys(decodeJSONString(a.key), decodeJSONString(b.key))
+	})
+	return types.NewString(joinJSONMembers(slices.CompactFunc(members, func(a, b jsonMember) bool { return a.key == b.key }), ": ")), nil
+}
+
+// jsonMember is the JSON text of a key and its value.
+type jsonMember struct{ key, value string }
+
+func joinJSONMembers(members []jsonMember, colon string) string {
+	text := append(make([]byte, 0, 128), '{')
+	for i, member := range members {
+		if i > 0 {
+			text = append(text, ", "...)
+		}
+		text = append(append(append(text, member.key...), colon...), member.value...)
+	}
+	return string(append(text, '}'))
 }

@@ -91,6 +91,14 @@ func (e *Expr) IsRowIndependent() bool {
 	return !e.IsVolatile() && !e.Contains(func(node *Expr) bool { return node.Kind == KindColumn })
 }
 
+// HasScalarCall reports whether e calls a function once per row for lack of a
+// kernel, which takes tens of times longer than decoding a column.
+func (e *Expr) HasScalarCall() bool {
+	return e.Contains(func(node *Expr) bool {
+		return node.Function != nil && node.Function.kernel == nil && !node.IsRowIndependent()
+	})
+}
+
 // IsSerializable reports whether e can be sent to another node, which is false
 // if it calls one of Resolver.Functions.
 func (e *Expr) IsSerializable() bool {

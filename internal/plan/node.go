@@ -222,6 +222,11 @@ func NewWorkTable(index int, columnTypes []types.Type) *Node {
 // IsSerializable reports whether no expression of n itself calls a function of the
 // session. Only then may n run on a store, or on several goroutines.
 func (n *Node) IsSerializable() bool {
+	return !slices.ContainsFunc(n.ListExpressions(), func(e *expr.Expr) bool { return !e.IsSerializable() })
+}
+
+// ListExpressions returns the expressions that n evaluates for each input row. Some may be nil.
+func (n *Node) ListExpressions() []*expr.Expr {
 	expressions := append(slices.Concat(n.Expressions, ListSortExpressions(n.SortKeys)), n.Filter)
 	if n.Join != nil {
 		expressions = slices.Concat(expressions, n.Join.LeftKeys, []*expr.Expr{n.Join.Condition, n.Join.MarkCondition})
@@ -229,5 +234,5 @@ func (n *Node) IsSerializable() bool {
 	if n.Aggregate != nil {
 		expressions = append(expressions, n.Aggregate.ListExpressions()...)
 	}
-	return !slices.ContainsFunc(expressions, func(e *expr.Expr) bool { return !e.IsSerializable() })
+	return expressions
 }

@@ -114,13 +114,16 @@ func (d *jsonDecoder) decodeString() (string, error) {
 }
 
 // NewJSONB returns the jsonb datum for a value of the form that DecodeJSON returns.
-func NewJSONB(value any) Datum { return NewString(string(appendJSON(nil, value))) }
+func NewJSONB(value any) Datum { return NewString(string(appendJSON(make([]byte, 0, 64), value))) }
 
-// SortJSONKeys returns the keys of object in jsonb's order: by length, then by byte.
+// CompareJSONKeys orders keys as jsonb does: by length, then by byte.
+func CompareJSONKeys(a, b string) int {
+	return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
+}
+
+// SortJSONKeys returns the keys of object in jsonb's order.
 func SortJSONKeys(object map[string]any) []string {
-	return slices.SortedFunc(maps.Keys(object), func(a, b string) int {
-		return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b))
-	})
+	return slices.SortedFunc(maps.Keys(object), CompareJSONKeys)
 }
 
 func appendJSON(buffer []byte, value any) []byte {
@@ -159,12 +162,12 @@ func appendJSON(buffer []byte, value any) []byte {
 func appendJSONString(buffer []byte, text string) []byte {
 	buffer = append(buffer, '"')
 	for _, character := range []byte(text) {
-		if index := strings.IndexByte("\"\\\b\f\n\r\t", character); index >= 0 {
-			buffer = append(buffer, '\\', `"\bfnrt`[index])
-		} else if character < ' ' {
-			buffer = fmt.Appendf(buffer, `\u%04x`, character)
-		} else {
+		if character >= ' ' && character != '"' && character != '\\' {
 			buffer = append(buffer, character)
+		} else if index := strings.IndexByte("\"\\\b\f\n\r\t", character); index >= 0 {
+			buffer = append(buffer, '\\', `"\bfnrt`[index])
+		} else {
+			buffer = fmt.Appendf(buffer, `\u%04x`, character)
 		}
 	}
 	return append(buffer, '"')

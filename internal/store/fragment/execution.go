@@ -23,6 +23,8 @@ const (
 	pageSize = 4 << 20
 	// minBytesPerWorker is the cost, in bytes of the row store, that justifies setting up another worker.
 	minBytesPerWorker = 2 << 20
+	// scalarCallCostFactor is how much a function without a kernel adds to the cost of a row.
+	scalarCallCostFactor = 16
 	// minDeclinedBytes of the row store take longer to scan than a request to another replica.
 	minDeclinedBytes = 1 << 20
 )
@@ -66,6 +68,9 @@ func (e *execution) run(ctx context.Context) error {
 	var cost int64
 	for i := range e.morsels {
 		cost += e.morsels[i].EstimateCost()
+	}
+	if len(e.morsels) > 1 && e.fragment.HasScalarCall() {
+		cost *= scalarCallCostFactor
 	}
 	workerCount := min(cap(e.slots), len(e.morsels), int(cost/minBytesPerWorker))
 	if e.isOrdered || workerCount <= 1 {

@@ -1,7 +1,6 @@
 package optimizer
 
 import (
-	"cmp"
 	"slices"
 
 	"tessel/internal/expr"
@@ -71,5 +70,10 @@ func chooseCheapest(candidates ...*logical.Node) *logical.Node {
 	if candidates = slices.DeleteFunc(candidates, func(node *logical.Node) bool { return node == nil }); len(candidates) == 0 {
 		return nil
 	}
-	return slices.MinFunc(candidates, func(a, b *logical.Node) int { return cmp.Compare(estimateCost(a), estimateCost(b)) })
+	// A plain join passes constraints to its right input, which changes its cost.
+	costs := make([]float64, len(candidates))
+	for i, candidate := range candidates {
+		costs[i] = estimateCost(pushFilters(candidate, nil))
+	}
+	return candidates[slices.Index(costs, slices.Min(costs))]
 }

@@ -39,3 +39,4 @@ SELECT ' { "a" : [ ] , "b\\" : [ { } , -1.5e2,true ,null] ,"a":"\u00e9" } '::jso
 SELECT jsonb_array_elements('{}');
 -- fails
 SELECT jsonb_object_agg(t, id) FROM a;
+SELECT jsonb_build_object('bb', n, 'a"', ts, id, body, 'bb', t, 'c', NULL), jsonb_build_object('b', 1e20::float8, 'a', ARRAY[id, 2]) FROM a JOIN documents USING (id);
