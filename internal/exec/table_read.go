@@ -2,6 +2,7 @@ package exec
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 
 	"tessel/internal/expr"
@@ -11,9 +12,9 @@ import (
 	"tessel/internal/vector"
 )
 
-// minParallelByteCount is the size of the pages of one Gather from which decoding
-// and the operators above it are worth several goroutines.
-const minParallelByteCount = 256 << 10
+// bytesPerWorker is the size of the pages of one Gather that justifies another goroutine
+// for decoding and for the operators above it.
+const bytesPerWorker = 512 << 10
 
 // chunkQueueLength bounds the chunks that wait for a goroutine.
 const chunkQueueLength = 64
@@ -92,9 +93,12 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 	var pool *workerPool[[]byte]
 	byteCount := 0
 	err := x.gatherChunks(node, spans, nil, func(chunks []byte) error {
-		if byteCount += len(chunks); pool == nil && byteCount >= minParallelByteCount && canRunInParallel {
+		if byteCount += len(chunks); pool == nil && byteCount >= bytesPerWorker && canRunInParallel {
 			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
 			readChunk = pool.submit
+		}
+		if pool != nil {
+			pool.maxWorkerCount = min(byteCount/bytesPerWorker, runtime.GOMAXPROCS(0))
 		}
 		return visitChunks(chunks, func(c chunk) error { return readChunk(c.batches) })
 	})

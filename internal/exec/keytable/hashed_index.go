@@ -27,7 +27,7 @@ func (h *hashedIndex) getTagBitCount() int { return maxPackedBits - int(h.refere
 
 // locate returns the first slot to probe for a packed key, and its tag in position.
 func locate(key uint64, referenceBitCount uint) (index, tag uint64) {
-	// One multiplication is not enough: keys that vary in two fields form long clusters.
+	// The second round keeps probe lengths independent of the strides of packed keys.
 	hash := key * 0x9E3779B97F4A7C15
 	hash = (hash ^ hash>>32) * 0xD6E8FEB86659FD93
 	return hash >> (-referenceBitCount & 63), key<<(referenceBitCount&63) | key&outOfRange

@@ -188,3 +188,19 @@ func (n *Node) EstimateReadCount() float64 {
 	}
 	return total
 }
+
+// EstimateBuildCount estimates the rows of n as the right input of a join on leftKeys.
+// An aggregate that is joined with a unique key probably has a group for most of its
+// values, which is better evidence than the default number of distinct values.
+func (n *Node) EstimateBuildCount(left *Node, leftKeys []*expr.Expr) float64 {
+	source := n
+	for len(source.Inputs) == 1 && source.Inputs[0].RowCount == source.RowCount {
+		source = source.Inputs[0]
+	}
+	if aggregate, isAggregate := source.Operator.(Aggregate); isAggregate && len(aggregate.GroupBy) > 0 && len(leftKeys) == 1 {
+		if key := left.estimateDomain(leftKeys[0]); key.isUnique {
+			return max(n.RowCount, min(key.distinctCount, source.Inputs[0].RowCount))
+		}
+	}
+	return n.RowCount
+}

@@ -170,8 +170,9 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	}
 	left := l.lower(j.left, r)
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
+	buildCount := j.right.EstimateBuildCount(j.left, j.join.LeftKeys)
 	isBroadcast := j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
-		j.right.RowCount <= maxBroadcastRowCount && j.right.RowCount*minBroadcastRatio <= j.left.RowCount
+		buildCount <= maxBroadcastRowCount && buildCount*minBroadcastRatio <= j.left.RowCount
 	if !isBroadcast {
 		left = left.gatherFor(r)
 	}
