@@ -66,7 +66,7 @@ func newRangeFilter(filterWide, filterNarrow filterKernel, wide, narrow *[65]lay
 func newAVX512InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 64), buildLayouts(4, 64)
 	set := instructionSet{
-		name:          "avx512",
+		name: "avx512", prefetch: prefetchAMD64,
 		findIntBounds: findIntBoundsAVX512, findCodeBounds: findCodeBoundsAVX512,
 		gatherCodes: gatherCodesAVX512, gatherInts: gatherIntsAVX512,
 		computeOffsets: computeOffsetsAVX512, combineCodes: combineCodesAVX512,
@@ -91,7 +91,7 @@ func newAVX512InstructionSet() instructionSet {
 func newAVX2InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 16), buildLayouts(4, 16)
 	set := instructionSet{
-		name:           "avx2",
+		name: "avx2", prefetch: prefetchAMD64,
 		findCodeBounds: findCodeBoundsAVX2, combineCodes: combineCodesAVX2, gatherCodes: gatherFewCodesAVX2,
 		selectNotEqual: selectNotEqualAVX2, selectFalse: selectFalseAVX2,
 		filterRange: newRangeFilter(filterWideAVX2, filterNarrowAVX2, wide, narrow),

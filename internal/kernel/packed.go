@@ -63,6 +63,13 @@ func AppendPacked(buffer []byte, values []int64, base int64, width uint8) []byte
 	return buffer
 }
 
+// Prefetch starts loading data into the processor's cache, and does not wait for it.
+func Prefetch(data []byte) {
+	if bestInstructionSet.prefetch != nil {
+		bestInstructionSet.prefetch(data)
+	}
+}
+
 func computeMask(width uint8) uint64 { return 1<<width - 1 }
 
 // Get returns the value at row.

@@ -13,6 +13,9 @@ type instructionSet struct {
 	unpackInts  func(packed Packed, selection Selection, base int64, output []int64) int
 	unpackCodes func(packed Packed, selection Selection, base uint32, output []uint32) int
 
+	// prefetch may be nil.
+	prefetch func(data []byte)
+
 	// Each array kernel processes a prefix, and returns its length. Any may be nil.
 	// The lanes of the bounds receive values of the array that include its extremes.
 	findIntBounds  func(values []int64, lanes *[16]int64) int

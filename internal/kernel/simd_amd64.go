@@ -91,3 +91,6 @@ func sum4GroupsAVX2(groups []uint32, values []int64, totals *[9]int64) int
 
 //go:noescape
 func count4GroupsAVX2(groups []uint32, totals *[8]uint32) int
+
+//go:noescape
+func prefetchAMD64(data []byte)

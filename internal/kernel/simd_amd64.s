@@ -2808,3 +2808,21 @@ done:
 	MOVQ         AX, ret+32(FP)
 	VZEROUPPER
 	RET
+
+// func prefetchAMD64(data []byte)
+// Requires: MMX+
+TEXT ·prefetchAMD64(SB), NOSPLIT, $0-24
+	XORQ AX, AX
+	MOVQ data_base+0(FP), CX
+	MOVQ data_len+8(FP), DX
+	SUBQ $0x40, DX
+	JL   done
+
+loop:
+	PREFETCHT0 (CX)(AX*1)
+	ADDQ       $0x40, AX
+	CMPQ       AX, DX
+	JLE        loop
+
+done:
+	RET

@@ -50,6 +50,8 @@ type column struct {
 	encoding  encoding
 	scale     int
 	blocks    []block
+	// onlyBlock backs blocks if there is one, which saves small segments a cache miss.
+	onlyBlock [1]block
 	// dictionary is set for encodingDictionary.
 	dictionary *dictionary
 

@@ -11,6 +11,11 @@ import (
 	"tessel/internal/vector"
 )
 
+const (
+	maxPrefetchedRowCount = 1024
+	maxPrefetchedBytes    = 2048
+)
+
 // Reader reads chosen columns of one segment at a time. It yields the base block
 // by block, and the overlay as one batch. It is not safe for concurrent use.
 //
@@ -67,6 +72,10 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	r.overridden = r.overridden[:0]
 	var err error
 	if r.columns, err = s.appendLoadedColumns(r.columns[:0], r.ordinals); err == nil {
+		// A small segment ends before the hardware would start to prefetch it.
+		for i := 0; i < len(r.columns) && s.rowCount <= maxPrefetchedRowCount; i++ {
+			kernel.Prefetch(r.columns[i].data[:min(len(r.columns[i].data), maxPrefetchedBytes)])
+		}
 		err = r.findBaseRows(s, span, patches)
 	}
 	if err == nil {

@@ -32,7 +32,16 @@ func main() {
 	tables := declareCompressTables()
 	generatePackedKernelsAVX2(tables)
 	generateArrayKernelsAVX2(tables)
+	generatePrefetch()
 	build.Generate()
+}
+
+func generatePrefetch() {
+	const cacheLineSize = 64
+	loop := declareArrayKernel("prefetchAMD64", "func(data []byte)")
+	data := loop.getElement("data", 1)
+	loop.emit("data", cacheLineSize, func() { build.PREFETCHT0(data) })
+	build.RET()
 }
 
 // function holds the registers that every kernel uses.
