@@ -67,7 +67,13 @@ func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (co
 }
 
 // Close releases the scanner's hold on the views that it has read.
-func (s *Scanner) Close() error { return s.iterator.Close() }
+func (s *Scanner) Close() error {
+	if s.blocks != nil {
+		decodedPool.Put(s.blocks.decoded)
+		s.blocks = nil
+	}
+	return s.iterator.Close()
+}
 
 // filterAndDeliver passes the rows of batch that satisfy the filter to consume.
 // batch has the columns Scan.ordinals.

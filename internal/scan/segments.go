@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"sync"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -78,12 +79,16 @@ type blockScanner struct {
 	output vector.Batch
 }
 
+// decodedPool saves each worker of each query the allocation of its vectors.
+var decodedPool = sync.Pool{New: func() any { return new(vector.Batch) }}
+
 func (s *Scan) newBlockScanner() *blockScanner {
 	b := &blockScanner{
 		reader:    s.segments.NewReader(s.ordinals),
-		decoded:   vector.NewBatch(s.options.Table.ListTypes(s.ordinals)),
+		decoded:   decodedPool.Get().(*vector.Batch),
 		isDecoded: make([]bool, len(s.ordinals)),
 	}
+	b.decoded.ResetTypes(s.options.Table.ListTypes(s.ordinals))
 	b.output.Columns = b.decoded.Columns[:len(s.options.Columns)]
 	for _, conjunct := range s.filter.Conjuncts() {
 		b.predicates = append(b.predicates, newPredicate(conjunct, s.options.Environment))
