@@ -13,8 +13,8 @@ equal the database at one timestamp T. Three things can break that, and each has
 
 ## One mechanism for the first two
 
-The read barrier at T is a read index that also raises the leader's in-memory `max_read_ts`, and returns the leader's *last* log
-index rather than its commit index. A primary commit takes `max(oracle_commit_ts, max_read_ts + 1)` when it gets its log position.
+The read barrier at T is a read index that also raises the leader's in-memory `max_read_ts`, and returns an index that covers the
+commits in flight, not just the leader's commit index. A primary commit takes `max(oracle_commit_ts, max_read_ts + 1)` when it gets its log position.
 So a commit is either in the log before the barrier, and the replica waits for it, or after it, and then it is above T.
 
 A replica that has passed the barrier therefore knows two things for good:

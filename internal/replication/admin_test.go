@@ -89,7 +89,9 @@ func (c *testCluster) beginMerge() (left, right *protocol.RegionDescriptor, comm
 	require.NoError(c.t, c.getHost(0).prepareMerge(c.t.Context(), left, merge))
 	merged := newNextDescriptor(left)
 	merged.EndKey = right.EndKey
-	return left, right, &protocol.AdminCommand{Kind: commandCommitMerge, Epoch: left.Epoch, Merge: merge, Regions: []*protocol.RegionDescriptor{merged}}
+	return left, right, &protocol.AdminCommand{
+		Kind: commandCommitMerge, Epoch: left.Epoch, Merge: merge, Regions: []*protocol.RegionDescriptor{merged},
+	}
 }
 
 func TestH25FrozenRegionServesNothingEvenAfterRestart(t *testing.T) {

@@ -92,7 +92,8 @@ func TestBarrierWaitsForPlainCommandOnlyOnceItIsAcknowledged(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key, written := makeKey(0), make(chan Result, 1)
 		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
-		c.getHost(0).Submit(Proposal{RegionID: firstRegionID, Epoch: 1, Data: encodeIncrement(key, 0)}, func(result Result) { written <- result })
+		proposal := Proposal{RegionID: firstRegionID, Epoch: 1, Data: encodeIncrement(key, 0)}
+		c.getHost(0).Submit(proposal, func(result Result) { written <- result })
 		time.Sleep(settleTime)
 		require.Equal(t, readResult{}, <-c.startRead(2, key))
 		resumeFirst()

@@ -116,8 +116,8 @@ func BenchmarkPropose(b *testing.B) {
 						i := rand.IntN(len(regions))
 						data := appendUvarints(append([]byte{counterPrefix}, makeKey(i)...), rand.Uint64())
 						data = append(data, make([]byte, 200-len(data))...)
-						_, err := c.getHost(i%3).Propose(b.Context(), Proposal{RegionID: regions[i].ID(), Epoch: protocol.Epoch(regions[i].Epoch), Data: data})
-						if err != nil {
+						proposal := Proposal{RegionID: regions[i].ID(), Epoch: protocol.Epoch(regions[i].Epoch), Data: data}
+						if _, err := c.getHost(i%3).Propose(b.Context(), proposal); err != nil {
 							b.Error(err)
 						}
 					}

@@ -69,10 +69,18 @@ type failureDetector struct {
 	host *Host
 	// recentDelay is a decaying maximum of how late this node's ticks ran. When the machine is saturated,
 	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
-	recentDelay   time.Duration
-	lastHeartbeat tick
+	recentDelay, previousDelay time.Duration
+	lastHeartbeat              tick
 	// recordedSuspects is the durable list of suspected nodes.
 	recordedSuspects []uint64
+}
+
+// updateTimeout returns the silence after which a peer is suspected, given how late this tick ran.
+// One late tick is a pause of the process, and extends nothing.
+func (d *failureDetector) updateTimeout(delay time.Duration) tick {
+	d.recentDelay = max(min(delay, d.previousDelay, time.Second), d.recentDelay-d.recentDelay/32)
+	d.previousDelay = delay
+	return suspicionTicks + min(tick(8*d.recentDelay/tickInterval), maxGraceTicks)
 }
 
 func (d *failureDetector) checkPeers(now tick, due time.Time) {
@@ -80,8 +88,7 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	if due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
 		d.lastHeartbeat = now
 	}
-	d.recentDelay = max(min(delay, time.Second), d.recentDelay-d.recentDelay/32)
-	timeout := suspicionTicks + min(tick(8*d.recentDelay/tickInterval), maxGraceTicks)
+	timeout := d.updateTimeout(delay)
 	var suspects []uint64
 	for _, p := range h.peers.listPeers() {
 		d.checkPeer(p, now, timeout)

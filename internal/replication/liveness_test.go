@@ -102,6 +102,18 @@ func TestH48ElectionsArePaced(t *testing.T) {
 	})
 }
 
+func TestSuspicionTimeoutGrowsWithSaturationButNotAfterPause(t *testing.T) {
+	var detector failureDetector
+	require.EqualValues(t, suspicionTicks, detector.updateTimeout(time.Minute))
+	require.EqualValues(t, suspicionTicks, detector.updateTimeout(0))
+	detector.updateTimeout(tickInterval)
+	require.EqualValues(t, suspicionTicks+8, detector.updateTimeout(tickInterval))
+	for range 100 {
+		detector.updateTimeout(0)
+	}
+	require.EqualValues(t, suspicionTicks, detector.updateTimeout(0))
+}
+
 func TestFollowerThatIsCutOffDoesNotDeposeLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		_, before := c.waitForLeader(makeKey(0))

@@ -84,7 +84,8 @@ func (h *Host) prepareMerge(ctx context.Context, left *protocol.RegionDescriptor
 	} else if err := h.TransferLeader(ctx, rightID, h.config.NodeID); err != nil {
 		return err
 	}
-	if err := h.proposeAdminCommand(ctx, left.ID(), &protocol.AdminCommand{Kind: commandBeginMerge, Epoch: left.Epoch, Merge: merge}); err != nil {
+	begin := &protocol.AdminCommand{Kind: commandBeginMerge, Epoch: left.Epoch, Merge: merge}
+	if err := h.proposeAdminCommand(ctx, left.ID(), begin); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
@@ -95,10 +96,14 @@ func (h *Host) prepareMerge(ctx context.Context, left *protocol.RegionDescriptor
 	return h.checkMergeOnAllNodes(ctx, left, merge, true)
 }
 
-func (h *Host) checkMergeOnAllNodes(ctx context.Context, left *protocol.RegionDescriptor, merge *protocol.PendingMerge, expectsFreeze bool) error {
+func (h *Host) checkMergeOnAllNodes(
+	ctx context.Context, left *protocol.RegionDescriptor, merge *protocol.PendingMerge, expectsFreeze bool,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, replica := range left.Replicas {
-		request := &protocol.MergeCheckRequest{ToNodeId: replica.NodeId, LeftRegionId: left.RegionId, Merge: merge, ExpectsFreeze: expectsFreeze}
+		request := &protocol.MergeCheckRequest{
+			ToNodeId: replica.NodeId, LeftRegionId: left.RegionId, Merge: merge, ExpectsFreeze: expectsFreeze,
+		}
 		group.Go(func() (err error) {
 			if replica.Node() == h.config.NodeID {
 				_, err = h.handleCheckMerge(ctx, request)

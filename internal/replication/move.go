@@ -77,9 +77,10 @@ func planMoveStep(region *protocol.RegionDescriptor, source, target protocol.Nod
 	switch {
 	case isJoint(region):
 		for _, replica := range next.Replicas {
-			if replica.Role == roleIncoming {
+			switch replica.Role {
+			case roleIncoming:
 				replica.Role = roleVoter
-			} else if replica.Role == roleOutgoing {
+			case roleOutgoing:
 				replica.Role = roleLearner
 			}
 		}

@@ -17,7 +17,9 @@ func TestProposalsShareEntriesAndGetTheirOwnResults(t *testing.T) {
 		var proposals []Proposal
 		for i := range 100 {
 			region := regions[i%2]
-			proposals = append(proposals, Proposal{RegionID: region.ID(), Epoch: protocol.Epoch(region.Epoch), Data: encodeIncrement(makeKey(i%2), 0)})
+			proposals = append(proposals, Proposal{
+				RegionID: region.ID(), Epoch: protocol.Epoch(region.Epoch), Data: encodeIncrement(makeKey(i%2), 0),
+			})
 		}
 		time.Sleep(settleTime)
 		selectEntries := func(m *metrics) prometheus.Counter { return m.entries }

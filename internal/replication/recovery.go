@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -83,7 +82,9 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 	})
 }
 
-func (h *Host) handleReportLogPositions(_ context.Context, request *protocol.LogPositionsRequest) (*protocol.LogPositionsResponse, error) {
+func (h *Host) handleReportLogPositions(
+	_ context.Context, request *protocol.LogPositionsRequest,
+) (*protocol.LogPositionsResponse, error) {
 	response := &protocol.LogPositionsResponse{}
 	for _, r := range h.index.getReplicas(request.RegionIds) {
 		report := &protocol.LogPositionReport{}
@@ -143,8 +144,12 @@ func (r *Replica) isLogElectableLocked(position logPosition) bool {
 	if limits == nil {
 		return true
 	}
-	isLastRequired := r.host.getTick() < limits.lastDeadline || limits.lastHolder != nil && limits.lastHolder.isLive() && r.findMemberOnPeer(limits.lastHolder).isVoter()
-	return !position.isBefore(limits.committed) && !(isLastRequired && position.isBefore(limits.last))
+	holder := limits.lastHolder
+	isHolderAvailable := holder != nil && holder.isLive() && r.findMemberOnPeer(holder).isVoter()
+	if (isHolderAvailable || r.host.getTick() < limits.lastDeadline) && position.isBefore(limits.last) {
+		return false
+	}
+	return !position.isBefore(limits.committed)
 }
 
 // mayHaveAppliedBeforeRestart reports whether the entry at position existed when the replica recovered.
@@ -163,7 +168,8 @@ func (r *Replica) detectLostEntriesLocked(heartbeat *raftpb.Message) bool {
 		r.voteLimits != nil && commitIndex > r.commitIndex && r.log.getLastPosition().term != heartbeat.GetTerm() &&
 			commitIndex > r.raft.BasicStatus().GetCommit()
 	if isLost {
-		r.host.config.Logger.Warn(fmt.Sprintf("leader expects log entries up to %d that may be lost", commitIndex), "region_id", r.regionID)
+		r.host.config.Logger.Warn("leader counts log entries that this replica may have lost",
+			"region_id", r.regionID, "leader_commit_index", commitIndex, "last_index", r.log.lastIndex)
 		r.raiseTermLocked(heartbeat.GetTerm() + 1)
 	}
 	return isLost

@@ -85,7 +85,8 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	vote.JournalStart = uint64(h.logWriter.startRecord())
 	stored := newStoredReplica(header.State, header.Applied, vote)
 	stored.writeTo(batch)
-	mustSucceed(h.visitRecords(header, records, func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }), "write a snapshot")
+	writeRecord := func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }
+	mustSucceed(h.visitRecords(header, records, writeRecord), "write a snapshot")
 	if len(fileNames) > 0 {
 		putRecord(batch, []byte{hostPrefix, ingestionTag}, &protocol.PendingIngestion{FileNames: fileNames})
 	}
@@ -97,7 +98,8 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	machine, err := h.config.StateMachine.Load(region)
 	mustSucceed(err, "load the state machine")
 	replica := h.newReplica(stored, machine)
-	if region.FindReplica(h.config.NodeID).Role != roleLearner || slices.ContainsFunc(replaced, func(r *Replica) bool { return r.regionID == region.ID() }) {
+	hasPredecessor := slices.ContainsFunc(replaced, func(r *Replica) bool { return r.regionID == region.ID() })
+	if hasPredecessor || region.FindReplica(h.config.NodeID).Role != roleLearner {
 		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
 		replica.recovery = new(recovery)
 	}

@@ -54,7 +54,9 @@ func (s *snapshotReceiver) initialize(host *Host) error {
 	s.host, s.directory, s.sessions = host, fs.PathJoin(engine.directory, "snapshots"), make(map[uint64]*snapshotSession)
 	s.lastSessionID = host.incarnation << 32
 	pending := &protocol.PendingIngestion{}
-	if err := errors.Join(fs.MkdirAll(s.directory, 0o755), syncDirectory(fs, engine.directory), getRecord(engine, []byte{hostPrefix, ingestionTag}, pending)); err != nil {
+	if err := errors.Join(fs.MkdirAll(s.directory, 0o755), syncDirectory(fs, engine.directory)); err != nil {
+		return err
+	} else if err := getRecord(engine, []byte{hostPrefix, ingestionTag}, pending); err != nil {
 		return err
 	}
 	names, err := fs.List(s.directory)
@@ -167,7 +169,8 @@ func (s *snapshotReceiver) stageRecord(session *snapshotSession, spanIndex uint6
 			return err
 		}
 		session.fileNames, session.spanIndex = append(session.fileNames, name), spanIndex
-		session.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), engine.options.MakeWriterOptions(0, engine.TableFormat()))
+		options := engine.options.MakeWriterOptions(0, engine.TableFormat())
+		session.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	}
 	return session.writer.Set(key, value)
 }
@@ -199,7 +202,9 @@ func (s *snapshotReceiver) expireSessions(now tick) {
 }
 
 // visitRecords decodes the records of a chunk, and checks that their keys belong to the snapshot's region.
-func (h *Host) visitRecords(header *protocol.SnapshotHeader, records []byte, visit func(spanIndex uint64, key, value []byte) error) error {
+func (h *Host) visitRecords(
+	header *protocol.SnapshotHeader, records []byte, visit func(spanIndex uint64, key, value []byte) error,
+) error {
 	spans := h.config.StateMachine.EngineSpans(header.State.Region.Span())
 	compare := h.config.Engine.options.Comparer.Compare
 	for input := (decoder{input: records}); len(input.input) > 0; {

@@ -132,7 +132,8 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 
 // isSupersededAppend reports whether message carries only a commit index that a later append carries too.
 func isSupersededAppend(message *raftpb.Message, later []*raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
+	isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0
+	return isEmptyAppend && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
 		return other.GetType() == raftpb.MsgApp && other.GetTo() == message.GetTo()
 	})
 }
