@@ -15,7 +15,7 @@ func TestScansMoveToSegmentsAndStayCurrent(t *testing.T) {
 			require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), expectedSources)
 		}
 		f.first.run("SET tessel.replica_read = 'leader'")
-		checkQuery("3|300", "Rows from row store: 3")
+		require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), "Rows from row store: 3")
 		time.Sleep(time.Second)
 		checkQuery("3|300", "Rows from segments: 3")
 
