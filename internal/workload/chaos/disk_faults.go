@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -18,6 +19,9 @@ const (
 	minSyncDelay, maxSyncDelay = 20 * time.Millisecond, 400 * time.Millisecond
 	// lowSegmentMemoryLimit is below the size of the workload's segments.
 	lowSegmentMemoryLimit = 256 << 10
+	diskCopySuffix        = ".old"
+	// maxQuorumHoldTime is below the 10 s after which a restarted replica stops waiting for an unreachable voter.
+	maxQuorumHoldTime = 6 * time.Second
 )
 
 func (r *runner) slowDisk(ctx context.Context, node *localcluster.Node) error {
@@ -43,22 +47,45 @@ func (r *runner) emptyDisk(_ context.Context, node *localcluster.Node) error {
 	return os.RemoveAll(node.DataDir)
 }
 
-// rollBackDisk restores a copy of the node's disk that is less than a heartbeat old, or much older.
-func (r *runner) rollBackDisk(ctx context.Context, node *localcluster.Node) error {
-	age, copyPath := r.drawDuration(0, drawElement(r, 300*time.Millisecond, r.options.MaxHoldTime)), node.DataDir+".old"
-	r.logger.Info("copying the disk", "age", age)
+// copyDisk saves the node's disk for restoreDisk.
+func (r *runner) copyDisk(ctx context.Context, node *localcluster.Node) error {
 	// The sleep lets the system calls of the paused process return.
-	err := errors.Join(node.Signal(syscall.SIGSTOP), r.sleep(ctx, pollInterval), os.CopyFS(copyPath, os.DirFS(node.DataDir)), node.Signal(syscall.SIGCONT))
-	if err != nil {
-		return err
-	}
-	if err := r.sleep(ctx, age); err != nil {
-		return err
-	}
+	return errors.Join(node.Signal(syscall.SIGSTOP), r.sleep(ctx, pollInterval),
+		os.CopyFS(node.DataDir+diskCopySuffix, os.DirFS(node.DataDir)), node.Signal(syscall.SIGCONT))
+}
+
+func (r *runner) restoreDisk(ctx context.Context, node *localcluster.Node) error {
 	if err := r.emptyDisk(ctx, node); err != nil {
 		return err
 	}
-	return os.Rename(copyPath, node.DataDir)
+	return os.Rename(node.DataDir+diskCopySuffix, node.DataDir)
+}
+
+// rollBackDisk restores a copy of the node's disk that is less than a heartbeat old, or much older.
+func (r *runner) rollBackDisk(ctx context.Context, node *localcluster.Node) error {
+	age := r.drawDuration(0, drawElement(r, 300*time.Millisecond, r.options.MaxHoldTime))
+	r.logger.Info("copying the disk", "age", age)
+	if err := errors.Join(r.copyDisk(ctx, node), r.sleep(ctx, age)); err != nil {
+		return err
+	}
+	return r.restoreDisk(ctx, node)
+}
+
+// rollBackDiskInQuorum offers a majority that lacks acknowledged writes: node with an old disk, and
+// a peer that was down during those writes. The only peer that has them is down until the healing.
+func (r *runner) rollBackDiskInQuorum(ctx context.Context, node *localcluster.Node) error {
+	peers := slices.DeleteFunc(r.drawOthers(node), func(peer *localcluster.Node) bool { return peer.Role != node.Role })
+	lagging, current := peers[0], peers[1]
+	r.logger.Info("copying the disk", "lagging", lagging.Name, "current", current.Name)
+	if err := errors.Join(r.killNode(lagging), r.sleep(ctx, minHoldTime), r.copyDisk(ctx, node), r.holdFault(ctx)); err != nil {
+		return err
+	}
+	if err := errors.Join(r.killNode(current), r.restoreDisk(ctx, node), r.resumeOrStart(node), r.resumeOrStart(lagging)); err != nil {
+		return err
+	}
+	delete(r.mayBeDown, node)
+	delete(r.mayBeDown, lagging)
+	return r.sleep(ctx, r.drawDuration(minHoldTime, min(r.options.MaxHoldTime, maxQuorumHoldTime)))
 }
 
 // corruptSSTables restarts a store on corrupted files. It may exit, but must not answer from them.

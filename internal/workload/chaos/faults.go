@@ -65,6 +65,8 @@ func listFaultKinds() []faultKind {
 		newNodeFaultKind("empty-disk-meta", meta, (*runner).emptyDisk),
 		newNodeFaultKind("old-disk-store", store, (*runner).rollBackDisk),
 		newNodeFaultKind("old-disk-meta", meta, (*runner).rollBackDisk),
+		newNodeFaultKind("old-disk-in-quorum-store", store, (*runner).rollBackDiskInQuorum),
+		newNodeFaultKind("old-disk-in-quorum-meta", meta, (*runner).rollBackDiskInQuorum),
 		newNodeFaultKind("corrupt-sstable", store, (*runner).corruptSSTables),
 		newNodeFaultKind("corrupt-segment", store, (*runner).corruptSegments),
 		newNodeFaultKind("clock-jump", metaLeader, (*runner).jumpClock),

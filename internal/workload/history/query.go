@@ -164,6 +164,27 @@ func newGroupQuery(minCounter int64) query {
 	}
 }
 
+// newManyGroupsQuery has so many large groups that stores exchange them. Its result changes if a group is lost, repeated or left in parts.
+func newManyGroupsQuery() query {
+	return query{
+		sql: `SELECT count(*), sum(row_count)::bigint, sum(row_count * total)::bigint FROM ` +
+			`(SELECT count(*) AS row_count, sum(counter) AS total FROM history_rows GROUP BY group_id, note) AS groups`,
+		evaluate: func(m *model) []tuple {
+			type groupSums struct{ rowCount, total int64 }
+			groups := map[row]groupSums{}
+			for found := range m.scan(allIDs) {
+				key := row{groupID: found.groupID, note: found.note}
+				groups[key] = groupSums{groups[key].rowCount + 1, groups[key].total + found.counter}
+			}
+			var rowCount, weightedTotal int64
+			for _, sums := range groups {
+				rowCount, weightedTotal = rowCount+sums.rowCount, weightedTotal+sums.rowCount*sums.total
+			}
+			return []tuple{{numbers: [4]int64{int64(len(groups)), rowCount, weightedTotal}}}
+		},
+	}
+}
+
 // newSelfJoinQuery joins each row with a permanent one. Both sides change, so they must be read at the same time.
 func newSelfJoinQuery(ids idRange) query {
 	return query{

@@ -42,6 +42,7 @@ func (s *session) listRowQueries(target row) []weightedQuery {
 		{5, newAggregateQuery(around)},
 		{15, newAggregateQuery(allIDs)},
 		{5, newGroupQuery(s.drawCounterChange())},
+		{3, newManyGroupsQuery()},
 		{5, newSelfJoinQuery(around)},
 	}
 }
