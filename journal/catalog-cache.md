@@ -1,0 +1,39 @@
+# Catalog cache
+
+## Problem
+
+The catalog is versioned data, read at the transaction's timestamp T. Read for every transaction, it puts 25,000 reads
+a second on one region, adds a store round trip and a barrier to each statement, and stops all SQL while that region
+has no leader. A cache has to be exact: a table created through one gateway must exist on another at once.
+
+## Options
+
+| Option | Cost per transaction | Cost per change | Outcome |
+| --- | --- | --- | --- |
+| Read one version key at T | One read with a barrier | None | Measured below. It remains as the slow path. |
+| A change takes effect 100 ms of oracle time after its commit; gateways poll | None | 100 ms | Rejected on paper: rows of the same transaction would appear before its DDL. |
+| Announce a window in which changes may commit; gateways poll | None | 100 ms | Rejected on paper: needs expiry and a conflict between closing and committing, and still stalls without the region. |
+| A watermark that the oracle sends with each timestamp | One atomic load | One meta write | Chosen. |
+
+The first sketch of the watermark was a counter raised between prewrite and commit. It cannot tell whether the change
+that raised it has committed, so a cache loaded in between would be wrong for good. Using the change's start timestamp
+as both watermark and version solves that, and needs no hook in the commit. The proof is in `internal/sql/catalog/doc.go`.
+
+## Measurements
+
+In-memory cluster on virtual time, 2 ms round trip between nodes, no disk latency. The slow path was forced by raising
+the watermark without a change.
+
+| | Version key read | Watermark |
+| --- | --- | --- |
+| Point read | 10 ms | 6 ms |
+| Pipelined transfer (which checks again at its commit) | 20 ms | 12 ms |
+
+## Details that were not obvious
+
+- A change that raises the watermark and then aborts leaves every gateway on the slow path. After 10 to 20 s, a gateway
+  commits an empty change.
+- Table IDs and versions come from a counter with its own transactions. Stores cache by (ID, version) and see the
+  definitions of uncommitted transactions in fragments, so a rolled-back ID must never mean another table.
+- A writer checks its tables at its oracle commit timestamp. That check first returned a write conflict, which group
+  commit would retry for 10 s with the same stale rows. It has its own error now.
