@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// leaderBalancingTime lets leaders settle. A new leader has segments only after it has been scanned.
+const leaderBalancingTime = 15 * time.Second
+
 func TestScansMoveToSegmentsAndStayCurrent(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		const query = "SELECT count(*), sum(balance) FROM accounts"
@@ -14,7 +17,7 @@ func TestScansMoveToSegmentsAndStayCurrent(t *testing.T) {
 			f.first.requireResult(query, expected)
 			require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), expectedSources)
 		}
-		f.first.run("SET tessel.replica_read = 'leader'")
+		time.Sleep(leaderBalancingTime)
 		require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), "Rows from row store: 3")
 		time.Sleep(time.Second)
 		checkQuery("3|300", "Rows from segments: 3")
@@ -33,7 +36,7 @@ func TestLeaderWithoutSegmentsDeclinesToFollower(t *testing.T) {
 		const query = "SELECT count(*) FROM notes"
 		f.first.run(`CREATE TABLE notes (id bigint PRIMARY KEY, body text);
 			INSERT INTO notes SELECT id, repeat('x', 1000) FROM generate_series(1, 3000) AS id`)
-		time.Sleep(5 * time.Second)
+		time.Sleep(leaderBalancingTime)
 		f.second.run("SET tessel.replica_read = 'follower'")
 		f.second.requireResult(query, "3000")
 		time.Sleep(time.Second)
