@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
@@ -17,7 +18,7 @@ const (
 	// decideTimeout bounds how long one unavailable primary region delays the other transactions' resolution.
 	decideTimeout = time.Second
 	// maxSweepBatchSize bounds the lock holders of one round of requests.
-	maxSweepBatchSize = 8192
+	maxSweepBatchSize = 2048
 )
 
 // runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
@@ -39,7 +40,9 @@ func (s *Store) runSweeper(ctx context.Context) {
 // resolveHolders has the primaries' regions decide the holders' transactions, as txn.Client.DecideOutcomes
 // describes, and resolves the locks of the decided ones. It continues after an error.
 func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp) (err error) {
-	for batch := range slices.Chunk(holders, maxSweepBatchSize) {
+	for len(holders) > 0 {
+		batch := holders[:min(len(holders), maxSweepBatchSize)]
+		holders = holders[len(batch):]
 		var transactions transactionSet
 		for _, holder := range batch {
 			transactions.add(holder.Transaction)
@@ -47,6 +50,9 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 		decideCtx, cancel := context.WithTimeout(ctx, decideTimeout)
 		outcomes, decideErr := s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)
 		cancel()
+		if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](decideErr); isUnavailable {
+			holders = slices.DeleteFunc(holders, func(holder mvcc.LockHolder) bool { return unavailable.Span.ContainsKey(holder.PrimaryKey) })
+		}
 
 		// A transaction below the safe point without a record is rolled back too: its record is deleted
 		// only after all its locks are resolved, so if it had committed, this lock is a late duplicate.

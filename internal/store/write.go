@@ -71,6 +71,17 @@ func (s *Store) prepareProposals(
 				return nil, nil, nil
 			}
 		}
+		if rollback := command.GetCommand().GetRollback(); rollback != nil {
+			// Each store with a lock of an orphaned transaction asks; only the first needs the log.
+			outcome, err := s.rows.ReadOutcome(protocol.RegionID(command.GetRegionId()), mvcc.NewTransaction(rollback.GetTransaction()))
+			if err != nil {
+				return nil, nil, err
+			}
+			if outcome.Status != mvcc.StatusPending {
+				results[index] = &protocol.CommandResult{Status: outcome.Status, CommitTs: uint64(outcome.CommitTS)}
+				continue
+			}
+		}
 		data, err := command.GetCommand().MarshalVT()
 		if err != nil {
 			return nil, nil, err

@@ -104,8 +104,8 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
 	if err != nil {
 		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
-		_, resolvedSpan, _ := c.rollBack(ctx)
-		c.releaseLocks(ctx, 0, resolvedSpan)
+		_, _ = c.rollBack(ctx)
+		c.releaseLocks(ctx, 0, keys.Span{})
 		return 0, err
 	}
 	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
@@ -113,7 +113,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 		&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
 	if commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
-		if outcome, resolvedSpan, err = c.rollBack(ctx); err != nil {
+		if outcome, err = c.rollBack(ctx); err != nil {
 			return 0, &UnknownOutcomeError{Cause: commitErr}
 		}
 	}
@@ -207,10 +207,11 @@ func (c *committer) acceptPrewrite(_ *routing.Region, _ []mvcc.Mutation, result 
 
 // rollBack records a rollback unless there is an outcome, even if ctx has ended. The record also lets
 // others remove at once a lock whose prewrite is still in flight.
-func (c *committer) rollBack(ctx context.Context) (Outcome, keys.Span, error) {
+func (c *committer) rollBack(ctx context.Context) (Outcome, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
 	defer cancel()
-	return c.client.sendToPrimary(ctx, c.Transaction, newRollbackCommand(c.Transaction, 0))
+	outcome, _, err := c.client.sendToPrimary(ctx, c.Transaction, newRollbackCommand(c.Transaction, 0))
+	return outcome, err
 }
 
 // startHeartbeats extends the primary lock until stop is called. A quick commit starts no goroutine.

@@ -26,7 +26,8 @@ type secondaryLocks struct {
 }
 
 // releaseLocks resolves the transaction's locks at commitTS, or rolls them back if it is 0. resolvedSpan
-// is the region in which the outcome was recorded. A lock that stays behind changes no result.
+// is the region whose locks the commit command has resolved, or empty.
+// A lock that stays behind changes no result.
 func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestamp, resolvedSpan keys.Span) {
 	resolution := &protocol.Resolution{StartTs: uint64(c.StartTS), CommitTs: uint64(commitTS)}
 	if len(c.chunks) > 1 {
