@@ -88,3 +88,44 @@ Low-cardinality text uses one append-only dictionary per table column, not one p
 and with regions of 400 rows a 40-entry dictionary would be hashed again for every 400 rows.
 
 A region of 400 rows costs about 2.5 µs, nearly all of it cache misses on the segment's metadata and first bytes.
+Prefetching all columns when such a segment is opened, and storing its one block descriptor inline, gained about 20% together
+(two alternating runs: 130 to 197 M rows/s before, 168 to 259 after; with overlays 74 to 112 before, 106 to 110 after).
+
+## On the cluster
+
+Six stores on a quiet 32-core EPYC without AVX-512, 10 million transfers.
+
+**Followers paid for work that nobody read.** Reads go to leaders by default, but every replica indexed each version within
+100 ms. A segment gets a few versions per interval, so each one missed the cache at every step: 5 to 8 µs per change, against
+1.8 in the benchmark. A segment that has not been read for 10 s now only logs, and waits twice as long for its rebuild. Upkeep
+at 10,000 transfers/s fell from about 12% of store CPU (timed by the metrics) to 3.9% (profile, logging included).
+
+**A new leader is cold.** After a restart or a move, its scans of Pebble would take 0.3 s per region and set the p99, while two
+followers hold segments. Waiting for the build before serving would delay failover. Instead a store may decline ranges without
+segments, once, and the gateway reads them from a follower. In a run with `kill -9` and restart of a store under churn, scan p99 was
+1.4 s in the 5 s that contained the failover and 21 to 23 ms in each later interval. There is no run without declining to compare.
+
+## Queries that were not tuned for
+
+2 million orders with a UUID key, 50,000 customer names, NULLs and `numeric(38,18)`; 20 queries; 3 stores on a heavily loaded
+machine. CPU ms of all nodes, about 8 of which are fixed cost. DuckDB's own times varied by up to 2x between runs.
+
+| Query | First run | Last run | DuckDB | What changed |
+| --- | --- | --- | --- | --- |
+| Wide numeric compared with a constant | 1,568 | 174 | 84 | The constant takes the column's scale once; equal scales compare without `big.Int` |
+| `extract(year)` of a date, `min` and `max` of a numeric | 539 | 35 | 18 | Calls on dates and small integers are memoized; typed extremes |
+| Group by 50,000 names | 669 | 262 | 143 | See below |
+| Distinct count of those | 602 | 167 | 127 | See below |
+| Join on those | 354 | 124 | 122 | See below |
+| Extremes and counts of nullable columns | 175 | 62 | 120 | SIMD selection of non-NULL rows |
+| `sum` of a wide numeric | 121 | 120 | 68 | Unchanged: decoding each value into a `Datum` costs 30 ns |
+
+The geometric mean of DuckDB's time over Tessel's went from 0.6 to 1.2.
+
+Raising the shared dictionary from 512 to about 130,000 entries first made the grouping **slower**, 1,123 ms. The partial aggregate
+sampled its keys, saw few recur, and bypassed its table, now with an extra indirection per string. A column of half NULLs and half
+unique values also filled its dictionary. Three more changes were needed: codes index group IDs directly and never bypass the table
+(438 ms); a dictionary needs many repeated *entries*, not repeated rows; and a worker is started per 256,000 segment rows, not per
+2 MiB of region, because each worker hashes each name once (262 ms).
+
+Still behind DuckDB: numerics beyond 64 bits (0.5x), which need a 128-bit vector storage, and `stddev` (0.6x).

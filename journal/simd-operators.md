@@ -25,4 +25,9 @@ with 1.5% in overlays. The changes landed together, and each query uses the subs
 - **Gathers.** If 16 indexes lie within 32 elements, two loads and a permutation replace the gather instruction. That covers small
   dictionaries, sorted join keys and dense selections with one kernel.
 
-These kernels have no AVX2 version: they depend on masks and two-register permutations. Other processors run the Go loops.
+## AVX2
+
+The first version had no AVX2 array kernels, on the guess that servers without AVX-512 are rare. The first other machine that ran it
+had none, and spent a third of its scan time in the Go loops. AVX2 now has selections, bounds, sums and counts of up to 4 groups,
+look-ups in tables of up to 8 entries, and 32-bit lanes for packed values of up to 25 bits (filter: 1,560 to 4,200 M rows/s; unpack:
+1,680 to 4,100). General gathers stay scalar. With `GODEBUG=cpu.avx512f=off`, the four queries above take 1.0, 1.7, 7.4 and 7.4 ns per row.

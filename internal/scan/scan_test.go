@@ -225,3 +225,17 @@ func TestOverflowedOverlayIsBypassedAndRebuilt(t *testing.T) {
 		require.Zero(t, c.getMetric("base_bytes")+c.getMetric("overlay_bytes"))
 	})
 }
+
+func TestRebuildsAllowForStaleReads(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		const staleness = 5 * time.Second
+		for second := range 100 {
+			commitTS := laterTS.Add(time.Duration(second) * time.Second)
+			c.writeRange(commitTS, 0, 200, 0)
+			_, statistics := c.readValues(commitTS.Add(-staleness), nil)
+			require.Zero(t, statistics.RowStoreRowCount, "after %d seconds", second)
+			time.Sleep(time.Second)
+		}
+		require.Positive(t, c.getMetric("rebuilt_rows_total"))
+	})
+}

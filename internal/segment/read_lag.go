@@ -38,8 +38,9 @@ func (l *readLag) advance(ts protocol.Timestamp) protocol.Timestamp {
 
 func (l *readLag) observeRead(readTS protocol.Timestamp) {
 	newestTS := l.advance(readTS)
-	if lag := newestTS.Sub(readTS); lag <= maxLag && lag > l.getLag(newestTS) {
-		l.lag.Store(int64(lag))
+	// A read of about the known age renews it, so that it does not expire between two of them.
+	if lag, known := newestTS.Sub(readTS), l.getLag(newestTS); lag <= maxLag && lag > known*3/4 {
+		l.lag.Store(int64(max(lag, known)))
 		l.observedTS.Store(uint64(newestTS))
 	}
 }
