@@ -22,6 +22,7 @@ const (
 
 const schemaSQL = `DROP TABLE IF EXISTS history_rows, history_markers;
 CREATE TABLE history_rows (id bigint PRIMARY KEY, group_id bigint NOT NULL, counter bigint NOT NULL, version bigint NOT NULL, note text);
+CREATE INDEX history_rows_version ON history_rows (version);
 CREATE TABLE history_markers (id bigint PRIMARY KEY, is_committed boolean NOT NULL)`
 
 // createTables replaces the tables, loads them in one transaction, and spreads them over the stores.

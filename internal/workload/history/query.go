@@ -105,6 +105,7 @@ func newTopQuery(groupID int64, selected page) query {
 	}
 }
 
+// newVersionQuery can use the secondary index.
 func newVersionQuery(version int64) query {
 	return query{sql: selectRows + "WHERE version = $1", arguments: []any{version}, isUnordered: true, evaluate: func(m *model) []tuple {
 		return toTuples(m.filterRows(func(r row) bool { return r.version == version }))
