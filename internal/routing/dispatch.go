@@ -142,7 +142,7 @@ func DispatchKeys[Item any](
 		listWork: KeyBatch[Item].ListItems,
 		getSpan:  func(item Item) keys.Span { return keys.PointSpan(getKey(item)) },
 		send:     send,
-	}.dispatch(ctx, items, Retry{})
+	}.run(ctx, items)
 }
 
 // DispatchSpans is DispatchKeys for disjoint spans. send returns the parts of its batch that are not done.
@@ -158,7 +158,7 @@ func (r *Router) DispatchSpans(
 		listWork: func(batch SpanBatch) []keys.Span { return batch.Spans },
 		getSpan:  func(span keys.Span) keys.Span { return span },
 		send:     send,
-	}.dispatch(ctx, spans, Retry{})
+	}.run(ctx, spans)
 }
 
 // dispatcher retries the rejected part of each batch by itself, so that it waits for no other batch.
@@ -168,6 +168,20 @@ type dispatcher[Work, Batch any] struct {
 	listWork func(Batch) []Work
 	getSpan  func(Work) keys.Span
 	send     func(context.Context, Batch) ([]Work, error)
+}
+
+// run names a region without a majority after a timeout. The first batch to time out may be one that
+// only waited for that region, as a scan does for the outcome of a lock.
+func (d dispatcher[Work, Batch]) run(ctx context.Context, work []Work) error {
+	err := d.dispatch(ctx, work, Retry{})
+	if errors.Is(err, context.DeadlineExceeded) {
+		for _, item := range work {
+			if unavailableErr := d.router.CheckMajority(d.getSpan(item), context.DeadlineExceeded); unavailableErr != nil {
+				return unavailableErr
+			}
+		}
+	}
+	return err
 }
 
 func (d dispatcher[Work, Batch]) dispatch(ctx context.Context, work []Work, retry Retry) error {

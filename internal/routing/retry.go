@@ -90,23 +90,25 @@ func (r *Router) newUnavailableError(pending keys.Span, cause error) error {
 	return &UnavailableError{Span: pending, Cause: cause}
 }
 
-// CheckMajority returns an *UnavailableError with cause if most voters of the key's region are
-// suspected. It explains the timeout of a caller that has not sent its requests itself.
-func (r *Router) CheckMajority(key keys.Key, cause error) error {
-	region := r.Snapshot().Find(key)
-	if region == nil {
-		return nil
+// CheckMajority returns an *UnavailableError with cause if most voters of a region in span are
+// suspected. It explains a timeout that no rejection preceded.
+func (r *Router) CheckMajority(span keys.Span, cause error) error {
+	for _, region := range r.Snapshot().Cut(span) {
+		if region != nil && !r.hasHealthyMajority(region) {
+			return &UnavailableError{Span: region.Span, Cause: cause}
+		}
 	}
+	return nil
+}
+
+func (r *Router) hasHealthyMajority(region *Region) bool {
 	healthyCount := 0
 	for _, id := range region.Voters {
 		if r.GetStore(id).isHealthy() {
 			healthyCount++
 		}
 	}
-	if 2*healthyCount > len(region.Voters) {
-		return nil
-	}
-	return &UnavailableError{Span: region.Span, Cause: cause}
+	return 2*healthyCount > len(region.Voters)
 }
 
 func (t *Table) findGaps(spans []keys.Span) []keys.Span {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
@@ -102,7 +103,7 @@ func (c *Client) waitForGroup(member *groupMember) error {
 func (c *Client) explainTimeout(member *groupMember) error {
 	cause := errors.Join(member.ctx.Err(), c.ctx.Err())
 	for _, mutation := range member.mutations {
-		if err := c.router.CheckMajority(mutation.Key, cause); err != nil {
+		if err := c.router.CheckMajority(keys.PointSpan(mutation.Key), cause); err != nil {
 			return err
 		}
 	}
