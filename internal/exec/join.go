@@ -137,7 +137,7 @@ func (x *execution) evaluateSubquery(subquery *plan.Node, kind plan.InitPlanKind
 	defer buffer.release()
 	err := x.runUntil(subquery, func(batch *vector.Batch) (bool, error) {
 		if kind == plan.InitPlanScalar && buffer.rows.RowCount+batch.RowCount > 1 {
-			return true, newCardinalityError()
+			return true, expr.NewCardinalityError()
 		}
 		return kind == plan.InitPlanExists, buffer.add(batch)
 	})

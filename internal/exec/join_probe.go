@@ -5,7 +5,6 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/kernel"
 	"tessel/internal/plan"
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -183,17 +182,13 @@ func (p *joinProber) emitPaddedMatches() error {
 	p.padded.reset()
 	for i, leftRow := range p.matches.left {
 		if leftRow < p.nextLeftRow && p.join.Kind == plan.SingleJoin {
-			return newCardinalityError()
+			return expr.NewCardinalityError()
 		}
 		p.padUntil(leftRow)
 		p.padded.add(leftRow, p.matches.right[i])
 		p.nextLeftRow = leftRow + 1
 	}
 	return p.emitPairs(p.padded)
-}
-
-func newCardinalityError() error {
-	return sqlerror.New(sqlerror.CardinalityViolation, "more than one row returned by a subquery used as an expression")
 }
 
 func (p *joinProber) probeForMarks(ids []uint32, keys []*vector.Vector) error {

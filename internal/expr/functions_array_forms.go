@@ -10,12 +10,16 @@ import (
 // Some aggregates and set-returning functions have an array form: a scalar function
 // that takes the array_agg of each argument, or returns an array to unnest.
 
+// ScalarSubquery names the array form of a scalar subquery, which takes its rows as an array.
+const ScalarSubquery = "scalar_subquery"
+
 func (r *registry) defineArrayForms() {
 	r.arrayForms = r.defineHidden(func() {
 		r.define(forTypes("$_agg(anyarray) $", jsonTypes), aggregateJSONArray)
 		r.define(forTypes("$_object_agg(any, any) $", jsonTypes), aggregateJSONObject)
 		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements)
 		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys)
+		r.define(ScalarSubquery+"(anyarray) anyelement", getOnlyElement)
 		r.define("string_to_table(text, text, text?) _text", splitString, acceptingNull)
 		r.define("regexp_split_to_table(text, text, text?) _text", liftRegexp(splitByPattern))
 	})
@@ -24,6 +28,18 @@ func (r *registry) defineArrayForms() {
 // CallArrayForm resolves the array form of the aggregate or set-returning function name.
 func (r *Resolver) CallArrayForm(name string, arguments ...*Expr) (*Expr, error) {
 	return r.resolveCall(name, builtins.arrayForms[name], arguments)
+}
+
+// NewCardinalityError returns the error of a scalar subquery with several rows.
+func NewCardinalityError() error {
+	return sqlerror.New(sqlerror.CardinalityViolation, "more than one row returned by a subquery used as an expression")
+}
+
+func getOnlyElement(_ *Call, arguments []datum) (datum, error) {
+	if arguments[0].ArrayLength() > 1 {
+		return types.Null, NewCardinalityError()
+	}
+	return getOptional(arguments[0].Elements(), 0, types.Null), nil
 }
 
 // encodeJSONElements returns the JSON text of each element of the array argument at index.

@@ -67,9 +67,9 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_TypeCast:
 		return b.bindCast(s, n.TypeCast)
 	case *pg.Node_CaseExpr:
-		return b.bindCase(s, n.CaseExpr)
+		return b.bindCase(s.enterConditional(), n.CaseExpr)
 	case *pg.Node_CoalesceExpr:
-		return must(b.resolver.Coalesce(b.bindExpressions(s, n.CoalesceExpr.Args)...))
+		return must(b.resolver.Coalesce(b.bindExpressions(s.enterConditional(), n.CoalesceExpr.Args)...))
 	case *pg.Node_MinMaxExpr:
 		return must(b.resolver.Call(getMinMaxName(n.MinMaxExpr), b.bindExpressions(s, n.MinMaxExpr.Args)...))
 	case *pg.Node_FuncCall:

@@ -176,7 +176,8 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		test := negateIf(isAll, must(b.resolver.CoerceToBool("ANY", b.compareRows(operator, left, right))))
 		return negateIf(isAll, b.deferColumn(types.Bool, deferredColumn{subquery, plan.MarkJoin, test}))
 	case pg.SubLinkType_ARRAY_SUBLINK:
-		return b.bindArraySubquery(s, link)
+		subquery, elements := b.bindSubqueryColumns(s, link, 1)
+		return b.collectArray(subquery, elements[0])
 	default:
 		return b.bindRowSubquery(s, link, 1)[0]
 	}
@@ -185,6 +186,14 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 // bindRowSubquery binds a subquery that may return one row, and returns its fields.
 func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*expr.Expr {
 	subquery, fields := b.bindSubqueryColumns(s, link, fieldCount)
+	if s.isConditional && fieldCount == 1 && !subquery.HasAtMostOneRow && !fields[0].Type.IsArray {
+		// A second row must be an error only where the value is used.
+		if !b.isCorrelated(subquery) {
+			subquery = logical.New(logical.Limit{Count: newBigint(2)}, nil, subquery)
+		}
+		value := must(b.resolver.CallArrayForm(expr.ScalarSubquery, b.collectArray(subquery, fields[0])))
+		return []*expr.Expr{must(b.resolver.Coerce(value, fields[0].Type, expr.Implicit))}
+	}
 	if fieldCount == 1 && !b.isCorrelated(subquery) {
 		return []*expr.Expr{b.addInitPlan(plan.InitPlanScalar, fields[0].Type, subquery, fields[0])}
 	}
@@ -201,14 +210,14 @@ func (b *binder) deferScalars(subquery *logical.Node, values ...*expr.Expr) []*e
 	return columns
 }
 
-func (b *binder) bindArraySubquery(s *scope, link *pg.SubLink) *expr.Expr {
-	subquery, elements := b.bindSubqueryColumns(s, link, 1)
-	rejectIf(elements[0].Type.IsArray, "a multidimensional array")
-	arrayType := elements[0].Type.WithoutModifier().Array()
+// collectArray returns the array of element over the rows of subquery.
+func (b *binder) collectArray(subquery *logical.Node, element *expr.Expr) *expr.Expr {
+	rejectIf(element.Type.IsArray, "a multidimensional array")
+	arrayType := element.Type.WithoutModifier().Array()
 	if !b.isCorrelated(subquery) {
-		return b.addInitPlan(plan.InitPlanArray, arrayType, subquery, elements[0])
+		return b.addInitPlan(plan.InitPlanArray, arrayType, subquery, element)
 	}
-	call := must(plan.ResolveAggregate(b.resolver, string(plan.ArrayAgg), elements))
+	call := must(plan.ResolveAggregate(b.resolver, string(plan.ArrayAgg), []*expr.Expr{element}))
 	array := b.columns.NewColumn(call.Type)
 	aggregate := logical.New(logical.Aggregate{Calls: []plan.AggregateCall{call}}, []*expr.Expr{array}, subquery)
 	return b.deferScalars(aggregate, must(b.resolver.Coalesce(array, expr.NewConstant(types.NewArray(nil), arrayType))))[0]

@@ -58,6 +58,8 @@ type scope struct {
 	// query collects the aggregate and window calls. It is nil outside a SELECT.
 	query  *queryState
 	clause clause
+	// isConditional is set within CASE and COALESCE, which may not evaluate an operand.
+	isConditional bool
 }
 
 // clause is a syntactic position, which restricts what an expression may contain.
@@ -80,6 +82,12 @@ const (
 func (s *scope) enterClause(name string, allows feature) *scope {
 	entered := *s
 	entered.clause = clause{name, allows}
+	return &entered
+}
+
+func (s *scope) enterConditional() *scope {
+	entered := *s
+	entered.isConditional = true
 	return &entered
 }
 

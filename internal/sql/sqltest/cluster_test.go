@@ -104,6 +104,8 @@ func TestLedgerQueriesOnCluster(t *testing.T) {
 
 	reference := connectionEngine{server.Connect(t).PgConn()}
 	runScript(t, "testdata/ledger_queries.sql", reference, c.withSegments, c.withoutSegments)
+	mustExecute(t, reference, "ANALYZE")
+	runScript(t, "testdata/ledger_features.sql", reference, c.withSegments)
 	runScript(t, "testdata/ledger_writes.sql", reference, c.withSegments)
 	runScript(t, "testdata/ledger_queries.sql", reference, c.withSegments, c.withoutSegments)
 }

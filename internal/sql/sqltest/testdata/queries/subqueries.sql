@@ -31,3 +31,7 @@ SELECT id FROM a WHERE EXISTS (SELECT FROM b WHERE b.k = a.k OFFSET 4);
 SELECT (SELECT id FROM a);
 -- fails
 SELECT (SELECT id FROM b WHERE b.k = a.k) FROM a;
+SELECT id, CASE WHEN (SELECT count(*) FROM c WHERE c.k = a.k) = 1 THEN (SELECT t FROM c WHERE c.k = a.k) END, coalesce(id, (SELECT id FROM b)) FROM a;
+SELECT coalesce((SELECT n FROM b WHERE b.id = a.id AND b.k = a.k), (SELECT n FROM empty), (SELECT n FROM c WHERE id = 5)) FROM a;
+-- fails
+SELECT coalesce(k, (SELECT id FROM b WHERE b.id <> a.id)) FROM a;
