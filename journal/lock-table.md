@@ -45,3 +45,14 @@ Wait-die alone does not help a read-modify-write under snapshot isolation: the w
 holder commits, and so do all other waiters. They rerun together and one random one wins. So a rerun first queues at the contended
 key's leader, by the priority of its first attempt, and takes its snapshot only when it is its turn and the key is unlocked; younger
 prewrites fail meanwhile. The queue is advisory, in memory, and a turn lasts at most 100 ms.
+
+Measured with 64 clients that all read and write one row: 41 commits/s at 2.0 attempts each and a latency between 1.6 s (median) and 1.8 s (maximum),
+against 46/s for a single client on the same overloaded machine. So contention costs little throughput, and nobody starves.
+
+## Sweeping
+
+93,334 locks of 20,000 orphaned transactions, a third of them committed, were gone 1.8 to 2.7 s after their expiry, on a machine with a load
+average of 80 to 140. A profile showed each store proposing its own rollback for the same transactions, each applied with a Pebble read on three
+replicas. The leader now answers from an existing outcome record without a log entry; the gain was within that machine's noise.
+
+The first sweeper listed all regions four times a second, which was a third of an idle store's CPU at 15,000 replicas. It now keeps the set of regions that have locks.
