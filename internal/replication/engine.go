@@ -46,6 +46,13 @@ type Engine struct {
 	directory string
 }
 
+// exitOnCorruption ends the process, so that the other replicas answer. It panics on a goroutine of
+// its own, because a query would recover from the panic and then fail on every attempt.
+func exitOnCorruption(info pebble.DataCorruptionInfo) {
+	go func() { panic(fmt.Sprintf("%s; delete the data directory and start the node again", info)) }()
+	select {}
+}
+
 // OpenEngine opens or creates the database in config.Directory.
 func OpenEngine(config EngineConfig) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
@@ -54,6 +61,7 @@ func OpenEngine(config EngineConfig) (*Engine, error) {
 		FS:                          config.FS,
 		Comparer:                    config.Comparer,
 		Logger:                      libraryLogger{config.Logger},
+		EventListener:               &pebble.EventListener{DataCorruption: exitOnCorruption},
 		FormatMajorVersion:          pebble.FormatNewest,
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),

@@ -1,0 +1,41 @@
+package replication
+
+import (
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCorruptSSTableEndsTheProcessDespiteRecover(t *testing.T) {
+	const directoryVariable = "TESSEL_TEST_CORRUPT_DIRECTORY"
+	directory := os.Getenv(directoryVariable)
+	if directory == "" {
+		child := exec.Command(os.Args[0], "-test.run", t.Name())
+		child.Env = append(os.Environ(), directoryVariable+"="+t.TempDir())
+		output, err := child.CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "panic: on-disk corruption")
+		return
+	}
+
+	engine, err := OpenEngine(EngineConfig{FS: vfs.Default, Directory: directory, Logger: slog.Default()})
+	require.NoError(t, err)
+	key := []byte{MinStateMachinePrefix}
+	require.NoError(t, engine.Set(key, key, pebble.Sync))
+	require.NoError(t, engine.Flush())
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	require.NoError(t, err)
+	content[0] ^= 1
+	require.NoError(t, os.WriteFile(paths[0], content, 0o600))
+	defer func() { t.Log("recovered from", recover()) }()
+	_, _, err = engine.Get(key)
+	t.Log(err)
+}
