@@ -38,6 +38,10 @@ func DecodeDatum(data []byte) (Datum, []byte, error) {
 // ViewDatum decodes what AppendDatum wrote in this process. The datum references
 // data, which must never change. ok is false if data is truncated.
 func ViewDatum(data []byte) (d Datum, ok bool) {
+	// The scale, the sign and the length of a typical wide numeric take one byte each.
+	if len(data) > 4 && tag(data[0]) == tagNumeric && (data[1]|data[3])&0x81 == 0 && data[2] < 0x80 && int(data[3]>>1) == len(data)-4 {
+		return Datum{tag: tagNumeric, small: int32(data[1] >> 1), bits: int64(data[2]>>1) ^ -int64(data[2]&1), text: viewString(data[4:])}, true
+	}
 	d, _, ok = decodeDatumView(data)
 	return d, ok
 }

@@ -102,12 +102,13 @@ func (n Numeric) FixedWords() (high, low int64, ok bool) {
 	if n.magnitude == "" {
 		return 0, n.coefficient, !n.IsNaN()
 	}
-	var words [16]byte
-	if len(n.magnitude) >= len(words) {
+	// A magnitude has at least 8 bytes, so two overlapping loads cover it.
+	magnitude := viewBytes(n.magnitude)
+	if len(magnitude) < 8 || len(magnitude) >= 16 {
 		return 0, 0, false
 	}
-	copy(words[len(words)-len(n.magnitude):], n.magnitude)
-	high, low = int64(binary.BigEndian.Uint64(words[:])), int64(binary.BigEndian.Uint64(words[8:]))
+	high = int64(binary.BigEndian.Uint64(magnitude) >> (8 * (16 - len(magnitude))))
+	low = int64(binary.BigEndian.Uint64(magnitude[len(magnitude)-8:]))
 	if n.coefficient < 0 {
 		if high, low = ^high, -low; low == 0 {
 			high++

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"tessel/internal/plan"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -42,4 +43,23 @@ func TestExactSumMatchesBigIntegers(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestFloatVarianceOfLongBatches(t *testing.T) {
+	const offset, rowCount = 1e9, 1000
+	variance := newVariance(&plan.AggregateCall{Function: plan.VarPop, Type: types.Float8})
+	variance.resize(3)
+	for _, shift := range []float64{-3, 3} {
+		values, groups := vector.New(types.Float8), make([]uint32, rowCount)
+		for row := range groups {
+			groups[row] = uint32(row % 2 * 2)
+			values.AppendDatum(types.NewFloat(offset + shift + float64(row/2%2*8)))
+		}
+		require.NoError(t, variance.add(groups, []*vector.Vector{values}, nil))
+	}
+	for _, group := range []int{0, 2} {
+		actual, err := variance.getResult(group, rowCount)
+		require.NoError(t, err)
+		require.InDelta(t, 3*3+4*4, actual.Float(), 1e-6)
+	}
 }

@@ -21,6 +21,7 @@ type variance struct {
 	function plan.AggregateFunction
 	isFloat  bool
 	states   []moments
+	batch    []batchMoments
 }
 
 func newVariance(call *plan.AggregateCall) accumulator {
@@ -30,6 +31,10 @@ func newVariance(call *plan.AggregateCall) accumulator {
 func (a *variance) resize(groupCount int) { a.states = extend(a.states, groupCount, moments{}) }
 
 func (a *variance) add(groups []uint32, inputs []*vector.Vector, _ []int64) error {
+	if a.isFloat && len(inputs) == 1 && len(a.states) <= len(groups)/minRowsPerReducedGroup {
+		a.addFloatBatch(groups, inputs[0].Floats)
+		return nil
+	}
 	for row, group := range groups {
 		added := a.readMoments(inputs, row)
 		switch state := &a.states[group]; {
@@ -44,6 +49,35 @@ func (a *variance) add(groups []uint32, inputs []*vector.Vector, _ []int64) erro
 		}
 	}
 	return nil
+}
+
+// minRowsPerReducedGroup is the batch density from which addFloatBatch is faster than a merge per row.
+const minRowsPerReducedGroup = 4
+
+type batchMoments struct{ spread, sum, mean, count float64 }
+
+// addFloatBatch computes the moments of each group in two passes without a division per row, and merges them.
+func (a *variance) addFloatBatch(groups []uint32, values []float64) {
+	a.batch = extend(a.batch[:0], len(a.states), batchMoments{})
+	for row, group := range groups {
+		a.batch[group].sum += values[row]
+		a.batch[group].count++
+	}
+	for group := range a.batch {
+		a.batch[group].mean = a.batch[group].sum / a.batch[group].count
+	}
+	for row, group := range groups {
+		deviation := values[row] - a.batch[group].mean
+		a.batch[group].spread += deviation * deviation
+	}
+	for group, batch := range a.batch {
+		added := moments{spread: types.NewFloat(batch.spread), sum: types.NewFloat(batch.sum), count: int64(batch.count)}
+		if state := &a.states[group]; state.count == 0 {
+			*state = added
+		} else if added.count > 0 {
+			state.mergeFloats(added)
+		}
+	}
 }
 
 // readMoments returns the moments of one value, or a partial state.
