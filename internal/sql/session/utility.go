@@ -49,7 +49,7 @@ func (x *execution) newDDLExecutor(editor *catalog.Editor) *ddl.Executor {
 	}
 }
 
-var leadingKeywords = regexp.MustCompile(`^(?i:(?:create|alter|drop)\s+(?:or\s+replace\s+|unique\s+)?)?[a-zA-Z]+`)
+var leadingKeywords = regexp.MustCompile(`^(?i:(?:create|alter|drop|set)\s+(?:or\s+replace\s+|unique\s+)?)?[a-zA-Z]+`)
 
 // runDDL runs a statement that changes the catalog. Any other statement that reaches it is unsupported.
 func (x *execution) runDDL() (CommandTag, error) {

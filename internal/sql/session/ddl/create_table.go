@@ -212,7 +212,7 @@ func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) 
 			return err
 		}
 	}
-	if columnType.Kind == types.KindUnknown || columnType.Kind == types.KindVoid {
+	if columnType.Kind == types.KindUnknown || columnType.Kind == types.KindVoid || columnType == types.Int2Vector {
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q has pseudo-type %s", definition.Colname, columnType)
 	}
 	ordinal := b.table.AddColumn(schema.Column{Name: definition.Colname, Type: columnType})

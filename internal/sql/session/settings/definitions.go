@@ -69,7 +69,7 @@ var definitions = []definition{
 	{"max_identifier_length", "63", nil, "Maximum length of an identifier in bytes.", false},
 	{"max_index_keys", "32", nil, "Maximum number of key columns.", false},
 	{"row_security", "on", applyBool(nil), "Has no effect.", false},
-	{"search_path", `"$user", public`, acceptList("", "$user", "public", "pg_catalog", ""), "Unqualified names resolve in pg_catalog and public.", false},
+	{"search_path", "public", acceptList("", "$user", "public", "pg_catalog", ""), "Unqualified names resolve in pg_catalog and public.", false},
 	{"server_encoding", "UTF8", nil, "Character set of the database.", true},
 	{"server_version", ServerVersion, nil, "PostgreSQL version whose dialect the server speaks.", true},
 	{"server_version_num", "150000", nil, "server_version as an integer.", false},
