@@ -107,9 +107,10 @@ func TestBarrierWaitsForPlainCommandOnlyOnceItIsAcknowledged(t *testing.T) {
 func TestBarrierIsRepeatedAfterTermChange(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
-		c.increment(key)
-		// Node 0 takes the index of an entry that the next leader overwrites with its own first entry.
+		expected := c.increment(key)
+		// Node 0 takes the index of the second of two entries that are lost. The next leader's log is shorter.
 		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
+		c.submitIncrement(0, c.getRegion(0, key), key)
 		lost := c.submitIncrement(0, c.getRegion(0, key), key)
 		results := c.startRead(0, key)
 		resumeOldLeader := c.pause(0, firstRegionID)
@@ -119,13 +120,7 @@ func TestBarrierIsRepeatedAfterTermChange(t *testing.T) {
 		resumeFirst()
 		resumeSecond()
 		c.forceElection(1, firstRegionID)
-		c.network.Block("node1", "node0")
-		expected, err := c.tryIncrement(1, key, 0)
-		require.NoError(t, err)
 		resumeOldLeader()
-		time.Sleep(settleTime)
-		require.Empty(t, results, "an index of the old term must not pass")
-		c.network.Heal()
 		require.Equal(t, readResult{value: expected}, <-results)
 		requireRejection(t, (<-lost).Err, codeNotLeader)
 	})
@@ -137,10 +132,11 @@ func TestH24SplitDuringWaitRejectsRead(t *testing.T) {
 		resume := c.pause(2, firstRegionID)
 		c.split(makeKey(1))
 		expected := c.increment(key)
-		readTS := c.getTimestamp()
-		results := c.startRead(2, key)
-		resume()
-		requireRejection(t, (<-results).err, codeStaleEpoch)
+		host, readTS := c.getHost(2), c.getTimestamp()
+		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		time.AfterFunc(settleTime, resume)
+		host.PassBarrier(t.Context(), readTS, reads, BarrierOptions{})
+		requireRejection(t, reads[0].Err, codeStaleEpoch)
 		// The child did not inherit that barrier's timestamp.
 		c.waitUntil("the child serves", func() bool {
 			value, err := c.tryRead(2, key, readTS)

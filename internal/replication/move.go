@@ -147,8 +147,14 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 	} else if incoming == nil {
 		return true, nil
 	}
-	progress := r.raft.Status().Progress[incoming.ReplicaId]
-	return progress.State == tracker.StateReplicate && r.log.estimateSizeAfter(progress.Match) <= maxPromotionLag, nil
+	return r.isCaughtUpLocked(incoming.ReplicaId, maxPromotionLag), nil
+}
+
+// isCaughtUpLocked reports whether a member is receiving the log, and lacks at most maxLag bytes of it.
+func (r *Replica) isCaughtUpLocked(replicaID uint64, maxLag int64) bool {
+	progress := r.raft.Status().Progress[replicaID]
+	return progress.State == tracker.StateReplicate && progress.Match >= r.log.truncated.index &&
+		r.log.estimateSizeAfter(progress.Match) <= maxLag
 }
 
 // chooseSuccessor returns the node of the live, remaining voter with the longest log, or 0.
@@ -233,8 +239,7 @@ func (h *Host) TransferLeader(ctx context.Context, regionID protocol.RegionID, t
 func (r *Replica) transferLeaderLocked(transferee *member) {
 	if r.isLeader() {
 		// Proposals wait during a transfer, so a replica that is far behind does not get one.
-		progress := r.raft.Status().Progress[transferee.replicaID]
-		if r.log.estimateSizeAfter(progress.Match) > maxInflightSize || progress.State != tracker.StateReplicate {
+		if !r.isCaughtUpLocked(transferee.replicaID, maxInflightSize) {
 			r.requestHeartbeatLocked(transferee)
 			return
 		}

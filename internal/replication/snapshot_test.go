@@ -78,6 +78,22 @@ func TestSnapshotOverSplitsRestoresAllChildren(t *testing.T) {
 	})
 }
 
+func TestH32SnapshotKeepsTermAndVote(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.isolate(2)
+		c.increment(makeKey(0))
+		before := c.getHost(2).GetReplica(firstRegionID)
+		require.NoError(t, c.deliverChunk(2, c.captureChunk(firstRegionID, 2)))
+		c.restart(2)
+		after := c.getHost(2).GetReplica(firstRegionID)
+		require.Greater(t, after.Status().AppliedIndex, before.Status().AppliedIndex)
+		after.mutex.Lock()
+		defer after.mutex.Unlock()
+		require.NotZero(t, after.vote)
+		require.Equal(t, []uint64{before.term, before.vote}, []uint64{after.term, after.vote})
+	})
+}
+
 func TestH33SnapshotOfChildIsRejectedUntilParentSplits(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		resume := c.pause(2, firstRegionID)
@@ -168,8 +184,13 @@ func TestH43InstallationSurvivesCrashAtEveryStep(t *testing.T) {
 		for _, crashedDisk := range crashedDisks.takeAll() {
 			c.crash(2)
 			node.disk = crashedDisk
-			hasResumed = hasResumed || hasPendingIngestion(t, crashedDisk)
+			isPending := hasPendingIngestion(t, crashedDisk)
 			c.start(2)
+			if hasResumed = hasResumed || isPending; isPending {
+				value, err := getCounter(node.config.Engine.DB, makeKey(0))
+				require.NoError(t, err)
+				require.EqualValues(t, 2, value.count, "Open completes the ingestion")
+			}
 			c.requireLargeRegion(2, 2)
 		}
 		require.True(t, hasResumed)
