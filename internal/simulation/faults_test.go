@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"cmp"
+	"flag"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,14 +51,21 @@ func (d *delays) setSlowHost(name string) {
 	d.slowHost = name
 }
 
-var faults = []func(*simulation){
-	(*simulation).crashNode, (*simulation).crashNode, (*simulation).crashGateway, (*simulation).crashSeveralNodes,
-	(*simulation).isolateNode, (*simulation).isolateNode, (*simulation).splitNetwork, (*simulation).blockRandomLinks,
-	(*simulation).resetConnections, (*simulation).slowNode, (*simulation).replaceDisk,
+var faults = map[string]func(*simulation){
+	"crash": (*simulation).crashNode, "crash-gateway": (*simulation).crashGateway, "crash-several": (*simulation).crashSeveralNodes,
+	"isolate": (*simulation).isolateNode, "split": (*simulation).splitNetwork, "block": (*simulation).blockRandomLinks,
+	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
 }
 
+var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,isolate,split,block,reset,slow,disk",
+	"faults to draw from; a repeated name is drawn more often")
+
 // injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
-func (s *simulation) injectFault() { drawItem(s.random, faults...)(s) }
+func (s *simulation) injectFault() {
+	name := drawItem(s.random, strings.Split(*faultNames, ",")...)
+	require.Contains(s.t, faults, name)
+	faults[name](s)
+}
 
 func (s *simulation) logf(format string, arguments ...any) {
 	s.t.Helper()

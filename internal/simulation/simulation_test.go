@@ -10,12 +10,14 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
@@ -61,7 +63,7 @@ func TestSimulation(t *testing.T) {
 					t.Parallel()
 					t.Cleanup(func() {
 						if t.Failed() {
-							t.Logf("replay: go test ./internal/simulation -first-seed %d -seeds 1 -count 20 -failfast", seed)
+							t.Logf("replay: go test ./internal/simulation -first-seed %d -seeds 1 -faults %s -count 20 -failfast", seed, *faultNames)
 						}
 					})
 					synctest.Test(t, func(t *testing.T) {
@@ -150,7 +152,8 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 		s.injectFault()
 	}
 	finish()
-	require.NoError(t, err, report)
+	assert.NoError(t, err, report)
+	s.compareCopies()
 	require.NotContains(t, report.ErrorCounts, "XX000", "a statement failed with an internal error")
 	require.Positive(t, report.CommitCount)
 	require.Positive(t, report.CheckedReadCount)
@@ -161,6 +164,29 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
 	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
 	return counters
+}
+
+// compareCopies requires that leaders and followers, through segments and the row store, hold the same rows.
+func (s *simulation) compareCopies() {
+	conn := s.Connect(s.ListNames("gateway")[0])
+	for _, table := range []string{"history_rows", "history_markers"} {
+		var expected [][]any
+		for _, settings := range []string{"off leader", "off follower", "on leader", "on follower"} {
+			usesSegments, replicaRead, _ := strings.Cut(settings, " ")
+			_, err := conn.Exec(s.t.Context(), "SET tessel.use_segments = "+usesSegments+"; SET tessel.replica_read = "+replicaRead)
+			require.NoError(s.t, err)
+			// The expression keeps the planner from reading in key order, which would bypass the segments.
+			rows, _ := conn.Query(s.t.Context(), "SELECT * FROM "+table+" ORDER BY -id") // CollectRows reports the error.
+			actual, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) ([]any, error) { return row.Values() })
+			require.NoError(s.t, err)
+			if expected == nil {
+				expected = actual
+			}
+			if !slices.EqualFunc(expected, actual, slices.Equal) {
+				assert.ElementsMatch(s.t, expected, actual, "%s with segments %s", table, settings)
+			}
+		}
+	}
 }
 
 func (s *simulation) logStateIfFailed() {
