@@ -112,15 +112,17 @@ machine. CPU ms of all nodes, about 8 of which are fixed cost. DuckDB's own time
 
 | Query | First run | Last run | DuckDB | What changed |
 | --- | --- | --- | --- | --- |
-| Wide numeric compared with a constant | 1,568 | 174 | 84 | The constant takes the column's scale once; equal scales compare without `big.Int` |
-| `extract(year)` of a date, `min` and `max` of a numeric | 539 | 35 | 18 | Calls on dates and small integers are memoized; typed extremes |
-| Group by 50,000 names | 669 | 262 | 143 | See below |
-| Distinct count of those | 602 | 167 | 127 | See below |
-| Join on those | 354 | 124 | 122 | See below |
-| Extremes and counts of nullable columns | 175 | 62 | 120 | SIMD selection of non-NULL rows |
-| `sum` of a wide numeric | 121 | 120 | 68 | Unchanged: decoding each value into a `Datum` costs 30 ns |
+| Wide numeric compared with a constant | 1,568 | 149 | 67 | The constant takes the column's scale once; equal scales compare without `big.Int` |
+| `extract(year)` of a date, `min` and `max` of a numeric | 539 | 38 | 19 | Calls on dates and small integers are memoized; typed extremes |
+| Group by 50,000 names | 669 | 209 | 191 | See below |
+| Distinct count of those | 602 | 136 | 140 | See below |
+| Join on those | 354 | 125 | 160 | See below |
+| Extremes and counts of nullable columns | 175 | 75 | 123 | SIMD selection of non-NULL rows |
+| `sum` of a wide numeric | 121 | 62 | 92 | A decoder without varint loops; two overlapping loads instead of a copy |
+| `stddev` of floats | 103 | 54 | 53 | Two passes per batch instead of a division per row |
 
-The geometric mean of DuckDB's time over Tessel's went from 0.6 to 1.2.
+The geometric mean of DuckDB's time over Tessel's went from 0.65 to 1.5. The run before the last, without the last two changes, gave 1.2;
+part of that step is noise in DuckDB's times.
 
 Raising the shared dictionary from 512 to about 130,000 entries first made the grouping **slower**, 1,123 ms. The partial aggregate
 sampled its keys, saw few recur, and bypassed its table, now with an extra indirection per string. A column of half NULLs and half
@@ -128,4 +130,4 @@ unique values also filled its dictionary. Three more changes were needed: codes 
 (438 ms); a dictionary needs many repeated *entries*, not repeated rows; and a worker is started per 256,000 segment rows, not per
 2 MiB of region, because each worker hashes each name once (262 ms).
 
-Still behind DuckDB: numerics beyond 64 bits (0.5x), which need a 128-bit vector storage, and `stddev` (0.6x).
+Six of the 20 are still behind DuckDB. The worst compares numerics beyond 64 bits (0.45x), which need a 128-bit vector storage.
