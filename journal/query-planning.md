@@ -101,7 +101,8 @@ is one merchant or account; `in_list` and `keyset_page` have only one size. Post
 The generator compares with PostgreSQL while the row count estimates and the usable indexes are drawn at random for every statement, so a 14-row table
 is planned as if it had 100 million rows, and every join method and rewrite runs on data with NULLs.
 
-In Tessel it found the result type of `NULLIF` for mixed date types and for `varchar`. Scripts found that an unused `WINDOW` clause was not validated.
+In Tessel it found the result type of `NULLIF` for mixed date types and for `varchar`. A later seed found that two columns of a subquery with the same source were one
+grouping key in `ROLLUP`. Scripts found that an unused `WINDOW` clause was not validated.
 Four differences in the first 100,000 queries were bugs of PostgreSQL 15, judging by the data and by its plans, and the generator now avoids both kinds:
 
 - With `WHERE k = 3 GROUP BY ROLLUP (k)`, it takes the output column for a constant, and drops the NULL row under `DISTINCT` or misplaces it under `ORDER BY`.

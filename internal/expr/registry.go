@@ -12,8 +12,8 @@ type registry struct {
 	byName map[string][]*Function
 	byKey  map[string]*Function
 	// jsonKey computes the comparison key of a jsonb value.
-	jsonKey    *Function
-	arrayForms map[string][]*Function
+	jsonKey  *Function
+	internal map[string][]*Function
 }
 
 var builtins = newRegistry()
@@ -23,7 +23,7 @@ func newRegistry() *registry {
 	r.defineArithmetic()
 	r.defineConditional()
 	r.defineComparisonKeys()
-	r.defineArrayForms()
+	r.defineInternal()
 	r.defineDateTime()
 	r.defineDateTimeFormatting()
 	r.defineMath()

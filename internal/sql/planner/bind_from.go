@@ -49,7 +49,7 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 	enclosing := b.current
 	b.current = item
 	b.countRelation()
-	lateral := &scope{parent: outer, namespace: preceding}
+	lateral := &scope{parent: outer, namespace: preceding, clause: clause{name: "FROM"}}
 	var bound source
 	switch n := item.Node.(type) {
 	case *pg.Node_RangeVar:
@@ -75,7 +75,16 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 // newSource makes query a FROM item with the names of entry and alias.
 func (b *binder) newSource(query relation, entry rangeEntry, alias *pg.Alias) source {
 	query = b.projectRelation(query)
-	entry.columns = query.columns
+	// Grouping sets treat equal columns as one, so a repeated column gets a copy.
+	var copies, originals []*expr.Expr
+	values := listValues(query.columns)
+	for i, value := range values {
+		if logical.FindColumn(values[:i], value.Index) >= 0 {
+			values[i] = b.columns.NewColumn(value.Type)
+			copies, originals = append(copies, values[i]), append(originals, value)
+		}
+	}
+	query.node, entry.columns = logical.NewProject(query.node, copies, originals), replaceValues(query.columns, values)
 	return source{query.node, newNamespace(entry, alias)}
 }
 

@@ -37,6 +37,9 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindExpandArray(s, call)
 	}
 	name := getBuiltinName(call.Funcname)
+	if s = s.allowRowArgument(name, call); name == "row_to_json" && s.findWholeRow(s.jsonRow.GetColumnRef()) != nil {
+		name = "to_json"
+	}
 	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
 		fail(sqlerror.UndefinedFunction, "function %s() does not exist", name)
@@ -121,7 +124,7 @@ func isArrayAggregate(name string) bool {
 func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *expr.Expr {
 	b.chargeExpansion(proto.Size(call))
 	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
-	return must(b.resolver.CallArrayForm(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {
+	return must(b.resolver.CallInternal(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {
 		collect := proto.CloneOf(call)
 		collect.Funcname, collect.Args = []*pg.Node{pg.MakeStrNode(string(plan.ArrayAgg))}, []*pg.Node{argument}
 		return b.bindFunction(s, collect)
@@ -153,7 +156,7 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 		}
 	}
 	if !plan.IsTableFunction(name) {
-		name, arguments = string(plan.Unnest), []*expr.Expr{must(b.resolver.CallArrayForm(name, arguments...))}
+		name, arguments = string(plan.Unnest), []*expr.Expr{must(b.resolver.CallInternal(name, arguments...))}
 	}
 	overload := must(plan.ResolveTableFunction(b.resolver, name, arguments))
 	columns := []*expr.Expr{b.columns.NewColumn(overload.Result)}

@@ -122,7 +122,7 @@ func (b *binder) bindGroupKey(s *scope, outputs []namedValue, item *pg.Node) int
 func (b *binder) findAggregatingQuery(s *scope, construct string, inputs []*expr.Expr) *queryState {
 	used, owner := b.collectInputColumns(inputs...), s
 	for enclosing := s; enclosing != nil; enclosing = enclosing.parent {
-		if enclosing.query != nil && enclosing.query.from.node.Outputs.Intersects(used) {
+		if enclosing.collectColumns().Intersects(used) {
 			owner = enclosing
 			break
 		}

@@ -50,7 +50,7 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_AConst:
 		return bindLiteral(n.AConst)
 	case *pg.Node_ColumnRef:
-		return s.resolveColumn(n.ColumnRef)
+		return b.bindColumnReference(s, node)
 	case *pg.Node_ParamRef:
 		if number := n.ParamRef.Number; number < 1 || number > maxParameterCount {
 			fail(sqlerror.UndefinedParameter, "there is no parameter $%d", number)
@@ -89,7 +89,7 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_SetToDefault:
 		fail(sqlerror.SyntaxError, "DEFAULT is not allowed in this context")
 	case *pg.Node_RowExpr:
-		panic(newUnsupported("a row value outside a comparison"))
+		return b.bindRowValue(s, node)
 	case *pg.Node_NamedArgExpr:
 		panic(newUnsupported("a named function argument"))
 	case *pg.Node_CurrentOfExpr:

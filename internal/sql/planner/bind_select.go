@@ -45,6 +45,8 @@ type selection struct {
 	sortKeys   []plan.SortKey
 	distinctOn []*expr.Expr
 	isDistinct bool
+	// positions holds the row numbers of the set-returning functions, which break the ties of sortKeys.
+	positions []*expr.Expr
 }
 
 // mapExpressions rewrites the expressions of s, but not its node.
@@ -131,6 +133,7 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 		functions := zipSetFunctions(state.setFunctions)
 		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, functions.Outer), functions)
 	}
+	result.positions = mapSlice(state.setFunctions, func(function *logical.Node) *expr.Expr { return function.Defined[1] })
 	return result
 }
 
@@ -260,6 +263,11 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 		s.node = removeDuplicates(s.node, listValues(s.columns))
 	}
 	if len(s.sortKeys) > 0 {
+		for _, position := range s.positions {
+			if !s.isDistinct {
+				s.sortKeys = append(s.sortKeys, plan.SortKey{Expr: position})
+			}
+		}
 		s.node = logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
 	}
 	if len(s.distinctOn) > 0 {

@@ -191,7 +191,7 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 		if !b.isCorrelated(subquery) {
 			subquery = logical.New(logical.Limit{Count: newBigint(2)}, nil, subquery)
 		}
-		value := must(b.resolver.CallArrayForm(expr.ScalarSubquery, b.collectArray(subquery, fields[0])))
+		value := must(b.resolver.CallInternal(expr.ScalarSubquery, b.collectArray(subquery, fields[0])))
 		return []*expr.Expr{must(b.resolver.Coerce(value, fields[0].Type, expr.Implicit))}
 	}
 	if fieldCount == 1 && !b.isCorrelated(subquery) {

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
 )
 
@@ -48,6 +49,15 @@ func (n namespace) merge(other namespace) namespace {
 	return namespace{slices.Concat(n.entries, other.entries), slices.Concat(n.columns, other.columns)}
 }
 
+// collectColumns returns every column that n names.
+func (n namespace) collectColumns() logical.ColumnSet {
+	values := listValues(n.columns)
+	for _, entry := range n.entries {
+		values = append(values, listValues(entry.columns)...)
+	}
+	return logical.CollectColumns(values...)
+}
+
 // scope is the context in which an expression is bound. It is immutable.
 type scope struct {
 	namespace
@@ -60,6 +70,8 @@ type scope struct {
 	clause clause
 	// isConditional is set within CASE and COALESCE, which may not evaluate an operand.
 	isConditional bool
+	// jsonRow and countedRow are nil, or the function argument that may be a row.
+	jsonRow, countedRow *pg.Node
 }
 
 // clause is a syntactic position, which restricts what an expression may contain.
@@ -130,7 +142,6 @@ func (s *scope) resolveEntry(qualifier []string) *rangeEntry {
 
 // resolveColumn returns the innermost column that reference names.
 func (s *scope) resolveColumn(reference *pg.ColumnRef) *expr.Expr {
-	rejectIf(isStar(reference), "a whole-row reference")
 	names := parser.ListNames(reference.Fields)
 	qualifier, name := names[:len(names)-1], names[len(names)-1]
 	if len(qualifier) > 0 {
@@ -140,13 +151,20 @@ func (s *scope) resolveColumn(reference *pg.ColumnRef) *expr.Expr {
 		}
 		return value
 	}
-	for enclosing := s; enclosing != nil; enclosing = enclosing.parent {
-		if value := findColumn(enclosing.columns, name); value != nil {
+	value := s.findUnqualified(name)
+	if value == nil {
+		fail(sqlerror.UndefinedColumn, "column %q does not exist", name)
+	}
+	return value
+}
+
+// findUnqualified returns the innermost column called name, or nil.
+func (s *scope) findUnqualified(name string) *expr.Expr {
+	for ; s != nil; s = s.parent {
+		if value := findColumn(s.columns, name); value != nil {
 			return value
 		}
 	}
-	rejectIf(s.findEntry(names) != nil, "a whole-row reference")
-	fail(sqlerror.UndefinedColumn, "column %q does not exist", name)
 	return nil
 }
 

@@ -25,3 +25,5 @@ SELECT id FROM a ORDER BY -k NULLS FIRST, id LIMIT ALL;
 SELECT id FROM a ORDER BY id LIMIT NULL OFFSET NULL;
 SELECT id FROM a LIMIT 0;
 SELECT count(*) FROM (SELECT FROM b LIMIT 5 OFFSET 19) x;
+SELECT first, second, count(*) FROM (SELECT k AS first, k AS second FROM b) x GROUP BY ROLLUP (first, second);
+SELECT DISTINCT k, k, k + 1, k + 1 FROM b ORDER BY k + 1, k;

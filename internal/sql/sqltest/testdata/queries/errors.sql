@@ -174,3 +174,9 @@ UPDATE a SET k = count(*);
 UPDATE a SET (k, s) = (1, 2, 3);
 -- fails
 DELETE FROM a WHERE missing;
+-- fails
+SELECT 1 FROM a JOIN b ON b.id = (SELECT max(a.id) FROM c);
+-- fails
+SELECT 1 FROM a, LATERAL (SELECT max(a.id)) x;
+-- fails
+SELECT (SELECT missing.* IS NULL) FROM a;

@@ -27,3 +27,4 @@ SELECT unnest(array_agg(id)) FROM a;
 SELECT a.id, total FROM a JOIN totals USING (k) WHERE row_count > 4;
 SELECT * FROM totals x, totals y WHERE x.k < y.k;
 SELECT a.id FROM a JOIN b ON a.id = b.id WHERE a.k = 5 FOR UPDATE OF a;
+SELECT f, generate_series(9, 1, -1) FROM a WHERE id < 0 ORDER BY f;

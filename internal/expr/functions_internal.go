@@ -3,31 +3,42 @@ package expr
 import (
 	"strings"
 
+	"tessel/internal/rowcodec"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
-// Some aggregates and set-returning functions have an array form: a scalar function
+// Internal functions are for the planner; SQL cannot call them. Most are the array
+// form of the aggregate or set-returning function of the same name: a scalar function
 // that takes the array_agg of each argument, or returns an array to unnest.
 
-// ScalarSubquery names the array form of a scalar subquery, which takes its rows as an array.
-const ScalarSubquery = "scalar_subquery"
+// Internal functions that are not the array form of a SQL function.
+const (
+	// ScalarSubquery takes the rows of a subquery as an array, and returns the only one.
+	ScalarSubquery = "scalar_subquery"
+	// RowJSON takes the name and the value of each field of a row, and returns its to_json.
+	RowJSON = "row_json"
+	// RowKey returns a bytea that is equal for rows whose fields are not distinct.
+	RowKey = "row_key"
+)
 
-func (r *registry) defineArrayForms() {
-	r.arrayForms = r.defineHidden(func() {
+func (r *registry) defineInternal() {
+	r.internal = r.defineHidden(func() {
 		r.define(forTypes("$_agg(anyarray) $", jsonTypes), aggregateJSONArray)
 		r.define(forTypes("$_object_agg(any, any) $", jsonTypes), aggregateJSONObject)
 		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements)
 		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys)
 		r.define(ScalarSubquery+"(anyarray) anyelement", getOnlyElement)
+		r.define(RowJSON+"(any...) json", encodeRowJSON, acceptingNull)
+		r.define(RowKey+"(any...) bytea", encodeRowKey, acceptingNull)
 		r.define("string_to_table(text, text, text?) _text", splitString, acceptingNull)
 		r.define("regexp_split_to_table(text, text, text?) _text", liftRegexp(splitByPattern))
 	})
 }
 
-// CallArrayForm resolves the array form of the aggregate or set-returning function name.
-func (r *Resolver) CallArrayForm(name string, arguments ...*Expr) (*Expr, error) {
-	return r.resolveCall(name, builtins.arrayForms[name], arguments)
+// CallInternal resolves a call of an internal function.
+func (r *Resolver) CallInternal(name string, arguments ...*Expr) (*Expr, error) {
+	return r.resolveCall(name, builtins.internal[name], arguments)
 }
 
 // NewCardinalityError returns the error of a scalar subquery with several rows.
@@ -40,6 +51,22 @@ func getOnlyElement(_ *Call, arguments []datum) (datum, error) {
 		return types.Null, NewCardinalityError()
 	}
 	return getOptional(arguments[0].Elements(), 0, types.Null), nil
+}
+
+func encodeRowJSON(call *Call, arguments []datum) (datum, error) {
+	members := make([]string, len(arguments)/2)
+	for i := range members {
+		members[i] = encodeJSON(call, types.Text, arguments[2*i]) + ":" + encodeJSON(call, call.Expr.Arguments[2*i+1].Type, arguments[2*i+1])
+	}
+	return types.NewString("{" + strings.Join(members, ",") + "}"), nil
+}
+
+func encodeRowKey(call *Call, arguments []datum) (datum, error) {
+	var key []byte
+	for i, argument := range arguments {
+		key = rowcodec.AppendKeyDatum(key, call.Expr.Arguments[i].Type, argument)
+	}
+	return types.NewString(string(key)), nil
 }
 
 // encodeJSONElements returns the JSON text of each element of the array argument at index.

@@ -1,0 +1,66 @@
+package planner
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/parser"
+	"tessel/internal/types"
+)
+
+// There is no row type. A row is valid as the argument of a few functions, for
+// which a scalar can stand in: its JSON text, or for count its comparison key.
+
+// allowRowArgument returns the scope for the arguments of call, a call of name.
+func (s *scope) allowRowArgument(name string, call *pg.FuncCall) *scope {
+	if len(call.Args) != 1 {
+		return s
+	}
+	entered := *s
+	switch name {
+	case "to_json", "to_jsonb", "row_to_json", "json_agg", "jsonb_agg":
+		entered.jsonRow = call.Args[0]
+	case string(plan.Count):
+		entered.countedRow = call.Args[0]
+	}
+	return &entered
+}
+
+// findWholeRow returns the FROM item if reference is name.*, or a name that no column has.
+func (s *scope) findWholeRow(reference *pg.ColumnRef) *rangeEntry {
+	names := parser.ListNames(reference.GetFields())
+	switch {
+	case isStar(reference) && len(names) > 1:
+		return s.findEntry(names[:len(names)-1])
+	case len(names) == 1 && s.findUnqualified(names[0]) == nil:
+		return s.findEntry(names)
+	default:
+		return nil
+	}
+}
+
+// bindColumnReference binds node, a column or a whole row.
+func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
+	entry := s.findWholeRow(node.GetColumnRef())
+	if entry == nil {
+		return s.resolveColumn(node.GetColumnRef())
+	}
+	rejectIf(node != s.jsonRow, "a whole-row reference")
+	rejectIf(entry.isNullable, "a whole-row reference to the nullable side of an outer join")
+	var arguments []*expr.Expr
+	for _, column := range slices.DeleteFunc(slices.Clone(entry.columns), func(column namedValue) bool { return column.isHidden }) {
+		arguments = append(arguments, expr.NewConstant(types.NewString(column.name), types.Text), column.value)
+	}
+	return must(b.resolver.CallInternal(expr.RowJSON, arguments...))
+}
+
+// bindRowValue binds node, a row constructor outside a comparison.
+func (b *binder) bindRowValue(s *scope, node *pg.Node) *expr.Expr {
+	rejectIf(node != s.countedRow, "a row value outside a comparison")
+	fields := mapSlice(b.bindRow(s, node), b.resolveUnknown)
+	requireComparable(fields...)
+	return must(b.resolver.CallInternal(expr.RowKey, mapSlice(fields, expr.NewComparisonKey)...))
+}
