@@ -12,16 +12,17 @@ import (
 )
 
 // faultyFS is errorfs.FS, except that it also covers reused files, which most of Pebble's write-ahead logs are.
+// It is used by pointer, because Pebble compares file systems when it ingests a file.
 type faultyFS struct {
 	vfs.FS
 	inject errorfs.InjectorFunc
 }
 
-func newFaultyFS(inner vfs.FS, inject errorfs.InjectorFunc) faultyFS {
-	return faultyFS{FS: errorfs.Wrap(inner, inject), inject: inject}
+func newFaultyFS(inner vfs.FS, inject errorfs.InjectorFunc) *faultyFS {
+	return &faultyFS{FS: errorfs.Wrap(inner, inject), inject: inject}
 }
 
-func (f faultyFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (f *faultyFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.ReuseForWrite(oldName, newName, category)
 	if err != nil {
 		return nil, err
