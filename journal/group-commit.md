@@ -47,6 +47,10 @@ Bulk load in the same set-up: 14 million rows at 1.02 and 1.08 million rows/s, w
   at 16 MiB against 3.6 to 4.3 µs at 64 MiB. In the cluster the extra flushes and compactions cost more than that saved.
 - **Huge pages for the memtables** (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`): 3.5 to 4.1 µs an insertion, no gain.
 - **Batching resolutions for longer** (0, 2 or 10 ms): no difference outside the noise. A group's resolution is already one entry per region.
+- **Scans crowd out commits.** Six stores with 24 scan workers each on 32 cores looked like the cause of slow commits under the dashboard load.
+  With 16 million transfers, 10,000 a second and the look-up, range and scan classes, commit p50 / p99 in ms was 19/67, 26/211 and 26/216 as it is; 19/84,
+  117/333 and 19/126 with four workers a store; 18/60, 42/177 and 20/103 with workers at nice 10; and 20/115, 38/196 and 17/99 with long time slices. Nothing
+  stood out from the noise (the host stole CPU in the last two rounds), and lower priority slowed scans by half, so none was kept. The heavy class was not in the mix.
 - **CPU per transfer is not a constant.** Groups grow with latency, so a busier machine shows a *lower* cost. On a shared machine, the faster of
   two builds looked more expensive. Only equal rates on a quiet machine compare.
 
