@@ -54,6 +54,7 @@ func listFaultKinds() []faultKind {
 		newNodeFaultKind("one-way-meta-leader", metaLeader, (*runner).blockOneDirection),
 		newNodeFaultKind("partial-partition-store", store, (*runner).blockSomePeers),
 		newNodeFaultKind("partial-partition-meta-leader", metaLeader, (*runner).blockSomePeers),
+		newNodeFaultKind("depose-meta-leader", metaLeader, (*runner).deposeMetaLeader),
 		{"split-cluster", (*runner).splitCluster},
 		newNodeFaultKind("lag-store", store, (*runner).delayMessages),
 		newNodeFaultKind("slow-disk-store", store, (*runner).slowDisk),

@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"syscall"
 	"time"
 
 	"tessel/internal/faultinject"
@@ -54,6 +56,23 @@ func (r *runner) blockSomePeers(ctx context.Context, node *localcluster.Node) er
 	return r.holdPartition(ctx, func(source, destination *localcluster.Node) bool {
 		return source == node && slices.Contains(peers, destination) || destination == node && slices.Contains(peers, source)
 	})
+}
+
+// deposeMetaLeader resumes a paused leader where neither it nor one gateway can learn of its
+// successor. Both reach the stores, so a timestamp that it issued would give a stale read.
+func (r *runner) deposeMetaLeader(ctx context.Context, leader *localcluster.Node) error {
+	gateway := drawElement(r, r.listNodes(localcluster.RoleGateway)...)
+	r.markTarget("keeping a gateway with the leader", gateway)
+	isSeparated := func(node, peer *localcluster.Node) bool {
+		return (node == leader || node == gateway) && peer.Role == localcluster.RoleMeta && peer != leader
+	}
+	err := errors.Join(leader.Signal(syscall.SIGSTOP), r.holdPartition(ctx, func(source, destination *localcluster.Node) bool {
+		return isSeparated(source, destination) || isSeparated(destination, source)
+	}))
+	if err != nil {
+		return err
+	}
+	return errors.Join(leader.Signal(syscall.SIGCONT), r.sleep(ctx, minHoldTime))
 }
 
 // splitCluster cuts the cluster in half, so that each side may have the majority of some regions.
