@@ -107,9 +107,9 @@ func TestFailuresNameTheirCause(t *testing.T) {
 	directory := t.TempDir()
 
 	for commandLine, expectedMessage := range map[string]string{
-		"cluster strat":               `unknown command "strat"`,
-		"cluster start":               `"data-dir" not set`,
-		"cluster stop --data-dir DIR": "holds no cluster",
+		"cluster launch":                                                    `unknown command "launch"`,
+		"cluster start":                                                     `"data-dir" not set`,
+		"cluster stop --data-dir DIR":                                       "holds no cluster",
 		"cluster start --data-dir DIR --base-port PORT":                     "address already in use",
 		"cluster start --data-dir DIR --region-size 1KiB":                   "must be at least 16384",
 		"cluster start --data-dir DIR --region-size large":                  "is not a size",

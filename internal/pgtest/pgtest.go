@@ -144,7 +144,9 @@ func dropPrivileges(t testing.TB, dataDirectory string) *syscall.Credential {
 }
 
 // FindProgram returns the path of one of PostgreSQL's programs, such as psql.
-func FindProgram(t testing.TB, name string) string { return filepath.Join(findBinaryDirectory(t), name) }
+func FindProgram(t testing.TB, name string) string {
+	return filepath.Join(findBinaryDirectory(t), name)
+}
 
 func findFreePort(t testing.TB) string {
 	t.Helper()
