@@ -470,6 +470,7 @@ type LogPositionReport struct {
 	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	CommitTerm    uint64                 `protobuf:"varint,5,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
 	CommitIndex   uint64                 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +543,13 @@ func (x *LogPositionReport) GetCommitTerm() uint64 {
 func (x *LogPositionReport) GetCommitIndex() uint64 {
 	if x != nil {
 		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *LogPositionReport) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -1372,7 +1380,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"region_ids\x18\x02 \x03(\x04R\tregionIds\"K\n" +
 	"\x14LogPositionsResponse\x123\n" +
-	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\"\xc4\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\"\xda\x01\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
@@ -1381,7 +1389,8 @@ const file_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1f\n" +
 	"\vcommit_term\x18\x05 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
-	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\"v\n" +
+	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +

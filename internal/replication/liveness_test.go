@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/keys"
 )
@@ -69,6 +70,25 @@ func TestH47IdleRegionsElectAfterLeaderFails(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestH47DelayedHeartbeatDoesNotIdleFollowersOfSuspectedLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		leader := c.getHost(0).GetReplica(firstRegionID)
+		c.crash(0)
+		c.network.Partition([]string{"node1"}, []string{"node2"})
+		time.Sleep(failoverTime)
+		for index := 1; index <= 2; index++ {
+			r := c.getHost(index).GetReplica(firstRegionID)
+			heartbeat := r.newLocalMessage(raftpb.MsgHeartbeat, uint64(leader.replicaID), leader.term)
+			*heartbeat.Commit = leader.commitIndex
+			r.inbox.pushEnvelope(envelope{message: heartbeat, idleIndex: leader.commitIndex, peer: r.host.peers.getPeer(c.nodes[0].id)})
+			r.schedule()
+		}
+		time.Sleep(failoverTime)
+		c.network.Heal()
+		c.waitForLeader(makeKey(0))
+	})
 }
 
 func TestH47StaleFollowerMakesCurrentOneCampaign(t *testing.T) {

@@ -185,18 +185,43 @@ func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
 // Each proposal is rejected at once unless this node leads its region.
 func (h *Host) resolveMerge(left *protocol.RegionState) {
 	merge := left.PendingMerge
-	regionID := left.Region.ID()
-	command := &protocol.AdminCommand{Kind: commandAbortMerge, Epoch: left.Region.Epoch, Merge: merge}
-	if merge.IsAborted {
-		command.Kind = commandForgetMerge
-		// The right replica existed at the merge's epoch, so its absence also means a later epoch.
-		if right := h.GetReplica(protocol.RegionID(merge.RightRegionId)); right != nil && right.Region().Epoch <= merge.RightEpoch {
-			regionID, command = right.regionID, &protocol.AdminCommand{Kind: commandUnfreeze, Epoch: merge.RightEpoch}
+	propose := func(regionID protocol.RegionID, kind protocol.AdminCommandKind, epoch uint64) {
+		command := &protocol.AdminCommand{Kind: kind, Epoch: epoch, Merge: merge}
+		if replica := h.enqueueProposal(newAdminProposal(regionID, command)); replica != nil {
+			replica.schedule()
 		}
 	}
-	if replica := h.enqueueProposal(newAdminProposal(regionID, command)); replica != nil {
-		replica.schedule()
+	switch right := h.GetReplica(protocol.RegionID(merge.RightRegionId)); {
+	case !merge.IsAborted:
+		propose(left.Region.ID(), commandAbortMerge, left.Region.Epoch)
+	case right == nil:
+		h.startTask(func() {
+			if h.hasRightRegionAdvanced(left) {
+				propose(left.Region.ID(), commandForgetMerge, left.Region.Epoch)
+			}
+		})
+	case right.Region().Epoch <= merge.RightEpoch:
+		propose(right.regionID, commandUnfreeze, merge.RightEpoch)
+	default:
+		propose(left.Region.ID(), commandForgetMerge, left.Region.Epoch)
 	}
+}
+
+// hasRightRegionAdvanced asks the other nodes, for a node that has no right replica. All had one at the
+// merge's epoch, so an absence means a later epoch, unless that node's disk has lost the replica.
+func (h *Host) hasRightRegionAdvanced(left *protocol.RegionState) bool {
+	var advanced memberSet
+	for position, replica := range left.Region.Replicas {
+		if replica.Node() == h.config.NodeID {
+			advanced |= 1 << position
+		} else if p := h.peers.getPeer(replica.Node()); p.isLive() {
+			reports := p.fetchReports([]uint64{left.PendingMerge.RightRegionId})
+			if reports != nil && (reports[0].Epoch == 0 || reports[0].Epoch > left.PendingMerge.RightEpoch) {
+				advanced |= 1 << position
+			}
+		}
+	}
+	return newVoterSets(left.Region).isQuorum(advanced)
 }
 
 // isAwaitedByMerge reports whether the local left neighbor may still apply a merge that takes over r.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
@@ -63,9 +64,6 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, 1, func(c *randomRun, seed uint64) {
 		c.runActors(seed, 30*time.Second, actor{c.injectFault, 3 * time.Second})
 		c.checkConvergence()
-		for i := range c.histories {
-			c.histories[i].checkTimestamps(c.t)
-		}
 	})
 }
 
@@ -90,6 +88,26 @@ func TestRandomLossOfNode(t *testing.T) {
 			})
 		}
 	})
+}
+
+// TestRandomRollbacks restarts one node at a time on a disk that has lost its last synced writes.
+func TestRandomRollbacks(t *testing.T) {
+	runSeeds(t, 1, func(c *randomRun, seed uint64) {
+		c.splitEvenly(randomKeyCount / 2)
+		changers := slices.Repeat([]actor{{c.changeRandomRegion, 10 * time.Millisecond}}, 6)
+		c.runActors(seed, 12*time.Second, append(changers, actor{c.rollBackDisk, 100 * time.Millisecond})...)
+		c.checkConvergence()
+	})
+}
+
+func (c *randomRun) rollBackDisk(random *rand.Rand) {
+	index := random.IntN(randomNodeCount)
+	oldDisk := c.nodes[index].disk.CrashClone(vfs.CrashCloneCfg{})
+	time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+	c.crash(index)
+	c.nodes[index].disk = oldDisk
+	c.start(index)
+	time.Sleep(3 * time.Second) // The node catches up, so that no region has two faulty replicas.
 }
 
 // actor is an action that is repeated at random intervals.
@@ -296,6 +314,7 @@ func (c *randomRun) checkConvergence() {
 		expected := c.increment(key)
 		require.Greater(c.t, expected.count, history.maxObserved)
 		history.observe(c.t, expected)
+		history.checkTimestamps(c.t)
 		_, leader := c.waitForLeader(key)
 		require.Len(c.t, leader.Region.Replicas, 3)
 		for i, node := range c.nodes {

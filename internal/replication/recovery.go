@@ -59,27 +59,37 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 	}
 	h.startTask(func() {
 		defer p.isReportRequested.Store(false)
-		request := &protocol.LogPositionsRequest{ToNodeId: uint64(p.nodeID)}
-		for _, r := range replicas {
-			request.RegionIds = append(request.RegionIds, uint64(r.regionID))
+		regionIDs := make([]uint64, len(replicas))
+		for i, r := range replicas {
+			regionIDs[i] = uint64(r.regionID)
 		}
-		ctx, cancel := context.WithTimeout(h.ctx, reportTimeout)
-		defer cancel()
-		response, err := protocol.ReportLogPositions.Call(ctx, h.config.Client, p.getAddress(), request)
-		if err != nil || len(response.Reports) != len(replicas) {
+		reports := p.fetchReports(regionIDs)
+		if reports == nil {
 			return // The next tick repeats the request.
 		}
 		output := dispatcher{host: h}
 		for i, r := range replicas {
 			r.mutex.Lock()
 			if m := r.findMemberOnPeer(p); m != nil && r.recovery != nil {
-				r.recovery.reports = append(r.recovery.reports, peerReport{response.Reports[i], m})
+				r.recovery.reports = append(r.recovery.reports, peerReport{reports[i], m})
 			}
 			r.mutex.Unlock()
 			output.schedule(r)
 		}
 		output.flush()
 	})
+}
+
+// fetchReports returns a report for each region, or nil if the call fails.
+func (p *peer) fetchReports(regionIDs []uint64) []*protocol.LogPositionReport {
+	ctx, cancel := context.WithTimeout(p.host.ctx, reportTimeout)
+	defer cancel()
+	request := &protocol.LogPositionsRequest{ToNodeId: uint64(p.nodeID), RegionIds: regionIDs}
+	response, err := protocol.ReportLogPositions.Call(ctx, p.host.config.Client, p.getAddress(), request)
+	if err != nil || len(response.Reports) != len(regionIDs) {
+		return nil
+	}
+	return response.Reports
 }
 
 func (h *Host) handleReportLogPositions(
@@ -90,7 +100,7 @@ func (h *Host) handleReportLogPositions(
 		report := &protocol.LogPositionReport{}
 		if r != nil {
 			r.mutex.Lock()
-			report.Term, report.IsLeader = r.term, r.isLeader()
+			report.Term, report.IsLeader, report.Epoch = r.term, r.isLeader(), uint64(r.epoch)
 			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
 			report.CommitTerm, report.CommitIndex = r.log.getPosition(r.commitIndex).term, r.commitIndex
 			r.mutex.Unlock()

@@ -134,6 +134,11 @@ func (h *Host) tickReplicas(now tick) {
 func (r *Replica) tick(round *tickRound) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if !r.isLeader() && !r.hasLiveLeaderLocked() {
+		// A delayed heartbeat can propose to go idle after its sender is suspected, and then no change of
+		// liveness is left to wake the replica.
+		r.timers.isIdle = false
+	}
 	if r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
 		r.timers.isListed = false
 		return false
