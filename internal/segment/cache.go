@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"tessel/internal/vector"
 )
 
 const (
@@ -75,16 +77,31 @@ func (s *Segment) hasKeysInMemory() bool {
 }
 
 // appendLoadedColumns appends the columns at ordinals, and keeps those that it reads
-// from the file in memory if they fit.
-func (s *Segment) appendLoadedColumns(columns []loadedColumn, ordinals []int) ([]loadedColumn, error) {
-	for _, ordinal := range ordinals {
-		s.table.columns[ordinal].lastUse.refresh(s.table.store)
-		loaded, isFromFile, err := s.loadColumn(ordinal)
-		if err != nil {
-			return nil, err
-		}
-		if isFromFile {
-			s.admitColumn(loaded)
+// from the file in memory if they fit. buffers is nil, or has a reusable buffer for each
+// of ordinals, which a column that does not fit may occupy until the next call.
+func (s *Segment) appendLoadedColumns(columns []loadedColumn, ordinals []int, buffers [][]byte) ([]loadedColumn, error) {
+	store := s.table.store
+	for i, ordinal := range ordinals {
+		s.table.columns[ordinal].lastUse.refresh(store)
+		c := &s.columns[ordinal]
+		loaded, isResident := c.getResident()
+		if !isResident {
+			fits := store.getFreeBytes() >= int64(c.size)
+			// Decoded strings reference the column's data, and outlive the call.
+			if fits || buffers == nil || c.encoding == encodingString || c.encoding == encodingDatum {
+				loaded = loadedColumn{c, make([]byte, c.size)}
+			} else {
+				buffers[i] = vector.ResizeSlice(buffers[i], c.size)
+				loaded = loadedColumn{c, buffers[i]}
+			}
+			if err := s.readColumn(ordinal, loaded.data); err != nil {
+				return nil, err
+			}
+			if fits {
+				s.admitColumn(loaded)
+			} else {
+				store.hasRefusedColumn.Store(true)
+			}
 		}
 		columns = append(columns, loaded)
 	}
@@ -92,35 +109,26 @@ func (s *Segment) appendLoadedColumns(columns []loadedColumn, ordinals []int) ([
 }
 
 // loadAllColumns returns every column without counting that as a use.
-func (s *Segment) loadAllColumns() (columns []loadedColumn, err error) {
-	columns = make([]loadedColumn, len(s.columns))
+func (s *Segment) loadAllColumns() ([]loadedColumn, error) {
+	columns := make([]loadedColumn, len(s.columns))
 	for ordinal := range columns {
-		if columns[ordinal], _, err = s.loadColumn(ordinal); err != nil {
-			return nil, err
+		c := &s.columns[ordinal]
+		var isResident bool
+		if columns[ordinal], isResident = c.getResident(); !isResident {
+			columns[ordinal] = loadedColumn{c, make([]byte, c.size)}
+			if err := s.readColumn(ordinal, columns[ordinal].data); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return columns, nil
 }
 
-func (s *Segment) loadColumn(ordinal int) (loaded loadedColumn, isFromFile bool, err error) {
-	c := &s.columns[ordinal]
-	if resident, isResident := c.getResident(); isResident {
-		return resident, false, nil
-	}
-	data, err := s.readColumn(ordinal)
-	return loadedColumn{c, data}, true, err
-}
-
 func (s *Segment) admitColumn(loaded loadedColumn) {
-	store := s.table.store
-	if store.getFreeBytes() < int64(loaded.size) {
-		store.hasRefusedColumn.Store(true)
-		return
-	}
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
 	if !s.cache.isReleased.Load() && loaded.column.data.CompareAndSwap(nil, &loaded.data[0]) {
-		store.baseBytes.Add(int64(loaded.size))
+		s.table.store.baseBytes.Add(int64(loaded.size))
 	}
 }
 

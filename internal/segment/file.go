@@ -41,26 +41,26 @@ func (s *Segment) writeFile() (path string, err error) {
 	return path, errors.Join(err, file.Close())
 }
 
-func (s *Segment) readColumn(ordinal int) ([]byte, error) {
+// readColumn fills data, which has the column's size.
+func (s *Segment) readColumn(ordinal int, data []byte) error {
 	store, path := s.table.store, s.getPath()
 	file, err := store.config.FS.Open(path)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	offset := 0
 	for i := range ordinal {
 		offset += s.columns[i].size
 	}
-	data := make([]byte, s.columns[ordinal].size)
 	_, err = file.ReadAt(data, int64(offset))
 	if err = errors.Join(err, file.Close()); err != nil {
-		return nil, fmt.Errorf("read column %d of %s: %w", ordinal, path, err)
+		return fmt.Errorf("read column %d of %s: %w", ordinal, path, err)
 	}
 	if actual, expected := computeChecksum(data), s.columns[ordinal].checksum; actual != expected {
-		return nil, fmt.Errorf("column %d of %s has checksum %#x, expected %#x", ordinal, path, actual, expected)
+		return fmt.Errorf("column %d of %s has checksum %#x, expected %#x", ordinal, path, actual, expected)
 	}
 	store.metrics.loadedBytes.Add(float64(len(data)))
-	return data, nil
+	return nil
 }
 
 func (s *Store) removeObsoleteFiles() {

@@ -29,8 +29,9 @@ const (
 //
 // The column arguments of its methods are indexes into the ordinals of NewReader.
 type Reader struct {
-	ordinals []int
-	columns  []loadedColumn
+	ordinals    []int
+	columns     []loadedColumn
+	fileBuffers [][]byte
 	// dictionaries has the latest dictionary that each column has delivered.
 	dictionaries []pinnedDictionary
 	finder       keyFinder
@@ -57,7 +58,7 @@ type Reader struct {
 // NewReader returns a reader of the columns at ordinals.
 func (t *Table) NewReader(ordinals []int) *Reader {
 	return &Reader{
-		ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)),
+		ordinals: ordinals, dictionaries: make([]pinnedDictionary, len(ordinals)), fileBuffers: make([][]byte, len(ordinals)),
 		overlayRows: vector.NewBatch(t.definition.ListTypes(ordinals)),
 	}
 }
@@ -71,7 +72,7 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	r.finder.reset(s)
 	r.overridden = r.overridden[:0]
 	var err error
-	if r.columns, err = s.appendLoadedColumns(r.columns[:0], r.ordinals); err == nil {
+	if r.columns, err = s.appendLoadedColumns(r.columns[:0], r.ordinals, r.fileBuffers); err == nil {
 		// A small segment ends before the hardware would start to prefetch it.
 		for i := 0; i < len(r.columns) && s.rowCount <= maxPrefetchedRowCount; i++ {
 			kernel.Prefetch(r.columns[i].data[:min(len(r.columns[i].data), maxPrefetchedBytes)])

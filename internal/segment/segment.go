@@ -101,7 +101,7 @@ func (f *keyFinder) findRow(key keys.Key) (row int, isFound bool, err error) {
 		return blockIndex * blockSize, isFirstKey, nil
 	}
 	if len(f.keyColumns) == 0 {
-		if f.keyColumns, err = s.appendLoadedColumns(f.keyColumns, s.table.definition.PrimaryKey); err != nil {
+		if f.keyColumns, err = s.appendLoadedColumns(f.keyColumns, s.table.definition.PrimaryKey, nil); err != nil {
 			return 0, false, err
 		}
 	}
