@@ -105,6 +105,10 @@ followers hold segments. Waiting for the build before serving would delay failov
 segments, once, and the gateway reads them from a follower. In a run with `kill -9` and restart of a store under churn, scan p99 was
 1.4 s in the 5 s that contained the failover and 21 to 23 ms in each later interval. There is no run without declining to compare.
 
+**Data larger than memory** was limited by allocation, not by the disk: with a 64 MiB store limit, a scan of 4 million rows that read
+14 MB of columns took 22 to 46 ms from the page cache and 47 to 116 ms cold. With buffers reused across segments it took 10 to 18
+and 25 to 38 ms (one loaded machine, old version first). A store with 67 full regions has not been measured.
+
 ## Queries that were not tuned for
 
 2 million orders with a UUID key, 50,000 customer names, NULLs and `numeric(38,18)`; 20 queries; 3 stores on a heavily loaded

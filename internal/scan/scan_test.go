@@ -44,9 +44,15 @@ func runWithCounters(t *testing.T, memoryLimit int64, test func(t *testing.T, c 
 		c := counters{f, Options{Table: table, Columns: []int{1}, Environment: &expr.Environment{}, Segments: f.segments}}
 		c.writeRange(loadTS, 0, counterRowCount, 0)
 		f.segments.OpenTable(table)
-		time.Sleep(time.Second)
+		waitForMaintenance()
 		test(t, c)
 	})
+}
+
+// waitForMaintenance returns after a second, while the background goroutines are asleep.
+func waitForMaintenance() {
+	time.Sleep(time.Second)
+	synctest.Wait()
 }
 
 // writeRange sets the value of each id in [start, end) to id+offset.
@@ -138,7 +144,7 @@ func TestReadOlderThanSegmentUsesRowStore(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
 		c.writeRange(loadTS+10, 0, counterRowCount, 5)
 		c.readValues(laterTS, nil)
-		time.Sleep(time.Second)
+		waitForMaintenance()
 		require.EqualValues(t, counterRowCount, c.getMetric("rebuilt_rows_total"))
 		require.Zero(t, c.getMetric("overlay_bytes"))
 
@@ -160,7 +166,7 @@ func TestSegmentBuiltAfterCollectionDoesNotServeEarlierViewH18(t *testing.T) {
 		c.resolve(loadTS + 1)
 		c.collectVersions(loadTS + 3)
 		c.segments.InvalidateSpan(keys.FullSpan())
-		time.Sleep(time.Second)
+		waitForMaintenance()
 		rows, _, err := readRows(c.options, views)
 		require.NoError(t, err)
 		require.Equal(t, counterRowCount, len(rows))
@@ -204,7 +210,7 @@ func TestCorruptFileIsBypassedAndRebuilt(t *testing.T) {
 		checkScan(Statistics{RowStoreRowCount: counterRowCount})
 		require.EqualValues(t, 1, c.getMetric("failures_total"))
 
-		time.Sleep(time.Second)
+		waitForMaintenance()
 		checkScan(Statistics{SegmentRowCount: counterRowCount})
 		newNames, err := c.config.FS.List(segmentDirectory)
 		require.NoError(t, err)
@@ -219,7 +225,7 @@ func TestOverflowedOverlayIsBypassedAndRebuilt(t *testing.T) {
 			values, statistics := c.readValues(laterTS, nil)
 			require.Equal(t, listRange(5, counterRowCount+5), values)
 			require.Equal(t, expected, statistics)
-			time.Sleep(time.Second)
+			waitForMaintenance()
 		}
 		c.segments.InvalidateSpan(keys.FullSpan())
 		require.Zero(t, c.getMetric("base_bytes")+c.getMetric("overlay_bytes"))
@@ -234,7 +240,7 @@ func TestRebuildsAllowForStaleReads(t *testing.T) {
 			c.writeRange(commitTS, 0, 200, 0)
 			_, statistics := c.readValues(commitTS.Add(-staleness), nil)
 			require.Zero(t, statistics.RowStoreRowCount, "after %d seconds", second)
-			time.Sleep(time.Second)
+			waitForMaintenance()
 		}
 		require.Positive(t, c.getMetric("rebuilt_rows_total"))
 	})
