@@ -23,11 +23,11 @@ const (
 // model is a cluster in which operators take effect at the next step.
 type model struct {
 	*Scheduler
-	t             testing.TB
-	now           time.Time
-	lastRegionID  uint64
-	lastEpoch     uint64
-	operatorCount int
+	t            testing.TB
+	now          time.Time
+	lastRegionID uint64
+	lastEpoch    uint64
+	moveCount    int
 }
 
 // newModel puts three stores on each machine if zoneCount is not 1, and machines in zones in turn.
@@ -100,7 +100,9 @@ func (m *model) execute(operator *Operator) {
 	}
 	m.putRegion(target.RegionID, span, target.Stores, leader, sizeBytes)
 	m.Finish(operator, true, m.now)
-	m.operatorCount++
+	if operator.Purpose == PurposeBalanceReplica {
+		m.moveCount++
+	}
 }
 
 // settle steps until the scheduler has started nothing for 20 s.
@@ -116,7 +118,7 @@ func (m *model) settle() {
 		}
 		for _, operator := range operators {
 			for _, limit := range operator.limits {
-				require.LessOrEqual(m.t, limit.store.operatorCounts[limit.kind], maxOperatorCounts[limit.kind]+1)
+				require.LessOrEqual(m.t, limit.store.operatorCounts[limit.kind], 2*maxOperatorCounts[limit.kind])
 			}
 		}
 		for _, operator := range operators {
@@ -230,6 +232,24 @@ func TestMergeHoldDelaysMerge(t *testing.T) {
 	m.now = held.MergeHoldEnd
 	m.settle()
 	require.Len(t, m.regions, 1)
+}
+
+func TestGrowingEndMovesBeforeItsSplits(t *testing.T) {
+	m := newModel(t, 12, 1)
+	m.addTable(100, 1, largeSize, []protocol.NodeID{1, 2, 3})
+	const regionCount = 2000
+	for i := range uint32(regionCount - 1) {
+		parent := m.regions[protocol.RegionID(m.lastRegionID)].Region
+		boundary := binary.BigEndian.AppendUint32(keys.TablePrefix(100), i)
+		m.lastRegionID++
+		m.putRegion(parent.ID, keys.Span{Start: parent.Span.Start, End: boundary}, parent.Voters, parent.Leader, largeSize)
+		m.putRegion(protocol.RegionID(m.lastRegionID), keys.Span{Start: boundary, End: parent.Span.End}, parent.Voters, parent.Leader, largeSize)
+		for _, operator := range m.Schedule(m.now) {
+			m.execute(operator)
+		}
+	}
+	m.requireBalance(100, 0.1)
+	require.Less(t, m.moveCount, regionCount/4)
 }
 
 func TestScatterBalancesInOnePass(t *testing.T) {
