@@ -13,7 +13,7 @@ import (
 // split leaves halves, so the gap between the two keeps a region from alternating.
 const mergeSizeDivisor = 4
 
-// growthWindow is how long after a split its rightmost part counts as growing.
+// growthWindow is how long after a split the last region of a table counts as growing.
 const growthWindow = time.Second
 
 // checkRegion starts the repair or merge that the region needs, if any.
@@ -39,22 +39,21 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 	if !region.isHealthy() || len(region.stores) < ReplicaCount {
 		s.blocked[region] = struct{}{}
 	}
-	right := s.findRegion(s.table.Find(region.Region.Span.End))
-	if s.checkGrowingEnd(region, right, now) {
+	if s.checkGrowingEnd(region, now) {
 		return
 	}
-	if !s.checkMerge(region, right, now) {
+	if !s.checkMerge(region, s.findRegion(s.table.Find(region.Region.Span.End)), now) {
 		s.checkMerge(s.findRegion(s.table.FindEndingAt(region.Region.Span.Start)), region, now)
 	}
 }
 
-// checkGrowingEnd moves the rightmost part of a split right after it, if its stores have too much of
-// the table, and reports whether it does. A range of increasing keys grows there, so this one move
-// spares the moves of all regions that will split off it.
-func (s *Scheduler) checkGrowingEnd(region, right *region, now time.Time) bool {
-	// The parts of a split have ascending IDs, and the region after them is older.
-	isRightmost := right == nil || right.Region.ID < region.Region.ID
-	if !isRightmost || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) {
+// checkGrowingEnd moves the last region of a table right after a split, if its stores have too much
+// of the table, and reports whether it does. A table with increasing keys grows there, so this one
+// move spares the moves of all regions that will split off it. It does not wait for the limits, which
+// those moves would use up.
+func (s *Scheduler) checkGrowingEnd(region *region, now time.Time) bool {
+	isLast := region.Region.Span.Contains(keys.Span{Start: region.Region.Span.Start, End: keys.TableSpan(region.table).End})
+	if !isLast || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) {
 		return false
 	}
 	lightest := s.findLightestCopyset(region.table)
@@ -66,12 +65,7 @@ func (s *Scheduler) checkGrowingEnd(region, right *region, now time.Time) bool {
 	if !pass.isBetterPlacement(region, region.stores, stores, stores) {
 		return false
 	}
-	// Ordinary balancing may have used up the limits, so this operator has twice as much.
-	operator := newOperator(PurposeBalanceReplica, newTarget(region, stores))
-	if slices.ContainsFunc(operator.limits, func(l limit) bool { return l.store.operatorCounts[l.kind] >= 2*maxOperatorCounts[l.kind] }) {
-		return false
-	}
-	s.started = append(s.started, s.reserve(operator))
+	s.started = append(s.started, s.reserve(newOperator(PurposeBalanceReplica, newTarget(region, stores))))
 	return true
 }
 

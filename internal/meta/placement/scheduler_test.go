@@ -118,7 +118,7 @@ func (m *model) settle() {
 		}
 		for _, operator := range operators {
 			for _, limit := range operator.limits {
-				require.LessOrEqual(m.t, limit.store.operatorCounts[limit.kind], 2*maxOperatorCounts[limit.kind])
+				require.LessOrEqual(m.t, limit.store.operatorCounts[limit.kind], maxOperatorCounts[limit.kind]+1)
 			}
 		}
 		for _, operator := range operators {
