@@ -46,6 +46,12 @@ million rows into about 21,000 regions of 16 KiB on 12 stores:
 The machine was busier in the first run, so compare the counts, not the times. The move only works if the store delays its splits until
 100 ms after a membership change: the left part keeps the region's ID, so otherwise the operator goes on with the wrong part.
 
+A parallel load has one growing end for each connection, so we tried moving the rightmost part of every split (commit f1424b4).
+It lost. On 16 stores with 6 connections, alternating, at a load average near 90: 197,000 and 126,000 rows/s with 6,300 and 4,700 moves,
+against 248,000 and 195,000 rows/s with 4,500 and 2,900 moves. We think that ends which all move at once keep delaying their own splits
+and overshoot. So a parallel load still leaves work for the balancer: after 143,000 regions on 30 stores it ran about 25,000 operators
+over five minutes. Leaders cost too: a split leaves all parts with one leader, so the balancer transfers about two thirds of them.
+
 Bulk splits use the same idea. `tessel.presplit` scatters 32 regions a store and then splits those in place: 150,000 regions on 30 stores
 took 13.5 s and 3,000 moves, and the balancer made 3,200 more. Scattering ran at 550 regions a second on 6 stores, which would be 270 s
 for all (extrapolated).
