@@ -1,0 +1,51 @@
+# Showing that the tests can fail
+
+## Problem
+
+Thousands of passing fault runs prove nothing if the checks cannot see a broken rule.
+
+## Options
+
+- Switches in the product, behind a build tag: every safety rule would carry a test-only branch. Not built.
+- Patch files applied to a copy of the tree: they break when any neighboring line changes. Not built.
+- A one-line text replacement, compiled through `go test -overlay`. Chosen. The ordinary test run checks that each replacement
+  still matches exactly once, so the list cannot rot unnoticed.
+
+## Result of the first run
+
+23 of 27 mutations were caught at once. Two more ended in a panic, which the runner did not yet count. Two survived:
+
+- **A commit without the primary lock.** Every test that lost the lock had also written a rollback record, which hides this rule.
+  That was a gap, and now has its own test.
+- **An unknown outcome reported as a failure** survived 32 simulation seeds, because the commit must apply and then both its response
+  and the rollback must be lost. A deterministic test catches it.
+
+| Broken rule | Caught by |
+| --- | --- |
+| new oracle ignores the previous reservation | `meta`: TestH02OracleStartsAboveLimitWithClockSetBack |
+| oracle does not confirm its term | `meta`: TestH01LeaderWithoutQuorumIssuesNothing |
+| commit without the primary lock | `mvcc`: TestCommitWithoutPrimaryLockRollsBack |
+| follower does not wait for the read index | `replication`: TestH21NewLeaderWaitsForItsOwnTerm |
+| merge keeps the higher safe_ts | `replication`: TestH27SafeTimestampIsInheritedMergedAndReset |
+| no epoch check after the barrier | `replication`: TestH24SplitAfterBarrierRejectsCapture |
+| no max_read_ts refresh after a term or epoch change | `replication`: TestCommitTimestampExceedsEarlierReads |
+| replica confirms an old term | `replication`: TestH26DeposedLeaderAndItsMinorityServeNothing |
+| leader confirms itself without a quorum | `replication`: TestH26DeposedLeaderAndItsMinorityServeNothing |
+| barrier does not raise max_read_ts | `replication`: TestCommitTimestampExceedsEarlierReads |
+| barrier ignores entries in flight | `replication`: TestH21NewLeaderWaitsForItsOwnTerm |
+| no epoch check at apply | `replication`: an assertion at apply, in the package's tests |
+| segments survive the loss of their range | `scan`: TestSegmentsAgreeWithRowStore |
+| commit ignores max_read_ts | `simulation`: TestSimulation |
+| no write conflict check | `simulation`: TestSimulation |
+| commit timestamp is taken before the prewrite | `simulation`: TestSimulation |
+| pending outcome is cached | `simulation`: TestSimulation |
+| outcome look-up passes no barrier | `simulation`: TestSimulation |
+| reader skips committed locks | `simulation`: TestSimulation |
+| no fsync of the Raft log | `simulation`: a panic in meta, after a region ID was issued twice |
+| retry overlaps delivered ranges | `sql/distributor`: TestH37PagedScanDeliversEachRowOnceAcrossChanges |
+| ordered pages are delivered as they arrive | `sql/distributor`: TestH37PagedScanDeliversEachRowOnceAcrossChanges |
+| sweeper rolls back without asking the primary | `store`: TestH16LiveWriterOutlastsItsTTLAndIsolatedWriterDoesNot |
+| read below the GC safe point | `store`: TestH17H18GarbageCollectionResolvesLocksBeforeItDeletesOutcomes |
+| reader skips a lock whose outcome was collected | `store`: TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval |
+| old disk is accepted | `testcluster`: TestH42EmptyOrOldDiskRejoinsAsNewNode |
+| unknown outcome is reported as a failure | `txn`: TestH10LostCommitResponseIsNeverReportedAsFailure |
