@@ -136,6 +136,7 @@ func (x *execution) withParameters(firstIndex int, values ...types.Datum) *execu
 // withWorkTable returns a scope in which the work table numbered index holds rows.
 func (x *execution) withWorkTable(index int, rows *vector.Batch) *execution {
 	scope := *x
+	scope.environment = new(*x.environment)
 	scope.workTables = map[int]*vector.Batch{}
 	maps.Copy(scope.workTables, x.workTables)
 	scope.workTables[index] = rows

@@ -59,6 +59,7 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 		execution: &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
 		nodes:     []*plan.Node{root},
 	}
+	f.execution.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
 		f.nodes = append(f.nodes, node.Inputs[0])
 	}

@@ -97,9 +97,11 @@ func (x *execution) runApply(node *plan.Node, out consumer) error {
 		arguments := vector.Batch{Columns: columns}
 		for row := 0; row < batch.RowCount && err == nil; row++ {
 			scope := x.withParameters(node.Index, arguments.GetRow(row, nil)...)
+			release := scope.startMonitor()
 			err = scope.joinOnce(node, next, supplyBatch(batch.Slice(row, row+1)), func(out consumer) error {
 				return scope.runApplyInput(node, out)
 			})
+			release()
 		}
 		return err
 	}))

@@ -85,11 +85,12 @@ func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vecto
 func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer) (err error) {
 	defer recoverAsError(&err)
 	x := &execution{
-		ctx: ctx, environment: options.Environment, budget: NewBudget(options.MemoryLimit, options.MemoryPool),
+		ctx: ctx, environment: new(*options.Environment), budget: NewBudget(options.MemoryLimit, options.MemoryPool),
 		tables: options.Tables, virtualTables: options.VirtualTables, statistics: options.Statistics,
 	}
 	defer x.budget.Close()
 	x.budget.spillDirectory = options.SpillDirectory
+	x.startMonitor() // Closing the budget releases the results.
 	return x.run(root, out)
 }
 

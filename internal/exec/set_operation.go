@@ -115,7 +115,9 @@ func (x *execution) runRecursiveUnion(node *plan.Node, out consumer) error {
 		workMemory.release()
 		workMemory.size, added.size = added.size, 0
 		scope.workTables[node.Index], added.rows = added.rows, vector.NewBatch(node.Types)
+		release := scope.startMonitor()
 		err = scope.run(node.Inputs[1], newSerialConsumer(receive))
+		release()
 	}
 	return err
 }

@@ -43,7 +43,7 @@ func findMemoizedArgument(e *Expr) int {
 // evaluateMemoized computes the call from n.values, once per distinct argument.
 func (n *callNode) evaluateMemoized(index int) (*vector.Vector, error) {
 	if n.memo == nil || n.memo.results.Length > 2*memoSlotCount {
-		n.memo = &callMemo{results: vector.Vector{Type: n.call.Expr.Type}}
+		n.memo, n.meter.size = &callMemo{results: vector.Vector{Type: n.call.Expr.Type}}, 0
 		n.memo.results.AppendDatum(types.Null)
 	}
 	m, arguments := n.memo, n.values[index].Flatten(&n.flattened[index])

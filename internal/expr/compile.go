@@ -224,6 +224,7 @@ type callNode struct {
 	flattened []vector.Vector
 	result    vector.Vector
 	memo      *callMemo
+	meter     resultMeter
 }
 
 func (n *callNode) evaluate(in input) (*vector.Vector, error) {
@@ -242,11 +243,12 @@ func (n *callNode) evaluate(in input) (*vector.Vector, error) {
 		return &n.result, nil
 	}
 	n.result.Reset(n.call.Expr.Type)
-	if in.length() >= minMemoizedRowCount {
+	if n.memo != nil || in.length() >= minMemoizedRowCount {
 		if index := findMemoizedArgument(n.call.Expr); index >= 0 {
 			return n.evaluateMemoized(index)
 		}
 	}
+	n.meter.size = 0
 	for row := range in.length() {
 		value, err := n.evaluateRow(row)
 		if err != nil {
@@ -261,7 +263,11 @@ func (n *callNode) evaluateRow(row int) (types.Datum, error) {
 	for i, values := range n.values {
 		n.call.arguments[i] = values.Get(row)
 	}
-	return n.call.apply(n.call.arguments)
+	value, err := n.call.apply(n.call.arguments)
+	if err != nil {
+		return types.Null, err
+	}
+	return value, n.meter.add(n.call.Environment, value)
 }
 
 func isConstantNull(values *vector.Vector) bool { return values.IsConstant && values.IsNull(0) }

@@ -8,7 +8,7 @@ import (
 
 // Environment holds the values that are constant during one execution of a
 // statement. Evaluation only reads it, so goroutines may share it. It serializes
-// with CBOR, except for Session.
+// with CBOR, except for Session and Monitor.
 type Environment struct {
 	Parameters []types.Datum `cbor:"1,keyasint,omitempty"`
 	// TransactionTime is the timestamptz that now() returns.
@@ -18,6 +18,8 @@ type Environment struct {
 	TimeZone      TimeZone `cbor:"4,keyasint"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
+	// Monitor may be nil.
+	Monitor Monitor `cbor:"-"`
 }
 
 // TimeZone is a time zone that serializes as its name. The zero value is UTC.

@@ -46,7 +46,11 @@ func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datu
 		}
 		call.arguments = append(call.arguments, value)
 	}
-	return call.apply(call.arguments)
+	value, err := call.apply(call.arguments)
+	if size := int64(value.MemorySize()); err == nil && size >= reservationUnit {
+		err = environment.report(size)
+	}
+	return value, err
 }
 
 // quantifier folds booleans with the three-valued OR (if decisive is true) or AND.

@@ -118,6 +118,29 @@ func TestLocksTableListsACommittingTransaction(t *testing.T) {
 	})
 }
 
+func TestResultsOfExpressionsCountAgainstTheMemoryLimit(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("INSERT INTO accounts SELECT i, i FROM generate_series(100, 1099) i; SET tessel.query_memory_limit = '16MB'")
+		for _, query := range []string{
+			"SELECT count(*) FROM accounts WHERE length(repeat(id::text, 100000)) = 1",
+			"SELECT max(length(repeat('x', 100000 + i))) FROM generate_series(1, 1000) i",
+			"SELECT length(repeat(now()::text, 1000000))",
+		} {
+			f.first.requireError(query, sqlerror.OutOfMemory)
+		}
+		// Only the current batch, and the current run of a subquery, count.
+		f.first.requireResult("SELECT max(length(repeat(i::text, 200))) FROM generate_series(1, 99999) i", "1000")
+		f.first.requireResult("SELECT max((SELECT length(repeat('x', 2000000 + i)) LIMIT i)) FROM generate_series(1, 20) i", "2000020")
+	})
+}
+
+func TestClausesWithoutTheirBehaviorAreRefused(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireError("CREATE TABLE periods (id int PRIMARY KEY, length interval day)", sqlerror.FeatureNotSupported)
+		f.first.requireError("CREATE UNLOGGED TABLE periods (id int PRIMARY KEY)", sqlerror.FeatureNotSupported)
+	})
+}
+
 func TestQueryMemoryLimit(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		const query = "SELECT count(DISTINCT i) FROM generate_series(1, 100000) i"

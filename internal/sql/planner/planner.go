@@ -44,7 +44,11 @@ func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Ty
 
 // BindType resolves a type name.
 func BindType(typeName *pg.TypeName) (types.Type, error) {
-	return runBinder(nil, "", nil, func(*binder) types.Type { return bindTypeName(typeName) })
+	return runBinder(nil, "", nil, func(*binder) types.Type {
+		_, hasField := getIntervalField(typeName)
+		rejectIf(hasField, "declaring an interval type with a field")
+		return bindTypeName(typeName)
+	})
 }
 
 // BindScalar binds an expression without columns or subqueries, such as an argument

@@ -103,6 +103,8 @@ func checkSchema(name *pg.RangeVar) error {
 		return sqlerror.Unsupported("a relation name qualified by a database")
 	case name.Relpersistence == "t" || name.Schemaname == "pg_temp":
 		return sqlerror.Unsupported("TEMPORARY")
+	case name.Relpersistence == "u":
+		return sqlerror.Unsupported("UNLOGGED")
 	case name.Schemaname == "" || name.Schemaname == "public":
 		return nil
 	case slices.Contains([]string{"pg_catalog", "information_schema", "tessel"}, name.Schemaname):
