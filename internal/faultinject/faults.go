@@ -68,7 +68,8 @@ func (f Faults) Save(path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(renameio.WriteFile(path, content, 0o600), os.RemoveAll(path+triggeredSuffix))
+	// The new trigger may fire as soon as the file is written, so the removal comes first.
+	return errors.Join(os.RemoveAll(path+triggeredSuffix), renameio.WriteFile(path, content, 0o600))
 }
 
 // HasTriggered reports whether the trigger of the fault file at path has fired.
