@@ -110,11 +110,12 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 	}
 	pending := slices.Sorted(maps.Keys(members))
 	for _, store := range unassigned {
-		// The copyset with the fewest stores near this one gains most from it.
+		// Among the copysets with the fewest stores in this zone, the largest has the most uneven zones.
 		id := slices.MinFunc(pending, func(a, b CopysetID) int {
 			return cmp.Or(
+				cmp.Compare(countInZone(members[a], store.Zone), countInZone(members[b], store.Zone)),
+				cmp.Compare(len(members[b]), len(members[a])),
 				cmp.Compare(countConflicts(store, members[a]), countConflicts(store, members[b])),
-				cmp.Compare(len(members[a]), len(members[b])),
 			)
 		})
 		members[id] = append(members[id], store)
@@ -137,6 +138,16 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 		}
 	}
 	return assignments
+}
+
+func countInZone(stores []*store, zone string) int {
+	count := 0
+	for _, store := range stores {
+		if store.Zone == zone {
+			count++
+		}
+	}
+	return count
 }
 
 // divideStores divides each zone and each machine evenly between two halves. If every region has a
