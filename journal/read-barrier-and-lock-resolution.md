@@ -33,7 +33,7 @@ What follows from this, and is easy to get wrong:
 - A decided outcome needs no barrier at all: it is written once, and any replica that has it is right. `handleReadOutcomes`
   looks first and passes the barrier only for the regions of undecided transactions.
 - `max_read_ts` is lost with the leader and means nothing for keys gained in a merge. After either, the leader takes a fresh
-  oracle timestamp before its next primary commit. `TestH08H09H14SkippedLockCommitsAboveTheReader` pauses a writer after it has its
+  oracle timestamp before its next primary commit. `TestH08H14SkippedLockCommitsAboveTheReader` pauses a writer after it has its
   oracle timestamp, reads, and then splits, merges, transfers or crashes before the writer resumes.
 
 ## Where the epoch comes in

@@ -82,10 +82,7 @@ func TestH07RollbackRecordRefusesLatePrimaryPrewrite(t *testing.T) {
 	s, transaction := openSplitStore(t), newTransaction(10, "a")
 	s.write(5, s.newPut("a", 0))
 	s.lockEach(transaction, s.newPut("z", 2))
-	prewrite := newPrewrite(transaction, s.newPut("a", 1))
-	_, err := s.engine.CheckPrewrite(1, prewrite.GetPrewrite())
-	require.NoError(t, err)
-	require.NotZero(t, prewrite.GetPrewrite().GetCheckedIndex())
+	prewrite := s.newCheckedPrewrite(transaction, s.newPut("a", 1))
 
 	require.Equal(t, mvcc.StatusRolledBack, s.apply(keys.Key("a"), newRollback(transaction, 10+lockTTL)).Status)
 	require.Equal(t, mvcc.StatusRolledBack, s.apply(keys.Key("a"), prewrite).Status)
@@ -191,14 +188,42 @@ func TestLateIncrementIsAddedToNewerVersions(t *testing.T) {
 	}
 }
 
+// newCheckedPrewrite returns a prewrite that has passed the leader's check and has not been applied.
+func (s *testStore) newCheckedPrewrite(transaction mvcc.Transaction, mutation mvcc.Mutation) *protocol.Command {
+	command := newPrewrite(transaction, mutation)
+	_, err := s.engine.CheckPrewrite(s.findRegion(mutation.Key).descriptor.ID(), command.GetPrewrite())
+	require.NoError(s.t, err)
+	require.NotZero(s.t, command.GetPrewrite().GetCheckedIndex())
+	return command
+}
+
+func TestH11CheckedDuplicateOfAHotIncrementLocksNothing(t *testing.T) {
+	s, transaction := openSplitStore(t), newTransaction(10, "a")
+	s.write(5, s.newPut("z", 100))
+	s.lockEach(newTransaction(9, "b"), s.newIncrement("z", 1))
+	duplicate := s.newCheckedPrewrite(transaction, s.newIncrement("z", 7))
+	s.lockEach(transaction, s.newPut("a", 0), s.newIncrement("z", 7))
+	s.commit(transaction, 20)
+	s.apply(keys.Key("z"), newResolve(newResolution(transaction, 20)))
+	require.Equal(t, mvcc.StatusCommitted, s.apply(keys.Key("z"), duplicate).Status)
+	require.Equal(t, []testRow{{"a", 0}, {"z", 107}}, s.readAll(20))
+}
+
+func TestPendingIncrementDoesNotRestoreADroppedRow(t *testing.T) {
+	s, transaction := openSplitStore(t), newTransaction(20, "a")
+	s.write(5, s.newPut("a", 100))
+	s.apply(keys.Key("a"), s.newCheckedPrewrite(transaction, s.newIncrement("a", 1)))
+	s.applyAll(keys.Key("a"), s.listGarbage(keys.Key("a"), mvcc.Collection{SafePoint: 10, DroppedSpans: []keys.Span{keys.FullSpan()}})...)
+	require.Equal(t, mvcc.StatusCommitted, s.commit(transaction, 30).Status)
+	require.Empty(t, s.readAll(30))
+}
+
 func TestIncrementFollowsAPutInTheSameBatch(t *testing.T) {
 	s := openSplitStore(t)
 	s.write(5, s.newPut("a", 100))
 	first, writer, second := newTransaction(10, "a"), newTransaction(20, "a"), newTransaction(30, "a")
 	s.lockEach(first, s.newIncrement("a", 1))
-	prewrite := newPrewrite(second, s.newIncrement("a", 1))
-	_, err := s.engine.CheckPrewrite(1, prewrite.GetPrewrite())
-	require.NoError(t, err)
+	prewrite := s.newCheckedPrewrite(second, s.newIncrement("a", 1))
 	s.applyAll(keys.Key("a"), newCommit(first, 11), newPrewrite(writer, s.newPut("a", 500)), newCommit(writer, 21), prewrite, newCommit(second, 31))
 	require.Equal(t, []testRow{{"a", 501}}, s.readAll(31))
 }

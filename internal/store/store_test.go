@@ -79,7 +79,7 @@ func orphanLocks(f *txntest.Fixture, firstPrimaryRow, firstSecondaryRow, count, 
 	return transactions
 }
 
-func TestH08H09H14SkippedLockCommitsAboveTheReader(t *testing.T) {
+func TestH08H14SkippedLockCommitsAboveTheReader(t *testing.T) {
 	changes := map[string]func(f *txntest.Fixture, primaryRegion *routing.Region) error{
 		"no change": func(*txntest.Fixture, *routing.Region) error { return nil },
 		"split": func(f *txntest.Fixture, _ *routing.Region) error {
@@ -130,6 +130,16 @@ func TestH28ReaderUsesCommittedLockWithoutResolvingIt(t *testing.T) {
 
 		f.Commit(f.BeginPut(f.Transactions, 2, txntest.RightRow))
 		f.RequireCounters(f.GetTimestamp(), 1, 2)
+	})
+}
+
+func TestH09PendingOutcomeIsNotReusedByALaterReader(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		transaction := orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, time.Hour)[0]
+		f.RequireCounters(f.GetTimestamp(), 100, 100)
+		commit := &protocol.Commit{Transaction: transaction.Ref(), CommitTs: uint64(f.GetTimestamp())}
+		sendCommands(f, txntest.LeftRow, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+		f.RequireCounters(f.GetTimestamp(), 1, 1)
 	})
 }
 
