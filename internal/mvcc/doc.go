@@ -8,6 +8,7 @@
 //   - Outcomes, keyed by (primary key, start_ts) and written once: committed at commit_ts, or rolled back.
 //
 // The commands of a region's log change these records, with results that depend only on the log.
+// The leader's check of a prewrite and the replicas' caches save Pebble reads, but never change a result.
 //
 // A Snapshot has each prewritten row either as a lock or as a version. The reader looks up the
 // outcomes of the locks and turns those that committed at or before its timestamp into patches,

@@ -18,7 +18,9 @@ import (
 // maxConcurrentCollections bounds the regions that one request collects at once.
 const maxConcurrentCollections = 4
 
-func (s *Store) handleCollectGarbage(ctx context.Context, request *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
+func (s *Store) handleCollectGarbage(
+	ctx context.Context, request *protocol.CollectGarbageRequest,
+) (*protocol.CollectGarbageResponse, error) {
 	spans, err := decodeSpans(request.GetSpans())
 	if err != nil {
 		return nil, err

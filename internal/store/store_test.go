@@ -199,6 +199,21 @@ func TestH17H18GarbageCollectionResolvesLocksBeforeItDeletesOutcomes(t *testing.
 	})
 }
 
+func TestH17RegionIsAcceptedOnlyOnceItHasNoOldLock(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 1, time.Hour)
+		region := f.FindRegion(txntest.EncodeKey(txntest.RightRow))
+		request := &protocol.CollectGarbageRequest{Spans: protocol.NewSpans([]keys.Span{region.Span}), SafePoint: uint64(f.GetTimestamp())}
+		for _, expectedRejectedCount := range []int{1, 0} {
+			response, err := routing.Call(f.T.Context(), f.Router.GetStore(region.Leader), protocol.StoreCollectGarbage, request)
+			require.NoError(f.T, err)
+			require.Len(f.T, response.GetRejection().GetSpans(), expectedRejectedCount)
+		}
+		require.Empty(f.T, f.ListLocks())
+		f.RequireCounters(f.GetTimestamp(), 1, 1)
+	})
+}
+
 func TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, txn.LockTTL)

@@ -50,7 +50,9 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (pr
 }
 
 // commitOnSnapshot commits with exclusive locks, unless a key was written after the snapshot.
-func (t *Transaction) commitOnSnapshot(ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+func (t *Transaction) commitOnSnapshot(
+	ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit,
+) (protocol.Timestamp, error) {
 	if err := t.convertIncrements(ctx, mutations); err != nil {
 		return 0, err
 	}

@@ -12,6 +12,9 @@
 // commit timestamp once all locks are acknowledged, and records the outcome in the region of the
 // primary key. That one log entry commits the transaction; the other locks are resolved afterwards.
 //
+// A transaction that has read nothing and only inserts and increments does not depend on its snapshot.
+// Commit merges concurrent ones into one physical transaction, and retries their lock conflicts itself.
+//
 // The type of an error tells the caller what to do next:
 //
 //   - *ConflictError: nothing was written. Run the transaction again, reads included, in BeginRerun.

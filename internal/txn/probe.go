@@ -110,7 +110,8 @@ func (c *Client) sendProbes(probes []*probe) {
 			for _, probed := range sent {
 				request.Keys = append(request.Keys, probed.key)
 			}
-			if response, err := routing.Call(ctx, batch.Store, protocol.StoreProbeRows, request); err == nil && len(response.GetStates()) == len(sent) {
+			response, err := routing.Call(ctx, batch.Store, protocol.StoreProbeRows, request)
+			if err == nil && len(response.GetStates()) == len(sent) {
 				for i, probed := range sent {
 					*probed.state = response.GetStates()[i]
 				}
