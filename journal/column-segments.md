@@ -105,6 +105,10 @@ followers hold segments. Waiting for the build before serving would delay failov
 segments, once, and the gateway reads them from a follower. In a run with `kill -9` and restart of a store under churn, scan p99 was
 1.4 s in the 5 s that contained the failover and 21 to 23 ms in each later interval. There is no run without declining to compare.
 
+**Retention deletes.** A table of 500,000 rows with increasing keys took 20,000 inserts, 20,000 deletes and 2,000 updates a second
+for 140 s, with 10 s of retention and 8 MiB regions. Bases stayed at 1.6 MB and overlays at 10 to 16 MB, nothing was built from Pebble
+again, and of 269 scans only the first read the row store. The machine was too loaded to judge latency, and no 30-minute run was made.
+
 **Data larger than memory** was limited by allocation, not by the disk: with a 64 MiB store limit, a scan of 4 million rows that read
 14 MB of columns took 22 to 46 ms from the page cache and 47 to 116 ms cold. With buffers reused across segments it took 10 to 18
 and 25 to 38 ms (one loaded machine, old version first). A store with 67 full regions has not been measured.
@@ -135,3 +139,9 @@ unique values also filled its dictionary. Three more changes were needed: codes 
 2 MiB of region, because each worker hashes each name once (262 ms).
 
 Six of the 20 are still behind DuckDB. The worst compares numerics beyond 64 bits (0.45x), which need a 128-bit vector storage.
+
+## Can the tests fail?
+
+Six rules were removed, one at a time. The seeded comparison with the row store caught five: the check of S against T, the order of
+late versions, carrying late versions over a rebuild, invalidation, and the span check of overlay rows. It missed the rule that a
+segment serves only later views, which now has a test of its own. No test yet forces a rebuild into the middle of a report.
