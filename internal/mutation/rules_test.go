@@ -7,7 +7,7 @@ var mutations = []mutation{
 	},
 	{
 		"barrier ignores entries in flight", "replication/barrier.go",
-		"return r.log.lastIndex", "return r.appliedIndex", "replication",
+		"return max(r.commitIndex, r.reads.lastOrderedIndex)", "return r.appliedIndex", "replication",
 	},
 	{
 		"barrier does not raise max_read_ts", "replication/barrier.go",
@@ -15,7 +15,7 @@ var mutations = []mutation{
 	},
 	{
 		"leader confirms itself without a quorum", "replication/barrier.go",
-		"hasQuorum := w.isConfirmed ||", "hasQuorum := w.isConfirmed || r.isLeader() ||", "replication",
+		"r.voters.isQuorum(w.confirmations)", "(r.isLeader() || r.voters.isQuorum(w.confirmations))", "replication",
 	},
 	{
 		"replica confirms an old term", "replication/barrier_probe.go",
