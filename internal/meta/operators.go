@@ -72,7 +72,7 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 	return l.executeSteps(ctx, operator.Targets[0].RegionID, planMerge(operator.Targets[1]))
 }
 
-// planPlacement moves one replica at a time, the leader's last, and then the leadership.
+// planPlacement moves one replica at a time, and then the leadership.
 func (l *leader) planPlacement(target placement.Target) stepPlanner {
 	isTransferSent := false
 	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
@@ -80,14 +80,8 @@ func (l *leader) planPlacement(target placement.Target) stepPlanner {
 		if region.Route.Region.HasUnfinishedChange() {
 			return step, nil
 		}
-		for _, id := range region.Voters {
-			if !slices.Contains(target.Stores, id) && (step.SourceNodeId == 0 || id != region.Leader) {
-				step.SourceNodeId = uint64(id)
-			}
-		}
-		if index := slices.IndexFunc(target.Stores, func(id protocol.NodeID) bool { return !slices.Contains(region.Voters, id) }); index >= 0 {
-			step.TargetNodeId = uint64(target.Stores[index])
-		}
+		removed, added := l.state.scheduler.SelectNextMove(region, target)
+		step.SourceNodeId, step.TargetNodeId = uint64(removed), uint64(added)
 		if step.SourceNodeId == 0 && step.TargetNodeId == 0 {
 			if target.Leader == 0 || (isTransferSent && hasSucceeded) {
 				return nil, nil

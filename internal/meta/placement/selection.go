@@ -2,10 +2,12 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 // machineConflictWeight makes one shared machine worse than any number of shared zones in a region.
@@ -105,6 +107,47 @@ func replaceInCopyset(stores []*store, removed *store, table keys.TableID) []*st
 		return append(kept, added)
 	}
 	return nil
+}
+
+// SelectNextMove returns the voter that the next step from route toward target removes, and the store
+// that it adds. Either is 0 if there is none left. It pairs them so that the voters after the step share
+// the fewest failure domains: otherwise the loss of one zone between two steps would take the region's
+// majority. Among equal pairs, the leader's replica moves last.
+func (s *Scheduler) SelectNextMove(route *routing.Region, target Target) (removedID, addedID protocol.NodeID) {
+	voters := make([]*store, len(route.Voters))
+	for i, id := range route.Voters {
+		voters[i] = s.getStore(id)
+	}
+	bestCost := math.MaxInt
+	for _, removed := range listMoveCandidates(voters, target.stores) {
+		for _, added := range listMoveCandidates(target.stores, voters) {
+			cost := 2 * sumConflicts(removeStore(append(removeStore(voters, removed), added), nil))
+			if removed.getID() == route.Leader {
+				cost++
+			}
+			if cost < bestCost {
+				bestCost, removedID, addedID = cost, removed.getID(), added.getID()
+			}
+		}
+	}
+	return removedID, addedID
+}
+
+// listMoveCandidates returns the stores that are not in excluded, or one nil if there are none.
+func listMoveCandidates(stores, excluded []*store) []*store {
+	candidates := slices.DeleteFunc(slices.Clone(stores), func(candidate *store) bool { return slices.Contains(excluded, candidate) })
+	if len(candidates) == 0 {
+		return []*store{nil}
+	}
+	return candidates
+}
+
+// getID returns 0 for a nil store.
+func (s *store) getID() protocol.NodeID {
+	if s == nil {
+		return 0
+	}
+	return s.ID
 }
 
 // SelectInitialStores returns the stores of a new cluster's first region: ReplicaCount of them,

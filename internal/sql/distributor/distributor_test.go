@@ -31,19 +31,24 @@ type fixture struct {
 func runWithTable(t *testing.T, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{StoreCount: 4, GatewayCount: 1})
-		cluster.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
-		f := &fixture{Cluster: cluster, t: t, conn: cluster.Connect(gatewayName)}
-		f.exec("CREATE TABLE items (id bigint PRIMARY KEY, label text NOT NULL)")
-		f.exec(fmt.Sprintf("INSERT INTO items SELECT i, 'x' FROM generate_series(0, %d) i", rowCount-1))
-		for id := 0; id < rowCount; id += rowCount / regionCount {
-			f.exec(fmt.Sprintf("CALL tessel.split_at('items', %d)", id))
-		}
-		f.exec("CALL tessel.scatter('items')")
-		time.Sleep(2 * time.Second) // The scheduler finishes its own moves.
-		require.Len(t, f.listRegions(), regionCount)
-		test(t, f)
+		test(t, startFixture(t, testcluster.Options{StoreCount: 4, GatewayCount: 1}, regionCount))
 	})
+}
+
+// startFixture starts a cluster with the table items in splitCount regions.
+func startFixture(t *testing.T, options testcluster.Options, splitCount int) *fixture {
+	cluster := testcluster.Start(t, options)
+	cluster.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+	f := &fixture{Cluster: cluster, t: t, conn: cluster.Connect(gatewayName)}
+	f.exec("CREATE TABLE items (id bigint PRIMARY KEY, label text NOT NULL)")
+	f.exec(fmt.Sprintf("INSERT INTO items SELECT i, 'x' FROM generate_series(0, %d) i", rowCount-1))
+	for id := 0; id < rowCount; id += rowCount / splitCount {
+		f.exec(fmt.Sprintf("CALL tessel.split_at('items', %d)", id))
+	}
+	f.exec("CALL tessel.scatter('items')")
+	time.Sleep(2 * time.Second) // The scheduler finishes its own moves.
+	require.Len(t, f.listRegions(), splitCount)
+	return f
 }
 
 func (f *fixture) exec(sql string) {
