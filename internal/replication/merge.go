@@ -38,6 +38,11 @@ func (h *Host) Merge(
 	}
 	// After a failure, the ticks of the left replicas abort the merge.
 	defer left.endAdmin()
+	if left.hasPendingMerge() {
+		// Ticks abort the previous attempt only while no coordinator runs, so a retry that waited for
+		// a failed node would keep the right region frozen.
+		return nil, newUnavailableError(leftID, "its previous merge attempt has not ended")
+	}
 	right := h.GetReplica(rightID)
 	if right == nil {
 		return nil, newNotFoundError(rightID)
@@ -61,6 +66,12 @@ func (h *Host) Merge(
 		return nil, err
 	}
 	return merged, nil
+}
+
+func (r *Replica) hasPendingMerge() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.state.PendingMerge != nil
 }
 
 func areColocated(left, right *protocol.RegionDescriptor) bool {

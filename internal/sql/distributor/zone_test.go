@@ -36,8 +36,8 @@ func TestScansContinueWhenZoneIsPartitionedDuringMoves(t *testing.T) {
 		writer := f.Connect(gatewayName)
 		background.Go(func() {
 			for id := 0; ctx.Err() == nil; id = (id + 7) % (rowCount / 2) {
-				_, err := writer.Exec(ctx, fmt.Sprintf("UPDATE items SET label = 'y' WHERE id IN (%d, %d)", id, id+rowCount/2))
-				if err != nil && ctx.Err() == nil {
+				_, err := writer.Exec(t.Context(), fmt.Sprintf("UPDATE items SET label = 'y' WHERE id IN (%d, %d)", id, id+rowCount/2))
+				if err != nil {
 					t.Errorf("update of row %d: %v", id, err)
 					return
 				}
