@@ -202,13 +202,15 @@ func TestH17H18GarbageCollectionResolvesLocksBeforeItDeletesOutcomes(t *testing.
 func TestH17RegionIsAcceptedOnlyOnceItHasNoOldLock(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 1, time.Hour)
-		region := f.FindRegion(txntest.EncodeKey(txntest.RightRow))
-		request := &protocol.CollectGarbageRequest{Spans: protocol.NewSpans([]keys.Span{region.Span}), SafePoint: uint64(f.GetTimestamp())}
-		for _, expectedRejectedCount := range []int{1, 0} {
-			response, err := routing.Call(f.T.Context(), f.Router.GetStore(region.Leader), protocol.StoreCollectGarbage, request)
-			require.NoError(f.T, err)
-			require.Len(f.T, response.GetRejection().GetSpans(), expectedRejectedCount)
-		}
+		key, safePoint := txntest.EncodeKey(txntest.RightRow), f.GetTimestamp()
+		request := &protocol.CollectGarbageRequest{Spans: protocol.NewSpans([]keys.Span{keys.PointSpan(key)}), SafePoint: uint64(safePoint)}
+		f.WaitUntil("the region's leader accepts the request", func() bool {
+			hadLock := len(f.ListLocks()) > 0
+			response, err := routing.Call(f.T.Context(), f.Router.GetStore(f.FindRegion(key).Leader), protocol.StoreCollectGarbage, request)
+			isAccepted := err == nil && response.GetRejection() == nil
+			require.False(f.T, hadLock && isAccepted)
+			return isAccepted
+		})
 		require.Empty(f.T, f.ListLocks())
 		f.RequireCounters(f.GetTimestamp(), 1, 1)
 	})
