@@ -461,16 +461,18 @@ func (x *LogPositionsResponse) GetReports() []*LogPositionReport {
 	return nil
 }
 
-// LogPositionReport is empty if the node has no replica of the region.
+// LogPositionReport has only min_replica_id if the node has no replica of the region.
 type LogPositionReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	IsLeader      bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	CommitTerm    uint64                 `protobuf:"varint,5,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
-	CommitIndex   uint64                 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Term        uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	IsLeader    bool                   `protobuf:"varint,2,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	LastTerm    uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CommitTerm  uint64                 `protobuf:"varint,5,opt,name=commit_term,json=commitTerm,proto3" json:"commit_term,omitempty"`
+	CommitIndex uint64                 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	Region      *RegionDescriptor      `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
+	// Replicas of the region with lower IDs were removed from the node.
+	MinReplicaId  uint64 `protobuf:"varint,8,opt,name=min_replica_id,json=minReplicaId,proto3" json:"min_replica_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -547,9 +549,16 @@ func (x *LogPositionReport) GetCommitIndex() uint64 {
 	return 0
 }
 
-func (x *LogPositionReport) GetEpoch() uint64 {
+func (x *LogPositionReport) GetRegion() *RegionDescriptor {
 	if x != nil {
-		return x.Epoch
+		return x.Region
+	}
+	return nil
+}
+
+func (x *LogPositionReport) GetMinReplicaId() uint64 {
+	if x != nil {
+		return x.MinReplicaId
 	}
 	return 0
 }
@@ -1380,7 +1389,7 @@ const file_replication_proto_rawDesc = "" +
 	"\n" +
 	"region_ids\x18\x02 \x03(\x04R\tregionIds\"K\n" +
 	"\x14LogPositionsResponse\x123\n" +
-	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\"\xda\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\"\x9c\x02\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
@@ -1389,8 +1398,9 @@ const file_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x1f\n" +
 	"\vcommit_term\x18\x05 \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
-	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"v\n" +
+	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x120\n" +
+	"\x06region\x18\a \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
+	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +
@@ -1506,20 +1516,21 @@ var file_replication_proto_goTypes = []any{
 }
 var file_replication_proto_depIdxs = []int32{
 	7,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
-	20, // 1: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
-	8,  // 2: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
-	0,  // 3: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
-	20, // 4: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
-	8,  // 5: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	8,  // 6: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	9,  // 7: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	10, // 8: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	17, // 9: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	20, // 1: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
+	20, // 2: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
+	8,  // 3: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
+	0,  // 4: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
+	20, // 5: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
+	8,  // 6: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
+	8,  // 7: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	9,  // 8: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	10, // 9: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	17, // 10: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -109,7 +109,9 @@ func (r *Replica) tickFollowerLocked(round *tickRound) {
 // that one is committed, a replica with the older configuration may need the vote of one that has a
 // longer log and has become a learner. Neither could ever win, unless the first learns of the commit.
 func (r *Replica) handleInquiryLocked(inquiry *raftpb.Message, sender *member) {
-	r.requestHeartbeatLocked(sender)
+	if r.requestHeartbeatLocked(sender); sender == r.leader && inquiry.GetTerm() >= r.term {
+		r.forgetLeaderLocked()
+	}
 	committed := logPosition{inquiry.GetLogTerm(), inquiry.GetIndex()}
 	if r.isLeader() || r.hasLiveLeaderLocked() || committed.index <= r.commitIndex || committed.index > r.log.lastIndex ||
 		r.log.getPosition(committed.index) != committed {

@@ -31,6 +31,9 @@ type liveness struct {
 	// wasDownAtStart means that the peer was suspected before this node's restart, and is silent since.
 	wasDownAtStart atomic.Bool
 
+	// reportDeadline is the tick until which the peer is monitored for a recovery. The ticker owns it.
+	reportDeadline tick
+
 	mutex sync.Mutex
 	// silentTicks counts the ticks in which a heartbeat was expected, since the last one.
 	silentTicks tick
@@ -104,7 +107,7 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 
 func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 	h, l := d.host, &p.liveness
-	sharesRegion, wasSuspected := p.regionCount.Load() > 0, !p.isLive()
+	sharesRegion, wasSuspected := p.regionCount.Load() > 0 || now < l.reportDeadline, !p.isLive()
 	l.mutex.Lock()
 	isMonitored := sharesRegion || now < l.replyDeadline
 	if isMonitored {

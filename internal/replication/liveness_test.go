@@ -239,6 +239,30 @@ func TestOldDiskNeverVotesBelowReportedCommit(t *testing.T) {
 	})
 }
 
+func TestOldDiskDoesNotElectInConfigurationThatItHasLeft(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		c.increment(key)
+		c.waitUntilIdle()
+		oldDisk := c.nodes[0].disk.CrashClone(vfs.CrashCloneCfg{})
+		// Node 1 misses the move from node 2 to node 3, and a write that only nodes 0 and 3 have.
+		resume := c.pause(1, firstRegionID)
+		c.move(key, 2, 3)
+		expected := c.increment(key)
+		time.Sleep(settleTime)
+		c.crash(0)
+		c.nodes[0].disk = oldDisk
+		c.getHost(1).GetReplica(firstRegionID).inbox.take(nil)
+		c.network.Partition([]string{"node3"}, []string{"node0", "node1"})
+		resume()
+		c.start(0)
+		time.Sleep(2 * recoveryTimeoutTicks * tickInterval)
+		require.Zero(t, c.countLeaders(0, 1))
+		c.network.Heal()
+		require.Equal(t, expected, c.read(0, key))
+	})
+}
+
 func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		expected := c.loseAcknowledgedWrite()

@@ -227,7 +227,7 @@ func (h *Host) hasRightRegionAdvanced(left *protocol.RegionState) bool {
 			advanced |= 1 << position
 		} else if p := h.peers.getPeer(replica.Node()); p.isLive() {
 			reports := p.fetchReports([]uint64{left.PendingMerge.RightRegionId})
-			if reports != nil && (reports[0].Epoch == 0 || reports[0].Epoch > left.PendingMerge.RightEpoch) {
+			if reports != nil && (reports[0].Region == nil || reports[0].Region.Epoch > left.PendingMerge.RightEpoch) {
 				advanced |= 1 << position
 			}
 		}

@@ -16,15 +16,16 @@ const (
 	reportTimeout        = 2 * time.Second
 )
 
-// recovery protects against a disk that has lost confirmed writes. Until the other voters have reported
+// recovery protects against a disk that has lost confirmed writes. Until the other members have reported
 // their terms and logs, the replica ignores Raft messages and confirms no terms.
+//
+// The lost writes may include membership changes. The members that the replica knows of can then all
+// lag or be gone, while a newer one holds committed entries. So it asks the members of the newest
+// descriptor that any report shows, and goes on asking while one of those was removed.
 type recovery struct {
-	reports []peerReport
-}
-
-type peerReport struct {
-	*protocol.LogPositionReport
-	member *member
+	// newest is the descriptor with the highest epoch in any report, or nil.
+	newest  *protocol.RegionDescriptor
+	reports map[*peer]*protocol.LogPositionReport
 }
 
 // voteLimits bounds what a replica may have voted for or acknowledged on a lost disk state.
@@ -41,15 +42,55 @@ type voteLimits struct {
 	lastDeadline tick
 }
 
-// listUnreportedPeersLocked returns the nodes of the other voters that have not reported.
-func (r *Replica) listUnreportedPeersLocked() (peers []*peer) {
-	for _, m := range r.members {
-		hasReported := slices.ContainsFunc(r.recovery.reports, func(report peerReport) bool { return report.member == m })
-		if m.peer != nil && m.isVoter() && !hasReported {
-			peers = append(peers, m.peer)
+func (r *Replica) getNewestRegionLocked() *protocol.RegionDescriptor {
+	if r.recovery.newest.GetEpoch() > r.state.Region.Epoch {
+		return r.recovery.newest
+	}
+	return r.state.Region
+}
+
+// checkRecoveryLocked returns the peers to ask for a report, and whether none is left to wait for.
+func (r *Replica) checkRecoveryLocked() (unreported []*peer, isComplete bool) {
+	h, reports := r.host, r.recovery.reports
+	hasTimedOut, isComplete := h.getTick() > recoveryTimeoutTicks, true
+	isOutdated := false
+	for _, replica := range r.getNewestRegionLocked().Replicas {
+		if replica.Node() == h.config.NodeID {
+			continue
+		}
+		p := h.peers.getPeer(replica.Node())
+		if report := reports[p]; report != nil {
+			isOutdated = isOutdated || report.MinReplicaId > replica.ReplicaId
+			continue
+		}
+		unreported = append(unreported, p)
+		if p.isLive() || replica.Role != roleLearner && !hasTimedOut && !p.liveness.wasDownAtStart.Load() {
+			isComplete = false
 		}
 	}
-	return peers
+	if isOutdated && isComplete {
+		clear(reports) // A later round may show the newer descriptor.
+	}
+	// If no known member has it, a newer member will get in touch.
+	if r.outsider != nil && reports[r.outsider.peer] == nil && !slices.Contains(unreported, r.outsider.peer) {
+		unreported = append(unreported, r.outsider.peer)
+	}
+	return unreported, isComplete && !isOutdated
+}
+
+func (r *Replica) addReportLocked(p *peer, report *protocol.LogPositionReport) {
+	if r.recovery.reports == nil {
+		r.recovery.reports = make(map[*peer]*protocol.LogPositionReport)
+	}
+	r.recovery.reports[p] = report
+	if protocol.ReplicaID(report.MinReplicaId) == mergedTombstone {
+		r.startRemovalLocked(true)
+	} else if report.Region.GetEpoch() > r.getNewestRegionLocked().Epoch {
+		r.recovery.newest = report.Region
+		if report.Region.FindReplica(r.host.config.NodeID).ID() != r.replicaID {
+			r.startRemovalLocked(false)
+		}
+	}
 }
 
 // requestReports asks a peer about replicas, unless the previous request is still in flight.
@@ -70,8 +111,8 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 		output := dispatcher{host: h}
 		for i, r := range replicas {
 			r.mutex.Lock()
-			if m := r.findMemberOnPeer(p); m != nil && r.recovery != nil {
-				r.recovery.reports = append(r.recovery.reports, peerReport{reports[i], m})
+			if r.recovery != nil && !r.isStopped {
+				r.addReportLocked(p, reports[i])
 			}
 			r.mutex.Unlock()
 			output.schedule(r)
@@ -96,11 +137,11 @@ func (h *Host) handleReportLogPositions(
 	_ context.Context, request *protocol.LogPositionsRequest,
 ) (*protocol.LogPositionsResponse, error) {
 	response := &protocol.LogPositionsResponse{}
-	for _, r := range h.index.getReplicas(request.RegionIds) {
-		report := &protocol.LogPositionReport{}
+	for i, r := range h.index.getReplicas(request.RegionIds) {
+		report := &protocol.LogPositionReport{MinReplicaId: uint64(h.index.getMinReplicaID(protocol.RegionID(request.RegionIds[i])))}
 		if r != nil {
 			r.mutex.Lock()
-			report.Term, report.IsLeader, report.Epoch = r.term, r.isLeader(), uint64(r.epoch)
+			report.Term, report.IsLeader, report.Region = r.term, r.isLeader(), r.state.Region
 			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
 			report.CommitTerm, report.CommitIndex = r.log.getPosition(r.commitIndex).term, r.commitIndex
 			r.mutex.Unlock()
@@ -110,30 +151,24 @@ func (h *Host) handleReportLogPositions(
 	return response, nil
 }
 
-// isRecoveryCompleteLocked reports whether no voter is left to wait for.
-func (r *Replica) isRecoveryCompleteLocked() bool {
-	hasTimedOut := r.host.getTick() > recoveryTimeoutTicks
-	return !slices.ContainsFunc(r.listUnreportedPeersLocked(), func(p *peer) bool {
-		return p.isLive() || !hasTimedOut && !p.liveness.wasDownAtStart.Load()
-	})
-}
-
 // finishRecoveryLocked ends a complete recovery. It runs on a worker, just before Raft's next Ready.
 func (r *Replica) finishRecoveryLocked() {
-	if r.recovery == nil || !r.isRecoveryCompleteLocked() {
+	if r.recovery == nil {
+		return
+	} else if _, isComplete := r.checkRecoveryLocked(); !isComplete {
 		return
 	}
 	limits := &voteLimits{term: r.term, lastDeadline: r.host.getTick() + recoveryTimeoutTicks}
-	for _, report := range r.recovery.reports {
+	for p, report := range r.recovery.reports {
 		if last := (logPosition{report.LastTerm, report.LastIndex}); limits.last.isBefore(last) {
-			limits.last, limits.lastHolder = last, report.member.peer
+			limits.last, limits.lastHolder = last, p
 		}
 		if committed := (logPosition{report.CommitTerm, report.CommitIndex}); limits.committed.isBefore(committed) {
 			limits.committed = committed
 		}
 		limits.term = max(limits.term, report.Term)
-		if report.IsLeader && report.Term == limits.term {
-			r.stepLocalLocked(r.newLocalMessage(raftpb.MsgHeartbeat, report.member.replicaID, report.Term))
+		if leader := r.findSender(report.Region.FindReplica(p.nodeID).GetReplicaId()); report.IsLeader && leader != nil {
+			r.stepLocalLocked(r.newLocalMessage(raftpb.MsgHeartbeat, leader.replicaID, report.Term))
 			r.timers.lastContact = r.host.getTick()
 		}
 	}

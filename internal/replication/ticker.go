@@ -123,6 +123,7 @@ func (h *Host) tickReplicas(now tick) {
 	h.metrics.awakeReplicas.Set(float64(len(served) + len(unserved)))
 	round.output.flush()
 	for p, replicas := range round.unreported {
+		p.liveness.reportDeadline = now + replyTicks
 		h.requestReports(p, replicas)
 	}
 	for _, state := range round.merges {
@@ -145,10 +146,11 @@ func (r *Replica) tick(round *tickRound) bool {
 	}
 	switch {
 	case r.recovery != nil:
-		for _, p := range r.listUnreportedPeersLocked() {
+		unreported, isComplete := r.checkRecoveryLocked()
+		for _, p := range unreported {
 			round.unreported[p] = append(round.unreported[p], r)
 		}
-		if r.isRecoveryCompleteLocked() {
+		if isComplete {
 			round.output.schedule(r)
 		}
 	case r.isLeader():
