@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -184,12 +185,12 @@ func TestRetriesReachEveryVoter(t *testing.T) {
 func BenchmarkGroup30000Of150000Regions(b *testing.B) {
 	getKey := func(index int) keys.Key { return keys.TablePrefix(keys.TableID(index)) }
 	var routes []*protocol.RegionRoute
-	for i := range 150_000 {
+	for _, i := range rand.Perm(150_000) { // Neighbors change at different times, so they are apart in memory.
 		routes = append(routes, newLedRoute(uint64(i+1), 1, keys.Span{Start: getKey(i), End: getKey(i + 1)}, uint64(i%storeCount+1)))
 	}
 	router, _ := startRouter(b, routes)
 	b.ReportAllocs()
-	for b.Loop() {
-		router.GroupSpans([]keys.Span{{Start: getKey(60_000), End: getKey(90_000)}}, anyReplica, 0)
+	for start := 0; b.Loop(); start = (start + 30_000) % 150_000 {
+		router.GroupSpans([]keys.Span{{Start: getKey(start), End: getKey(start + 30_000)}}, anyReplica, 0)
 	}
 }

@@ -3,6 +3,7 @@ package routing
 import (
 	"bytes"
 	"iter"
+	"slices"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -23,6 +24,8 @@ type Region struct {
 	Route  *protocol.RegionRoute
 
 	voterStorage [4]protocol.NodeID
+	// keyStorage holds the keys of Span if they fit, which spares a scan two cache misses per region.
+	keyStorage [56]byte
 }
 
 // NewRegion decodes route, which must not change afterwards.
@@ -34,6 +37,12 @@ func NewRegion(route *protocol.RegionRoute) *Region {
 		Epoch:  protocol.Epoch(descriptor.GetEpoch()),
 		Leader: protocol.NodeID(route.GetLeaderNodeId()),
 		Route:  route,
+	}
+	if startLength := len(region.Span.Start); startLength+len(region.Span.End) <= len(region.keyStorage) {
+		bounds := append(append(region.keyStorage[:0], region.Span.Start...), region.Span.End...)
+		if region.Span.End = slices.Clip(bounds[startLength:]); startLength > 0 {
+			region.Span.Start = slices.Clip(bounds[:startLength])
+		}
 	}
 	region.Voters = region.voterStorage[:0]
 	for _, replica := range descriptor.GetReplicas() {
@@ -84,20 +93,30 @@ func (t *Table) FindEndingAt(key keys.Key) *Region {
 // region. The pieces cover span exactly. The region of a gap is nil.
 func (t *Table) Cut(span keys.Span) iter.Seq2[keys.Span, *Region] {
 	return func(yield func(keys.Span, *Region) bool) {
-		remaining := span
+		remaining, isFirst := span, true
 		isDone := remaining.IsEmpty()
-		t.byEndKey.Ascend(viewAsString(span.Start), func(_ string, region *Region) bool {
-			if isDone || bytes.Compare(region.Span.Start, remaining.End) >= 0 {
+		t.byEndKey.Ascend(viewAsString(span.Start), func(endKey string, region *Region) bool {
+			if isDone {
 				return false
 			}
-			piece := remaining.Intersect(region.Span)
-			if piece.IsEmpty() {
-				return true // The region ends at span.Start.
+			if isFirst && endKey == viewAsString(span.Start) {
+				return true
 			}
-			hasGap := !bytes.Equal(piece.Start, remaining.Start)
-			isDone = hasGap && !yield(keys.Span{Start: remaining.Start, End: piece.Start}, nil)
-			remaining.Start = piece.End
-			isDone = isDone || !yield(piece, region) || remaining.IsEmpty()
+			isFirst = false
+			if bytes.Compare(remaining.Start, region.Span.Start) < 0 {
+				if bytes.Compare(region.Span.Start, remaining.End) >= 0 {
+					return false
+				}
+				if isDone = !yield(keys.Span{Start: remaining.Start, End: region.Span.Start}, nil); isDone {
+					return false
+				}
+				remaining.Start = region.Span.Start
+			}
+			piece := remaining
+			if isDone = bytes.Compare(remaining.End, region.Span.End) <= 0; !isDone {
+				piece.End, remaining.Start = region.Span.End, region.Span.End
+			}
+			isDone = !yield(piece, region) || isDone
 			return !isDone
 		})
 		if !isDone {

@@ -25,7 +25,8 @@ type gather struct {
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page
 
-	mutex   sync.Mutex
+	mutex sync.Mutex
+	// pending is used only if the request is ordered.
 	pending pendingSpans
 	// advanced, if not nil, is closed when pending shrinks.
 	advanced chan struct{}
@@ -40,7 +41,10 @@ type page struct {
 
 // cover passes pages that cover the sorted spans exactly once to accept, on the calling goroutine.
 func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page) error) error {
-	g.pending, g.pages = newPendingSpans(spans), make(chan page)
+	checksum := newCoverageChecksum(spans)
+	if g.pages = make(chan page); g.request.IsOrdered {
+		g.pending = newPendingSpans(spans)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var err error
 	go func() {
@@ -57,8 +61,10 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 		}
 	}()
 	for page := range g.pages {
-		if err := g.markCovered(page.covered); err != nil {
-			return err
+		if checksum.subtract(page.covered); g.request.IsOrdered {
+			if err := g.markCovered(page.covered); err != nil {
+				return err
+			}
 		}
 		if err := accept(page); err != nil {
 			return err
@@ -67,7 +73,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	if err != nil {
 		return err
 	}
-	return g.pending.checkEmpty()
+	return checksum.checkZero()
 }
 
 // readUnordered reads the pages of one store's batch. It returns the spans to route again.

@@ -58,11 +58,3 @@ func (p pendingSpans) remove(spans []keys.Span) error {
 	}
 	return nil
 }
-
-// checkEmpty fails if a key is pending.
-func (p pendingSpans) checkEmpty() error {
-	if first, exists := p.byEnd.Min(); exists {
-		return fmt.Errorf("no store covered key range %s", first)
-	}
-	return nil
-}

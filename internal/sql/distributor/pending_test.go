@@ -19,7 +19,7 @@ func TestPendingSpansDetectOverlapAndGap(t *testing.T) {
 	require.ErrorContains(t, pending.remove(newSpans("a", "z")), "not pending")
 	require.ErrorContains(t, pending.remove(newSpans("l", "n")), "not pending")
 	require.NoError(t, pending.remove(newSpans("m", "z")))
-	require.ErrorContains(t, pending.checkEmpty(), "no store covered")
+	require.True(t, pending.overlaps(keys.FullSpan()))
 	require.NoError(t, pending.remove(newSpans("a", "f")))
-	require.NoError(t, pending.checkEmpty())
+	require.False(t, pending.overlaps(keys.FullSpan()))
 }
