@@ -3,7 +3,6 @@ package routing
 import (
 	"bytes"
 	"iter"
-	"slices"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -24,8 +23,6 @@ type Region struct {
 	Route  *protocol.RegionRoute
 
 	voterStorage [4]protocol.NodeID
-	// keyStorage holds the keys of Span if they fit, which spares a scan two cache misses per region.
-	keyStorage [56]byte
 }
 
 // NewRegion decodes route, which must not change afterwards.
@@ -37,12 +34,6 @@ func NewRegion(route *protocol.RegionRoute) *Region {
 		Epoch:  protocol.Epoch(descriptor.GetEpoch()),
 		Leader: protocol.NodeID(route.GetLeaderNodeId()),
 		Route:  route,
-	}
-	if startLength := len(region.Span.Start); startLength+len(region.Span.End) <= len(region.keyStorage) {
-		bounds := append(append(region.keyStorage[:0], region.Span.Start...), region.Span.End...)
-		if region.Span.End = slices.Clip(bounds[startLength:]); startLength > 0 {
-			region.Span.Start = slices.Clip(bounds[:startLength])
-		}
 	}
 	region.Voters = region.voterStorage[:0]
 	for _, replica := range descriptor.GetReplicas() {
