@@ -84,6 +84,9 @@ func (r *registry) defineArrays() {
 }
 
 func concatenateArrays(call *Call, arguments []datum) (datum, error) {
+	if err := checkStringLength(arguments[0].MemorySize() + arguments[1].MemorySize()); err != nil {
+		return types.Null, err
+	}
 	var elements []datum
 	isNull := true
 	for i, argument := range arguments {

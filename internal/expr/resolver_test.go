@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +10,7 @@ import (
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 func newLiteral(text string) *Expr { return NewConstant(types.NewString(text), types.Unknown) }
@@ -133,4 +136,29 @@ func TestFunctionsRejectArbitraryArguments(t *testing.T) {
 			require.NotEqual(t, sqlerror.InternalError, sqlerror.GetCode(err), "%s on %v", e, row)
 		}
 	}
+}
+
+func TestArrayConcatenationChecksResultSize(t *testing.T) {
+	element := types.NewString(strings.Repeat("x", maxStringLength/2))
+	array := NewConstant(types.NewArray([]types.Datum{element}), types.Text.Array())
+	concatenation, err := new(Resolver).Operator("||", array, array)
+	require.NoError(t, err)
+	_, err = concatenation.Evaluate(&Environment{}, nil)
+	require.ErrorContains(t, err, "exceeds the limit")
+}
+
+type monitorFunc func(growth int64) error
+
+func (f monitorFunc) Report(growth int64) error { return f(growth) }
+
+func TestMonitorEndsABatchEarly(t *testing.T) {
+	digest, err := new(Resolver).Call("md5", NewColumn(0, types.Text))
+	require.NoError(t, err)
+	batch := vector.NewBatch([]types.Type{types.Text})
+	for ; batch.RowCount < 2*rowsPerReport; batch.RowCount++ {
+		batch.Columns[0].AppendDatum(types.NewString("x"))
+	}
+	environment := &Environment{Monitor: monitorFunc(func(int64) error { return context.Canceled })}
+	_, err = Compile(digest, environment).Evaluate(batch)
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -22,7 +22,11 @@ type keyRangeBuilder struct {
 func deriveKeyRanges(scan *logical.Node, conditions []*expr.Expr) (ranges []plan.KeyRange, remaining []*expr.Expr) {
 	builder := keyRangeBuilder{scan.ListKeyColumns(), scan.Outputs}
 	ranges, unused := builder.buildRanges(nil, builder.addImpliedBounds(conditions))
-	remaining, _ = partition(conditions, func(condition *expr.Expr) bool { return slices.Contains(unused, condition) })
+	isUnused := make(map[*expr.Expr]bool, len(unused))
+	for _, condition := range unused {
+		isUnused[condition] = true
+	}
+	remaining, _ = partition(conditions, func(condition *expr.Expr) bool { return isUnused[condition] })
 	return ranges, remaining
 }
 
