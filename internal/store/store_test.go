@@ -109,7 +109,7 @@ func TestH08H14SkippedLockCommitsAboveTheReader(t *testing.T) {
 				require.Equal(f.T, f.EncodeRow(100), value)
 				require.Len(f.T, f.ListLocks(), 2)
 
-				require.NoError(f.T, change(f, f.FindRegion(txntest.EncodeKey(txntest.LeftRow))))
+				require.NoError(f.T, change(f, f.FindRegionWithLeader(txntest.EncodeKey(txntest.LeftRow))))
 				commitTS, err := commit.Resume(nil)
 				require.NoError(f.T, err)
 				require.Greater(f.T, commitTS, reader.ReadTS())
@@ -236,7 +236,7 @@ func TestDroppedTableIsDeleted(t *testing.T) {
 func TestUnsortedSpansAreRefused(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		spans := protocol.NewSpans([]keys.Span{keys.PointSpan(txntest.EncodeKey(2)), keys.PointSpan(txntest.EncodeKey(1))})
-		_, err := routing.Call(f.T.Context(), f.Router.GetStore(f.FindRegion(txntest.EncodeKey(1)).Leader), protocol.StoreReadRows,
+		_, err := routing.Call(f.T.Context(), f.Router.GetStore(f.FindRegion(txntest.EncodeKey(1)).Voters[0]), protocol.StoreReadRows,
 			&protocol.RowsRequest{ReadTs: uint64(f.GetTimestamp()), Spans: spans})
 		require.ErrorContains(f.T, err, "does not follow its predecessor")
 	})

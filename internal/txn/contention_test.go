@@ -237,11 +237,8 @@ func TestTransfersKeepTheTotalUnderFaults(t *testing.T) {
 
 // injectFault changes the region of key or disturbs its leader, and calls check meanwhile.
 func injectFault(f *txntest.Fixture, round int, key keys.Key, check func()) {
-	region := f.FindRegion(key)
-	leaderName := f.GetStoreName(region.Voters[0])
-	if region.Leader != 0 {
-		leaderName = f.GetStoreName(region.Leader)
-	}
+	region := f.FindRegionWithLeader(key)
+	leaderName := f.GetStoreName(region.Leader)
 	var err error
 	switch round % 5 {
 	case 0:
