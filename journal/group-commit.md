@@ -64,6 +64,12 @@ Now a group never dissolves. It splits off the members that write the failed key
 together; it gives up on a region only if that *rejects* it, never because it is slow; and the interval between groups grows with the
 number that are running.
 
+## Transfers sent statement by statement
+
+Without a pipeline, each statement must report its row count or a duplicate key at once. That cost four reads a transfer, two of them behind read barriers:
+2.9 to 3.3 ms of CPU, and at most 7,550 transfers/s. The commit verifies the expected answer anyway, so these checks are now probes of the leader's newest
+state, without a barrier, batched across transactions. Only an unexpected answer is confirmed on the snapshot. The gain has not been measured.
+
 ## Not done
 
 - Groups hold only write-only transactions. Others could join if each mutation carried its own snapshot timestamp.

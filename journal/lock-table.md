@@ -56,3 +56,9 @@ average of 80 to 140. A profile showed each store proposing its own rollback for
 replicas. The leader now answers from an existing outcome record without a log entry; the gain was within that machine's noise.
 
 The first sweeper listed all regions four times a second, which was a third of an idle store's CPU at 15,000 replicas. It now keeps the set of regions that have locks.
+
+## Do the tests notice a missing rule?
+
+Twelve rules were removed one at a time, among them the recheck of written keys, the push above `max_read_ts` and the barrier of an outcome look-up.
+Three removals went unnoticed: a checked duplicate of a hot increment, the cached version of a dropped row, and GC's rejection of a region with an old
+lock. Each has its own test now. The explicit-state model was not extended to increments and groups; the random histories cover the former.
