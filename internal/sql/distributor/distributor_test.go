@@ -123,6 +123,23 @@ func TestH37PagedScanDeliversEachRowOnceAcrossChanges(t *testing.T) {
 	}
 }
 
+// One store leads all regions, so it fails after it has delivered a page and before its last one.
+func TestH37RetryOmitsPagesOfFailedStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{GatewayCount: 1}, regionCount)
+		for _, region := range f.listRegions() {
+			f.exec(fmt.Sprintf("CALL tessel.transfer_leader(%d, 'store-1')", region.ID))
+		}
+		time.Sleep(time.Second) // The gateway learns the new leaders.
+		f.exec("BEGIN; DECLARE c CURSOR FOR SELECT id, repeat(label, 100000) FROM items")
+		ids := f.requireIntegers("FETCH 1 FROM c")
+		synctest.Wait()
+		f.Crash("store-1")
+		require.ElementsMatch(t, listIDs(), append(ids, f.requireIntegers("FETCH ALL FROM c")...))
+	})
+}
+
 func TestH38PartialSumWithLostResponseCountsOnce(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
 		f.Network.Block(f.GetStoreName(f.listRegions()[0].Leader), gatewayName)
