@@ -19,7 +19,8 @@ round trip between pages. Aggregates return one page, so the dashboard scans do 
 
 **The pending set is a B-tree of spans.** The first draft subtracted each response from a sorted slice, which is
 (stores x spans) work: 450 x 30,000 steps for the largest scan. The tree costs one logarithmic step per covered span. Delivery
-of a page fails if any of its keys is not pending, and the query fails if any key is pending at the end.
+of a page fails if any of its keys is not pending, and the query fails if any key is pending at the end. Unordered scans have since
+replaced the tree by a checksum; see [scan-cost-per-region.md](scan-cost-per-region.md).
 
 **Order comes from a gate, not from a merge of rows.** Ranges are disjoint, so a page waits until no earlier key is pending.
 A store's ranges are cut into runs wherever another store's keys lie between them. Windows of 1, 4, 16, ... regions keep a
