@@ -146,6 +146,17 @@ func TestH34RightRegionStaysFrozenWhileLeftLogIsUndecided(t *testing.T) {
 	})
 }
 
+func TestH34OneNodeWithoutRightReplicaProvesNothing(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		left, _, commit := c.beginMerge()
+		state := &protocol.RegionState{Region: left, PendingMerge: commit.Merge}
+		require.False(t, c.getHost(0).hasRightRegionAdvanced(state))
+		c.getHost(0).GetReplica(left.ID()).endAdmin()
+		c.waitUntilIdle()
+		require.True(t, c.getHost(0).hasRightRegionAdvanced(state))
+	})
+}
+
 func TestH35MergeNeedsEveryRightReplica(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		right := c.splitEvenly(2)[1]

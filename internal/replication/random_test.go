@@ -90,24 +90,28 @@ func TestRandomLossOfNode(t *testing.T) {
 	})
 }
 
-// TestRandomRollbacks restarts one node at a time on a disk that has lost its last synced writes.
+// TestRandomRollbacks restarts one node at a time on a disk that has lost its last synced writes,
+// while another node lags behind it.
 func TestRandomRollbacks(t *testing.T) {
 	runSeeds(t, 1, func(c *randomRun, seed uint64) {
 		c.splitEvenly(randomKeyCount / 2)
 		changers := slices.Repeat([]actor{{c.changeRandomRegion, 10 * time.Millisecond}}, 6)
-		c.runActors(seed, 12*time.Second, append(changers, actor{c.rollBackDisk, 100 * time.Millisecond})...)
+		c.runActors(seed, 6*time.Second, append(changers, actor{c.rollBackDisk, 100 * time.Millisecond})...)
 		c.checkConvergence()
 	})
 }
 
 func (c *randomRun) rollBackDisk(random *rand.Rand) {
-	index := random.IntN(randomNodeCount)
+	index, lagging := random.IntN(randomNodeCount), random.IntN(randomNodeCount)
 	oldDisk := c.nodes[index].disk.CrashClone(vfs.CrashCloneCfg{})
-	time.Sleep(time.Duration(random.IntN(600)) * time.Millisecond)
+	c.network.Block(c.nodes[index].name, c.nodes[lagging].name)
+	time.Sleep(time.Duration(random.IntN(500)) * time.Millisecond)
 	c.crash(index)
+	c.network.Reset(c.nodes[index].name)
+	c.network.Heal()
 	c.nodes[index].disk = oldDisk
 	c.start(index)
-	time.Sleep(3 * time.Second) // The node catches up, so that no region has two faulty replicas.
+	time.Sleep(2 * time.Second) // The node catches up, so that no region has two faulty replicas.
 }
 
 // actor is an action that is repeated at random intervals.
