@@ -48,16 +48,13 @@ func (stateMachine) EngineSpans(keys.Span) []keys.Span {
 func (m stateMachine) Load(*protocol.RegionDescriptor) (replication.RegionMachine, error) {
 	loaded := newState(m.regionSizeBytes, m.peerAddresses)
 	span := m.EngineSpans(keys.FullSpan())[0]
-	iterator, err := m.engine.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if err != nil {
-		return nil, err
-	}
-	for iterator.First(); iterator.Valid() && err == nil; iterator.Next() {
-		if err = loaded.loadRecord(recordKind(iterator.Key()[1]), iterator.Value()); err != nil {
-			err = fmt.Errorf("load the meta record %x: %w", iterator.Key(), err)
+	err := replication.ScanEngine(m.engine, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, func(key, value []byte) error {
+		if err := loaded.loadRecord(recordKind(key[1]), value); err != nil {
+			return fmt.Errorf("load the meta record %x: %w", key, err)
 		}
-	}
-	return loaded, errors.Join(err, iterator.Close())
+		return nil
+	})
+	return loaded, err
 }
 
 // state is the replicated state, with indexes derived from it.

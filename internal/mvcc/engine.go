@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"errors"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 )
 
 // Version is one committed state of a row.
@@ -113,15 +113,5 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 
 // visitRecords calls visit for the records of span in one keyspace, in storage order, until it fails.
 func visitRecords(reader pebble.Reader, space keyspace, span keys.Span, visit func(storageKey, value []byte) error) error {
-	iterator, err := reader.NewIter(space.newIterOptions(span))
-	if err != nil {
-		return err
-	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
-		}
-	}
-	return errors.Join(err, iterator.Close())
+	return replication.ScanEngine(reader, space.newIterOptions(span), visit)
 }

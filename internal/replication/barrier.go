@@ -102,15 +102,6 @@ type Read struct {
 	AppliedIndex uint64
 }
 
-// NewReads returns a read of each replica at its current epoch.
-func NewReads(replicas []*Replica) []Read {
-	reads := make([]Read, len(replicas))
-	for i, replica := range replicas {
-		reads[i] = Read{Replica: replica, Region: replica.Region()}
-	}
-	return reads
-}
-
 // BarrierOptions modifies PassBarrier.
 type BarrierOptions struct {
 	// IgnoreSafeTimestamp asks the leaders even if a replica has passed a barrier at readTS before.

@@ -66,7 +66,7 @@ func TestH23FollowerWaitsUntilItHasApplied(t *testing.T) {
 func TestH23RemovedReplicaServesNothing(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		host := c.getHost(2)
-		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
 		require.NoError(t, reads[0].Err)
 		c.move(makeKey(0), 2, 3)
@@ -133,7 +133,7 @@ func TestH24SplitDuringWaitRejectsRead(t *testing.T) {
 		c.split(makeKey(1))
 		expected := c.increment(key)
 		host, readTS := c.getHost(2), c.getTimestamp()
-		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		time.AfterFunc(settleTime, resume)
 		host.PassBarrier(t.Context(), readTS, reads, BarrierOptions{})
 		requireRejection(t, reads[0].Err, codeStaleEpoch)
@@ -149,7 +149,7 @@ func TestH24SplitDuringWaitRejectsRead(t *testing.T) {
 func TestH24SplitAfterBarrierRejectsCapture(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		host := c.getHost(0)
-		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
 		c.split(makeKey(1))
 		host.Capture(reads, func() { requireRejection(t, reads[0].Err, codeStaleEpoch) })
@@ -213,7 +213,7 @@ func TestH28SafeTimestampNeedsNoMessageUnlessIgnored(t *testing.T) {
 		c.isolate(2)
 		_, err = c.tryRead(2, makeKey(0), readTS)
 		require.NoError(t, err)
-		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		host.PassBarrier(t.Context(), readTS, reads, BarrierOptions{IgnoreSafeTimestamp: true})
 		requireRejection(t, reads[0].Err, codeUnavailable)
 	})
@@ -225,11 +225,20 @@ func TestSlowRegionDoesNotHoldUpBatch(t *testing.T) {
 		defer c.pause(2, regions[1].ID())()
 		c.increment(makeKey(1))
 		host, start := c.getHost(2), time.Now()
-		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
 		require.Less(t, time.Since(start), barrierTimeout)
 		require.NoError(t, reads[0].Err)
 		requireRejection(t, reads[1].Err, codeUnavailable)
 		require.NoError(t, reads[2].Err)
 	})
+}
+
+// newReads returns a read of each replica at its current epoch.
+func newReads(replicas []*Replica) []Read {
+	reads := make([]Read, len(replicas))
+	for i, replica := range replicas {
+		reads[i] = Read{Replica: replica, Region: replica.Region()}
+	}
+	return reads
 }

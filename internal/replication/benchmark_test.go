@@ -146,7 +146,7 @@ func BenchmarkIdleRegions(b *testing.B) {
 	heapSize, host := getHeapSize()-startHeapSize, c.getHost(0)
 	startTime := getProcessCPUTime(b)
 	for b.Loop() {
-		reads := NewReads(host.FindReplicas(keys.FullSpan()))
+		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		host.PassBarrier(b.Context(), c.getTimestamp(), reads, BarrierOptions{})
 		host.Capture(reads, func() {})
 		for i := range reads {

@@ -299,7 +299,7 @@ func (c *testCluster) increment(key keys.Key) counter {
 // tryRead reads once, on one node. It checks that the machine's memory agrees with the engine.
 func (c *testCluster) tryRead(index int, key keys.Key, readTS protocol.Timestamp) (value counter, err error) {
 	node, host := c.nodes[index], c.getHost(index)
-	reads := NewReads(host.FindReplicas(keys.PointSpan(key)))
+	reads := newReads(host.FindReplicas(keys.PointSpan(key)))
 	if len(reads) == 0 || !reads[0].Region.Span().ContainsKey(key) {
 		return counter{}, newNotFoundError(0)
 	}

@@ -10,9 +10,9 @@
 //     carries a Command.MinCommitTimestamp above T, if it carries one.
 //   - Host.Capture observes the engine and the in-memory state of many replicas between two batches.
 //
-// A follower read of a key span is three calls:
+// A follower read of a replica is two calls:
 //
-//	reads := replication.NewReads(host.FindReplicas(span))
+//	reads := []replication.Read{{Replica: replica, Region: replica.Region()}}
 //	host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{})
 //	host.Capture(reads, func() { snapshot = engine.NewSnapshot() })
 //

@@ -104,7 +104,12 @@ func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) {
 
 // scanSpan visits the keys of an engine span in order, until visit returns an error.
 func scanSpan(reader pebble.Reader, span keys.Span, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	return ScanEngine(reader, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, visit)
+}
+
+// ScanEngine visits the keys that options selects in order, until visit returns an error.
+func ScanEngine(reader pebble.Reader, options *pebble.IterOptions, visit func(key, value []byte) error) error {
+	iterator, err := reader.NewIter(options)
 	if err != nil {
 		return err
 	}

@@ -32,7 +32,7 @@ func TestH46IdleRegionsSendNothingEvenDuringReads(t *testing.T) {
 		messageCount := c.sumMetric(selectMessages)
 		for index := range 3 {
 			host, start := c.getHost(index), time.Now()
-			reads := NewReads(host.FindReplicas(keys.FullSpan()))
+			reads := newReads(host.FindReplicas(keys.FullSpan()))
 			host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
 			require.Equal(t, 2*networkDelay, time.Since(start), "one round trip")
 			host.Capture(reads, func() {
