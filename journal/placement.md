@@ -18,7 +18,7 @@ comparison. A plain count would miss a stale replica that blocks the snapshot of
 
 ## Copysets are groups of stores
 
-Fixed triples need two or three moves for any repair. Groups of 8 to 17 stores bound a store's peers as well, repair with one move,
+Fixed triples need two or three moves for any repair. Groups of about 9 to 17 stores bound a store's peers as well, repair with one move,
 and survive growth: a group that reaches 18 is divided. Dealing its stores alternately gave groups with 4, 4 and 3 stores a zone,
 and a test found a store 32% above the mean. The odd store of each zone now goes to the same half. The test still
 failed now and then, because added stores chose their group by machine before zone; they now even out the zones first.
