@@ -73,3 +73,10 @@ file at each sync.
 
 Cutting 30,000 of 150,000 regions and grouping them by store took 6.1 ms and 7.0 MB. Choosing each leader once and doubling the span
 slices together brought that to 4.0 ms and 3.5 MB; we did not measure them apart.
+
+## Two timeouts in a row
+
+With a store cut off, the failover test took 1.7 to 1.9 s in 2 of 140 runs, on virtual time. The gateway gave up on the store after
+0.9 s and read from another, which met a lock and then waited its own 0.9 s for the same store's outcome record. A store's router now
+shortens its ping to 100 ms for a peer that Raft's failure detector suspects. Stores in different copysets are not peers, and still add
+the two waits. Afterwards the longest gap in 300 runs was under 1.4 s.

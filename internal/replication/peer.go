@@ -65,6 +65,13 @@ func (t *peerTable) getPeer(nodeID protocol.NodeID) *peer {
 	return p
 }
 
+// IsSuspected reports whether the node is a Raft peer that has stopped sending heartbeats.
+func (h *Host) IsSuspected(nodeID protocol.NodeID) bool {
+	h.peers.mutex.RLock()
+	defer h.peers.mutex.RUnlock()
+	return !h.peers.byNode[nodeID].isLive()
+}
+
 func (t *peerTable) listPeers() []*peer {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

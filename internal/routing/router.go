@@ -30,6 +30,8 @@ type Router struct {
 	stores sync.Map
 	// isWatching is set once meta pushes route changes, which makes look-ups of known regions useless.
 	isWatching atomic.Bool
+	// isSuspected is nil until UseFailureDetector.
+	isSuspected atomic.Pointer[func(protocol.NodeID) bool]
 
 	mutex sync.Mutex
 	table Table
@@ -58,6 +60,13 @@ func (r *Router) StartWatch() {
 			}
 		}
 	})
+}
+
+// UseFailureDetector makes the router give up sooner on the stores for which isSuspected is true.
+// Otherwise a read that a gateway has taken from a silent store to this one would wait for that store
+// a second time, to look up an outcome.
+func (r *Router) UseFailureDetector(isSuspected func(protocol.NodeID) bool) {
+	r.isSuspected.Store(&isSuspected)
 }
 
 // Close cancels the calls in flight and stops the router's goroutines.

@@ -17,6 +17,8 @@ const (
 	monitorInterval = 100 * time.Millisecond
 	// pingTimeout is how long a store may take to answer a ping before its calls are canceled.
 	pingTimeout = 700 * time.Millisecond
+	// suspectPingTimeout applies instead to a store that the router's failure detector suspects.
+	suspectPingTimeout = 100 * time.Millisecond
 )
 
 var (
@@ -129,7 +131,12 @@ func (s *Store) ping() {
 	defer s.isPinging.Store(false)
 	address, ok := s.router.meta.ResolveStore(s.ID)
 	if ok {
-		ctx, cancel := context.WithTimeout(s.router.ctx, pingTimeout)
+		timeout := pingTimeout
+		// A store that has failed gets the full time again, so that a slow one can recover.
+		if isSuspected := s.router.isSuspected.Load(); isSuspected != nil && (*isSuspected)(s.ID) && !s.hasFailed.Load() {
+			timeout = suspectPingTimeout
+		}
+		ctx, cancel := context.WithTimeout(s.router.ctx, timeout)
 		defer cancel()
 		response, err := protocol.PingStore.Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
 		ok = err == nil && !response.IsDiskStalled

@@ -63,6 +63,7 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	node.addCleanup(regions.Close)
+	router.UseFailureDetector(regions.Host().IsSuspected)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,

@@ -77,7 +77,7 @@ func TestTransactionsCommitUnderSplitsMergesAndMoves(t *testing.T) {
 func TestRegionsSplitBySizeAndTableAndSpread(t *testing.T) {
 	runCluster(t, testcluster.Options{StoreCount: 6, RegionSize: server.MinRegionSize}, func(t *testing.T, cluster *testcluster.Cluster) {
 		loadRows(t, cluster, 100, 2000, 200)
-		loadRows(t, cluster, 101, 1, 200)
+		loadRows(t, cluster, 101, 10, 200) // A store notices a region's growth in steps of a sixteenth.
 		cluster.WaitUntil("the small table has its own region", func() bool {
 			return bytes.Equal(cluster.FindRegion(getRowKey(101, 0)).Span.Start, keys.TablePrefix(101))
 		})
