@@ -129,6 +129,19 @@ func TestH34MergeIsAbortedWhenItsCoordinatorFails(t *testing.T) {
 	})
 }
 
+func TestRetriedMergeDoesNotDelayTheAbortOfTheLastAttempt(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		left, right, _ := c.beginMerge()
+		c.isolate(2)
+		c.getHost(0).GetReplica(left.ID()).endAdmin()
+		for startTime := time.Now(); c.getHost(0).GetReplica(right.ID()).Status().IsFrozen; time.Sleep(tickInterval / 10) {
+			_, err := c.tryMerge(0, makeKey(0))
+			require.Error(t, err)
+			require.Less(t, time.Since(startTime), mergeTimeout)
+		}
+	})
+}
+
 func TestH34RightRegionStaysFrozenWhileLeftLogIsUndecided(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		left, right, commit := c.beginMerge()
