@@ -11,8 +11,6 @@ const (
 	electionTicks = 5
 	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
 	maxCampaignBackoffTicks = 20
-	// leaderlessWarningAttempts is the number of failed campaigns, about 10 s, after which a replica logs its state.
-	leaderlessWarningAttempts = 11
 	// leaderSilenceTicks is how long a follower that is not idle trusts a silent leader on a live node.
 	leaderSilenceTicks = 50
 )
@@ -95,11 +93,6 @@ func (r *Replica) tickFollowerLocked(round *tickRound) {
 		if m.peer != nil && (!mayCampaign || e.attemptCount > 1 || isMoving(r.state.Region)) {
 			r.sendNoticeLocked(leaderInquiry, m, &round.output)
 		}
-	}
-	if e.attemptCount == leaderlessWarningAttempts {
-		r.host.config.Logger.Warn("region has no leader although a majority of its nodes is live",
-			"region_id", r.regionID, "replicas", r.state.Region.Replicas, "epoch", r.epoch, "term", r.term,
-			"last_index", r.log.lastIndex, "commit_index", r.commitIndex, "may_campaign", mayCampaign)
 	}
 }
 

@@ -13,7 +13,9 @@ import (
 const (
 	// recoveryTimeoutTicks is how long a restarted node waits for a voter that is unreachable.
 	recoveryTimeoutTicks = 100
-	reportTimeout        = 2 * time.Second
+	// maxBlockedCampaigns is a number of campaigns that takes about as long.
+	maxBlockedCampaigns = 11
+	reportTimeout       = 2 * time.Second
 )
 
 // recovery protects against a disk that has lost confirmed writes. Until the other members have reported
@@ -21,7 +23,7 @@ const (
 //
 // The lost writes may include membership changes. The members that the replica knows of can then all
 // lag or be gone, while a newer one holds committed entries. So it asks the members of the newest
-// descriptor that any report shows, and goes on asking while one of those was removed.
+// descriptor that any report shows, and goes on asking while one of its voters was removed.
 type recovery struct {
 	// newest is the descriptor with the highest epoch in any report, or nil.
 	newest  *protocol.RegionDescriptor
@@ -34,9 +36,9 @@ type voteLimits struct {
 	term uint64
 	// committed is the most recent reported commit position. A candidate's log must reach it.
 	committed logPosition
-	// last is the most recent reported log end. A candidate's log must reach it until lastDeadline, or
-	// while lastHolder is live and has not restarted. Without that bound, the loss of an uncommitted
-	// entry would block all elections.
+	// last is the most recent reported log end. A candidate's log must reach it until lastDeadline, and
+	// later while lastHolder is live, has not restarted, and has not had its time to win an election.
+	// Without these bounds, an uncommitted entry that is lost, or only on a learner, would block all elections.
 	last         logPosition
 	lastHolder   *peer
 	lastDeadline tick
@@ -60,7 +62,8 @@ func (r *Replica) checkRecoveryLocked() (unreported []*peer, isComplete bool) {
 		}
 		p := h.peers.getPeer(replica.Node())
 		if report := reports[p]; report != nil {
-			isOutdated = isOutdated || report.MinReplicaId > replica.ReplicaId
+			// The removal of a learner adds no voter, and may be committed without any survivor knowing.
+			isOutdated = isOutdated || replica.Role != roleLearner && report.MinReplicaId > replica.ReplicaId
 			continue
 		}
 		unreported = append(unreported, p)
@@ -190,7 +193,7 @@ func (r *Replica) isLogElectableLocked(position logPosition) bool {
 		return true
 	}
 	holder := limits.lastHolder
-	isHolderAvailable := holder != nil && holder.isLive() && r.findMemberOnPeer(holder).isVoter()
+	isHolderAvailable := holder != nil && holder.isLive() && r.election.attemptCount < maxBlockedCampaigns
 	if (isHolderAvailable || r.host.getTick() < limits.lastDeadline) && position.isBefore(limits.last) {
 		return false
 	}

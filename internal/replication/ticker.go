@@ -19,6 +19,9 @@ const (
 	neverTick    = tick(math.MaxInt64)
 	// heartbeatTicks is the longest silence of a leader that is not idle.
 	heartbeatTicks = 10
+	// stuckWarningTicks is the time without service after which a replica logs its state.
+	stuckWarningTicks  = 150
+	maxWarningsPerTick = 8
 	// tickBudget paces the campaigns and heartbeats of one tick, for when many regions wake at once.
 	tickBudget = 2000
 )
@@ -37,14 +40,17 @@ type timers struct {
 	// lastContact is when a follower last heard from its leader, or woke.
 	lastContact tick
 
+	// stuckTicks counts the consecutive ticks in which the replica could not serve.
+	stuckTicks tick
+
 	// The rest is for leaders.
 	isTransferring bool
 	// isHeartbeatRequested makes the next tick send a heartbeat.
 	isHeartbeatRequested bool
 	proposedIdleIndex    uint64
-	// previousLastIndex is the last log index at the previous tick.
-	previousLastIndex         uint64
-	lastAppend, lastHeartbeat tick
+	// previousLastIndex and previousCommitIndex are as of the previous tick.
+	previousLastIndex, previousCommitIndex uint64
+	lastAppend, lastHeartbeat              tick
 	// retryTicks is the current interval between heartbeats to a follower that lags.
 	retryTicks tick
 	// unattendedTicks counts the ticks for which an unfinished move has had no coordinator.
@@ -72,7 +78,9 @@ func (r *Replica) requestHeartbeatLocked(m *member) {
 type tickRound struct {
 	now    tick
 	budget int
-	output dispatcher
+	// warningCount is the number of replicas that have logged their state.
+	warningCount int
+	output       dispatcher
 	// unreported holds the recovering replicas by the peer whose report they lack.
 	unreported map[*peer][]*Replica
 	// merges holds the states of left regions whose merge has no local coordinator.
@@ -158,6 +166,7 @@ func (r *Replica) tick(round *tickRound) bool {
 	default:
 		r.tickFollowerLocked(round)
 	}
+	r.warnIfStuckLocked(round)
 	if len(r.proposals.queued) > 0 {
 		round.output.schedule(r)
 	}
@@ -171,13 +180,30 @@ func (r *Replica) tick(round *tickRound) bool {
 	return true
 }
 
+func (r *Replica) warnIfStuckLocked(round *tickRound) {
+	t := &r.timers
+	isCommitBlocked := r.isLeader() && r.commitIndex < r.log.lastIndex && r.commitIndex == t.previousCommitIndex
+	t.previousCommitIndex = r.commitIndex
+	if t.stuckTicks++; r.hasLiveLeaderLocked() && !r.isFrozen && r.state.PendingMerge == nil && !isCommitBlocked {
+		t.stuckTicks = 0
+	} else if t.stuckTicks == stuckWarningTicks && round.warningCount < maxWarningsPerTick {
+		round.warningCount++
+		r.host.config.Logger.Warn("replica has been unable to serve for 15 s",
+			"region_id", r.regionID, "epoch", r.epoch, "replicas", r.state.Region.Replicas, "has_live_quorum", r.hasLiveQuorumLocked(),
+			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery != nil,
+			"role", r.role, "term", r.term, "last_index", r.log.lastIndex, "commit_index", r.commitIndex,
+			"is_log_electable", r.isLogElectableLocked(r.log.getLastPosition()))
+	}
+}
+
 func (r *Replica) tickLeaderLocked(round *tickRound) {
 	t, lastIndex := &r.timers, r.log.lastIndex
 	isDue := t.isHeartbeatRequested || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
 	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && !t.isTransferring {
 		return // All followers are caught up, and the heartbeat that proposes to go idle is not due.
 	}
-	isCaughtUp := r.appliedIndex == lastIndex && r.proposals.isEmpty() && r.state.PendingMerge == nil && !isMoving(r.state.Region)
+	isCaughtUp := r.appliedIndex == lastIndex && r.proposals.isEmpty() && !r.isFrozen &&
+		r.state.PendingMerge == nil && !isMoving(r.state.Region)
 	isLagging, haveAllAgreed := false, true
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := r.findMember(replicaID)
