@@ -51,15 +51,15 @@ func TestH38ExchangeSurvivesTheLossOfAStore(t *testing.T) {
 		f.Network.SetDelay(func(string, string) time.Duration { return 5 * time.Millisecond })
 		stores, recoveryCount := f.ListNames("store"), 0
 		for step := range 20 {
-			victim, isRepaired := stores[step%len(stores)], make(chan struct{})
+			faultTarget, isRepaired := stores[step%len(stores)], make(chan struct{})
 			time.AfterFunc(time.Duration(step/2)*8*time.Millisecond, func() {
 				defer close(isRepaired)
 				if step%2 == 0 {
-					f.Crash(victim)
-					f.Restart(victim)
+					f.Crash(faultTarget)
+					f.Restart(faultTarget)
 					return
 				}
-				f.Isolate(victim)
+				f.Isolate(faultTarget)
 				time.Sleep(8 * time.Second)
 				f.Network.Heal()
 			})

@@ -13,7 +13,7 @@ import (
 	"tessel/internal/transport"
 )
 
-// refreshTimeout bounds a look-up at meta, so that work with usable routes goes on while meta is down.
+// refreshTimeout bounds a look-up at meta, so that work with usable routes continues while meta is down.
 const refreshTimeout = 250 * time.Millisecond
 
 // Router is a cache of the routing table, with the health of the stores. It is safe for concurrent use.

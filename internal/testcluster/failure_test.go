@@ -42,18 +42,18 @@ func getAccountLeaderName(cluster *testcluster.Cluster) string {
 func TestCommitsResumeAfterLossOfLeader(t *testing.T) {
 	victims := map[string]func(*testcluster.Cluster) string{"meta": (*testcluster.Cluster).GetMetaLeaderName, "store": getAccountLeaderName}
 	faults := map[string]func(*testcluster.Cluster, string){"crash": (*testcluster.Cluster).Crash, "isolate": (*testcluster.Cluster).Isolate}
-	for role, findVictim := range victims {
+	for role, findFaultTarget := range victims {
 		for faultName, injectFault := range faults {
 			t.Run(faultName+" "+role, func(t *testing.T) {
 				runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
 					bank := startBank(t, cluster)
 					splitAccounts(t, cluster, 6)
 					time.Sleep(time.Second)
-					victim := findVictim(cluster)
-					injectFault(cluster, victim)
+					faultTarget := findFaultTarget(cluster)
+					injectFault(cluster, faultTarget)
 					time.Sleep(4 * time.Second)
 					cluster.Network.Heal()
-					cluster.Restart(victim)
+					cluster.Restart(faultTarget)
 					time.Sleep(2 * time.Second)
 					gap := bank.stop()
 					t.Log("longest gap:", gap)
@@ -82,16 +82,16 @@ func TestDownStoreIsReplacedAndRejoins(t *testing.T) {
 	runCluster(t, testcluster.Options{StoreCount: 4, StoreDownTime: 5 * time.Second}, func(t *testing.T, cluster *testcluster.Cluster) {
 		bank := startBank(t, cluster)
 		splitAccounts(t, cluster, 8)
-		victim := getAccountLeaderName(cluster)
-		id := findNodeIDs(t, cluster, victim)[0]
+		faultTarget := getAccountLeaderName(cluster)
+		id := findNodeIDs(t, cluster, faultTarget)[0]
 		countReplicas := func() int {
 			return len(slices.DeleteFunc(cluster.ListRegions(), func(region *routing.Region) bool { return !slices.Contains(region.Voters, id) }))
 		}
-		cluster.Crash(victim)
+		cluster.Crash(faultTarget)
 		cluster.WaitUntil("the store has no replicas", func() bool { return countReplicas() == 0 })
 		// Its stale replicas overlap the ones that it is to receive.
 		require.NoError(t, cluster.Meta.MergeRegion(t.Context(), cluster.FindRegion(getRowKey(accountTable, 0)).ID))
-		cluster.Restart(victim)
+		cluster.Restart(faultTarget)
 		cluster.WaitUntil("the store has its share again", func() bool { return countReplicas() >= 5 })
 		bank.stop()
 	})

@@ -184,7 +184,7 @@ func (w *Workload) waitUntilResumed() {
 	}
 }
 
-// waitForTurn waits for the think time, and reports whether the load goes on. If changedRow is not
+// waitForTurn waits for the think time, and reports whether the load continues. If changedRow is not
 // nil, a commit may end the wait early, and stores one of its rows there.
 func (s *session) waitForTurn(changedRow *row) bool {
 	var changedRows <-chan row
