@@ -40,9 +40,9 @@ func getAccountLeaderName(cluster *testcluster.Cluster) string {
 }
 
 func TestCommitsResumeAfterLossOfLeader(t *testing.T) {
-	victims := map[string]func(*testcluster.Cluster) string{"meta": (*testcluster.Cluster).GetMetaLeaderName, "store": getAccountLeaderName}
+	faultTargets := map[string]func(*testcluster.Cluster) string{"meta": (*testcluster.Cluster).GetMetaLeaderName, "store": getAccountLeaderName}
 	faults := map[string]func(*testcluster.Cluster, string){"crash": (*testcluster.Cluster).Crash, "isolate": (*testcluster.Cluster).Isolate}
-	for role, findFaultTarget := range victims {
+	for role, findFaultTarget := range faultTargets {
 		for faultName, injectFault := range faults {
 			t.Run(faultName+" "+role, func(t *testing.T) {
 				runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {

@@ -103,14 +103,14 @@ func (s *Scheduler) ForceScatter(id protocol.RegionID) (*Operator, error) {
 		return nil, err
 	}
 	current, currentLeader := region.stores, region.leader
-	s.place(region, nil, nil) // The region's own load must not count against its stores.
+	s.assignLoad(region, nil, nil) // The region's own load must not count against its stores.
 	stores := s.selectScatteredStores(region, current)
 	leader := selectLeader(stores, region.table)
 	if slices.Contains(stores, currentLeader) && leader != nil &&
 		currentLeader.countRegions(leaderLoad, region.table) <= leader.countRegions(leaderLoad, region.table) {
 		leader = currentLeader
 	}
-	s.place(region, current, currentLeader)
+	s.assignLoad(region, current, currentLeader)
 	if leader == currentLeader && slices.Equal(stores, current) {
 		return nil, nil
 	}

@@ -128,7 +128,7 @@ func (s *Scheduler) reserve(operator *Operator) *Operator {
 	}
 	for _, target := range operator.Targets {
 		target.region.operator = operator
-		s.place(target.region, target.stores, target.leader)
+		s.assignLoad(target.region, target.stores, target.leader)
 	}
 	return operator
 }

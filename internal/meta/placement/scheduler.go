@@ -122,7 +122,7 @@ func (s *Scheduler) SetRegion(info RegionInfo, now time.Time) {
 // RemoveRegion removes a region that has merged into another.
 func (s *Scheduler) RemoveRegion(id protocol.RegionID) {
 	removed := s.regions[id]
-	s.place(removed, nil, nil)
+	s.assignLoad(removed, nil, nil)
 	s.checks.Delete(removed)
 	delete(s.blocked, removed)
 	delete(s.regions, id)
@@ -194,11 +194,11 @@ func (s *Scheduler) placeAtRoute(region *region) {
 			leader = stores[i]
 		}
 	}
-	s.place(region, stores, leader)
+	s.assignLoad(region, stores, leader)
 }
 
-// place moves the region's load to stores and leader.
-func (s *Scheduler) place(region *region, stores []*store, leader *store) {
+// assignLoad moves the region's load to stores and leader.
+func (s *Scheduler) assignLoad(region *region, stores []*store, leader *store) {
 	if leader == region.leader && slices.Equal(stores, region.stores) {
 		return
 	}
