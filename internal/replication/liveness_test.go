@@ -263,6 +263,41 @@ func TestOldDiskDoesNotElectInConfigurationThatItHasLeft(t *testing.T) {
 	})
 }
 
+func TestPowerLossAfterMoveDoesNotBlockRecovery(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		expected := c.increment(key)
+		c.move(key, 2, 3)
+		time.Sleep(settleTime)
+		// The removed replica's tombstone is durable, but no other node has synced the removal as applied.
+		require.NoError(t, c.getHost(2).logWriter.sync(t.Context()))
+		survivors := []int{0, 1, 3}
+		for _, index := range survivors {
+			c.crash(index)
+		}
+		for _, index := range survivors {
+			c.start(index)
+			require.True(t, isMoving(c.getRegion(index, key)))
+		}
+		require.Equal(t, expected, c.read(3, key))
+	})
+}
+
+func TestVoteLimitOfDemotedReplicaExpires(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		r := c.getHost(1).GetReplica(firstRegionID)
+		r.mutex.Lock()
+		// The state after node 3, which is live but never campaigns, has reported a longer log.
+		last := r.log.getLastPosition()
+		r.voteLimits = &voteLimits{last: logPosition{last.term, last.index + 1}, lastHolder: r.host.peers.getPeer(c.nodes[3].id)}
+		r.mutex.Unlock()
+		c.crash(0)
+		time.Sleep(3 * failoverTime)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.waitForLeader(makeKey(0))
+	})
+}
+
 func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		expected := c.loseAcknowledgedWrite()
