@@ -92,6 +92,12 @@ members of the newest descriptor, and does not finish while one of them says tha
 rollback test fails 8 of 300 seeds without this rule, and 0 of 450 with it. The alternative, a sequence number in every message so that peers recognize any rollback,
 would close the whole class, but needs a node to wait for its peers before it registers. It is not built.
 
+That fix had a bug of its own, which needed no old disk. It also waited while a *learner* reported itself removed. After a power loss just behind a move, the removed node has its
+tombstone, while the survivors have the removal only in their logs. All waited for a newer descriptor that none would apply without a leader. Only a removed voter can hide a new voter, so learners no longer count.
+
+The limit on votes had a liveness hole too (1 of 360 seeds of the test that loses a node). A replica refused every log shorter than the longest reported one for as long as its holder was live,
+but the holder had been demoted and never campaigned. The holder now gets about 10 s to win; only the reported commit position binds for good.
+
 The same forgetting could leave a region frozen: the left leader took the absence of the right replica as proof that it had resumed. That now takes a majority.
 
 ## Do the tests notice a broken rule?
