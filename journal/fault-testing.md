@@ -1,0 +1,57 @@
+# Fault testing on real processes
+
+The checker was written from the promises and the user documents, as a PostgreSQL client. The engine's code was read to inject
+faults and to diagnose failures.
+
+## The checker
+
+The server reports every read and commit timestamp, so checking is a replay in timestamp order, not a search. The hard part is
+a transaction with an unknown outcome: its effect and its commit time are both needed.
+
+| Option | Why not |
+| --- | --- |
+| Try the subsets of the pending transactions against each result | Exponential. One killed gateway leaves several, on the same hot rows. |
+| Have every read also read a table of writers' sequence numbers | Makes every read depend on one more range, removes single-statement reads, and leaves the order of two unknown writes open. |
+| **A marker row per transaction, a fencing insert, and a binary search with reads at given timestamps** | Chosen. Exact, about 30 reads per outcome, and it tests historical reads. It needs the commit to be within the retention. |
+
+When the retention has passed, the checker skips the results between the transaction's start and its resolution, and takes only
+that transaction's rows from the server. That was 147 of 359,503 results, with retentions of 4 to 15 s and clock jumps of an hour.
+
+A transaction's mutations must be known before its commit is sent. So pipelined transactions use only statements whose effect
+does not depend on the snapshot, and the others learn it from command tags.
+
+Freshness takes constant memory: in timestamp order, keep the latest start of any operation so far. A later commit that was
+acknowledged before that start is a violation.
+
+## Can a chaos run fail?
+
+| Rule removed | Caught |
+| --- | --- |
+| A replica waits until it has applied the barrier's index | Wrong result, in the first `lag-store` |
+| The sweeper | Expired lock, in the first `kill-gateway-in-commit` |
+| The disk counter and the reports of a restarted replica | Wrong result, in the fourth `old-disk-in-quorum-store` |
+| The oracle's quorum check | **Survived 29 pauses and partitions.** Gateways learn of a new leader at once and never ask the old one. `depose-meta-leader` was added, and caught it on its second use. |
+
+## Bugs in the product
+
+No run gave a wrong answer or lost a write. One run of 39 faults under the race detector reported no race.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A region without a majority gave a timeout that named no key range | The range was attached from the third attempt on, and a store takes 1 s to reject each | From the second attempt |
+| The same, for increments | A member that left its commit group returned its context's error | Look for a region of its keys without a healthy majority |
+| The same, for scans | The timeout ended a first attempt | The same look-up after every timeout of a dispatch |
+| After one flipped bit in an sstable, scans failed with XX000 although two replicas were healthy | A query fragment recovered from Pebble's fatal panic, so the store stayed up | The panic runs on its own goroutine |
+| A node cut off from only the meta leader stalled for the whole partition (5.8 s) | Nobody holds an election | Requests go through a follower ([timestamp-oracle.md](timestamp-oracle.md)). Now at most 0.71 s. |
+| A failure soon after a pause took up to 2.9 s to detect | The resumed node took its one late tick for overload, and extended its timeout | One delay no longer counts. Repeated pauses of the meta leader: median 1.72 s before, 0.76 s after (18 each). |
+| About 2% of store losses under churn stalled one region for 2 to 4 s | Meta retried a failed merge at once, and each retry kept the last attempt from being aborted | A merge is refused while one is pending. Wrong guess first: the 3 s cleanup of an abandoned move. |
+
+## Bugs in the harness
+
+| Symptom | Cause |
+| --- | --- |
+| A stalled disk often cost 30 ms | Pebble's `errorfs` does not wrap reused files, which most write-ahead logs are. A fault that looks harmless needs checking too. |
+| Corrupt sstables never reached a query | With a flip every 16 KiB the store died at its start. One flip per file found the bug above. |
+| A store panicked on its first large snapshot | Pebble compares file systems, and the wrapper was a struct with a function. Small regions had hidden that path, so some runs now use `--rows 60000 --region-size 32MiB`. |
+| A gateway stayed paused | Its trigger fired again after it was resumed |
+| A trigger never seemed to fire | It fired before the marker of the last one was removed |
