@@ -9,8 +9,11 @@ const (
 	campaignStaggerTicks = 2
 	// electionTicks is the time that an election gets before the next one starts. Failures extend it.
 	electionTicks = 5
+	// campaignBackoffTicks is added for each failed campaign. No multiple of it equals one or two staggers,
+	// so two voters that have tied never wait equally long again.
+	campaignBackoffTicks = 3
 	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
-	maxCampaignBackoffTicks = 20
+	maxCampaignBackoffTicks = 7 * campaignBackoffTicks
 	// leaderSilenceTicks is how long a follower that is not idle trusts a silent leader on a live node.
 	leaderSilenceTicks = 50
 )
@@ -63,7 +66,7 @@ func (r *Replica) getCampaignDelayLocked() (delay tick) {
 }
 
 func (r *Replica) postponeCampaignLocked(ticks tick) {
-	backoff := min(tick(r.election.attemptCount)*campaignStaggerTicks, maxCampaignBackoffTicks)
+	backoff := min(tick(r.election.attemptCount)*campaignBackoffTicks, maxCampaignBackoffTicks)
 	r.election.campaignTick = max(r.election.campaignTick, r.host.getTick()+ticks+backoff+r.getCampaignDelayLocked())
 }
 

@@ -72,6 +72,34 @@ func TestH47IdleRegionsElectAfterLeaderFails(t *testing.T) {
 	}
 }
 
+func TestSplitVoteDoesNotRepeat(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		updateFollowers := func(update func(*Replica)) {
+			for _, index := range []int{1, 2} {
+				r := c.getHost(index).GetReplica(firstRegionID)
+				r.mutex.Lock()
+				update(r)
+				r.mutex.Unlock()
+			}
+		}
+		c.waitUntilIdle()
+		c.crash(0)
+		updateFollowers(func(r *Replica) {
+			r.forgetLeaderLocked()
+			r.wakeLocked()
+			r.election.campaignTick = neverTick
+		})
+		time.Sleep(time.Second + tickInterval/2)
+		// Both campaign on the next tick, and the one with the shorter delay has made one more attempt.
+		updateFollowers(func(r *Replica) {
+			r.election.campaignTick, r.election.attemptCount = r.host.getTick(), int(1-r.getCampaignDelayLocked()/campaignStaggerTicks)
+		})
+		startTime := time.Now()
+		c.waitForLeader(makeKey(0))
+		require.Less(t, time.Since(startTime), 2*time.Second)
+	})
+}
+
 func TestH47DelayedHeartbeatDoesNotIdleFollowersOfSuspectedLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		leader := c.getHost(0).GetReplica(firstRegionID)
