@@ -295,6 +295,10 @@ func (h *history) startScan() {
 	delay, segments := time.Duration(h.random.IntN(2)*h.random.IntN(10))*100*time.Millisecond, h.segments
 	h.readers.Go(func() {
 		defer release()
+		if delay > 0 {
+			// This build races with the background builder and with the next steps of the history.
+			New(Options{Table: options.Table, Segments: segments}).BuildSegments(h.Context(), []keys.Span{span}, 2)
+		}
 		time.Sleep(delay)
 		expected, _, expectedErr := readRows(options, views)
 		options.Segments = segments

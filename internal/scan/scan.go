@@ -16,6 +16,7 @@
 package scan
 
 import (
+	"context"
 	"slices"
 
 	"tessel/internal/expr"
@@ -77,6 +78,13 @@ func New(options Options) *Scan {
 		s.segments = options.Segments.OpenTable(options.Table)
 	}
 	return s
+}
+
+// BuildSegments builds the missing segments of the regions within spans, on up to workerCount
+// goroutines. They serve only views that are taken afterwards. It does nothing for a scan that
+// is ordered or may stop early, because such a scan reads few of those regions per request.
+func (s *Scan) BuildSegments(ctx context.Context, spans []keys.Span, workerCount int) (wasMissing bool) {
+	return s.segments != nil && !s.options.IsOrdered && s.options.RowCountHint <= 0 && s.segments.BuildRegions(ctx, spans, workerCount)
 }
 
 // Morsel is the unit of parallel work: the rows of one span of one view.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -115,6 +116,36 @@ func TestStoppedScanResumesExactly(t *testing.T) {
 			}
 			require.Equal(t, listRange(0, counterRowCount), values)
 		}
+	})
+}
+
+func TestConcurrentScansShareOneBuild(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		const splitID = 4000
+		tableSpan := keys.TableSpan(c.options.Table.ID)
+		splitKey := rowcodec.New(c.options.Table).AppendKey(nil, []types.Datum{types.NewInt(splitID), {}})
+		c.splitAt(splitKey)
+		// Virtual time does not advance from here on, so the background builder does not run.
+		c.segments.InvalidateSpan(tableSpan)
+		initialRowCount := c.getMetric("built_rows_total")
+		buildConcurrently := func(options Options, span keys.Span) (builtRowCount int) {
+			var scans sync.WaitGroup
+			for range 8 {
+				scans.Go(func() { New(options).BuildSegments(t.Context(), []keys.Span{span}, 2) })
+			}
+			scans.Wait()
+			return int(c.getMetric("built_rows_total") - initialRowCount)
+		}
+		limited := c.options
+		limited.RowCountHint = 10
+		require.Zero(t, buildConcurrently(limited, tableSpan))
+		// The span includes only one key of the second region.
+		require.Equal(t, splitID, buildConcurrently(c.options, keys.Span{Start: tableSpan.Start, End: keys.Next(splitKey)}))
+		require.Equal(t, counterRowCount, buildConcurrently(c.options, tableSpan))
+
+		values, statistics := c.readValues(laterTS, nil)
+		require.Equal(t, listRange(0, counterRowCount), values)
+		require.Equal(t, Statistics{SegmentRowCount: counterRowCount}, statistics)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sort"
 	"time"
 
@@ -32,13 +33,54 @@ func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
 			tasks = t.appendBuildTasks(tasks, regions)
 		}
 	}
-	runWorkers(ctx, tasks, func(w *worker, task buildTask) {
+	s.runBuildTasks(ctx, engine, getBackgroundWorkerCount(), tasks)
+}
+
+// BuildRegions builds, on up to workerCount goroutines, the missing segments of the regions whose
+// part of the table lies within spans. Concurrent calls run one at a time, so they share one build.
+// It affects only speed: a range that another goroutine is building, or that fails, remains missing.
+func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount int) (wasMissing bool) {
+	s := t.store
+	engine := s.engine.Load()
+	if engine == nil || !t.hasGaps(spans) {
+		return false
+	}
+	requested, tableSpan := keys.NewSpanSet(spans...), keys.TableSpan(t.definition.ID)
+	tasks := t.appendBuildTasks(nil, slices.DeleteFunc(engine.ListRegions(), func(region mvcc.RegionSpan) bool {
+		return !region.Span.Overlaps(tableSpan) || !requested.Contains(region.Span.Intersect(tableSpan))
+	}))
+	if len(tasks) == 0 {
+		return false
+	}
+	select {
+	case s.foregroundBuildSlot <- struct{}{}:
+		defer func() { <-s.foregroundBuildSlot }()
+		s.runBuildTasks(ctx, engine, workerCount, tasks)
+	case <-ctx.Done():
+	}
+	return true
+}
+
+func (t *Table) hasGaps(spans []keys.Span) (hasGap bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	for _, span := range spans {
+		t.visitPartsLocked(span, func(_ keys.Span, s *Segment) { hasGap = hasGap || s == nil })
+	}
+	return hasGap
+}
+
+func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCount int, tasks []buildTask) {
+	runWorkers(ctx, workerCount, tasks, func(w *worker, task buildTask) {
 		if s.areBuildsSuspended() {
 			task.table.mayHaveGaps.Store(true)
 			return
 		}
 		startTime := time.Now()
-		w.buildSpan(ctx, engine, task)
+		// Another goroutine may have built some or all of the task since it was listed.
+		for _, remaining := range task.table.appendBuildTasks(nil, []mvcc.RegionSpan{task.RegionSpan}) {
+			w.buildSpan(ctx, engine, remaining)
+		}
 		s.metrics.buildSeconds.Add(time.Since(startTime).Seconds())
 	})
 }
@@ -64,7 +106,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 		t.mutex.RLock()
 		t.visitPartsLocked(region.Span, func(part keys.Span, s *Segment) {
 			switch {
-			case s != nil && (!s.isSmall() || !part.Equal(s.span)):
+			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.span)):
 				finishRun()
 			case run.IsEmpty():
 				run, isWorthBuilding = part, s == nil

@@ -28,6 +28,7 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	if err := s.config.FS.RemoveAll(s.config.Directory); err != nil {
 		return fmt.Errorf("delete old column segments: %w", err)
 	}
+	s.engine.Store(engine)
 	var group sync.WaitGroup
 	group.Go(func() {
 		for timeutil.Sleep(ctx, maintenanceInterval) {
@@ -36,7 +37,7 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	})
 	for startTime := time.Now(); timeutil.Sleep(ctx, maintenanceInterval); {
 		s.clock.Store(int64(time.Since(startTime)))
-		runWorkers(ctx, s.queue.takeAll(), (*worker).maintainSegment)
+		runWorkers(ctx, getBackgroundWorkerCount(), s.queue.takeAll(), (*worker).maintainSegment)
 		s.closeIdleTables()
 		s.measureDictionaries()
 		s.evictColumns()
@@ -57,15 +58,18 @@ type worker struct {
 
 var workerPool = sync.Pool{New: func() any { return new(worker) }}
 
-// runWorkers processes items on at most a quarter of the processors, until ctx ends.
-func runWorkers[T any](ctx context.Context, items []T, process func(w *worker, item T)) {
+// getBackgroundWorkerCount returns a quarter of the processors, within [1, maxWorkerCount].
+func getBackgroundWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkerCount) }
+
+// runWorkers processes items on at most workerCount goroutines, until ctx ends.
+func runWorkers[T any](ctx context.Context, workerCount int, items []T, process func(w *worker, item T)) {
 	pending := make(chan T, len(items))
 	for _, item := range items {
 		pending <- item
 	}
 	close(pending)
 	var group sync.WaitGroup
-	for range min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkerCount, len(items)) {
+	for range min(workerCount, len(items)) {
 		group.Go(func() {
 			w := workerPool.Get().(*worker)
 			defer workerPool.Put(w)

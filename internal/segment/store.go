@@ -43,6 +43,10 @@ type Config struct {
 type Store struct {
 	config  Config
 	metrics metrics
+	// engine is nil until Run has cleared the directory.
+	engine atomic.Pointer[mvcc.Engine]
+	// foregroundBuildSlot is a semaphore of size 1 for Table.BuildRegions.
+	foregroundBuildSlot chan struct{}
 
 	mutex  sync.RWMutex
 	tables map[keys.TableID]*Table
@@ -70,7 +74,10 @@ type Store struct {
 // NewStore returns a store without segments. It builds none until Run is called.
 func NewStore(config Config) *Store {
 	config.TargetRowCount = cmp.Or(config.TargetRowCount, defaultTargetRowCount)
-	s := &Store{config: config, tables: map[keys.TableID]*Table{}, evictionSlot: make(chan struct{}, 1)}
+	s := &Store{
+		config: config, tables: map[keys.TableID]*Table{},
+		evictionSlot: make(chan struct{}, 1), foregroundBuildSlot: make(chan struct{}, 1),
+	}
 	s.metrics = newMetrics(s)
 	return s
 }

@@ -48,16 +48,25 @@ func (e *execution) addView(view *mvcc.View, patches []mvcc.Patch) {
 	e.morsels = e.scan.AppendMorsels(e.morsels, view, patches)
 }
 
-// declineRowStoreMorsels removes the morsels that lack a segment, if they are large, and returns their spans.
-func (e *execution) declineRowStoreMorsels() (declined []keys.Span) {
-	var cost int64
+// estimateRowStoreCost returns the cost of the morsels that lack a segment.
+func (e *execution) estimateRowStoreCost() (cost int64) {
 	for i := range e.morsels {
 		if morsel := &e.morsels[i]; e.scan.LacksSegment(morsel) {
-			cost, declined = cost+morsel.EstimateCost(), append(declined, morsel.Span)
+			cost += morsel.EstimateCost()
 		}
 	}
-	if cost < minDeclinedBytes {
+	return cost
+}
+
+// declineRowStoreMorsels removes the morsels that lack a segment, if they are large, and returns their spans.
+func (e *execution) declineRowStoreMorsels() (declined []keys.Span) {
+	if e.estimateRowStoreCost() < minDeclinedBytes {
 		return nil
+	}
+	for i := range e.morsels {
+		if morsel := &e.morsels[i]; e.scan.LacksSegment(morsel) {
+			declined = append(declined, morsel.Span)
+		}
 	}
 	e.morsels = slices.DeleteFunc(e.morsels, func(morsel scan.Morsel) bool { return e.scan.LacksSegment(&morsel) })
 	return keys.NewSpanSet(declined...).Spans()

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"runtime"
 	"slices"
+	"sync/atomic"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/exec"
@@ -50,6 +51,8 @@ type Service struct {
 	// slots is a semaphore for running a morsel. Its queue is first in, first out, so concurrent
 	// requests share the cores, and it is smaller than the core count, so that writes find an idle core.
 	slots chan struct{}
+	// rowStoreScanCount is the number of unfinished requests that found a large range without segments.
+	rowStoreScanCount atomic.Int64
 }
 
 // Register serves fragments from the store's replicas.
@@ -92,13 +95,6 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	if err != nil {
 		return nil, err
 	}
-	spans := protocol.KeySpans(request.Spans)
-	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: spans, ReplicaRead: request.ReplicaRead})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, result.Close()) }()
-
 	description, segments := fragment.Scan(), s.segments
 	if request.BypassesSegments {
 		segments = nil
@@ -107,20 +103,28 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
 		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()), Segments: segments,
 	})}
-	views := result.Views
-	if description.IsOrdered {
-		views = selectLeadingViews(views, protocol.KeySpans(result.Rejection.GetSpans()), description.IsReverse)
+	result, views, err := s.loadMorsels(ctx, request, e)
+	if err != nil {
+		return nil, err
 	}
-	ownWrites := make([]mvcc.Patch, len(request.Patches))
-	for i, patch := range request.Patches {
-		ownWrites[i] = mvcc.Patch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted}
-	}
-	for _, view := range views {
-		e.addView(view.View, mvcc.MergePatches(view.Patches, mvcc.SelectPatches(ownWrites, view.View.Span)))
-	}
+	defer func() {
+		if result != nil {
+			err = errors.Join(err, result.Close())
+		}
+	}()
 	var declined []keys.Span
 	if request.MayDecline {
 		declined = e.declineRowStoreMorsels()
+	} else if e.estimateRowStoreCost() >= minDeclinedBytes {
+		defer s.rowStoreScanCount.Add(-1)
+		// Several scans of the row store cost more than one build, and would starve the background builder.
+		if s.rowStoreScanCount.Add(1) > 1 && e.scan.BuildSegments(ctx, protocol.KeySpans(request.Spans), cap(s.slots)) {
+			staleResult := result
+			result, views, err = s.loadMorsels(ctx, request, e)
+			if err := errors.Join(err, staleResult.Close()); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if err := e.run(ctx); err != nil {
 		return nil, err
@@ -133,7 +137,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	covered := keys.NewSpanSet(e.covered...)
 	if fragment.IsSatisfied() {
 		// The rows that the LIMIT cuts off cannot be part of the query's result.
-		covered, response.Rejection, declined = keys.NewSpanSet(spans...), nil, nil
+		covered, response.Rejection, declined = keys.NewSpanSet(protocol.KeySpans(request.Spans)...), nil, nil
 	}
 	response.Covered, response.Declined = protocol.NewSpans(covered.Spans()), protocol.NewSpans(declined)
 	response.Statistics.RegionCount = countFinishedRegions(views, covered)
@@ -142,6 +146,30 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	}
 	response.Page, err = fragment.Finish()
 	return response, err
+}
+
+// loadMorsels passes the read barrier and replaces the morsels of e with those of new views. It
+// returns the views that the morsels cover. The caller closes the result, which is nil after an error.
+func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentRequest, e *execution) (*store.ReadResult, []store.ReadView, error) {
+	result, err := s.store.Read(ctx, store.ReadRequest{
+		ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans), ReplicaRead: request.ReplicaRead,
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	views := result.Views
+	if e.isOrdered {
+		views = selectLeadingViews(views, protocol.KeySpans(result.Rejection.GetSpans()), e.fragment.Scan().IsReverse)
+	}
+	ownWrites := make([]mvcc.Patch, len(request.Patches))
+	for i, patch := range request.Patches {
+		ownWrites[i] = mvcc.Patch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted}
+	}
+	e.morsels = nil
+	for _, view := range views {
+		e.addView(view.View, mvcc.MergePatches(view.Patches, mvcc.SelectPatches(ownWrites, view.View.Span)))
+	}
+	return result, views, nil
 }
 
 // selectLeadingViews returns, in scan order, the views that no rejected span precedes in that order.

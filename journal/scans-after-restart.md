@@ -1,0 +1,47 @@
+# Scans after a store restart
+
+## Problem
+
+On 6 four-core stores with 2 million transfers, scans of 47 ms took 3 to 6.7 s for about 10 s after a killed store returned.
+Half of the queries set `tessel.replica_read` to `leader` and half to `follower`.
+
+A restarted store has no segments. It may decline such ranges only under the default, `any`. In the other two modes every scan
+read the row store, on three quarters of the cores, while one background worker built the segments. A scan also keeps reading
+the row store to its end, because a segment serves only views that were taken after it was built.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Decline in every mode | Not built: `leader` has no other replica to use |
+| Persist table definitions, and build before leaders return | Not built: a new disk format, and follower reads return at once anyway |
+| A: before its read barrier, a request builds its regions if another one is scanning the row store | No clear gain. Presumably requests that wait together at the barrier of a recovering store all see no such scan |
+| B (chosen): the same decision after the barrier. The request then takes new views | Below |
+
+In B, the first request still reads the row store, so a single query on a new table is no slower. Requests that overlap it build
+the regions that they read completely, one request at a time, and skip what is already built. Ordered scans, scans with a `LIMIT`
+and ranges within one region never wait.
+
+## Measurements
+
+Six stores with `GOMAXPROCS=3`, 1 million transfers in about 730 regions, 500 transfers/s. One store is restarted 4 s into a 20 s run,
+and only that store changes its binary. Each figure is the slowest scan of one run, in seconds. At 130 queries/s without a restart it is under 0.1.
+
+| `replica_read` | Queries/s | Before | A | B |
+| --- | --- | --- | --- | --- |
+| `any` | 130 | 1.2 | 1.3 | |
+| `any` | 260 | 1.9 | | 1.7 |
+| `leader` and `follower` | 130 | 3.8, 1.1, 8.6, 1.1, 4.8 | 1.9, 3.4, 4.2 | 1.3, 1.3, 2.0 |
+| `leader` and `follower` | 260 | 14.5, 17.4, 21.2 | | 14.9, 13.2 |
+| Failed scans in those runs | 260 | 0, 68, 202 | | 3, 0 |
+
+No answer was wrong. The default mode does not have the problem: commits also stall for about 1 s in the failover.
+
+**The gain is not established.** The 32-core machine had a load average of 67 to 141, and B's runs at 130 queries/s had the lower
+loads. In a profile of one more run at 260 queries/s, the restarted store received 0.9 cores, so additional workers could not help. There,
+124 requests waited for the shared build, which took 34% of the CPU, against 18% for row store scans. B has not run on separate machines.
+
+## Cost
+
+A build takes about three times the CPU of a row store scan. If only two scans overlap on a table without segments, the second
+is slower than before, once. That case was not measured.
