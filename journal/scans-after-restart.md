@@ -32,13 +32,13 @@ and only that store changes its binary. Each figure is the slowest scan of one r
 | `any` | 130 | 1.2 | 1.3 | |
 | `any` | 260 | 1.9 | | 1.7 |
 | `leader` and `follower` | 130 | 3.8, 1.1, 8.6, 1.1, 4.8 | 1.9, 3.4, 4.2 | 1.3, 1.3, 2.0 |
-| `leader` and `follower` | 260 | 14.5, 17.4, 21.2 | | 14.9, 13.2 |
-| Failed scans in those runs | 260 | 0, 68, 202 | | 3, 0 |
+| `leader` and `follower` | 260 | 14.5, 17.4, 21.2 | | 14.9, 13.2, 18.3 |
+| Failed scans in those runs | 260 | 0, 68, 202 | | 3, 0, 105 |
 
 No answer was wrong. The default mode does not have the problem: commits also stall for about 1 s in the failover.
 
 **The gain is not established.** The 32-core machine had a load average of 67 to 141, and B's runs at 130 queries/s had the lower
-loads. In a profile of one more run at 260 queries/s, the restarted store received 0.9 cores, so additional workers could not help. There,
+loads. At 260 queries/s, B collapses as before. In a profile of its last run, the restarted store received 0.9 cores, so additional workers could not help. There,
 124 requests waited for the shared build, which took 34% of the CPU, against 18% for row store scans. B has not run on separate machines.
 
 ## Cost
