@@ -45,6 +45,7 @@ No run gave a wrong answer or lost a write. One run of 39 faults under the race 
 | A node cut off from only the meta leader stalled for the whole partition (5.8 s) | Nobody holds an election | Requests go through a follower ([timestamp-oracle.md](timestamp-oracle.md)). Now at most 0.71 s. |
 | A failure soon after a pause took up to 2.9 s to detect | The resumed node took its one late tick for overload, and extended its timeout | One delay no longer counts. Repeated pauses of the meta leader: median 1.72 s before, 0.76 s after (18 each). |
 | About 2% of store losses under churn stalled one region for 2 to 4 s | Meta retried a failed merge at once, and each retry kept the last attempt from being aborted | A merge is refused while one is pending. Wrong guess first: the 3 s cleanup of an abandoned move. |
+| After a store lost its disk, a region had no leader for several seconds | Ticks are aligned across nodes, and the backoff of one more attempt equaled the stagger between two voters. After one split vote they tied on every retry. 58 such faults on virtual time did not show it. | A backoff of 3 ticks, which no stagger equals |
 
 ## Bugs in the harness
 
@@ -55,3 +56,15 @@ No run gave a wrong answer or lost a write. One run of 39 faults under the race 
 | A store panicked on its first large snapshot | Pebble compares file systems, and the wrapper was a struct with a function. Small regions had hidden that path, so some runs now use `--rows 60000 --region-size 32MiB`. |
 | A gateway stayed paused | Its trigger fired again after it was resumed |
 | A trigger never seemed to fire | It fired before the marker of the last one was removed |
+
+## Totals and open problems
+
+| Runs on one machine | Minutes | Faults | Commits | Results checked | Failed runs |
+| --- | --- | --- | --- | --- | --- |
+| Since the fixes of errors and crashes above | 134 | 2,030 | 512,010 | 784,490 | 0 of 52 |
+| Of those, since the fix of the repeated split vote | 49 | 698 | 157,831 | 253,819 | 0 of 19 |
+
+- 23 of 87 store losses missed the 1.5 s target, by up to 0.56 s, on an overloaded machine. A first split vote is the likely
+  cause, since it adds about a second and aligned ticks make it common. That was not confirmed.
+- On virtual time with eight clients forcing region changes, 4 of 467 isolations of a store stalled a client for 1.7 to 2.6 s.
+- One `empty-disk-store` right after a `stall-disk-store`, with 32 MiB regions, stalled clients for 5.1 s. It is not explained.
