@@ -37,9 +37,19 @@ and only that store changes its binary. Each figure is the slowest scan of one r
 
 No answer was wrong. The default mode does not have the problem: commits also stall for about 1 s in the failover.
 
-**The gain is not established.** The 32-core machine had a load average of 67 to 141, and B's runs at 130 queries/s had the lower
+**These runs do not establish a gain.** The 32-core machine had a load average of 67 to 141, and B's runs at 130 queries/s had the lower
 loads. At 260 queries/s, B collapses as before. In a profile of its last run, the restarted store received 0.9 cores, so additional workers could not help. There,
-124 requests waited for the shared build, which took 34% of the CPU, against 18% for row store scans. B has not run on separate machines.
+124 requests waited for the shared build, which took 34% of the CPU, against 18% for row store scans.
+
+B was then compared on 14 otherwise idle 8-core machines, 7 for each version, one run each: 4 stores, 1.5 million transfers, 300 transfers/s,
+67 queries/s on `leader` and `follower`, one restart in 35 s. The machines' processors differ by up to a factor of 2.
+
+| p99, ms | Before | B |
+| --- | --- | --- |
+| Scans | 422, 547, 1,318, 1,717, 3,031, 6,500, 7,676 | 437, 666, 957, 1,007, 1,051, 1,145, 1,596 |
+| Commits | 197, 269, 273, 274, 378, 428, 477 | 143, 257, 288, 499, 581, 612, 1,477 |
+
+B removes the collapse on the slower machines, so it stays. It may cost commits some latency while the build runs.
 
 ## Cost
 

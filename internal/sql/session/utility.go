@@ -191,7 +191,7 @@ func parseExplainOptions(options []*pg.Node) (isAnalyzed bool, err error) {
 		}
 		// The output is always as detailed as it can be, and has no costs.
 		value, err := types.ParseText(types.Bool, text, time.UTC)
-		if err != nil || !slices.Contains([]string{"analyze", "verbose", "costs", "timing", "summary", "buffers"}, option.Defname) {
+		if err != nil || !slices.Contains([]string{"analyze", "verbose", "costs", "timing", "summary"}, option.Defname) {
 			return false, sqlerror.Unsupported("the EXPLAIN option %s %s", strings.ToUpper(option.Defname), text)
 		}
 		if option.Defname == "analyze" {
