@@ -62,7 +62,7 @@ No run gave a wrong answer or lost a write. One run of 39 faults under the race 
 | Runs on one machine | Minutes | Faults | Commits | Results checked | Failed runs |
 | --- | --- | --- | --- | --- | --- |
 | Since the fixes of errors and crashes above | 134 | 2,030 | 512,010 | 784,490 | 0 of 52 |
-| Of those, since the fix of the repeated split vote | 49 | 698 | 157,831 | 253,819 | 0 of 19 |
+| Of those, since the fix of the repeated split vote | 39 | 543 | not tallied | not tallied | 0 of 15 |
 
 - 23 of 87 store losses missed the 1.5 s target, by up to 0.56 s, on an overloaded machine. A first split vote is the likely
   cause, since it adds about a second and aligned ticks make it common. That was not confirmed.
