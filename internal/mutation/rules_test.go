@@ -43,7 +43,7 @@ var mutations = []mutation{
 	},
 	{
 		"commit ignores max_read_ts", "mvcc/machine.go",
-		"max(protocol.Timestamp(operation.Commit.GetCommitTs()), entry.MinCommitTimestamp)",
+		"max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)",
 		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
 	},
 	{
@@ -109,6 +109,6 @@ var mutations = []mutation{
 	},
 	{
 		"segments survive the loss of their range", "segment/store.go",
-		"func (s *Store) InvalidateSpan(span keys.Span) {", "func (s *Store) InvalidateSpan(span keys.Span) {\n\treturn", "scan",
+		"func (s *Store) dropSpan(span keys.Span) {", "func (s *Store) dropSpan(span keys.Span) {\n\treturn", "scan",
 	},
 }

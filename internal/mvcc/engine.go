@@ -14,37 +14,13 @@ import (
 	"tessel/internal/replication"
 )
 
-// Version is one committed state of a row.
-type Version struct {
-	Key       keys.Key
-	Value     []byte
-	CommitTS  protocol.Timestamp
-	IsDeleted bool
-}
-
-// Observer follows the changes of an Engine. Its methods are called concurrently for different
-// regions, delay the apply loop, and must not retain their arguments.
-type Observer interface {
-	// ObserveVersions reports versions of one region after they are in Pebble and before their locks
-	// disappear from new snapshots. The versions of a key may arrive in any order. A version
-	// replaces an earlier one with the same Key and CommitTS. Garbage collection is not reported.
-	ObserveVersions(versions []Version)
-	// InvalidateSpan reports that the versions in span change, or have changed, without being reported.
-	InvalidateSpan(span keys.Span)
-}
-
-type noObserver struct{}
-
-func (noObserver) ObserveVersions([]Version) {}
-func (noObserver) InvalidateSpan(keys.Span)  {}
-
 // Engine holds the data regions of one store, as their replication.StateMachine. It is safe for concurrent use.
 type Engine struct {
 	db       *pebble.DB
 	observer Observer
 	hashSeed maphash.Seed
-	// versionBuffers holds empty *[]Version.
-	versionBuffers sync.Pool
+	// reports holds empty *pendingReport.
+	reports sync.Pool
 
 	snapshotCount atomic.Uint64
 
@@ -61,11 +37,11 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 		observer = noObserver{}
 	}
 	return &Engine{
-		db:             db,
-		observer:       observer,
-		hashSeed:       maphash.MakeSeed(),
-		versionBuffers: sync.Pool{New: func() any { return new([]Version) }},
-		regions:        map[protocol.RegionID]*region{},
+		db:       db,
+		observer: observer,
+		hashSeed: maphash.MakeSeed(),
+		reports:  sync.Pool{New: func() any { return new(pendingReport) }},
+		regions:  map[protocol.RegionID]*region{},
 	}
 }
 

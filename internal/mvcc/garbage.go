@@ -198,7 +198,8 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 	for _, dropped := range protocol.KeySpans(collect.GetDroppedSpans()) {
 		m.region.recentWrites.forgetThrough(m.index) // Earlier checks of prewrites saw the deleted rows.
 		m.region.locks.incrementedRows.forgetVersions()
-		m.clearedSpans = append(m.clearedSpans, dropped)
+		changes := m.getChanges()
+		changes.InvalidSpans = append(changes.InvalidSpans, dropped)
 		bounds := versionKeyspace.encodeSpan(dropped)
 		if err := m.batch.DeleteRange(bounds.Start, bounds.End, nil); err != nil {
 			return Result{}, err

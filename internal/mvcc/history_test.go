@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
@@ -40,8 +41,8 @@ type checkedPrewrite struct {
 // versionRecorder is an observer that keeps every reported version.
 type versionRecorder map[string]map[timestamp][]byte
 
-func (r versionRecorder) ObserveVersions(versions []mvcc.Version) {
-	for _, version := range versions {
+func (r versionRecorder) ObserveChanges(report *mvcc.Report) {
+	for _, version := range report.Versions {
 		key := string(version.Key)
 		if r[key] == nil {
 			r[key] = map[timestamp][]byte{}
@@ -52,7 +53,7 @@ func (r versionRecorder) ObserveVersions(versions []mvcc.Version) {
 	}
 }
 
-func (versionRecorder) InvalidateSpan(keys.Span) {}
+func (versionRecorder) PrepareChanges(*pebble.Batch, *mvcc.Report, mvcc.Changes) error { return nil }
 
 // history runs random transactions on two replicas and compares their reads with the list of commits.
 // The leader trusts its own prewrite checks; the follower repeats them, and restarts.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -54,8 +53,7 @@ type machine struct {
 
 	// The effects of the current batch, for Publish.
 	resolvedGroups   []*lockGroup
-	versions         *[]Version // From the engine's pool, or nil.
-	clearedSpans     []keys.Span
+	report           *pendingReport     // From the engine's pool, or nil.
 	versionGarbageTS protocol.Timestamp // 0 if none.
 	outcomeGarbageTS protocol.Timestamp // 0 if none.
 
@@ -71,11 +69,19 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 	if err := command.UnmarshalVT(entry.Data); err != nil {
 		return nil, fmt.Errorf("decode the command at index %d of region %d: %w", entry.Index, m.region.RegionID, err)
 	}
+	result, err := m.applyCommand(&command, entry.MinCommitTimestamp)
+	if err == nil {
+		err = m.prepareChanges()
+	}
+	return result, err
+}
+
+func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.Timestamp) (Result, error) {
 	switch operation := command.GetOperation().(type) {
 	case *protocol.Command_Prewrite:
 		return m.applyPrewrite(operation.Prewrite)
 	case *protocol.Command_Commit:
-		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), entry.MinCommitTimestamp)
+		commitTS := max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)
 		return m.applyCommit(NewTransaction(operation.Commit.GetTransaction()), commitTS)
 	case *protocol.Command_Rollback:
 		return m.applyRollback(operation.Rollback)
@@ -91,14 +97,7 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 }
 
 func (m *machine) Publish() {
-	if m.versions != nil {
-		m.engine.observer.ObserveVersions(*m.versions)
-		*m.versions = slices.Delete(*m.versions, 0, len(*m.versions))
-		m.engine.versionBuffers.Put(m.versions)
-	}
-	for _, span := range m.clearedSpans {
-		m.engine.observer.InvalidateSpan(span)
-	}
+	m.publishChanges()
 	published := m.region
 	published.versionGarbageTS.lowerToUnlessZero(m.versionGarbageTS)
 	published.outcomeGarbageTS.lowerToUnlessZero(m.outcomeGarbageTS)

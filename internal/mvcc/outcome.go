@@ -152,10 +152,8 @@ func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) er
 
 // writeVersion stores the version's row behind header.
 func (m *machine) writeVersion(version Version, header []byte) error {
-	if m.versions == nil {
-		m.versions = m.engine.versionBuffers.Get().(*[]Version)
-	}
-	*m.versions = append(*m.versions, version)
+	changes := m.getChanges()
+	changes.Versions = append(changes.Versions, version)
 	m.keyBuffer = versionKeyspace.appendKey(m.keyBuffer[:0], version.Key, version.CommitTS)
 	operation := m.batch.SetDeferred(len(m.keyBuffer), len(header)+len(version.Value))
 	copy(operation.Key, m.keyBuffer)

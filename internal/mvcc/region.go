@@ -76,15 +76,13 @@ func (e *Engine) Load(descriptor *protocol.RegionDescriptor) (replication.Region
 	if err != nil {
 		return nil, fmt.Errorf("load the locks of region %d: %w", loaded.RegionID, err)
 	}
-	e.observer.InvalidateSpan(loaded.Span)
 	e.replaceRegions(nil, loaded)
 	return &machine{engine: e, region: loaded}, nil
 }
 
 func (m *machine) Discard() error {
 	m.engine.replaceRegions([]*region{m.region})
-	m.engine.observer.InvalidateSpan(m.region.Span)
-	return nil
+	return InvalidateSpan(m.engine.db, m.engine.observer, m.region.Span)
 }
 
 func (m *machine) Split(

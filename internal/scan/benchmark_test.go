@@ -110,7 +110,7 @@ func (p *payments) commitChanges(count int, delay time.Duration) {
 }
 
 func (p *payments) buildSegments() {
-	p.segments.InvalidateSpan(keys.FullSpan())
+	p.invalidateSpan(keys.FullSpan())
 	p.segments.OpenTable(p.table)
 	for previous := p.getMetric("build_seconds_total"); p.getMetric("build_seconds_total") == previous; {
 		time.Sleep(10 * time.Millisecond)

@@ -271,3 +271,12 @@ func (f *fixture) getMetric(name string) float64 {
 	f.Fatalf("no metric is called %q", name)
 	return 0
 }
+
+func (f *fixture) invalidateSpan(span keys.Span) {
+	require.NoError(f, mvcc.InvalidateSpan(f.db, f.segments, span))
+}
+
+// reportVersions passes versions to the segments only.
+func (f *fixture) reportVersions(versions ...mvcc.Version) {
+	f.segments.ObserveChanges(&mvcc.Report{Changes: mvcc.Changes{Versions: versions}})
+}

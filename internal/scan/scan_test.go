@@ -126,7 +126,7 @@ func TestConcurrentScansShareOneBuild(t *testing.T) {
 		splitKey := rowcodec.New(c.options.Table).AppendKey(nil, []types.Datum{types.NewInt(splitID), {}})
 		c.splitAt(splitKey)
 		// Virtual time does not advance from here on, so the background builder does not run.
-		c.segments.InvalidateSpan(tableSpan)
+		c.invalidateSpan(tableSpan)
 		initialRowCount := c.getMetric("built_rows_total")
 		buildConcurrently := func(options Options, span keys.Span) (builtRowCount int) {
 			var scans sync.WaitGroup
@@ -196,7 +196,7 @@ func TestSegmentBuiltAfterCollectionDoesNotServeEarlierViewH18(t *testing.T) {
 		c.commitTimestamps[loadTS+1] = loadTS + 2
 		c.resolve(loadTS + 1)
 		c.collectVersions(loadTS + 3)
-		c.segments.InvalidateSpan(keys.FullSpan())
+		c.invalidateSpan(keys.FullSpan())
 		waitForMaintenance()
 		rows, _, err := readRows(c.options, views)
 		require.NoError(t, err)
@@ -211,8 +211,8 @@ func TestLateVersionsKeepCommitOrder(t *testing.T) {
 			row := []types.Datum{types.NewInt(0), types.NewInt(value)}
 			return mvcc.Version{Key: codec.AppendKey(nil, row), Value: codec.AppendValue(nil, row), CommitTS: commitTS}
 		}
-		c.segments.ObserveVersions([]mvcc.Version{newVersion(130, -1), newVersion(150, -2)})
-		c.segments.ObserveVersions([]mvcc.Version{newVersion(150, -12), newVersion(120, -10), newVersion(130, -11)})
+		c.reportVersions(newVersion(130, -1), newVersion(150, -2))
+		c.reportVersions(newVersion(150, -12), newVersion(120, -10), newVersion(130, -11))
 		for readTS, expected := range map[protocol.Timestamp]int64{119: 0, 120: -10, 149: -11, 150: -12} {
 			values, _ := c.readValues(readTS, nil)
 			require.Equal(t, append([]int64{expected}, listRange(1, counterRowCount)...), values)
@@ -258,7 +258,7 @@ func TestOverflowedOverlayIsBypassedAndRebuilt(t *testing.T) {
 			require.Equal(t, expected, statistics)
 			waitForMaintenance()
 		}
-		c.segments.InvalidateSpan(keys.FullSpan())
+		c.invalidateSpan(keys.FullSpan())
 		require.Zero(t, c.getMetric("base_bytes")+c.getMetric("overlay_bytes"))
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -126,8 +127,18 @@ func (s *Store) listTables() []*Table {
 	return slices.Collect(maps.Values(s.tables))
 }
 
-// ObserveVersions implements mvcc.Observer.
-func (s *Store) ObserveVersions(versions []mvcc.Version) {
+// PrepareChanges implements mvcc.Observer.
+func (s *Store) PrepareChanges(*pebble.Batch, *mvcc.Report, mvcc.Changes) error { return nil }
+
+// ObserveChanges implements mvcc.Observer.
+func (s *Store) ObserveChanges(report *mvcc.Report) {
+	s.recordVersions(report.Versions)
+	for _, span := range report.InvalidSpans {
+		s.dropSpan(span)
+	}
+}
+
+func (s *Store) recordVersions(versions []mvcc.Version) {
 	// A table must receive its versions in one call, wherever they are in the report.
 	var stackBuffer [8]keys.TableID
 	visitedIDs := stackBuffer[:0]
@@ -141,8 +152,7 @@ func (s *Store) ObserveVersions(versions []mvcc.Version) {
 	}
 }
 
-// InvalidateSpan implements mvcc.Observer.
-func (s *Store) InvalidateSpan(span keys.Span) {
+func (s *Store) dropSpan(span keys.Span) {
 	for _, t := range s.listTables() {
 		if keys.TableSpan(t.definition.ID).Overlaps(span) {
 			t.dropSpan(span)

@@ -1,0 +1,95 @@
+package mvcc
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// Version is one committed state of a row.
+type Version struct {
+	Key       keys.Key
+	Value     []byte
+	CommitTS  protocol.Timestamp
+	IsDeleted bool
+}
+
+// Changes is what commands have done to the rows of one region, except garbage collection.
+type Changes struct {
+	// Versions of a key may arrive in any order. A version replaces an earlier one with the same Key and CommitTS.
+	Versions []Version
+	// InvalidSpans are ranges whose rows are deleted or replaced without versions.
+	InvalidSpans []keys.Span
+}
+
+// Report holds the changes of one Pebble batch.
+type Report struct {
+	Changes
+	// Sequence belongs to the observer. It is 0 until the first call of PrepareChanges.
+	Sequence uint64
+}
+
+// Observer follows the changes of an Engine. Its methods are called concurrently for different
+// regions, delay the apply loop, and must not retain their arguments.
+type Observer interface {
+	// PrepareChanges is called after each command that has added changes to report. Records that it
+	// writes to batch become durable together with them. ObserveChanges follows for the same report.
+	PrepareChanges(batch *pebble.Batch, report *Report, added Changes) error
+	// ObserveChanges is called after the batch is in Pebble, and before the locks of its versions
+	// disappear from new snapshots.
+	ObserveChanges(report *Report)
+}
+
+type noObserver struct{}
+
+func (noObserver) PrepareChanges(*pebble.Batch, *Report, Changes) error { return nil }
+func (noObserver) ObserveChanges(*Report)                               {}
+
+// pendingReport is the report of the batch that a machine is applying.
+type pendingReport struct {
+	Report
+	// The numbers of versions and spans that the observer has prepared.
+	versionCount, spanCount int
+}
+
+func (m *machine) getChanges() *Changes {
+	if m.report == nil {
+		m.report = m.engine.reports.Get().(*pendingReport)
+	}
+	return &m.report.Changes
+}
+
+// prepareChanges passes the changes of the current command to the observer.
+func (m *machine) prepareChanges() error {
+	r := m.report
+	if r == nil || r.versionCount == len(r.Versions) && r.spanCount == len(r.InvalidSpans) {
+		return nil
+	}
+	added := Changes{Versions: r.Versions[r.versionCount:], InvalidSpans: r.InvalidSpans[r.spanCount:]}
+	r.versionCount, r.spanCount = len(r.Versions), len(r.InvalidSpans)
+	return m.engine.observer.PrepareChanges(m.batch.Batch, &r.Report, added)
+}
+
+func (m *machine) publishChanges() {
+	if r := m.report; r != nil {
+		m.engine.observer.ObserveChanges(&r.Report)
+		clear(r.Versions)
+		*r = pendingReport{Report: Report{Changes: Changes{Versions: r.Versions[:0]}}}
+		m.engine.reports.Put(r)
+	}
+}
+
+// InvalidateSpan reports to observer that the rows of span are about to change without versions. Pebble
+// recovers a prefix of its batches, so no crash keeps such a change and loses the observer's records.
+func InvalidateSpan(db *pebble.DB, observer Observer, span keys.Span) error {
+	batch, report := db.NewBatch(), Report{Changes: Changes{InvalidSpans: []keys.Span{span}}}
+	err := observer.PrepareChanges(batch, &report, report.Changes)
+	if err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	observer.ObserveChanges(&report)
+	return errors.Join(err, batch.Close())
+}
