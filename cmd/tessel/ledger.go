@@ -16,7 +16,7 @@ import (
 
 func newLedgerCommand() *cobra.Command {
 	return newGroupCommand("ledger", "Payments and dashboard queries, against Tessel or PostgreSQL",
-		newLedgerInitCommand(), newLedgerRunCommand())
+		newLedgerInitCommand(), newLedgerRunCommand(), newLedgerVerifyCommand())
 }
 
 func newLedgerInitCommand() *cobra.Command {
@@ -44,26 +44,70 @@ func newLedgerInitCommand() *cobra.Command {
 func newLedgerRunCommand() *cobra.Command {
 	var options ledger.RunOptions
 	var jsonPath string
+	var startUnixTime int64
 	command := newCommand("run", "Send transfers and queries open-loop, and check every answer", func(command *cobra.Command, _ []string) error {
 		options.Stop, options.Progress = command.Context().Done(), command.ErrOrStderr()
+		options.StartTime = time.Unix(startUnixTime, 0)
 		report, err := ledger.Run(context.WithoutCancel(command.Context()), options)
 		if report == nil {
 			return err
 		}
-		_, printErr := fmt.Fprint(command.OutOrStdout(), report)
-		return errors.Join(err, printErr, writeJSON(jsonPath, report))
+		return errors.Join(err, outputLedgerReport(command, report, jsonPath))
 	})
 	addURLFlag(command, &options.URLs)
 	flags := command.Flags()
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "length of the run; 0 runs until Ctrl-C")
 	flags.Float64Var(&options.WriteRate, "write-rate", 1000, "transfers per second")
 	flags.Float64Var(&options.QueryRate, "query-rate", 67, "queries per second")
+	flags.Float64Var(&options.DeleteRate, "delete-rate", 0, "loaded transfers per second that retention deletes, oldest first")
+	flags.Int64Var(&startUnixTime, "start-at", 0, "Unix time at which the load starts (default: at once)")
+	flags.BoolVar(&options.SkipsVerification, "no-verify", false, "leave the exact check at the end to the verify command")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of the transfers and query parameters")
 	flags.StringSliceVar(&options.QueryNames, "queries", nil, "names or classes of the queries to send (default: all)")
 	flags.IntVar(&options.WriteConnectionCount, "write-connections", 0, "connection limit for transfers (default 512, or 48 for PostgreSQL)")
 	flags.IntVar(&options.QueryConnectionCount, "query-connections", 0, "connection limit for queries (default 128, or 32 for PostgreSQL)")
 	flags.StringVar(&jsonPath, "json", "", "file that receives the report as JSON")
 	return command
+}
+
+func newLedgerVerifyCommand() *cobra.Command {
+	var urls []string
+	var jsonPath string
+	var seed int64
+	command := newCommand("verify REPORT...", "Merge the JSON reports of several runs, and check the ledger exactly", func(command *cobra.Command, paths []string) error {
+		reports := make([]ledger.Report, len(paths))
+		for i, path := range paths {
+			content, err := os.ReadFile(path)
+			if err != nil {
+				return err
+			}
+			if err := json.Unmarshal(content, &reports[i]); err != nil {
+				return fmt.Errorf("parse %s: %w", path, err)
+			}
+		}
+		report, err := ledger.MergeReports(reports)
+		if err != nil {
+			return err
+		}
+		if report.WrongAnswerCount > 0 {
+			err = fmt.Errorf("%w: the reports count %d", ledger.ErrWrongAnswer, report.WrongAnswerCount)
+		}
+		if len(urls) > 0 {
+			err = errors.Join(err, ledger.Verify(command.Context(), urls, report, seed))
+		}
+		return errors.Join(err, outputLedgerReport(command, report, jsonPath))
+	})
+	command.Args = cobra.MinimumNArgs(1)
+	flags := command.Flags()
+	flags.StringSliceVar(&urls, "url", nil, "PostgreSQL connection URLs of the gateways; without one, the reports are only merged")
+	flags.Int64Var(&seed, "seed", 1, "seed of the query parameters")
+	flags.StringVar(&jsonPath, "json", "", "file that receives the merged report as JSON")
+	return command
+}
+
+func outputLedgerReport(command *cobra.Command, report *ledger.Report, jsonPath string) error {
+	_, err := fmt.Fprint(command.OutOrStdout(), report)
+	return errors.Join(err, writeJSON(jsonPath, report))
 }
 
 // writeJSON writes value to path, unless path is empty.

@@ -13,10 +13,12 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgconn/ctxwatch"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
-	connectTimeout = 5 * time.Second
+	connectTimeout     = 5 * time.Second
+	connectConcurrency = 8
 	// cancelTimeout is how long a server has to answer a cancel request before its connection is closed.
 	cancelTimeout = time.Second
 )
@@ -66,6 +68,28 @@ func (p *Pool) Acquire(ctx context.Context) (conn *pgxpool.Conn, err error) {
 		}
 	}
 	return conn, err
+}
+
+// Connect opens up to connectionCount connections ahead of their use. It ignores failures, which
+// the next Acquire reports.
+func (p *Pool) Connect(ctx context.Context, connectionCount int) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	connections := make([]*pgxpool.Conn, min(connectionCount, int(p.servers[0].Config().MaxConns)*len(p.servers)))
+	var group errgroup.Group
+	group.SetLimit(connectConcurrency)
+	for i := range connections {
+		group.Go(func() (err error) {
+			connections[i], err = p.Acquire(ctx)
+			return err
+		})
+	}
+	_ = group.Wait()
+	for _, conn := range connections {
+		if conn != nil {
+			conn.Release()
+		}
+	}
 }
 
 // WithConnection calls use with a connection and releases it afterwards.

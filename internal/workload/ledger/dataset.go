@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -48,6 +49,18 @@ type Dataset struct {
 	TransferCount int64
 	// EndTime is the end of the 30 days that the loaded transfers span.
 	EndTime time.Time
+	// DeletedCount is the number of loaded transfers, the oldest, that retention has deleted.
+	DeletedCount int64
+}
+
+func readDataset(ctx context.Context, conn querier) (Dataset, error) {
+	var d Dataset
+	err := conn.QueryRow(ctx, "SELECT seed, merchant_count, account_count, transfer_count, end_time, deleted_count FROM ledger_dataset").
+		Scan(&d.Seed, &d.MerchantCount, &d.AccountCount, &d.TransferCount, &d.EndTime, &d.DeletedCount)
+	if err != nil {
+		return d, fmt.Errorf("read ledger_dataset, which `tessel workload ledger init` writes when it has finished: %w", err)
+	}
+	return d, d.validate()
 }
 
 func (d Dataset) validate() error {
@@ -59,6 +72,8 @@ func (d Dataset) validate() error {
 			d.AccountCount, minAccountCount, maxRowCount)
 	case d.TransferCount < 0 || d.TransferCount > maxRowCount:
 		return fmt.Errorf("the transfer count is %d, but must be from 0 to %d", d.TransferCount, maxRowCount)
+	case d.DeletedCount < 0 || d.DeletedCount > d.TransferCount:
+		return fmt.Errorf("the deleted count is %d, but must be from 0 to the transfer count %d", d.DeletedCount, d.TransferCount)
 	}
 	return nil
 }
@@ -70,10 +85,10 @@ func (d Dataset) getTransferTime(transferID int64) int64 {
 	return d.EndTime.Add(-historyDuration).UnixMicro() + (transferID-1)*step + jitter
 }
 
-// countTransfersSince returns the number of loaded transfers with created_at >= since.
+// countTransfersSince returns the number of loaded transfers with created_at >= since that are not deleted.
 func (d Dataset) countTransfersSince(since int64) int64 {
 	olderCount := sort.Search(int(d.TransferCount), func(i int) bool { return d.getTransferTime(int64(i)+1) >= since })
-	return d.TransferCount - int64(olderCount)
+	return d.TransferCount - max(int64(olderCount), d.DeletedCount)
 }
 
 func (d Dataset) getOpeningBalance(accountID int64) int64 {
@@ -141,6 +156,20 @@ func newGenerator(dataset Dataset) *generator {
 func (g *generator) fork(seed int64) *generator {
 	source := rand.NewPCG(hashID(seed, 0), 0)
 	return &generator{Dataset: g.Dataset, merchantWeights: g.merchantWeights, source: source, random: rand.New(source)}
+}
+
+// randomStream names a use of random numbers in a run.
+type randomStream int64
+
+const (
+	streamTransferArrivals randomStream = iota
+	streamQueries
+	streamVerification
+)
+
+// forkStream returns a generator that is independent of those of other seeds and other streams.
+func (g *generator) forkStream(seed int64, stream randomStream) *generator {
+	return g.fork(int64(hashID(seed, int64(stream))))
 }
 
 func (g *generator) drawMerchantID() int64 {

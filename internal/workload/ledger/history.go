@@ -2,24 +2,6 @@ package ledger
 
 import "sync"
 
-// outcome is what the client knows about a transfer.
-type outcome uint8
-
-const (
-	outcomeUnknown outcome = iota
-	outcomeCommitted
-	outcomeFailed
-)
-
-// runIDShift is the position of a run's ID in the IDs of its transfers.
-const runIDShift = 32
-
-// attempt is a transfer of this run.
-type attempt struct {
-	createdAt int64
-	outcome   outcome
-}
-
 // accountState is what the acknowledged transfers of this run did to one account.
 type accountState struct {
 	balance       int64
@@ -29,15 +11,11 @@ type accountState struct {
 	newestTransferID int64
 }
 
-// history records the transfers of this run. It is safe for concurrent use.
+// history summarizes the acknowledged transfers of this run. It is safe for concurrent use.
 type history struct {
-	generator *generator
-	seed      int64
-	// firstTransferID is the ID of attempts[0].
-	firstTransferID int64
-
-	mutex    sync.Mutex
-	attempts []attempt
+	mutex sync.Mutex
+	// dataset.DeletedCount may be lower than the ledger's current value.
+	dataset Dataset
 	// accounts is indexed by account ID. The balances start as those read before the run.
 	accounts      []accountState
 	totalCount    int64
@@ -47,32 +25,23 @@ type history struct {
 	largeCounts [maxRiskScore + 1]int64
 }
 
-// startTransfer returns the run's next transfer. Only one goroutine calls it.
-func (h *history) startTransfer(createdAt int64) transfer {
-	h.mutex.Lock()
-	index := int64(len(h.attempts))
-	h.attempts = append(h.attempts, attempt{createdAt: createdAt})
-	h.mutex.Unlock()
-	return h.generateTransfer(index, createdAt)
+func newHistory(dataset Dataset) *history {
+	return &history{dataset: dataset, accounts: make([]accountState, dataset.AccountCount+1)}
 }
 
-func (h *history) generateTransfer(index, createdAt int64) transfer {
-	t := h.generator.generateTransfer(h.seed, index)
-	t.ID, t.CreatedAt = h.firstTransferID+index, createdAt
-	return t
-}
-
-func (h *history) recordOutcome(t transfer, result outcome) {
+func (h *history) raiseDeletedCount(deletedCount int64) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.attempts[t.ID-h.firstTransferID].outcome = result
-	if result != outcomeCommitted {
-		return
-	}
+	h.dataset.DeletedCount = max(h.dataset.DeletedCount, deletedCount)
+}
+
+func (h *history) recordCommit(t transfer) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.accounts[t.MerchantID].addEntry(t, t.Amount)
 	h.accounts[t.DebitAccountID].addEntry(t, -t.Amount)
 	h.totalCount++
-	h.tierCounts[h.generator.getRiskTier(t.MerchantID)]++
+	h.tierCounts[h.dataset.getRiskTier(t.MerchantID)]++
 	h.largestByRisk[t.RiskScore] = max(h.largestByRisk[t.RiskScore], t.Amount)
 	if t.Amount >= maxMinAmount {
 		h.largeCounts[t.RiskScore]++
@@ -82,7 +51,7 @@ func (h *history) recordOutcome(t transfer, result outcome) {
 func (a *accountState) addEntry(t transfer, amount int64) {
 	a.balance += amount
 	a.transferCount++
-	if t.ID > a.newestTransferID {
+	if t.CreatedAt > a.newestCreatedAt {
 		a.newestCreatedAt, a.newestTransferID = t.CreatedAt, t.ID
 	}
 }
@@ -106,7 +75,7 @@ func (h *history) getAcknowledgedState(p parameters) *acknowledgedState {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	state := &acknowledgedState{
-		Dataset:               h.generator.Dataset,
+		Dataset:               h.dataset,
 		account:               h.accounts[p.AccountID],
 		merchantTransferCount: h.accounts[p.MerchantID].transferCount,
 		totalCount:            h.totalCount,

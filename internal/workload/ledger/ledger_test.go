@@ -1,12 +1,14 @@
 package ledger
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/pgtest"
 )
@@ -42,18 +44,58 @@ func TestModelAgreesWithPostgreSQL(t *testing.T) {
 	}
 }
 
-func newTestHistory() *history {
-	return &history{generator: newGenerator(testDataset), firstTransferID: 1 << runIDShift, accounts: make([]accountState, testDataset.AccountCount+1)}
+func TestConcurrentRunsWithRetention(t *testing.T) {
+	urls := []string{pgtest.Start(t).URL}
+	_, err := Load(t.Context(), LoadOptions{URLs: urls, Dataset: testDataset, ConnectionCount: 2, Progress: io.Discard})
+	require.NoError(t, err)
+	runs := []RunOptions{{WriteRate: 50}, {WriteRate: 50, DeleteRate: 3000}, {QueryRate: 200, QueryNames: []string{"lookup", "trial_balance", "heavy"}}}
+	reports := make([]Report, len(runs))
+	var group errgroup.Group
+	for i, options := range runs {
+		options.URLs, options.Duration, options.Seed, options.SkipsVerification, options.Progress = urls, 3*time.Second, int64(i), true, io.Discard
+		options.WriteConnectionCount, options.QueryConnectionCount = 4, 4
+		group.Go(func() error {
+			report, err := Run(t.Context(), options)
+			if err == nil {
+				reports[i] = *report
+			}
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+
+	merged, err := MergeReports(reports)
+	require.NoError(t, err)
+	require.NoError(t, Verify(t.Context(), urls, merged, 1))
+	require.Empty(t, merged.Errors)
+	require.Positive(t, merged.DeletedTransferCount)
+	require.Equal(t, reports[0].Transfers.Count+reports[1].Transfers.Count, merged.Transfers.Count)
+	require.Equal(t, max(reports[0].Transfers.Max, reports[1].Transfers.Max), merged.Transfers.Max)
+	require.Equal(t, reports[2].AllQueries, merged.AllQueries)
+	var operationCount int64
+	for _, interval := range merged.TimeSeries {
+		for _, class := range interval.Classes {
+			operationCount += class.Count
+		}
+	}
+	require.Equal(t, merged.Transfers.Count+merged.AllQueries.Count, operationCount)
+
+	require.NoError(t, Verify(t.Context(), urls, &reports[0], 2), "the transfers of runs without a report are read from the ledger")
+	merged.TransferLogs[0].Count++
+	require.ErrorContains(t, Verify(t.Context(), urls, merged, 1), "acknowledged, but is not stored")
+	merged, err = MergeReports([]Report{reports[0], reports[0]})
+	require.NoError(t, err)
+	require.ErrorContains(t, Verify(t.Context(), urls, merged, 1), "occurs twice")
 }
 
 func TestLiveChecksDetectStaleAnswers(t *testing.T) {
-	h := newTestHistory()
-	acknowledged := h.startTransfer(testDataset.EndTime.UnixMicro())
-	h.recordOutcome(acknowledged, outcomeCommitted)
+	g, h := newGenerator(testDataset), newHistory(testDataset)
+	acknowledged := newTransferSource(g, 1, 0, 1).startTransfer()
+	h.recordCommit(acknowledged)
 	p := parameters{AccountID: acknowledged.MerchantID, MerchantID: acknowledged.MerchantID, Since: acknowledged.CreatedAt, MinRiskTier: 1}
 	before := h.getAcknowledgedState(p)
-	current := &model{generator: h.generator, addedTransfers: []transfer{acknowledged}}
-	stale := &model{generator: h.generator}
+	current := &model{generator: g, added: &addedTransfers{unlogged: []transfer{acknowledged}}}
+	stale := &model{generator: g, added: &addedTransfers{}}
 	before.account.balance = current.evaluateAccountBalance(p)[0][0].number
 
 	checked, err := selectQueries([]string{"lookup", "merchant_hourly_volume", "trial_balance", "largest_risky_transfers", "fees_by_category"})
@@ -64,18 +106,28 @@ func TestLiveChecksDetectStaleAnswers(t *testing.T) {
 	}
 }
 
-func TestCheckOutcomes(t *testing.T) {
-	h := newTestHistory()
-	committed, failed, unknown := h.startTransfer(1), h.startTransfer(2), h.startTransfer(3)
-	h.recordOutcome(committed, outcomeCommitted)
-	h.recordOutcome(failed, outcomeFailed)
-	changed := committed
+func TestStoredTransfersAreCheckedAgainstTheirLog(t *testing.T) {
+	g := newGenerator(testDataset)
+	source := newTransferSource(g, 1, 0, 1)
+	committed, failed, unknown := source.startTransfer(), source.startTransfer(), source.startTransfer()
+	source.recordOutcome(failed, outcomeFailed)
+	source.recordOutcome(unknown, outcomeUnknown)
+	changed, unsent := committed, committed
 	changed.Amount++
+	unsent.ID += 3
+	check := func(stored ...transfer) error {
+		added, err := newAddedTransfers([]TransferLog{source.finishLog()})
+		for _, row := range stored {
+			err = errors.Join(err, added.add(g, row))
+		}
+		return errors.Join(err, added.checkCompleteness())
+	}
 
-	require.NoError(t, h.checkOutcomes([]transfer{committed}))
-	require.NoError(t, h.checkOutcomes([]transfer{committed, unknown}))
-	require.ErrorContains(t, h.checkOutcomes(nil), "not stored")
-	require.ErrorContains(t, h.checkOutcomes([]transfer{committed, failed}), "reported as failed")
-	require.ErrorContains(t, h.checkOutcomes([]transfer{committed, committed}), "twice")
-	require.ErrorContains(t, h.checkOutcomes([]transfer{changed}), "is stored as")
+	require.NoError(t, check(committed))
+	require.NoError(t, check(committed, unknown))
+	require.ErrorContains(t, check(), "not stored")
+	require.ErrorContains(t, check(committed, failed), "reported as failed")
+	require.ErrorContains(t, check(committed, committed), "twice")
+	require.ErrorContains(t, check(changed), "is stored as")
+	require.ErrorContains(t, check(committed, unsent), "never sent")
 }

@@ -10,8 +10,7 @@ import (
 // model evaluates the dashboard queries without a database. It is safe for concurrent use.
 type model struct {
 	*generator
-	// addedTransfers holds the transfers that runs have committed since the load.
-	addedTransfers []transfer
+	added *addedTransfers
 }
 
 // getTransfers yields the transfers with created_at >= since. The pointer is valid during one iteration.
@@ -24,7 +23,7 @@ func (m *model) getTransfers(since int64) iter.Seq[*transfer] {
 				return
 			}
 		}
-		for _, t = range m.addedTransfers {
+		for t = range m.added.generateAll(g) {
 			if t.CreatedAt >= since && !yield(&t) {
 				return
 			}
@@ -32,17 +31,32 @@ func (m *model) getTransfers(since int64) iter.Seq[*transfer] {
 	}
 }
 
+// getAmountFor returns the amount of the transfer's entry for an account, or 0 if it has none.
+func (t *transfer) getAmountFor(accountID int64) int64 {
+	switch accountID {
+	case t.MerchantID:
+		return t.Amount
+	case t.DebitAccountID:
+		return -t.Amount
+	default:
+		return 0
+	}
+}
+
 // getEntries yields the account's entries as rows of created_at, transfer_id and amount.
 func (m *model) getEntries(accountID int64) iter.Seq[row] {
 	return func(yield func(row) bool) {
+		g := m.fork(0)
+		var deletedAmount int64
+		for id := range m.DeletedCount {
+			t := g.generateLoadedTransfer(id + 1)
+			deletedAmount += t.getAmountFor(accountID)
+		}
+		if deletedAmount != 0 && !yield(row{newInteger(m.getSummaryEntryTime().UnixMicro()), newInteger(0), newInteger(deletedAmount)}) {
+			return
+		}
 		for t := range m.getTransfers(0) {
-			amount := t.Amount
-			if t.DebitAccountID == accountID {
-				amount = -amount
-			} else if t.MerchantID != accountID {
-				continue
-			}
-			if !yield(row{newInteger(t.CreatedAt), newInteger(t.ID), newInteger(amount)}) {
+			if amount := t.getAmountFor(accountID); amount != 0 && !yield(row{newInteger(t.CreatedAt), newInteger(t.ID), newInteger(amount)}) {
 				return
 			}
 		}

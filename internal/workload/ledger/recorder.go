@@ -3,162 +3,140 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
-
-	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"tessel/internal/workload/client"
 )
 
-// series holds the latencies, in microseconds, of one kind of operation.
-type series struct {
-	latencies   *hdrhistogram.Histogram
-	errorCount  int64
+// gapTracker finds the longest time without a success.
+type gapTracker struct {
+	isUsed      bool
 	lastSuccess time.Time
 	longestGap  time.Duration
 }
 
-func newSeries() *series {
-	return &series{latencies: hdrhistogram.New(1, time.Hour.Microseconds(), 3), lastSuccess: time.Now()}
-}
-
-func (s *series) record(latency time.Duration, err error) {
-	if err != nil {
-		s.errorCount++
-		return
-	}
-	_ = s.latencies.RecordValue(min(latency, time.Hour).Microseconds()) // The value is within the histogram's range.
-	s.longestGap, s.lastSuccess = max(s.longestGap, time.Since(s.lastSuccess)), time.Now()
-}
-
-func (s *series) summarize(name string) Latency {
-	getMilliseconds := func(percentile float64) float64 { return float64(s.latencies.ValueAtPercentile(percentile)) / 1000 }
-	return Latency{
-		Name: name, Count: s.latencies.TotalCount(), ErrorCount: s.errorCount,
-		P50: getMilliseconds(50), P99: getMilliseconds(99), P999: getMilliseconds(99.9), Max: getMilliseconds(100),
+func (g *gapTracker) record(err error) {
+	g.isUsed = true
+	if err == nil {
+		g.longestGap, g.lastSuccess = max(g.longestGap, time.Since(g.lastSuccess)), time.Now()
 	}
 }
 
-// getLongestGap returns the longest time without a success, in milliseconds.
-func (s *series) getLongestGap() int64 {
-	if s.latencies.TotalCount()+s.errorCount == 0 {
+func (g *gapTracker) getLongestMilliseconds() int64 {
+	if !g.isUsed {
 		return 0
 	}
-	return max(s.longestGap, time.Since(s.lastSuccess)).Milliseconds()
-}
-
-// seriesSet holds a series per name: of a query, of a class, transferSeries or allQueriesSeries.
-type seriesSet map[string]*series
-
-const (
-	transferSeries   = "transfer"
-	allQueriesSeries = "all queries"
-)
-
-func newSeriesSet() seriesSet {
-	set := seriesSet{transferSeries: newSeries(), allQueriesSeries: newSeries()}
-	for _, q := range queries {
-		set[q.name], set[string(q.class)] = newSeries(), newSeries()
-	}
-	return set
+	return max(g.longestGap, time.Since(g.lastSuccess)).Milliseconds()
 }
 
 // recorder collects the results of a run. It is safe for concurrent use.
 type recorder struct {
-	startTime time.Time
-
 	mutex sync.Mutex
-	total seriesSet
+	// report holds the counters, the errors and the intervals that precede those in openIntervals.
+	report        Report
+	total         *seriesSet
+	openIntervals intervalSets
 	// recent covers the time since recentStartTime.
-	recent           seriesSet
-	recentStartTime  time.Time
-	retryCount       int64
-	wrongAnswerCount int64
-	firstWrongAnswer error
-	errorsByCode     map[string]*ErrorSummary
+	recent                 *seriesSet
+	recentStartTime        time.Time
+	commitGaps, answerGaps gapTracker
+	firstWrongAnswer       error
 }
 
 func newRecorder() *recorder {
 	now := time.Now()
 	return &recorder{
-		startTime: now, recentStartTime: now, total: newSeriesSet(), recent: newSeriesSet(),
-		errorsByCode: map[string]*ErrorSummary{},
+		report: Report{StartTime: now}, total: newSeriesSet(totalDigitCount), openIntervals: intervalSets{},
+		recent: newSeriesSet(totalDigitCount), recentStartTime: now,
+		commitGaps: gapTracker{lastSuccess: now}, answerGaps: gapTracker{lastSuccess: now},
 	}
 }
 
 func (r *recorder) recordTransfer(latency time.Duration, retryCount int, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.retryCount += int64(retryCount)
-	r.recordLocked(latency, err, transferSeries)
+	r.report.TransferRetryCount += int64(retryCount)
+	r.commitGaps.record(err)
+	r.recordLatencyLocked(latency, err, transferSeries)
+	r.recordErrorLocked(transferSeries, err)
 }
 
 func (r *recorder) recordQuery(q *query, latency time.Duration, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if errors.Is(err, ErrWrongAnswer) {
-		if r.wrongAnswerCount++; r.firstWrongAnswer == nil {
+		if r.report.WrongAnswerCount++; r.firstWrongAnswer == nil {
 			r.firstWrongAnswer = err
 		}
 	}
-	r.recordLocked(latency, err, q.name, string(q.class), allQueriesSeries)
+	r.answerGaps.record(err)
+	r.recordLatencyLocked(latency, err, string(q.class), q.name, allQueriesSeries)
+	r.recordErrorLocked(q.name, err)
 }
 
-func (r *recorder) recordLocked(latency time.Duration, err error, names ...string) {
+func (r *recorder) recordRetention(deletedCount int64, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.report.DeletedTransferCount += deletedCount
+	}
+	r.recordErrorLocked("retention", err)
+}
+
+// recordLatencyLocked records an operation in the named series. The time series has only the first.
+func (r *recorder) recordLatencyLocked(latency time.Duration, err error, names ...string) {
+	r.openIntervals.getSet(time.Now().Unix()).getSeries(names[0]).record(latency, err)
 	for _, name := range names {
-		r.total[name].record(latency, err)
-		r.recent[name].record(latency, err)
-	}
-	if err != nil {
-		code := names[0] + " " + client.GetSQLState(err)
-		if r.errorsByCode[code] == nil {
-			r.errorsByCode[code] = &ErrorSummary{Operation: names[0], SQLState: client.GetSQLState(err), FirstMessage: err.Error()}
-		}
-		r.errorsByCode[code].Count++
+		r.total.getSeries(name).record(latency, err)
+		r.recent.getSeries(name).record(latency, err)
 	}
 }
 
-// takeProgress describes the time since its last call.
+func (r *recorder) recordErrorLocked(operation string, err error) {
+	if err != nil {
+		r.report.addErrors(ErrorSummary{Operation: operation, SQLState: client.GetSQLState(err), Count: 1, FirstMessage: err.Error()})
+	}
+}
+
+// takeProgress describes the time since its last call, and encodes the intervals that have ended.
+// Only the goroutine that calls buildReport calls it.
 func (r *recorder) takeProgress() string {
 	r.mutex.Lock()
-	recent, seconds, wrongAnswerCount := r.recent, time.Since(r.recentStartTime).Seconds(), r.wrongAnswerCount
-	r.recent, r.recentStartTime = newSeriesSet(), time.Now()
+	now, endedIntervals := time.Now(), r.openIntervals
+	recent, seconds, wrongAnswerCount := r.recent, now.Sub(r.recentStartTime).Seconds(), r.report.WrongAnswerCount
+	r.recent, r.recentStartTime = newSeriesSet(totalDigitCount), now
+	r.openIntervals = intervalSets{}
+	if current := endedIntervals[now.Unix()]; current != nil {
+		r.openIntervals[now.Unix()] = current
+		delete(endedIntervals, now.Unix())
+	}
 	r.mutex.Unlock()
+	r.report.TimeSeries = append(r.report.TimeSeries, endedIntervals.summarize()...)
 
-	transfers, answers := recent[transferSeries].summarize(""), recent[allQueriesSeries].summarize("")
-	line := fmt.Sprintf("%4.0fs %6.0f transfers/s %4.0f queries/s | p99 ms: commit %.1f",
-		time.Since(r.startTime).Seconds(), float64(transfers.Count)/seconds, float64(answers.Count)/seconds, transfers.P99)
+	transfers, answers := recent.getSeries(transferSeries), recent.getSeries(allQueriesSeries)
+	line := fmt.Sprintf("%4.0fs %6.0f transfers/s %4.0f queries/s | p99 ms: commit %.1f", now.Sub(r.report.StartTime).Seconds(),
+		float64(transfers.latencies.TotalCount())/seconds, float64(answers.latencies.TotalCount())/seconds, transfers.getMilliseconds(99))
 	for _, class := range queryClasses {
-		if summary := recent[string(class)].summarize(""); summary.Count > 0 {
-			line += fmt.Sprintf(", %s %.1f", class, summary.P99)
+		if s := recent.byName[string(class)]; s != nil {
+			line += fmt.Sprintf(", %s %.1f", class, s.getMilliseconds(99))
 		}
 	}
-	return line + fmt.Sprintf(" | %d errors, %d wrong answers", transfers.ErrorCount+answers.ErrorCount, wrongAnswerCount)
+	return line + fmt.Sprintf(" | %d errors, %d wrong answers", transfers.errorCount+answers.errorCount, wrongAnswerCount)
 }
 
-// buildReport summarizes the run. No operation may be in flight.
+// stopClock ends the duration and the gaps of the run.
+func (r *recorder) stopClock() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.DurationSeconds = time.Since(r.report.StartTime).Seconds()
+	r.report.LongestCommitGap, r.report.LongestAnswerGap = r.commitGaps.getLongestMilliseconds(), r.answerGaps.getLongestMilliseconds()
+}
+
+// buildReport summarizes the run, after stopClock. No operation may be in flight.
 func (r *recorder) buildReport() *Report {
-	report := &Report{
-		DurationSeconds:    time.Since(r.startTime).Seconds(),
-		Transfers:          r.total[transferSeries].summarize(transferSeries),
-		TransferRetryCount: r.retryCount,
-		LongestCommitGap:   r.total[transferSeries].getLongestGap(),
-		AllQueries:         r.total[allQueriesSeries].summarize(allQueriesSeries),
-		LongestAnswerGap:   r.total[allQueriesSeries].getLongestGap(),
-		WrongAnswerCount:   r.wrongAnswerCount,
-	}
-	report.TransferRate = float64(report.Transfers.Count) / report.DurationSeconds
-	for _, q := range queries {
-		report.Queries = append(report.Queries, r.total[q.name].summarize(q.name))
-	}
-	for _, class := range queryClasses {
-		report.Classes = append(report.Classes, r.total[string(class)].summarize(string(class)))
-	}
-	for _, code := range slices.Sorted(maps.Keys(r.errorsByCode)) {
-		report.Errors = append(report.Errors, *r.errorsByCode[code])
-	}
+	report := &r.report
+	report.TimeSeries = append(report.TimeSeries, r.openIntervals.summarize()...)
+	r.total.fillReport(report)
 	return report
 }

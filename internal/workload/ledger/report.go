@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // Report is the result of a run.
 type Report struct {
+	StartTime       time.Time `json:"start_time"`
 	DurationSeconds float64   `json:"duration_seconds"`
 	Queries         []Latency `json:"queries"`
 	Classes         []Latency `json:"classes"`
@@ -24,6 +26,18 @@ type Report struct {
 	VerifiedAnswerCount int `json:"verified_answer_count"`
 	// Cluster is nil for PostgreSQL.
 	Cluster *ClusterReport `json:"cluster,omitempty"`
+	// DeletedTransferCount counts the transfers that retention deleted during the run.
+	DeletedTransferCount int64         `json:"deleted_transfer_count"`
+	TransferLogs         []TransferLog `json:"transfer_logs"`
+	// TimeSeries is sorted by time, and omits the intervals in which no operation ended.
+	TimeSeries []Interval `json:"time_series"`
+}
+
+// Interval summarizes the operations that ended in one second.
+type Interval struct {
+	UnixTime int64 `json:"unix_time"`
+	// Classes holds the transfers and each class of queries, if any ended.
+	Classes []Latency `json:"classes"`
 }
 
 // Latency summarizes one kind of operation. Count and the percentiles cover the successful ones.
@@ -35,6 +49,8 @@ type Latency struct {
 	P99        float64 `json:"p99_ms"`
 	P999       float64 `json:"p999_ms"`
 	Max        float64 `json:"max_ms"`
+	// Histogram holds the latencies in microseconds, in HdrHistogram's compressed V2 encoding.
+	Histogram string `json:"histogram"`
 }
 
 // ErrorSummary counts one operation's errors of one SQLSTATE, which is empty for errors of the client.
@@ -45,11 +61,15 @@ type ErrorSummary struct {
 	FirstMessage string `json:"first_message"`
 }
 
+func (r *Report) getLatencies() []Latency {
+	return slices.Concat(r.Queries, r.Classes, []Latency{r.AllQueries, r.Transfers})
+}
+
 // String renders the report as text.
 func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%-24s %9s %7s %9s %9s %9s %9s\n", "", "count", "errors", "p50 ms", "p99 ms", "p99.9 ms", "max ms")
-	for _, l := range slices.Concat(r.Queries, r.Classes, []Latency{r.AllQueries, r.Transfers}) {
+	for _, l := range r.getLatencies() {
 		if l.Count+l.ErrorCount > 0 {
 			fmt.Fprintf(&text, "%-24s %9d %7d %9.1f %9.1f %9.1f %9.1f\n", l.Name, l.Count, l.ErrorCount, l.P50, l.P99, l.P999, l.Max)
 		}
@@ -63,6 +83,9 @@ func (r *Report) String() string {
 			fmt.Fprintf(&text, "%-8s %3d nodes, %6.2f cores, %7d MiB\n",
 				role.Role, role.NodeCount, role.CPUSeconds/r.DurationSeconds, role.MemoryBytes>>20)
 		}
+	}
+	if r.DeletedTransferCount > 0 {
+		fmt.Fprintf(&text, "retention deleted %d transfers and their entries\n", r.DeletedTransferCount)
 	}
 	for _, e := range r.Errors {
 		fmt.Fprintf(&text, "%d errors in %s, first: %s\n", e.Count, e.Operation, e.FirstMessage)

@@ -91,6 +91,7 @@ func scaleNumeric(value pgtype.Numeric) int64 {
 
 type querier interface {
 	Query(ctx context.Context, sql string, arguments ...any) (pgx.Rows, error)
+	QueryRow(ctx context.Context, sql string, arguments ...any) pgx.Row
 }
 
 // forEachRow runs sql and calls consume with each row, which consume may keep.

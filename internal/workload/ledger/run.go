@@ -6,10 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"tessel/internal/workload/client"
@@ -36,7 +36,13 @@ type RunOptions struct {
 	// WriteRate and QueryRate are arrivals per second.
 	WriteRate float64
 	QueryRate float64
-	Seed      int64
+	// DeleteRate is the number of loaded transfers per second that retention deletes, oldest first.
+	DeleteRate float64
+	Seed       int64
+	// StartTime delays the load, so that several runs start together.
+	StartTime time.Time
+	// SkipsVerification leaves the exact check to a later Verify.
+	SkipsVerification bool
 	// QueryNames restricts the mix to these queries or classes.
 	QueryNames []string
 	// The connection counts are upper limits. With 0, they depend on the kind of server.
@@ -58,9 +64,9 @@ type runner struct {
 // Run sends transfers and queries open-loop and checks the answers. If the load has run, it returns a
 // report, also together with an error. The error wraps ErrWrongAnswer if any answer was wrong.
 func Run(ctx context.Context, options RunOptions) (*Report, error) {
-	if options.WriteRate < 0 || options.QueryRate < 0 || options.Duration < 0 {
-		return nil, fmt.Errorf("the write rate %g, query rate %g and duration %s must not be negative",
-			options.WriteRate, options.QueryRate, options.Duration)
+	if !(min(options.WriteRate, options.QueryRate, options.DeleteRate) >= 0) || options.Duration < 0 {
+		return nil, fmt.Errorf("the write rate %g, query rate %g, delete rate %g and duration %s must not be negative",
+			options.WriteRate, options.QueryRate, options.DeleteRate, options.Duration)
 	}
 	mix, err := selectQueries(options.QueryNames)
 	if err != nil {
@@ -80,80 +86,92 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 		return nil, err
 	}
 	writeConnectionCount, queryConnectionCount := postgresWriteConnectionCount, postgresQueryConnectionCount
-	var monitor *clusterMonitor
 	if isTessel {
 		writeConnectionCount, queryConnectionCount = tesselWriteConnectionCount, tesselQueryConnectionCount
+	}
+	if r.writePool, err = r.openPool(ctx, cmp.Or(options.WriteConnectionCount, writeConnectionCount), options.WriteRate); err != nil {
+		return nil, err
+	}
+	defer r.writePool.Close()
+	if r.queryPool, err = r.openPool(ctx, cmp.Or(options.QueryConnectionCount, queryConnectionCount), options.QueryRate); err != nil {
+		return nil, err
+	}
+	defer r.queryPool.Close()
+	select {
+	case <-time.After(time.Until(options.StartTime)):
+	case <-options.Stop:
+	case <-ctx.Done():
+	}
+	var monitor *clusterMonitor
+	if isTessel {
 		if monitor, err = startClusterMonitor(ctx, controlPool); err != nil {
 			return nil, err
 		}
 	}
-	if r.writePool, err = client.NewPool(options.URLs, cmp.Or(options.WriteConnectionCount, writeConnectionCount)); err != nil {
-		return nil, err
-	}
-	defer r.writePool.Close()
-	if r.queryPool, err = client.NewPool(options.URLs, cmp.Or(options.QueryConnectionCount, queryConnectionCount)); err != nil {
-		return nil, err
-	}
-	defer r.queryPool.Close()
 
-	report := r.sendLoad(ctx, mix)
-	var monitorErr error
+	report := r.sendLoad(ctx, mix, controlPool)
+	var monitorErr, verifyErr error
 	if monitor != nil {
 		report.Cluster, monitorErr = monitor.buildReport(ctx)
 	}
-	verifyErr := controlPool.WithConnection(ctx, func(conn *pgxpool.Conn) (err error) {
-		report.VerifiedAnswerCount, err = verifyExactly(ctx, conn.Conn(), r.history, r.generator.fork(options.Seed+1))
-		return err
-	})
-	if errors.Is(verifyErr, ErrWrongAnswer) {
-		report.WrongAnswerCount++
-	} else if verifyErr != nil {
-		verifyErr = fmt.Errorf("verify the final state: %w", verifyErr)
+	if !options.SkipsVerification {
+		verifyErr = Verify(ctx, options.URLs, report, options.Seed)
 	}
 	return report, errors.Join(r.recorder.firstWrongAnswer, verifyErr, monitorErr)
 }
 
-// readLedger reads the dataset's parameters and the balances at the start of the run.
-func (r *runner) readLedger(ctx context.Context, conn *pgxpool.Conn) error {
-	var d Dataset
-	err := conn.QueryRow(ctx, "SELECT seed, merchant_count, account_count, transfer_count, end_time FROM ledger_dataset").
-		Scan(&d.Seed, &d.MerchantCount, &d.AccountCount, &d.TransferCount, &d.EndTime)
-	if err != nil {
-		return fmt.Errorf("read ledger_dataset, which `tessel workload ledger init` writes when it has finished: %w", err)
+// openPool returns a pool that already has the connections for the arrivals of one second, so that
+// the latencies do not include TLS handshakes and authentication.
+func (r *runner) openPool(ctx context.Context, connectionCount int, ratePerSecond float64) (*client.Pool, error) {
+	pool, err := client.NewPool(r.options.URLs, connectionCount)
+	if err == nil {
+		pool.Connect(ctx, int(min(ratePerSecond, float64(connectionCount))))
 	}
-	if err := d.validate(); err != nil {
+	return pool, err
+}
+
+// readLedger reads the dataset's parameters and, if there are queries to check, the balances at the start of the run.
+func (r *runner) readLedger(ctx context.Context, conn *pgxpool.Conn) error {
+	dataset, err := readDataset(ctx, conn)
+	if err != nil {
 		return err
 	}
-	r.generator = newGenerator(d)
-	r.history = &history{
-		generator: r.generator.fork(0),
-		seed:      r.options.Seed,
-		// The run ID is not seeded, so that runs with one seed insert different keys.
-		firstTransferID: (rand.Int64N(1<<30) + 1) << runIDShift,
-		accounts:        make([]accountState, d.AccountCount+1),
+	r.generator, r.history = newGenerator(dataset), newHistory(dataset)
+	if r.options.QueryRate == 0 {
+		return nil
 	}
-	return forEachRow(ctx, conn, func(account row) { r.history.accounts[account[0].number].balance = account[1].number },
-		"SELECT account_id, balance FROM accounts WHERE account_id BETWEEN 1 AND $1", d.AccountCount)
+	var accountID, balance int64
+	// pgx reports the error of Query again when the rows are read.
+	rows, _ := conn.Query(ctx, "SELECT account_id, balance FROM accounts WHERE account_id BETWEEN 1 AND $1", dataset.AccountCount)
+	_, err = pgx.ForEachRow(rows, []any{&accountID, &balance}, func() error {
+		r.history.accounts[accountID].balance = balance
+		return nil
+	})
+	return err
 }
 
 // sendLoad runs the arrivals until the duration has passed, and waits for the operations in flight.
-func (r *runner) sendLoad(ctx context.Context, mix []*query) *Report {
+func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client.Pool) *Report {
 	r.recorder = newRecorder()
 	arrivalCtx, stopArrivals := context.WithCancel(ctx)
-	var loops sync.WaitGroup
+	var loops, background sync.WaitGroup
+	source := newTransferSource(r.generator, r.options.Seed, time.Now().UnixMicro(), r.options.WriteRate)
 	loops.Go(func() {
-		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.fork(r.options.Seed+2).random, func(arrivalTime time.Time) func() {
-			t := r.history.startTransfer(max(arrivalTime.UnixMicro(), r.generator.EndTime.UnixMicro()))
-			return func() { r.runTransfer(ctx, t, arrivalTime) }
+		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random, func(arrivalTime time.Time) func() {
+			t := source.startTransfer()
+			return func() { r.runTransfer(ctx, source, t, arrivalTime) }
 		})
 	})
 	loops.Go(func() {
-		g := r.generator.fork(r.options.Seed + 3)
+		g := r.generator.forkStream(r.options.Seed, streamQueries)
 		client.RunOpenLoop(arrivalCtx, r.options.QueryRate, g.random, func(arrivalTime time.Time) func() {
 			q, p := g.drawQuery(mix), g.drawParameters()
 			return func() { r.runQuery(ctx, q, p, arrivalTime) }
 		})
 	})
+	if r.options.DeleteRate > 0 {
+		background.Go(func() { r.runRetention(ctx, arrivalCtx.Done(), controlPool) })
+	}
 
 	var timeout <-chan time.Time
 	if r.options.Duration > 0 {
@@ -174,7 +192,11 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query) *Report {
 	}
 	stopArrivals()
 	loops.Wait()
-	return r.recorder.buildReport()
+	r.recorder.stopClock()
+	background.Wait()
+	report := r.recorder.buildReport()
+	report.TransferLogs = []TransferLog{source.finishLog()}
+	return report
 }
 
 // withConnection calls use with a connection of pool, under the timeouts of an operation.
@@ -191,14 +213,17 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 	return use(ctx, conn)
 }
 
-func (r *runner) runTransfer(ctx context.Context, t transfer, arrivalTime time.Time) {
+func (r *runner) runTransfer(ctx context.Context, source *transferSource, t transfer, arrivalTime time.Time) {
 	result, retryCount := outcomeFailed, 0
 	err := withConnection(ctx, r.writePool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
 		retryCount, err = commitTransfer(ctx, conn.Conn(), t)
 		result = classifyOutcome(err)
 		return err
 	})
-	r.history.recordOutcome(t, result)
+	source.recordOutcome(t, result)
+	if result == outcomeCommitted {
+		r.history.recordCommit(t)
+	}
 	r.recorder.recordTransfer(time.Since(arrivalTime), retryCount, err)
 }
 
@@ -212,7 +237,27 @@ func (r *runner) runQuery(ctx context.Context, q *query, p parameters, arrivalTi
 	})
 	latency := time.Since(arrivalTime)
 	if err == nil {
-		err = q.checkAnswer(rows, p, before)
+		err = r.checkAnswer(ctx, q, rows, p, before)
 	}
 	r.recorder.recordQuery(q, latency, err)
+}
+
+// checkAnswer checks an answer. Any run may have deleted transfers since this one last read their
+// count, so a failed check is repeated with the current count, which is at least that of the answer's snapshot.
+func (r *runner) checkAnswer(ctx context.Context, q *query, rows []row, p parameters, before *acknowledgedState) error {
+	if q.checkAnswer(rows, p, before) == nil {
+		return nil
+	}
+	err := withConnection(ctx, r.queryPool, func(ctx context.Context, conn *pgxpool.Conn) error {
+		dataset, err := readDataset(ctx, conn)
+		if err == nil {
+			before.DeletedCount = dataset.DeletedCount
+			r.history.raiseDeletedCount(dataset.DeletedCount)
+		}
+		return err
+	})
+	if checkErr := q.checkAnswer(rows, p, before); checkErr != nil {
+		return errors.Join(checkErr, err)
+	}
+	return nil
 }

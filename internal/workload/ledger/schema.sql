@@ -47,5 +47,6 @@ CREATE TABLE ledger_dataset (
     merchant_count bigint      NOT NULL,
     account_count  bigint      NOT NULL,
     transfer_count bigint      NOT NULL,
-    end_time       timestamptz NOT NULL
+    end_time       timestamptz NOT NULL,
+    deleted_count  bigint      NOT NULL DEFAULT 0  -- the oldest transfers, which retention has deleted
 );

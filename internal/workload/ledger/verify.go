@@ -8,85 +8,67 @@ import (
 	"slices"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/workload/client"
 )
 
 // verifiedAnswerCount is the number of parameter sets with which each query is compared with the model.
 const verifiedAnswerCount = 2
 
-// verifyExactly checks, in one snapshot, the outcome of every transfer of this run and the exact answers
-// of all queries. It returns the number of answers that it compared with the model.
-func verifyExactly(ctx context.Context, conn *pgx.Conn, h *history, g *generator) (answerCount int, err error) {
-	options := pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}
-	err = pgx.BeginTxFunc(ctx, conn, options, func(tx pgx.Tx) error {
-		added, err := readAddedTransfers(ctx, tx, g.Dataset)
-		if err != nil {
-			return err
-		}
-		if err := h.checkOutcomes(added); err != nil {
-			return fmt.Errorf("%w: %w", ErrWrongAnswer, err)
-		}
-		m := &model{generator: g, addedTransfers: added}
-		var comparisons errgroup.Group
-		comparisons.SetLimit(runtime.GOMAXPROCS(0))
-		for _, q := range slices.Repeat(queries, verifiedAnswerCount) {
-			p := g.drawParameters()
-			actual, err := fetchRows(ctx, tx, q.sql, q.getArguments(p)...)
+// Verify checks, in one snapshot, the outcome of every transfer of the report and the exact answers of
+// all queries, and records the result in the report. The error wraps ErrWrongAnswer if a check failed.
+func Verify(ctx context.Context, urls []string, report *Report, seed int64) error {
+	added, err := newAddedTransfers(report.TransferLogs)
+	if err != nil {
+		return err
+	}
+	pool, err := client.NewPool(urls, 1)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	err = pool.WithConnection(ctx, func(conn *pgxpool.Conn) error {
+		return pgx.BeginTxFunc(ctx, conn, pgx.TxOptions{IsoLevel: pgx.RepeatableRead, AccessMode: pgx.ReadOnly}, func(tx pgx.Tx) error {
+			dataset, err := readDataset(ctx, tx)
 			if err != nil {
-				return errors.Join(fmt.Errorf("%s: %w", q.name, err), comparisons.Wait())
+				return err
 			}
-			answerCount++
-			comparisons.Go(func() error {
-				expected := slices.SortedFunc(slices.Values(q.evaluate(m, p)), q.order.compare)
-				if err := compareResults(expected, actual); err != nil {
-					return q.describeWrongAnswer(p, err)
-				}
-				return nil
-			})
-		}
-		return comparisons.Wait()
+			g := newGenerator(dataset)
+			if err := added.read(ctx, tx, g); err != nil {
+				return err
+			}
+			report.VerifiedAnswerCount, err = compareAnswers(ctx, tx, &model{generator: g, added: added}, g.forkStream(seed, streamVerification))
+			return err
+		})
 	})
-	return answerCount, err
+	if errors.Is(err, ErrWrongAnswer) {
+		report.WrongAnswerCount++
+	} else if err != nil {
+		return fmt.Errorf("verify the final state: %w", err)
+	}
+	return err
 }
 
-// readAddedTransfers returns the transfers that are not part of the loaded dataset.
-func readAddedTransfers(ctx context.Context, tx pgx.Tx, dataset Dataset) (added []transfer, err error) {
-	err = forEachRow(ctx, tx, func(r row) {
-		t := transfer{
-			ID: r[0].number, MerchantID: r[1].number, CreatedAt: r[2].number, DebitAccountID: r[3].number,
-			Amount: r[4].number, Fee: r[5].number, Currency: r[6].text, Channel: r[7].text, Status: r[8].text,
-			CardCountry: r[9].text, RiskScore: r[10].number,
+// compareAnswers runs all queries with parameters from g. It returns the number of answers that it compared with the model.
+func compareAnswers(ctx context.Context, tx pgx.Tx, m *model, g *generator) (answerCount int, err error) {
+	var comparisons errgroup.Group
+	comparisons.SetLimit(runtime.GOMAXPROCS(0))
+	for _, q := range slices.Repeat(queries, verifiedAnswerCount) {
+		p := g.drawParameters()
+		actual, err := fetchRows(ctx, tx, q.sql, q.getArguments(p)...)
+		if err != nil {
+			return answerCount, errors.Join(fmt.Errorf("%s: %w", q.name, err), comparisons.Wait())
 		}
-		copy(t.Reference[:], r[11].text)
-		added = append(added, t)
-	}, `SELECT transfer_id, merchant_id, created_at, debit_account_id, amount, fee, currency, channel, status,
-			card_country, risk_score, reference
-		FROM transfers WHERE transfer_id > $1`, dataset.TransferCount)
-	return added, err
-}
-
-// checkOutcomes checks that stored holds every acknowledged transfer of this run once and unchanged, and no failed one.
-func (h *history) checkOutcomes(stored []transfer) error {
-	isStored := make([]bool, len(h.attempts))
-	for _, t := range stored {
-		index := t.ID - h.firstTransferID
-		if index < 0 || index >= int64(len(h.attempts)) {
-			continue // The transfer belongs to another run.
-		}
-		switch expected := h.generateTransfer(index, h.attempts[index].createdAt); {
-		case isStored[index]:
-			return fmt.Errorf("transfer %d appears twice", t.ID)
-		case h.attempts[index].outcome == outcomeFailed:
-			return fmt.Errorf("transfer %d was reported as failed, but is stored", t.ID)
-		case t != expected:
-			return fmt.Errorf("transfer %d is stored as %+v, expected %+v", t.ID, t, expected)
-		}
-		isStored[index] = true
+		answerCount++
+		comparisons.Go(func() error {
+			expected := slices.SortedFunc(slices.Values(q.evaluate(m, p)), q.order.compare)
+			if err := compareResults(expected, actual); err != nil {
+				return q.describeWrongAnswer(p, err)
+			}
+			return nil
+		})
 	}
-	for index, attempt := range h.attempts {
-		if attempt.outcome == outcomeCommitted && !isStored[index] {
-			return fmt.Errorf("transfer %d was acknowledged, but is not stored", h.firstTransferID+int64(index))
-		}
-	}
-	return nil
+	return answerCount, comparisons.Wait()
 }
