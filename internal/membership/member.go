@@ -48,7 +48,7 @@ func ReadRecord(db *pebble.DB, key []byte, record interface{ UnmarshalVT([]byte)
 // Member is a node's membership. Only IsDiskStalled may be called concurrently with Join and Run.
 type Member struct {
 	node   *protocol.Node
-	db     *pebble.DB
+	engine *replication.Engine
 	meta   *metaclient.Client
 	logger *slog.Logger
 
@@ -58,14 +58,14 @@ type Member struct {
 	syncStart atomic.Pointer[time.Time]
 }
 
-// Open reads the identity in db, or creates one, and sets node's ID. A gateway passes a nil db,
+// Open reads the identity in engine, or creates one, and sets node's ID. A gateway passes a nil engine,
 // and is a new node at each start.
-func Open(node *protocol.Node, db *pebble.DB, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
-	member := &Member{node: node, db: db, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}}
+func Open(node *protocol.Node, engine *replication.Engine, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
+	member := &Member{node: node, engine: engine, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}}
 	var exists bool
 	var err error
-	if db != nil {
-		if exists, err = ReadRecord(db, identityKey(), member.identity); err != nil {
+	if engine != nil {
+		if exists, err = ReadRecord(engine.DB, identityKey(), member.identity); err != nil {
 			return nil, fmt.Errorf("read the node's identity: %w", err)
 		}
 	}
@@ -126,14 +126,15 @@ func (m *Member) renew(ctx context.Context) (*protocol.HeartbeatResponse, error)
 }
 
 func (m *Member) syncIdentity() error {
-	if m.db == nil {
+	if m.engine == nil {
 		return nil
 	}
 	m.syncStart.Store(new(time.Now()))
 	defer m.syncStart.Store(nil)
 	value, err := m.identity.MarshalVT()
 	if err == nil {
-		err = m.db.Set(identityKey(), value, pebble.Sync)
+		m.engine.WaitBeforeSync()
+		err = m.engine.Set(identityKey(), value, pebble.Sync)
 	}
 	if err != nil {
 		return fmt.Errorf("write the node's identity: %w", err)

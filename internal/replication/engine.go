@@ -37,6 +37,16 @@ type EngineConfig struct {
 	// Comparer must order keys below MinStateMachinePrefix bytewise. The default is Pebble's.
 	Comparer *pebble.Comparer
 	Logger   *slog.Logger
+	Hooks    Hooks
+}
+
+// Hooks are the points at which a simulation blocks a node. It cannot block file system calls instead:
+// Pebble holds mutexes during them, which stops virtual time. Each may be nil.
+type Hooks struct {
+	// BeforeSync precedes each synced write that the node's progress depends on.
+	BeforeSync func()
+	// BeforeTick precedes each tick of the host.
+	BeforeTick func()
 }
 
 // Engine is a node's Pebble database.
@@ -44,6 +54,14 @@ type Engine struct {
 	*pebble.DB
 	options   *pebble.Options
 	directory string
+	hooks     Hooks
+}
+
+// WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
+func (e *Engine) WaitBeforeSync() {
+	if e.hooks.BeforeSync != nil {
+		e.hooks.BeforeSync()
+	}
 }
 
 // exitOnCorruption ends the process, so that the other replicas answer. It panics on a goroutine of
@@ -80,5 +98,5 @@ func OpenEngine(config EngineConfig) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	return &Engine{DB: db, options: options, directory: config.Directory}, nil
+	return &Engine{DB: db, options: options, directory: config.Directory, hooks: config.Hooks}, nil
 }

@@ -135,6 +135,7 @@ func (w *logWriter) run() {
 
 		isEmpty, start := batch.Empty(), time.Now()
 		w.syncStart.Store(int64(h.getTick()))
+		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {
 			h.metrics.syncSeconds.Observe(time.Since(start).Seconds())

@@ -99,6 +99,9 @@ func (h *Host) runTicker() {
 	defer timer.Stop()
 	detector := failureDetector{host: h}
 	for due := time.Now(); ; {
+		if beforeTick := h.config.Engine.hooks.BeforeTick; beforeTick != nil {
+			beforeTick()
+		}
 		now := tick(h.clock.Add(1))
 		detector.checkPeers(now, due)
 		h.tickReplicas(now)

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 	"tessel/internal/transport"
 )
 
@@ -69,6 +70,8 @@ type Config struct {
 	Network transport.Network
 	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
 	GetClockOffset func() time.Duration
+	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
+	Hooks replication.Hooks
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
 	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.

@@ -56,12 +56,13 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 	n.limitHeap(cacheBytes)
 	engine, err := replication.OpenEngine(replication.EngineConfig{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
+		Hooks: n.config.Hooks,
 	})
 	if err != nil {
 		return nil, nil, err
 	}
 	n.cleanups = append(n.cleanups, engine.Close)
-	member, err := membership.Open(n.description, engine.DB, n.meta, n.config.Logger)
+	member, err := membership.Open(n.description, engine, n.meta, n.config.Logger)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)
 	}

@@ -4,9 +4,9 @@
 //	go test ./internal/simulation                              # 8 seeds per core
 //	go test ./internal/simulation -first-seed 417 -seeds 1 -v  # one seed, with its faults
 //
-// The network delays and reorders the messages of different connections, loses those of a connection
-// that is reset, and delivers requests after their callers have given up and sent them again. A crash
-// loses all or a random part of a node's unsynced writes.
+// The network delays messages, and loses those of a connection that is reset. Within a connection it
+// reorders, duplicates and drops Raft messages and heartbeats, and repeats writes up to seconds later.
+// Nodes are paused and their disks stalled. A crash loses all or a random part of the unsynced writes.
 //
 // The seed fixes the cluster's shape, the faults and the clients' operations. Go's scheduler and the
 // nodes' own jitter are not seeded, so a failure may need several runs of its seed (-count) to recur.

@@ -55,9 +55,10 @@ var faults = map[string]func(*simulation){
 	"crash": (*simulation).crashNode, "crash-gateway": (*simulation).crashGateway, "crash-several": (*simulation).crashSeveralNodes,
 	"isolate": (*simulation).isolateNode, "split": (*simulation).splitNetwork, "block": (*simulation).blockRandomLinks,
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
+	"pause": (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).disturbMessages,
 }
 
-var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,isolate,split,block,reset,slow,disk",
+var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk",
 	"faults to draw from; a repeated name is drawn more often")
 
 // injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
@@ -129,6 +130,36 @@ func (s *simulation) isolateNode() {
 	s.logf("isolate %s", name)
 	s.Isolate(name)
 	s.waitAndHeal()
+}
+
+// pauseNode sometimes lets the node receive its requests before it ticks again.
+func (s *simulation) pauseNode() {
+	name := s.drawServer()
+	s.logf("pause %s", name)
+	s.Pause(name)
+	s.waitAndHeal()
+	time.Sleep(drawItem(s.random, 0, 50*time.Millisecond))
+	s.Resume(name)
+}
+
+func (s *simulation) stallDisk() {
+	name := s.drawServer()
+	s.logf("stall the disk of %s", name)
+	s.StallDisk(name)
+	s.waitDuringFault()
+	if s.random.IntN(4) == 0 {
+		s.crashAndRestart(name)
+	}
+	s.logf("resume %s", name)
+	s.Resume(name)
+}
+
+// disturbMessages affects far more messages than the seed's constant share.
+func (s *simulation) disturbMessages() {
+	s.logf("reorder, duplicate and drop messages")
+	s.messages.setPercent(30)
+	s.waitDuringFault()
+	s.messages.setPercent(s.messageFaultPercent)
 }
 
 func (s *simulation) splitNetwork() {

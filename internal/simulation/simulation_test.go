@@ -51,41 +51,52 @@ var rarePathCounters = []string{
 	"tessel_store_swept_rollbacks_total",
 	"tessel_store_outcome_collections_total",
 	"tessel_segment_built_rows_total",
+	"reordered_messages",
+	"duplicated_messages",
+	"duplicated_requests",
+}
+
+// runSeeds runs count seeds in parallel, each in a bubble of its own.
+func runSeeds(t *testing.T, first, count int, runSeed func(t *testing.T, seed uint64)) {
+	testName := t.Name()
+	t.Run("seeds", func(t *testing.T) {
+		for seed := first; seed < first+count; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				t.Cleanup(func() {
+					if t.Failed() {
+						t.Logf("replay: go test ./internal/simulation -run %s -first-seed %d -seeds 1 -count 20 -failfast, with the same faults", testName, seed)
+					}
+				})
+				synctest.Test(t, func(t *testing.T) {
+					// pgx drains a failed connection in the background for up to 15 s, which must end inside the bubble.
+					t.Cleanup(func() { time.Sleep(time.Minute) })
+					runSeed(t, uint64(seed))
+				})
+			})
+		}
+	})
 }
 
 func TestSimulation(t *testing.T) {
 	var mutex sync.Mutex
 	totals := map[string]float64{}
-	runSeeds := func(first, count int) {
-		t.Run("seeds", func(t *testing.T) {
-			for seed := first; seed < first+count; seed++ {
-				t.Run(fmt.Sprint(seed), func(t *testing.T) {
-					t.Parallel()
-					t.Cleanup(func() {
-						if t.Failed() {
-							t.Logf("replay: go test ./internal/simulation -first-seed %d -seeds 1 -faults %s -count 20 -failfast", seed, *faultNames)
-						}
-					})
-					synctest.Test(t, func(t *testing.T) {
-						counters := runSimulation(t, uint64(seed))
-						mutex.Lock()
-						defer mutex.Unlock()
-						for name, value := range counters {
-							totals[name] += value
-						}
-					})
-				})
-			}
-		})
+	runSeed := func(t *testing.T, seed uint64) {
+		counters := runSimulation(t, seed)
+		mutex.Lock()
+		defer mutex.Unlock()
+		for name, value := range counters {
+			totals[name] += value
+		}
 	}
 	isMissing := func(name string) bool { return totals[name] == 0 }
 
-	runSeeds(*firstSeed, *seedCount)
+	runSeeds(t, *firstSeed, *seedCount, runSeed)
 	if *seedCount < minCoverageSeedCount {
 		return
 	}
 	for count := *seedCount; slices.ContainsFunc(rarePathCounters, isMissing) && count < maxCoverageSeedCount; count += minCoverageSeedCount {
-		runSeeds(*firstSeed+count, minCoverageSeedCount)
+		runSeeds(t, *firstSeed+count, minCoverageSeedCount, runSeed)
 	}
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%s %.0f", name, totals[name])
@@ -98,11 +109,15 @@ func TestSimulation(t *testing.T) {
 // simulation is one seed's cluster.
 type simulation struct {
 	*testcluster.Cluster
-	t *testing.T
+	t    *testing.T
+	seed uint64
 	// random belongs to the goroutine that injects the faults.
 	random   *rand.Rand
 	workload *history.Workload
 	delays   *delays
+	messages *messageFaults
+	// messageFaultPercent is the share of the messages that is reordered, duplicated or dropped between faults.
+	messageFaultPercent int
 }
 
 func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -111,59 +126,75 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
 }
 
+// startSimulation starts a cluster with the stores of options, and draws its other options.
+func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testcluster.Options) *simulation {
+	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed)}
+	options.GatewayCount, options.WrapDialed = gatewayCount, s.messages.wrapConn
+	options.RegionSize = drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize)
+	s.Cluster = testcluster.Start(t, options)
+	return s
+}
+
+func (s *simulation) setMeanDelay(mean time.Duration) {
+	s.delays = newDelays(s.seed, mean)
+	s.Network.SetDelay(s.delays.draw)
+}
+
 // runSimulation returns the totals of the cluster's counters and of the workload's operations.
 func runSimulation(t *testing.T, seed uint64) map[string]float64 {
-	// pgx drains a failed connection in the background for up to 15 s, which must end inside the bubble.
-	t.Cleanup(func() { time.Sleep(time.Minute) })
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := &simulation{t: t, random: random, Cluster: testcluster.Start(t, testcluster.Options{
+	s := startSimulation(t, seed, random, testcluster.Options{
 		StoreCount:    drawItem(random, 3, 4, 4, 5),
-		GatewayCount:  gatewayCount,
-		RegionSize:    drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize),
 		Retention:     drawItem(random, server.MinRetention, 5*time.Second, time.Minute),
 		StoreDownTime: drawItem(random, 2*time.Second, time.Minute),
-	})}
-	s.delays = newDelays(seed, drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
-	s.Network.SetDelay(s.delays.draw)
-	s.startWorkload(seed)
+	})
+	s.setMeanDelay(drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
+	s.messageFaultPercent = drawItem(random, 0, 1, 3)
+	report := s.runUnderLoad(nil, func() {
+		s.messages.setPercent(s.messageFaultPercent)
+		defer s.messages.setPercent(0)
+		for range faultCount {
+			time.Sleep(drawDuration(random, time.Second))
+			s.injectFault()
+		}
+	})
+	counters := s.SumCounters()
+	s.messages.addCounts(counters)
+	counters["commits"], counters["checked_results"] = float64(report.CommitCount), float64(report.CheckedReadCount)
+	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
+	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
+	return counters
+}
 
+// runUnderLoad calls injectFaults during the workload and region changes, and then checks the history
+// and the replicas. onStall may be nil.
+func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func()) *history.Report {
+	t := s.t
+	s.startWorkload(onStall)
 	churnCtx, stopChurn := context.WithCancel(t.Context())
 	var churners sync.WaitGroup
 	for stream := range uint64(2) {
-		churners.Go(func() { s.runChurn(churnCtx, rand.New(rand.NewPCG(seed, 1+stream))) })
+		churners.Go(func() { s.runChurn(churnCtx, rand.New(rand.NewPCG(s.seed, 1+stream))) })
 	}
-	var finishOnce sync.Once
-	var report *history.Report
-	var err error
-	finish := func() {
-		finishOnce.Do(func() {
-			stopChurn()
-			churners.Wait()
-			ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
-			defer cancel()
-			report, err = s.workload.Finish(ctx)
-		})
-	}
+	finish := sync.OnceValues(func() (*history.Report, error) {
+		stopChurn()
+		churners.Wait()
+		ctx, cancel := context.WithTimeout(context.Background(), recoveryTimeout)
+		defer cancel()
+		return s.workload.Finish(ctx)
+	})
 	defer s.logStateIfFailed()
-	defer finish() // A failed assertion must not leave goroutines in the bubble.
+	defer func() { _, _ = finish() }() // A failed assertion must not leave goroutines in the bubble.
 
-	for range faultCount {
-		time.Sleep(drawDuration(random, time.Second))
-		s.injectFault()
-	}
-	finish()
+	injectFaults()
+	report, err := finish()
 	assert.NoError(t, err, report)
 	s.compareCopies()
 	require.NotContains(t, report.ErrorCounts, "XX000", "a statement failed with an internal error")
 	require.Positive(t, report.CommitCount)
 	require.Positive(t, report.CheckedReadCount)
 	s.waitForFullReplication()
-
-	counters := s.SumCounters()
-	counters["commits"], counters["checked_results"] = float64(report.CommitCount), float64(report.CheckedReadCount)
-	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
-	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
-	return counters
+	return report
 }
 
 // compareCopies requires that leaders and followers, through segments and the row store, hold the same rows.
@@ -203,14 +234,15 @@ func (s *simulation) logStateIfFailed() {
 	}
 }
 
-func (s *simulation) startWorkload(seed uint64) {
+func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	gateways := s.ListNames("gateway")
 	for _, name := range gateways {
 		s.Connect(name)
 	}
 	options := history.NewOptions()
-	options.Seed, options.GatewayCount, options.RowCount = int64(seed), len(gateways), drawItem(s.random, 200, 600)
+	options.Seed, options.GatewayCount, options.RowCount = int64(s.seed), len(gateways), drawItem(s.random, 200, 600)
 	options.WriterCount, options.ReaderCount, options.ThinkTime = 4, 3, 100*time.Millisecond
+	options.OnStall = onStall
 	options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
 		return pgx.ConnectConfig(ctx, s.NewConnConfig(gateways[gatewayIndex]))

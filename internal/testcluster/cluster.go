@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 	"testing"
@@ -26,6 +27,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/replication"
 	"tessel/internal/server"
 	"tessel/internal/transport/memnet"
 )
@@ -48,6 +50,8 @@ type Options struct {
 	StoreDownTime time.Duration
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
+	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
+	WrapDialed func(net.Conn) net.Conn
 }
 
 type node struct {
@@ -56,6 +60,8 @@ type node struct {
 	disk   *vfs.MemFS
 	// network belongs to the current or the last run.
 	network *nodeNetwork
+	// syncGate is closed while the disk is stalled, and tickGate while the node is paused.
+	syncGate, tickGate gate
 	// stop is nil while the node does not run.
 	stop func()
 }
@@ -174,8 +180,9 @@ func (c *Cluster) Restart(name string) {
 	c.Stop(name)
 	started := c.getNode(name)
 	config := started.config
-	started.network = &nodeNetwork{Network: c.Network.Host(name)}
+	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
 	config.Network, config.NewRegistry = started.network, c.newRegistry
+	config.Hooks = replication.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}
@@ -196,6 +203,7 @@ func (c *Cluster) Restart(name string) {
 // Stop shuts the node down, if it runs.
 func (c *Cluster) Stop(name string) {
 	if stopped := c.getNode(name); stopped.stop != nil {
+		c.Resume(name)
 		stopped.stop()
 		stopped.stop = nil
 	}

@@ -11,6 +11,7 @@ import (
 // nodeNetwork is the network of one run of a node. After disconnect it makes no more connections.
 type nodeNetwork struct {
 	transport.Network
+	wrapDialed     func(net.Conn) net.Conn
 	isDisconnected atomic.Bool
 }
 
@@ -24,7 +25,11 @@ func (n *nodeNetwork) admit(conn net.Conn, err error) (net.Conn, error) {
 }
 
 func (n *nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.admit(n.Network.Dial(ctx, address))
+	conn, err := n.admit(n.Network.Dial(ctx, address))
+	if err == nil && n.wrapDialed != nil {
+		conn = n.wrapDialed(conn)
+	}
+	return conn, err
 }
 
 func (n *nodeNetwork) Listen(address string) (net.Listener, error) {

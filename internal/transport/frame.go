@@ -16,6 +16,8 @@ const MaxMessageSize = 256 << 20
 const handshake = "tessel\x00\x01"
 
 const (
+	frameKindOffset, frameMethodOffset, frameCallIDOffset = 4, 5, 9
+
 	frameHeaderSize = 17
 	readBufferSize  = 32 << 10
 )
@@ -95,9 +97,9 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	}
 	size := int(binary.LittleEndian.Uint32(encoded))
 	header := frameHeader{
-		kind:   frameKind(encoded[4]),
-		method: methodID(binary.LittleEndian.Uint32(encoded[5:])),
-		callID: binary.LittleEndian.Uint64(encoded[9:]),
+		kind:   frameKind(encoded[frameKindOffset]),
+		method: methodID(binary.LittleEndian.Uint32(encoded[frameMethodOffset:])),
+		callID: binary.LittleEndian.Uint64(encoded[frameCallIDOffset:]),
 	}
 	if size > MaxMessageSize {
 		return header, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, MaxMessageSize)
