@@ -50,7 +50,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cluster := system.Cluster{Meta: config.Meta, Transactions: transactions, Catalog: catalog.New(config.Meta, transactions, config.Logger)}
+	cluster := system.Cluster{Meta: config.Meta, Transactions: transactions, Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger)}
 	background.Go(func() { cluster.Catalog.Run(ctx) })
 
 	engine := session.NewEngine(session.Config{

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/txn"
 )
 
@@ -29,6 +30,7 @@ var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transac
 // Catalog is a gateway's access to the catalog. It is safe for concurrent use.
 type Catalog struct {
 	meta         *metaclient.Client
+	router       *routing.Router
 	transactions *txn.Client
 	logger       *slog.Logger
 
@@ -39,8 +41,8 @@ type Catalog struct {
 	loadPermit chan struct{}
 
 	// counters holds a *counter for each keys.TableID.
-	counters   sync.Map
-	statistics statistics
+	counters  sync.Map
+	estimates estimateCache
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal chan struct{}
 }
@@ -52,9 +54,12 @@ type cachedVersion struct {
 }
 
 // New returns a catalog with an empty cache. Run does its background work.
-func New(meta *metaclient.Client, transactions *txn.Client, logger *slog.Logger) *Catalog {
-	c := &Catalog{meta: meta, transactions: transactions, logger: logger, loadPermit: make(chan struct{}, 1), dropSignal: make(chan struct{}, 1)}
-	c.statistics.estimates = map[keys.TableID]*estimate{}
+func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, logger *slog.Logger) *Catalog {
+	c := &Catalog{
+		meta: meta, router: router, transactions: transactions, logger: logger,
+		loadPermit: make(chan struct{}, 1), dropSignal: make(chan struct{}, 1),
+	}
+	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
 	return c
 }
@@ -62,10 +67,7 @@ func New(meta *metaclient.Client, transactions *txn.Client, logger *slog.Logger)
 func getVersionKey() keys.Key { return newSystemKey(versionTableID, 0) }
 
 func readVersion(ctx context.Context, reader *txn.Transaction) (version protocol.Timestamp, err error) {
-	encoded, err := reader.Get(ctx, getVersionKey())
-	if err == nil {
-		err = decodeValue(encoded, &version)
-	}
+	err = readValue(ctx, reader, getVersionKey(), &version)
 	return version, err
 }
 

@@ -98,11 +98,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 
 // PrepareCommit must directly precede the commit of a transaction that has used an Editor.
 func (c *Catalog) PrepareCommit(ctx context.Context, transaction *txn.Transaction) error {
-	encoded, err := encodeValue(transaction.ReadTS())
-	if err != nil {
-		return err
-	}
-	if err := transaction.Put(getVersionKey(), encoded); err != nil {
+	if err := writeValue(transaction, getVersionKey(), transaction.ReadTS()); err != nil {
 		return err
 	}
 	return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS())

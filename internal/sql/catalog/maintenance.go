@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tessel/internal/keys"
@@ -22,6 +23,9 @@ func (c *Catalog) Run(ctx context.Context) {
 	defer repairTicker.Stop()
 	defer dropTicker.Stop()
 	defer estimateTicker.Stop()
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { c.maintainStatistics(ctx) })
 	var previousWatermark protocol.Timestamp
 	for {
 		var err error
@@ -39,7 +43,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		case <-c.dropSignal:
 			err = c.deleteDroppedSpans(ctx)
 		case <-estimateTicker.C:
-			err = c.refreshEstimates(ctx, false)
+			err = c.refreshSizes(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.logger.Warn("catalog maintenance failed and will be repeated", "error", err)
@@ -59,7 +63,7 @@ func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestam
 	})
 }
 
-// deleteDroppedSpans hands the spans of dropped tables to meta.
+// deleteDroppedSpans hands the spans of dropped tables to meta, and deletes their statistics.
 func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
 		rows, err := transaction.Scan(ctx, keys.TableSpan(droppedTableID))
@@ -67,11 +71,14 @@ func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 			return err
 		}
 		for _, row := range rows {
-			if err := c.meta.DropSpan(ctx, keys.TableSpan(getSystemKeyID(row.Key)), transaction.ReadTS()); err != nil {
+			id := getSystemKeyID(row.Key)
+			if err := c.meta.DropSpan(ctx, keys.TableSpan(id), transaction.ReadTS()); err != nil {
 				return err
 			}
-			if err := transaction.Delete(row.Key); err != nil {
-				return err
+			for _, systemTableID := range []keys.TableID{droppedTableID, statisticsHeadersTableID, statisticsTableID} {
+				if err := transaction.Delete(newSystemKey(systemTableID, id)); err != nil {
+					return err
+				}
 			}
 		}
 		return nil

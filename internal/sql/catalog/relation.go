@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
@@ -8,16 +9,19 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
-// The system tables. Each key of the last three continues with a relation's ID.
+// The system tables. Each key except the first continues with a relation's ID.
 const (
 	versionTableID keys.TableID = iota + 1
 	relationsTableID
 	// droppedTableID lists the key spans that meta has not been told to delete yet.
 	droppedTableID
 	countersTableID
+	statisticsHeadersTableID
+	statisticsTableID
 )
 
 // formatVersion starts every value of the system tables.
@@ -133,6 +137,22 @@ func decodeValue(encoded []byte, target any) error {
 		return fmt.Errorf("catalog value does not have format version %d", formatVersion)
 	}
 	return cbor.Unmarshal(encoded[1:], target)
+}
+
+func readValue(ctx context.Context, transaction *txn.Transaction, key keys.Key, target any) error {
+	encoded, err := transaction.Get(ctx, key)
+	if err != nil {
+		return err
+	}
+	return decodeValue(encoded, target)
+}
+
+func writeValue(transaction *txn.Transaction, key keys.Key, value any) error {
+	encoded, err := encodeValue(value)
+	if err != nil {
+		return err
+	}
+	return transaction.Put(key, encoded)
 }
 
 func decodeRelation(encoded []byte) (*Relation, error) {

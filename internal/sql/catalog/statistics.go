@@ -2,135 +2,146 @@ package catalog
 
 import (
 	"context"
-	"maps"
-	"slices"
-	"sync"
-	"sync/atomic"
+	"errors"
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/schema"
+	"tessel/internal/sql/distributor"
+	"tessel/internal/sql/statistics"
+	"tessel/internal/sql/tablescan"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn"
 )
 
 const (
-	// An estimate is refreshed after minEstimateAge plus estimateAgePerRegion for each of the table's
-	// regions, which keeps the load on meta independent of the region count.
-	minEstimateAge       = 2 * time.Second
-	estimateAgePerRegion = 4 * time.Millisecond
-	// firstEstimateTimeout bounds the delay of planning by a table's first estimate.
-	firstEstimateTimeout = 500 * time.Millisecond
-	// A row count that changes by significantRatio and significantRowCount invalidates cached plans.
-	significantRatio    = 2
-	significantRowCount = 1000
-
-	// The assumed stored sizes of a row without its columns, and of a variable-length value.
-	rowOverheadBytes   = 24
-	variableValueBytes = 12
+	// statisticsInterval is the time between two searches for new and for outdated statistics.
+	statisticsInterval = 5 * time.Second
+	// A table of minAnalyzedBytes is analyzed again when its size has changed by outdatedSizeRatio, and after maxStatisticsAge.
+	minAnalyzedBytes  = 128 << 10
+	outdatedSizeRatio = 1.5
+	maxStatisticsAge  = time.Hour
+	// claimDuration is how long the other gateways leave a table to the one that has begun to analyze it.
+	claimDuration = 30 * time.Second
 )
 
-// statistics holds row counts that are estimated from region sizes, for the tables that were planned.
-type statistics struct {
-	mu        sync.Mutex
-	estimates map[keys.TableID]*estimate
-	// generation increases when an estimate changes significantly.
-	generation atomic.Uint64
+// storedStatistics is a value of statisticsTableID.
+type storedStatistics struct {
+	SampleTS protocol.Timestamp
+	// SizeBytes is the size of the table at SampleTS.
+	SizeBytes uint64
+	Table     *statistics.Table
 }
 
-type estimate struct {
-	rowBytes float64
-	// rowCount and plannedRowCount, its value at the last change of generation, are 0 if unknown.
-	rowCount, plannedRowCount float64
-	refreshTime               time.Time
+// statisticsHeader is a value of statisticsHeadersTableID. Gateways poll it instead of the statistics, which are large.
+type statisticsHeader struct {
+	// SampleTS is that of the stored statistics. ClaimTS is later while a gateway analyzes the table.
+	SampleTS, ClaimTS protocol.Timestamp
 }
 
-// GetStatisticsGeneration returns a number that changes when cached plans should be replaced.
-func (c *Catalog) GetStatisticsGeneration() uint64 { return c.statistics.generation.Load() }
-
-// EstimateRowCount returns the approximate number of rows in table, or 0 if that is unknown.
-func (c *Catalog) EstimateRowCount(ctx context.Context, table *schema.Table) float64 {
-	s := &c.statistics
-	s.mu.Lock()
-	entry, isKnown := s.estimates[table.ID]
-	if !isKnown {
-		entry = &estimate{rowBytes: estimateRowBytes(table)}
-		s.estimates[table.ID] = entry
-	}
-	s.mu.Unlock()
-	if !isKnown {
-		ctx, cancel := context.WithTimeout(ctx, firstEstimateTimeout)
-		defer cancel()
-		// After a failure, the background refresh supplies the estimate.
-		_ = c.loadEstimates(ctx, []keys.TableID{table.ID})
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return entry.rowCount
-}
-
-func estimateRowBytes(table *schema.Table) float64 {
-	size := float64(rowOverheadBytes)
-	for _, column := range table.Columns {
-		if fixedSize := column.Type.Size(); fixedSize > 0 {
-			size += float64(fixedSize)
-		} else {
-			size += variableValueBytes
-		}
-	}
-	return size
-}
-
-// RefreshEstimates brings all estimates up to date with the region sizes that meta knows.
-func (c *Catalog) RefreshEstimates(ctx context.Context) error { return c.refreshEstimates(ctx, true) }
-
-func (c *Catalog) refreshEstimates(ctx context.Context, isForced bool) error {
-	tables, s := c.getNewestSnapshot().MapKeyPrefixes(), &c.statistics
-	var dueIDs []keys.TableID
-	s.mu.Lock()
-	maps.DeleteFunc(s.estimates, func(id keys.TableID, _ *estimate) bool { return tables[id] == nil })
-	for id, entry := range s.estimates {
-		if isForced || !time.Now().Before(entry.refreshTime) {
-			dueIDs = append(dueIDs, id)
-		}
-	}
-	s.mu.Unlock()
-	if len(dueIDs) == 0 {
-		return nil
-	}
-	slices.Sort(dueIDs)
-	return c.loadEstimates(ctx, dueIDs)
-}
-
-// loadEstimates charges each region to the table of its start key. ids is sorted.
-func (c *Catalog) loadEstimates(ctx context.Context, ids []keys.TableID) error {
-	spans := make([]keys.Span, len(ids))
-	for i, id := range ids {
-		spans[i] = keys.TableSpan(id)
-	}
-	regions, err := c.meta.ListRegions(ctx, spans...)
+// Analyze samples the committed rows of table and stores their statistics. This gateway
+// uses them at once, and the others within statisticsInterval.
+func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
+	c.estimates.getEntry(table)
+	regions, err := c.loadSizes(ctx, table)
 	if err != nil {
 		return err
 	}
-	sizes, regionCounts := map[keys.TableID]uint64{}, map[keys.TableID]int{}
-	for _, region := range regions {
-		id := keys.DecodeTableID(region.Route.Region.StartKey)
-		sizes[id] += region.SizeBytes
-		regionCounts[id]++
+	entry, _ := c.estimates.getEntry(table)
+	reader, err := c.transactions.Begin(ctx)
+	if err != nil {
+		return err
 	}
-	s := &c.statistics
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, id := range ids {
-		entry := s.estimates[id]
-		if entry == nil {
-			continue
+	defer reader.Close()
+	// Reading segments would build them for tables and columns that no query scans.
+	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, BypassesSegments: true}}
+	sample, err := scanner.Sample(ctx, table, statistics.ListOrdinals(table), regions, float64(entry.sizeBytes)/entry.rowBytes)
+	if err != nil {
+		return err
+	}
+	stored := storedStatistics{SampleTS: reader.ReadTS(), SizeBytes: entry.sizeBytes, Table: sample.Summarize(table)}
+	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		return errors.Join(writeValue(transaction, newSystemKey(statisticsTableID, table.ID), stored),
+			writeValue(transaction, newSystemKey(statisticsHeadersTableID, table.ID), statisticsHeader{SampleTS: stored.SampleTS}))
+	})
+	if err == nil {
+		c.estimates.update(table.ID, func(entry *estimateEntry) { entry.stored = stored })
+	}
+	return err
+}
+
+// maintainStatistics keeps the statistics of the planned tables current until ctx ends.
+func (c *Catalog) maintainStatistics(ctx context.Context) {
+	for timeutil.Sleep(ctx, statisticsInterval) {
+		outdatedTables, err := c.loadStatistics(ctx, c.estimates.listTables(c.getNewestSnapshot())...)
+		for _, table := range outdatedTables {
+			err = errors.Join(err, c.analyzeUnlessClaimed(ctx, table))
 		}
-		entry.rowCount = float64(sizes[id]) / entry.rowBytes
-		entry.refreshTime = time.Now().Add(minEstimateAge + time.Duration(regionCounts[id])*estimateAgePerRegion)
-		lower, higher := min(entry.rowCount, entry.plannedRowCount), max(entry.rowCount, entry.plannedRowCount)
-		if higher > lower*significantRatio+significantRowCount {
-			entry.plannedRowCount = entry.rowCount
-			s.generation.Add(1)
+		if err != nil && ctx.Err() == nil {
+			c.logger.Warn("refreshing statistics failed and will be repeated", "error", err)
 		}
 	}
-	return nil
+}
+
+// loadStatistics reads the statistics of tables that have changed, and returns the tables that need new ones.
+func (c *Catalog) loadStatistics(ctx context.Context, tables ...*schema.Table) (outdatedTables []*schema.Table, err error) {
+	if len(tables) == 0 {
+		return nil, nil
+	}
+	reader, err := c.transactions.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	headerKeys := make([]keys.Key, len(tables))
+	for i, table := range tables {
+		headerKeys[i] = newSystemKey(statisticsHeadersTableID, table.ID)
+	}
+	encodedHeaders, err := reader.BatchGet(ctx, headerKeys)
+	if err != nil {
+		return nil, err
+	}
+	for i, table := range tables {
+		var header statisticsHeader
+		if err := decodeValue(encodedHeaders[i], &header); err != nil {
+			return nil, err
+		}
+		entry, _ := c.estimates.getEntry(table)
+		if header.SampleTS > entry.stored.SampleTS {
+			entry.stored = storedStatistics{}
+			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, table.ID), &entry.stored); err != nil {
+				return nil, err
+			}
+			c.estimates.update(table.ID, func(cached *estimateEntry) { cached.stored = entry.stored })
+		}
+		if entry.isOutdated(reader.ReadTS()) {
+			outdatedTables = append(outdatedTables, table)
+		}
+	}
+	return outdatedTables, nil
+}
+
+func (e *estimateEntry) isOutdated(now protocol.Timestamp) bool {
+	lower, higher := min(e.sizeBytes, e.stored.SizeBytes), max(e.sizeBytes, e.stored.SizeBytes)
+	return higher >= minAnalyzedBytes && (float64(higher) > float64(lower)*outdatedSizeRatio || e.stored.SampleTS.Add(maxStatisticsAge) < now)
+}
+
+// analyzeUnlessClaimed analyzes table unless another gateway is doing so, or has just done so.
+func (c *Catalog) analyzeUnlessClaimed(ctx context.Context, table *schema.Table) error {
+	entry, _ := c.estimates.getEntry(table)
+	key, isClaimed := newSystemKey(statisticsHeadersTableID, table.ID), false
+	err := c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		var header statisticsHeader
+		err := readValue(ctx, transaction, key, &header)
+		if isClaimed = header.SampleTS > entry.stored.SampleTS || header.ClaimTS.Add(claimDuration) > transaction.ReadTS(); isClaimed || err != nil {
+			return err
+		}
+		header.ClaimTS = transaction.ReadTS()
+		return writeValue(transaction, key, header)
+	})
+	if isClaimed || err != nil {
+		return err
+	}
+	return c.Analyze(ctx, table)
 }

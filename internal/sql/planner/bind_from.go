@@ -121,7 +121,7 @@ func (r *Relation) hasSameName(other *Relation) bool {
 
 // bindTable returns the scan of a stored or virtual table.
 func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
-	scan := logical.Scan{Table: found.Table, RowCount: defaultTableRowCount}
+	scan := logical.Scan{Table: found.Table, RowCount: defaultTableRowCount, Statistics: found.Statistics}
 	if found.Table == nil {
 		scan = logical.Scan{Table: &schema.Table{Name: found.Name}, VirtualSchema: found.Schema, RowCount: defaultVirtualRowCount}
 		for _, column := range found.Columns {

@@ -3,6 +3,7 @@ package planner
 import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
+	"tessel/internal/sql/statistics"
 	"tessel/internal/types"
 )
 
@@ -28,6 +29,8 @@ type Relation struct {
 	Columns []Column
 	// RowCount is an estimate, or 0 if there is none.
 	RowCount float64
+	// Statistics may be nil.
+	Statistics *statistics.Table
 }
 
 // Column is a column of a virtual table or of a result.

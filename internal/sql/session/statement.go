@@ -132,7 +132,8 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 	relation := &planner.Relation{Schema: system.UserSchema, Name: name, Table: stored.Table}
 	switch {
 	case stored.Table != nil:
-		relation.RowCount = r.engine.config.Catalog.EstimateRowCount(r.ctx, stored.Table)
+		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)
+		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics
 	case stored.View != nil:
 		relation.ViewQuery = stored.View.Query
 		for _, column := range stored.View.Columns {

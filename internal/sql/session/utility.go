@@ -137,7 +137,7 @@ func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, er
 	return newCountTag("SELECT", tag.RowCount), err
 }
 
-// runVacuum has nothing to reclaim, because stores collect garbage continuously. It refreshes the row count estimates.
+// runVacuum has nothing to reclaim, because stores collect garbage continuously. Like ANALYZE, it refreshes the statistics.
 func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 	tag := CommandTag{Command: "ANALYZE"}
 	if node.IsVacuumcmd {
@@ -146,12 +146,26 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return tag, err
 	}
+	var relations []*catalog.Relation
 	for _, target := range node.Rels {
-		if _, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table"); err != nil {
+		relation, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table")
+		if err != nil {
+			return tag, err
+		}
+		relations = append(relations, relation)
+	}
+	if relations == nil {
+		relations = x.snapshot.ListRelations()
+	}
+	for _, relation := range relations {
+		if relation.Table == nil || x.snapshot.IsNewTable(relation) {
+			continue
+		}
+		if err := x.Cluster().Catalog.Analyze(x.ctx, relation.Table); err != nil {
 			return tag, err
 		}
 	}
-	return tag, x.Cluster().Catalog.RefreshEstimates(x.ctx)
+	return tag, nil
 }
 
 // bindCall resolves a procedure and its arguments. Key values are converted to text.

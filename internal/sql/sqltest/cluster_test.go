@@ -105,6 +105,7 @@ func TestLedgerQueriesOnCluster(t *testing.T) {
 	reference := connectionEngine{server.Connect(t).PgConn()}
 	runScript(t, "testdata/ledger_queries.sql", reference, c.withSegments, c.withoutSegments)
 	mustExecute(t, reference, "ANALYZE")
+	mustExecute(t, c.withSegments, "ANALYZE")
 	runScript(t, "testdata/ledger_features.sql", reference, c.withSegments)
 	runScript(t, "testdata/ledger_writes.sql", reference, c.withSegments)
 	runScript(t, "testdata/ledger_queries.sql", reference, c.withSegments, c.withoutSegments)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -15,6 +16,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/statistics"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -23,23 +25,31 @@ import (
 type memoryEngine struct {
 	database  *exectest.Database
 	relations map[string]*planner.Relation
-	random    *rand.Rand
+	// statistics describes the rows of the last INSERT into each table.
+	statistics map[string]*statistics.Table
+	random     *rand.Rand
 	// lastRowID is the last hidden key of a table without a primary key.
 	lastRowID int64
 }
 
 func newMemoryEngine(seed uint64) *memoryEngine {
-	return &memoryEngine{database: exectest.NewDatabase(seed), relations: map[string]*planner.Relation{}, random: rand.New(rand.NewPCG(seed, 1))}
+	return &memoryEngine{
+		database: exectest.NewDatabase(seed), relations: map[string]*planner.Relation{}, statistics: map[string]*statistics.Table{},
+		random: rand.New(rand.NewPCG(seed, 1)),
+	}
 }
 
 // LookupRelation returns a relation with a random estimate between 1 and 10^8 rows,
-// and a random subset of usable indexes.
+// with or without statistics, and with a random subset of usable indexes.
 func (e *memoryEngine) LookupRelation(schemaName, name string) (*planner.Relation, error) {
 	found := e.relations[name]
 	if found == nil || (schemaName != "" && schemaName != found.Schema) {
 		return nil, nil
 	}
 	found.RowCount = math.Pow(10, 8*e.random.Float64())
+	if found.Statistics = nil; e.random.IntN(2) == 0 {
+		found.Statistics = e.statistics[name]
+	}
 	for i := 0; found.Table != nil && i < len(found.Table.Indexes); i++ {
 		found.Table.Indexes[i].IsBuilding = e.random.IntN(2) == 0
 	}
@@ -87,7 +97,10 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	}
 	rows, err := e.computeRows(ctx, planned, s.parameters)
 	if planned.Write != nil {
-		e.database.Put(planned.Write.Table, rows...)
+		table := planned.Write.Table
+		e.database.Put(table, rows...)
+		sample := statistics.Sample{Ordinals: table.ListOrdinals(), Blocks: slices.Collect(slices.Chunk(rows, 1)), RowCount: float64(len(rows))}
+		e.statistics[table.Name] = sample.Summarize(table)
 		return r, err
 	}
 	for _, column := range planned.Columns {

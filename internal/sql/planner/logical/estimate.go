@@ -6,10 +6,11 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
+	"tessel/internal/sql/statistics"
 	"tessel/internal/types"
 )
 
-// The only statistic is the row count of each table. These constants stand in for the others.
+// These constants apply where there are no statistics.
 const (
 	maxRowCount = 1e18
 	// defaultRowCount applies to set-returning functions.
@@ -21,13 +22,17 @@ const (
 	// identifierExponent gives an identifier column (a key prefix, bigint or uuid)
 	// of a table with n rows n^identifierExponent distinct values.
 	identifierExponent = 0.8
-	defaultSelectivity = 1.0 / 3
+	// A column with more distinct values than minGrowingFraction of the rows gains values as the table grows.
+	minGrowingFraction = 0.1
 )
 
 // domain estimates the values of a column where it is defined, before later filters.
 type domain struct {
 	distinctCount float64
 	isUnique      bool
+	// values is nil without statistics. Otherwise rowCount is that of the column's table.
+	values   *statistics.Column
+	rowCount float64
 }
 
 // listKeys returns the primary key and the indexes of the Scan node n.
@@ -39,7 +44,7 @@ func (n *Node) listKeys() []schema.Index {
 func (n *Node) estimateDomain(e *expr.Expr) domain {
 	if e.Kind == expr.KindColumn {
 		if aggregate, isAggregate := n.Operator.(Aggregate); isAggregate && len(aggregate.GroupBy) == 1 && aggregate.GroupBy[0].Index == e.Index {
-			return domain{n.Inputs[0].estimateDomain(e).distinctCount, true}
+			return domain{distinctCount: n.Inputs[0].estimateDomain(e).distinctCount, isUnique: true}
 		}
 		for _, input := range n.Inputs {
 			if input.Outputs.Contains(e.Index) {
@@ -50,45 +55,40 @@ func (n *Node) estimateDomain(e *expr.Expr) domain {
 	if window, isWindow := n.Operator.(Window); isWindow && len(window.PartitionBy) == 0 {
 		return domain{distinctCount: n.RowCount}
 	}
-	isIdentifier := e.Type == types.Int8 || e.Type == types.UUID
-	if _, isScan := n.Operator.(Scan); isScan {
-		for _, key := range n.listKeys() {
-			if len(key.Columns) > 0 && n.Defined[key.Columns[0]].Equal(e) && e.Type != types.Bool {
-				if key.IsUnique && len(key.Columns) == 1 {
-					return domain{n.RowCount, true}
-				}
-				isIdentifier = true
-			}
-		}
+	if scan, isScan := n.Operator.(Scan); isScan && e.Kind == expr.KindColumn && n.Outputs.Contains(e.Index) {
+		return n.estimateStoredDomain(scan, FindColumn(n.Defined, e.Index))
 	}
+	return n.guessDomain(e.Type == types.Int8 || e.Type == types.UUID)
+}
+
+func (n *Node) guessDomain(isIdentifier bool) domain {
 	if isIdentifier {
 		return domain{distinctCount: math.Pow(n.RowCount, identifierExponent)}
 	}
 	return domain{distinctCount: min(n.RowCount, defaultDistinctCount)}
 }
 
-// estimateSelectivity returns the fraction of the rows of n that satisfy condition.
-func (n *Node) estimateSelectivity(condition *expr.Expr) float64 {
-	if condition.Kind == expr.KindAnd || condition.Kind == expr.KindOr {
-		product, sum := 1.0, 0.0
-		for _, operand := range condition.Arguments {
-			selectivity := n.estimateSelectivity(operand)
-			product, sum = product*selectivity, sum+selectivity
+// estimateStoredDomain returns the domain of a column of the Scan node n.
+func (n *Node) estimateStoredDomain(scan Scan, ordinal int) domain {
+	column := &scan.Table.Columns[ordinal]
+	isIdentifier, isUnique := column.Type == types.Int8 || column.Type == types.UUID, false
+	for _, key := range n.listKeys() {
+		if len(key.Columns) > 0 && key.Columns[0] == ordinal && column.Type != types.Bool {
+			isIdentifier, isUnique = true, isUnique || (key.IsUnique && len(key.Columns) == 1)
 		}
-		if condition.Kind == expr.KindAnd {
-			return product
+	}
+	result := n.guessDomain(isIdentifier)
+	if scan.Statistics != nil && scan.Statistics.Columns[column.ID] != nil {
+		values := scan.Statistics.Columns[column.ID]
+		result = domain{distinctCount: values.DistinctCount, values: values, rowCount: n.RowCount}
+		if fraction := values.DistinctCount / scan.Statistics.RowCount; fraction > minGrowingFraction {
+			result.distinctCount = max(fraction*n.RowCount, 1)
 		}
-		return min(sum, 1)
 	}
-	constraint, matches := MatchConstraint(condition, n.Outputs)
-	if !matches || constraint.Comparison != expr.Equal {
-		return defaultSelectivity
+	if isUnique {
+		result.distinctCount, result.isUnique = n.RowCount, true
 	}
-	valueCount := float64(len(constraint.Values))
-	if constraint.Kind == expr.KindAny {
-		valueCount = defaultListLength
-	}
-	return min(valueCount/n.estimateDomain(constraint.Column).distinctCount, 1)
+	return result
 }
 
 func (n *Node) estimateRowCount() float64 {
@@ -104,7 +104,7 @@ func (n *Node) estimateRowCount() float64 {
 	case Materialize:
 		return n.Inputs[0].RowCount
 	case Filter:
-		return n.Inputs[0].RowCount * n.Inputs[0].estimateSelectivity(operator.Condition)
+		return n.Inputs[0].RowCount * n.Inputs[0].EstimateSelectivity(operator.Condition)
 	case Join:
 		return estimateJoin(operator, n.Inputs[0], n.Inputs[1])
 	case Aggregate:
@@ -114,17 +114,25 @@ func (n *Node) estimateRowCount() float64 {
 		}
 		return min(groupCount, n.Inputs[0].RowCount)
 	case Limit:
-		if count := operator.Count; count != nil && count.Kind != expr.KindConstant {
-			return min(defaultListLength, n.Inputs[0].RowCount)
-		} else if count != nil && !count.Value.IsNull() {
-			return min(float64(count.Value.Int()), n.Inputs[0].RowCount)
-		}
+		return min(EstimateLimit(operator.Count), n.Inputs[0].RowCount)
 	}
 	total := 0.0
 	for _, input := range n.Inputs {
 		total += input.RowCount
 	}
 	return total
+}
+
+// EstimateLimit returns the value of count, the argument of LIMIT, which may be nil.
+func EstimateLimit(count *expr.Expr) float64 {
+	switch {
+	case count != nil && count.Kind != expr.KindConstant:
+		return defaultListLength
+	case count == nil || count.Value.IsNull():
+		return maxRowCount
+	default:
+		return float64(count.Value.Int())
+	}
 }
 
 func estimateJoin(join Join, left, right *Node) float64 {
@@ -157,20 +165,25 @@ func estimateJoin(join Join, left, right *Node) float64 {
 	}
 }
 
-// estimateKeySelectivity returns the fraction of the rows of the Scan node n that
-// is in the ranges of key that conditions select.
-func (n *Node) estimateKeySelectivity(key schema.Index, conditions []*expr.Expr) float64 {
-	selectivity := 1.0
-	for _, ordinal := range key.Columns {
-		constraint, index := FindConstraint(conditions, n.Defined[ordinal], n.Outputs, func(c Constraint) bool { return c.Comparison != expr.NotEqual })
-		if index >= 0 {
-			selectivity *= n.estimateSelectivity(conditions[index])
+// estimateKeySelectivity returns the fraction of the rows of the Scan node n that is in
+// the ranges that conditions select in a key with the columns at ordinals.
+func (n *Node) estimateKeySelectivity(ordinals []int, conditions []*expr.Expr) float64 {
+	var keyConditions []*expr.Expr
+	for _, ordinal := range ordinals {
+		find := func(accepts func(expr.Comparison) bool) (isFound bool) {
+			_, index := FindConstraint(conditions, n.Defined[ordinal], n.Outputs, func(c Constraint) bool { return accepts(c.Comparison) })
+			if index >= 0 {
+				keyConditions = append(keyConditions, conditions[index])
+			}
+			return index >= 0
 		}
-		if constraint.Comparison != expr.Equal {
+		if !find(func(c expr.Comparison) bool { return c == expr.Equal }) {
+			find(func(c expr.Comparison) bool { return c&^expr.Equal == expr.Less })
+			find(func(c expr.Comparison) bool { return c&^expr.Equal == expr.Greater })
 			break
 		}
 	}
-	return selectivity
+	return n.EstimateSelectivity(keyConditions...)
 }
 
 // EstimateReadCount estimates the stored rows that one evaluation of n reads.
@@ -178,7 +191,7 @@ func (n *Node) EstimateReadCount() float64 {
 	if scan, conditions := n.SplitScan(); scan != nil {
 		selectivity := 1.0
 		for _, key := range scan.listKeys() {
-			selectivity = min(selectivity, scan.estimateKeySelectivity(key, conditions))
+			selectivity = min(selectivity, scan.estimateKeySelectivity(key.Columns, conditions))
 		}
 		return scan.RowCount * selectivity
 	}

@@ -6,6 +6,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
+	"tessel/internal/sql/statistics"
 )
 
 // Operator is one of the operator types in this file.
@@ -57,6 +58,8 @@ type Scan struct {
 	// VirtualSchema is the schema name of a virtual table, and empty for a stored one.
 	VirtualSchema string
 	RowCount      float64
+	// Statistics may be nil.
+	Statistics *statistics.Table
 }
 
 // Values defines a column for each element of a row.

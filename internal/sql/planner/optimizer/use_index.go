@@ -10,7 +10,7 @@ import (
 	"tessel/internal/types"
 )
 
-// Without statistics on values, a way to read a table is scored by the shape of its key ranges.
+// Without statistics, a way to read a table is scored by the shape of its key ranges.
 const (
 	// boundScore is for a range on the column after the prefix, where the index has every needed column.
 	boundScore = 1
@@ -75,6 +75,9 @@ func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, r re
 	}
 	bestScore := scoreKeyRanges(node, conditions, len(node.ListKeyColumns()))
 	isOrdered, _ := matchKeyOrder(node, conditions, r.order)
+	if node.Operator.(logical.Scan).Statistics != nil && bestScore != uniqueScore {
+		return chooseIndexByCost(node, conditions, r, candidates)
+	}
 	for _, candidate := range candidates {
 		hasOrder, _ := matchKeyOrder(candidate.entries, candidate.entryConditions, getIndexOrder(node, r.order))
 		stopsEarly := hasOrder && r.limit != nil && len(candidate.rowConditions) == 0
@@ -83,6 +86,67 @@ func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, r re
 		}
 	}
 	return best
+}
+
+// chooseIndexByCost returns the candidate that is cheaper than the table of the Scan node, which has statistics, or nil.
+func chooseIndexByCost(node *logical.Node, conditions []*expr.Expr, r request, candidates []*indexScan) (best *indexScan) {
+	resultCount := max(node.RowCount*node.EstimateSelectivity(conditions...), 1)
+	// estimateReadCount returns the rows or entries that a scan of source reads, which a limit can end early.
+	estimateReadCount := func(source *logical.Node, conditions []*expr.Expr, order []plan.SortKey, canStop bool) float64 {
+		ranges, _ := deriveKeyRanges(source, conditions)
+		readCount := node.RowCount * estimateRangeSelectivity(node, source.ListKeyColumns(), ranges)
+		if hasOrder, _ := matchKeyOrder(source, conditions, order); canStop && r.limit != nil && (hasOrder || len(r.order) == 0) {
+			return readCount * min(logical.EstimateLimit(r.limit.Count)/resultCount, 1)
+		}
+		return readCount
+	}
+	bestCost := minScanCost + estimateReadCount(node, conditions, r.order, true)
+	for _, candidate := range candidates {
+		if candidate.score == uniqueScore {
+			return candidate
+		}
+		cost := estimateReadCount(candidate.entries, candidate.entryConditions, getIndexOrder(node, r.order), len(candidate.rowConditions) == 0)
+		if candidate.isCovering {
+			cost += minScanCost
+		} else {
+			cost *= lookupCost
+		}
+		if cost < bestCost {
+			best, bestCost = candidate, cost
+		}
+	}
+	return best
+}
+
+// estimateRangeSelectivity returns the fraction of the rows of the Scan node whose keyColumns are in ranges.
+func estimateRangeSelectivity(node *logical.Node, keyColumns []*expr.Expr, ranges []plan.KeyRange) float64 {
+	if len(ranges) == 0 {
+		return 1
+	}
+	sum := 0.0
+	for _, keyRange := range ranges {
+		var conditions []*expr.Expr
+		for i, value := range keyRange.Prefix {
+			conditions = append(conditions, newMembershipTest(keyColumns[i], value))
+		}
+		if len(keyRange.Low) > 0 {
+			conditions = append(conditions, expr.NewCompare(expr.GreaterOrEqual, keyColumns[len(keyRange.Prefix)], keyRange.Low[0]))
+		}
+		if len(keyRange.High) > 0 {
+			conditions = append(conditions, expr.NewCompare(expr.LessOrEqual, keyColumns[len(keyRange.Prefix)], keyRange.High[0]))
+		}
+		sum += node.EstimateSelectivity(conditions...)
+	}
+	return min(sum, 1)
+}
+
+// newMembershipTest returns the condition that value, an element of plan.KeyRange.Prefix, stands for.
+func newMembershipTest(column, value *expr.Expr) *expr.Expr {
+	test := expr.NewCompare(expr.Equal, column, value)
+	if value.Type.IsArray && !column.Type.IsArray {
+		test.Kind = expr.KindAny
+	}
+	return test
 }
 
 // getIndexOrder returns order, or nil if it puts the NULLs of a column of the Scan

@@ -91,7 +91,7 @@ func defineCatalogTables() []*Table {
 		define("pg_views", `schemaname name=public, viewname name, viewowner name, definition text`, listViews),
 		define("pg_stat_user_tables", `relid oid, schemaname name=public, relname name, n_live_tup int8`,
 			listForClasses(listTables, func(state State, table class) []row {
-				rowCount := state.Cluster().Catalog.EstimateRowCount(state.Context(), table.table)
+				rowCount := state.Cluster().Catalog.GetEstimate(state.Context(), table.table).RowCount
 				return []row{{"relid": table.oid, "relname": table.name, "n_live_tup": int64(rowCount)}}
 			})),
 	}

@@ -56,7 +56,8 @@ type Registry struct {
 // NewRegistry returns all definitions.
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
-	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema())
+	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
+		[]*Table{defineStatisticsTable()})
 	for i, table := range registry.tables {
 		table.oid = firstSystemTableOID + int64(i)
 	}

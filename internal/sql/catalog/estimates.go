@@ -1,0 +1,176 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/schema"
+	"tessel/internal/sql/statistics"
+)
+
+const (
+	// A table's size is read again after minEstimateAge plus estimateAgePerRegion for each of its
+	// regions, which keeps the load on meta independent of the region count.
+	minEstimateAge       = 2 * time.Second
+	estimateAgePerRegion = 4 * time.Millisecond
+	// firstEstimateTimeout bounds the delay of planning by a table's first estimate.
+	firstEstimateTimeout = 500 * time.Millisecond
+	// A row count that changes by significantRatio and significantRowCount invalidates cached plans.
+	significantRatio    = 2
+	significantRowCount = 1000
+	// Statistics are ignored once the table has grown by maxStatisticsGrowth.
+	maxStatisticsGrowth = 4
+
+	// The assumed stored sizes of a row without its columns, and of a variable-length value.
+	rowOverheadBytes   = 24
+	variableValueBytes = 12
+)
+
+// Estimate is what the planner knows about the rows of a table.
+type Estimate struct {
+	// RowCount is 0 if it is unknown.
+	RowCount float64
+	// Statistics is nil if the table has none that are recent enough.
+	Statistics *statistics.Table
+}
+
+// estimateCache holds an entry for each table that this gateway has planned.
+type estimateCache struct {
+	mu      sync.Mutex
+	entries map[keys.TableID]*estimateEntry
+	// generation increases when an estimate changes significantly.
+	generation atomic.Uint64
+}
+
+// estimateEntry is guarded by estimateCache.mu.
+type estimateEntry struct {
+	// rowBytes is the size that the column types suggest for a row.
+	rowBytes float64
+	// sizeBytes is the size of the table's regions, old row versions included. It is read again at refreshTime.
+	sizeBytes   uint64
+	refreshTime time.Time
+	// stored is the zero value if the table has no statistics.
+	stored storedStatistics
+	// planned is the estimate at the last change of generation.
+	planned Estimate
+}
+
+func (e *estimateEntry) getEstimate() Estimate {
+	if sampled := e.stored.Table; sampled != nil {
+		// The sizes that meta knows lag behind a load.
+		sampledBytes := max(float64(e.stored.SizeBytes), sampled.RowCount*e.rowBytes/2, 1)
+		if growth := max(float64(e.sizeBytes)/sampledBytes, 1); growth <= maxStatisticsGrowth {
+			return Estimate{RowCount: sampled.RowCount * growth, Statistics: sampled}
+		}
+	}
+	return Estimate{RowCount: float64(e.sizeBytes) / e.rowBytes}
+}
+
+// update applies change to the entry of a table, if there is one.
+func (c *estimateCache) update(id keys.TableID, change func(*estimateEntry)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entry := c.entries[id]
+	if entry == nil {
+		return
+	}
+	change(entry)
+	current := entry.getEstimate()
+	lower, higher := min(current.RowCount, entry.planned.RowCount), max(current.RowCount, entry.planned.RowCount)
+	if higher > lower*significantRatio+significantRowCount || current.Statistics != entry.planned.Statistics {
+		entry.planned = current
+		c.generation.Add(1)
+	}
+}
+
+// getEntry returns a copy of the entry of table, which it creates if necessary.
+func (c *estimateCache) getEntry(table *schema.Table) (entry estimateEntry, existed bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if existed = c.entries[table.ID] != nil; !existed {
+		c.entries[table.ID] = &estimateEntry{rowBytes: estimateRowBytes(table)}
+	}
+	return *c.entries[table.ID], existed
+}
+
+// listTables removes the entries of the tables that snapshot lacks, and returns the other entries' tables.
+func (c *estimateCache) listTables(snapshot *Snapshot) (tables []*schema.Table) {
+	relations := snapshot.MapKeyPrefixes()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.DeleteFunc(c.entries, func(id keys.TableID, _ *estimateEntry) bool { return relations[id] == nil })
+	for _, id := range slices.Sorted(maps.Keys(c.entries)) {
+		tables = append(tables, relations[id].Table)
+	}
+	return tables
+}
+
+// GetStatisticsGeneration returns a number that changes when cached plans should be replaced.
+func (c *Catalog) GetStatisticsGeneration() uint64 { return c.estimates.generation.Load() }
+
+// GetEstimate returns what is known about table. From its first call, the estimate is kept current.
+func (c *Catalog) GetEstimate(ctx context.Context, table *schema.Table) Estimate {
+	entry, existed := c.estimates.getEntry(table)
+	if !existed {
+		ctx, cancel := context.WithTimeout(ctx, firstEstimateTimeout)
+		defer cancel()
+		// After a failure, the background refresh supplies the estimate.
+		if _, err := c.loadSizes(ctx, table); err == nil {
+			_, _ = c.loadStatistics(ctx, table)
+		}
+		entry, _ = c.estimates.getEntry(table)
+	}
+	return entry.getEstimate()
+}
+
+func estimateRowBytes(table *schema.Table) float64 {
+	size := float64(rowOverheadBytes)
+	for _, column := range table.Columns {
+		if fixedSize := column.Type.Size(); fixedSize > 0 {
+			size += float64(fixedSize)
+		} else {
+			size += variableValueBytes
+		}
+	}
+	return size
+}
+
+func (c *Catalog) refreshSizes(ctx context.Context) error {
+	dueTables := slices.DeleteFunc(c.estimates.listTables(c.getNewestSnapshot()), func(table *schema.Table) bool {
+		entry, _ := c.estimates.getEntry(table)
+		return time.Now().Before(entry.refreshTime)
+	})
+	_, err := c.loadSizes(ctx, dueTables...)
+	return err
+}
+
+// loadSizes charges each region to the table of its start key, and returns the regions.
+func (c *Catalog) loadSizes(ctx context.Context, tables ...*schema.Table) ([]*protocol.RegionStatus, error) {
+	spans := make([]keys.Span, len(tables))
+	for i, table := range tables {
+		spans[i] = keys.TableSpan(table.ID)
+	}
+	regions, err := c.meta.ListRegions(ctx, spans...)
+	if err != nil {
+		return nil, err
+	}
+	sizes, regionCounts := map[keys.TableID]uint64{}, map[keys.TableID]int{}
+	for _, region := range regions {
+		id := keys.DecodeTableID(region.Route.Region.StartKey)
+		sizes[id] += region.SizeBytes
+		regionCounts[id]++
+	}
+	for _, table := range tables {
+		c.estimates.update(table.ID, func(entry *estimateEntry) {
+			entry.sizeBytes = sizes[table.ID]
+			entry.refreshTime = time.Now().Add(minEstimateAge + time.Duration(regionCounts[table.ID])*estimateAgePerRegion)
+		})
+	}
+	return regions, nil
+}
