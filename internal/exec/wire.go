@@ -91,13 +91,17 @@ func cutField(data []byte, elementSize int) (field, rest []byte, err error) {
 	return nil, nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page is truncated, %d bytes remain", len(data))
 }
 
+func splitPage(page []byte) (rowCounts, chunks []byte, err error) {
+	if len(page) == 0 || page[0] != wireVersion {
+		return nil, nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
+	}
+	return cutField(page[1:], wireIntSize)
+}
+
 // readPage records the row counts of a page of fragment, and passes its chunks to receive.
 func (x *execution) readPage(fragment *plan.Node, page []byte, receive func(chunks []byte) error) (err error) {
 	defer recoverAsError(&err)
-	if len(page) == 0 || page[0] != wireVersion {
-		return sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
-	}
-	rowCounts, chunks, err := cutField(page[1:], wireIntSize)
+	rowCounts, chunks, err := splitPage(page)
 	if err != nil {
 		return err
 	}

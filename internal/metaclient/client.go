@@ -35,7 +35,7 @@ type Client struct {
 	hasSuspicion chan struct{}
 	timestamps   timestampBatcher
 	holds        holdRegistry
-	directory    directory
+	directory    atomic.Pointer[Directory]
 }
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
@@ -45,7 +45,7 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	client.replaceLeadership(nil, leadership{})
 	client.timestamps.hasPending = make(chan struct{}, 1)
 	client.holds.counts = map[protocol.Timestamp]int{}
-	client.directory.stores.Store(&map[protocol.NodeID]*protocol.Node{})
+	client.directory.Store(&Directory{})
 	for _, address := range addresses {
 		client.goroutines.Go(func() { client.watchLeadership(address) })
 	}

@@ -2,7 +2,6 @@ package metaclient
 
 import (
 	"maps"
-	"sync/atomic"
 	"time"
 
 	"tessel/internal/protocol"
@@ -13,15 +12,16 @@ import (
 // changes costs meta the square of the cluster's size, delays heartbeats and causes more changes.
 const watchPausePerStore = 200 * time.Microsecond
 
-type directory struct {
-	// stores is replaced on each change, so that look-ups take no lock.
-	stores atomic.Pointer[map[protocol.NodeID]*protocol.Node]
-}
+// Directory describes all stores at one time. It is immutable, so that look-ups take no lock.
+type Directory map[protocol.NodeID]*protocol.Node
+
+// GetDirectory returns the current directory. The pointer changes whenever a store does.
+func (c *Client) GetDirectory() *Directory { return c.directory.Load() }
 
 // FindStore returns the store's directory entry, or nil if the client has not heard of it.
 // The entry is immutable.
 func (c *Client) FindStore(id protocol.NodeID) *protocol.Node {
-	return (*c.directory.stores.Load())[id]
+	return (*c.directory.Load())[id]
 }
 
 // ResolveStore returns the store's address. It fails if the store is unknown or has been replaced.
@@ -40,11 +40,11 @@ func (c *Client) watchNodes() {
 		if err != nil {
 			continue // Call has waited between its attempts.
 		}
-		stores := maps.Clone(*c.directory.stores.Load())
+		stores := maps.Clone(*c.directory.Load())
 		for _, node := range response.Nodes {
 			stores[node.ID()] = node
 		}
-		c.directory.stores.Store(&stores)
+		c.directory.Store(&stores)
 		version = response.Version
 		timeutil.Sleep(c.ctx, time.Duration(len(stores))*watchPausePerStore)
 	}

@@ -89,7 +89,7 @@ var mutations = []mutation{
 	},
 	{
 		"retry overlaps delivered ranges", "sql/distributor/gather.go",
-		"return remaining.Spans(), err", "return spans, err", "sql/distributor",
+		"group = answers[0].getUnreadGroup()", "group.Round = nil", "sql/distributor",
 	},
 	{
 		"ordered pages are delivered as they arrive", "sql/distributor/ordered.go",

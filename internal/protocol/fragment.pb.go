@@ -26,8 +26,8 @@ type FragmentRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	ReadTs      uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	ReplicaRead ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
-	// Sorted and disjoint.
-	Spans []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// Sorted and disjoint, as keys.PackSpans encodes them. Empty if there are assignments.
+	Spans []byte `protobuf:"bytes,3,opt,name=spans,proto3" json:"spans,omitempty"`
 	// The plan with its parameters and broadcast inputs, as package exec encodes it.
 	Fragment []byte `protobuf:"bytes,4,opt,name=fragment,proto3" json:"fragment,omitempty"`
 	// The transaction's own writes within spans, in key order.
@@ -38,7 +38,11 @@ type FragmentRequest struct {
 	// If not 0, the store may retain the rows of a large page for this exchange.
 	ExchangeId uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
 	// Lets the store decline large spans for which it has no column segments.
-	MayDecline    bool `protobuf:"varint,9,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	MayDecline bool `protobuf:"varint,9,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
+	// The size of the output, in bytes, at which the page ends.
+	PageSize int64 `protobuf:"varint,20,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
+	// Makes the store a coordinator: it sends the request on to these stores, and combines their pages.
+	Assignments   []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -87,7 +91,7 @@ func (x *FragmentRequest) GetReplicaRead() ReplicaRead {
 	return ReplicaRead_REPLICA_READ_ANY
 }
 
-func (x *FragmentRequest) GetSpans() []*Span {
+func (x *FragmentRequest) GetSpans() []byte {
 	if x != nil {
 		return x.Spans
 	}
@@ -136,6 +140,153 @@ func (x *FragmentRequest) GetMayDecline() bool {
 	return false
 }
 
+func (x *FragmentRequest) GetPageSize() int64 {
+	if x != nil {
+		return x.PageSize
+	}
+	return 0
+}
+
+func (x *FragmentRequest) GetAssignments() []*Assignment {
+	if x != nil {
+		return x.Assignments
+	}
+	return nil
+}
+
+// Assignment is the packed spans that a coordinator requests from one store.
+type Assignment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Spans         []byte                 `protobuf:"bytes,2,opt,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Assignment) Reset() {
+	*x = Assignment{}
+	mi := &file_fragment_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Assignment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Assignment) ProtoMessage() {}
+
+func (x *Assignment) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
+func (*Assignment) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Assignment) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Assignment) GetSpans() []byte {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// Remainder is the part of one store's spans that a page does not cover. Its sets of spans are disjoint.
+type Remainder struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// The packed spans that did not fit in the page.
+	Unread []byte `protobuf:"bytes,2,opt,name=unread,proto3" json:"unread,omitempty"`
+	// The packed spans that another replica should read.
+	Declined  []byte         `protobuf:"bytes,3,opt,name=declined,proto3" json:"declined,omitempty"`
+	Rejection *ReadRejection `protobuf:"bytes,4,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// The store has failed or was too slow for its coordinator. All its spans remain, and are not listed.
+	IsUnanswered  bool `protobuf:"varint,5,opt,name=is_unanswered,json=isUnanswered,proto3" json:"is_unanswered,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Remainder) Reset() {
+	*x = Remainder{}
+	mi := &file_fragment_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Remainder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Remainder) ProtoMessage() {}
+
+func (x *Remainder) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Remainder.ProtoReflect.Descriptor instead.
+func (*Remainder) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Remainder) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *Remainder) GetUnread() []byte {
+	if x != nil {
+		return x.Unread
+	}
+	return nil
+}
+
+func (x *Remainder) GetDeclined() []byte {
+	if x != nil {
+		return x.Declined
+	}
+	return nil
+}
+
+func (x *Remainder) GetRejection() *ReadRejection {
+	if x != nil {
+		return x.Rejection
+	}
+	return nil
+}
+
+func (x *Remainder) GetIsUnanswered() bool {
+	if x != nil {
+		return x.IsUnanswered
+	}
+	return false
+}
+
 // RowPatch overrides the stored state of one row.
 type RowPatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -148,7 +299,7 @@ type RowPatch struct {
 
 func (x *RowPatch) Reset() {
 	*x = RowPatch{}
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +311,7 @@ func (x *RowPatch) String() string {
 func (*RowPatch) ProtoMessage() {}
 
 func (x *RowPatch) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[1]
+	mi := &file_fragment_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +324,7 @@ func (x *RowPatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowPatch.ProtoReflect.Descriptor instead.
 func (*RowPatch) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{1}
+	return file_fragment_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RowPatch) GetKey() []byte {
@@ -197,29 +348,28 @@ func (x *RowPatch) GetIsDeleted() bool {
 	return false
 }
 
-// FragmentResponse is one page of a fragment's result. Spans that are not covered, rejected or declined did not fit.
+// FragmentResponse is one page of a fragment's result.
 type FragmentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The result over exactly the spans of covered.
+	// The result over exactly the request's spans without the remainders. For an ordered scan, that is
+	// a gapless prefix in scan order.
 	Page []byte `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	// Sorted and disjoint. For an ordered scan, a gapless prefix of the request's spans in scan order.
-	Covered   []*Span        `protobuf:"bytes,2,rep,name=covered,proto3" json:"covered,omitempty"`
-	Rejection *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	// The keys.ChecksumSpans of the spans that were scanned for the page.
+	CoveredChecksum uint64       `protobuf:"fixed64,2,opt,name=covered_checksum,json=coveredChecksum,proto3" json:"covered_checksum,omitempty"`
+	Remainders      []*Remainder `protobuf:"bytes,3,rep,name=remainders,proto3" json:"remainders,omitempty"`
 	// If set, the query fails and the other fields are unset.
 	Error      *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Statistics *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// If not 0, the page has no rows, and the store retains them as this output of output_size bytes.
-	OutputId   uint64 `protobuf:"varint,6,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
-	OutputSize int64  `protobuf:"varint,7,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
-	// Spans that another replica should read. Sorted, and disjoint from covered and rejection.
-	Declined      []*Span `protobuf:"bytes,8,rep,name=declined,proto3" json:"declined,omitempty"`
+	OutputId      uint64 `protobuf:"varint,6,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
+	OutputSize    int64  `protobuf:"varint,7,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FragmentResponse) Reset() {
 	*x = FragmentResponse{}
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +381,7 @@ func (x *FragmentResponse) String() string {
 func (*FragmentResponse) ProtoMessage() {}
 
 func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[2]
+	mi := &file_fragment_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +394,7 @@ func (x *FragmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentResponse.ProtoReflect.Descriptor instead.
 func (*FragmentResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{2}
+	return file_fragment_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FragmentResponse) GetPage() []byte {
@@ -254,16 +404,16 @@ func (x *FragmentResponse) GetPage() []byte {
 	return nil
 }
 
-func (x *FragmentResponse) GetCovered() []*Span {
+func (x *FragmentResponse) GetCoveredChecksum() uint64 {
 	if x != nil {
-		return x.Covered
+		return x.CoveredChecksum
 	}
-	return nil
+	return 0
 }
 
-func (x *FragmentResponse) GetRejection() *ReadRejection {
+func (x *FragmentResponse) GetRemainders() []*Remainder {
 	if x != nil {
-		return x.Rejection
+		return x.Remainders
 	}
 	return nil
 }
@@ -296,13 +446,6 @@ func (x *FragmentResponse) GetOutputSize() int64 {
 	return 0
 }
 
-func (x *FragmentResponse) GetDeclined() []*Span {
-	if x != nil {
-		return x.Declined
-	}
-	return nil
-}
-
 // QueryError is an error with a SQLSTATE.
 type QueryError struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -316,7 +459,7 @@ type QueryError struct {
 
 func (x *QueryError) Reset() {
 	*x = QueryError{}
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +471,7 @@ func (x *QueryError) String() string {
 func (*QueryError) ProtoMessage() {}
 
 func (x *QueryError) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[3]
+	mi := &file_fragment_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +484,7 @@ func (x *QueryError) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryError.ProtoReflect.Descriptor instead.
 func (*QueryError) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{3}
+	return file_fragment_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QueryError) GetCode() string {
@@ -386,7 +529,7 @@ type FragmentStatistics struct {
 
 func (x *FragmentStatistics) Reset() {
 	*x = FragmentStatistics{}
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +541,7 @@ func (x *FragmentStatistics) String() string {
 func (*FragmentStatistics) ProtoMessage() {}
 
 func (x *FragmentStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[4]
+	mi := &file_fragment_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +554,7 @@ func (x *FragmentStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FragmentStatistics.ProtoReflect.Descriptor instead.
 func (*FragmentStatistics) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{4}
+	return file_fragment_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FragmentStatistics) GetRegionCount() int64 {
@@ -468,7 +611,7 @@ type ReduceRequest struct {
 
 func (x *ReduceRequest) Reset() {
 	*x = ReduceRequest{}
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +623,7 @@ func (x *ReduceRequest) String() string {
 func (*ReduceRequest) ProtoMessage() {}
 
 func (x *ReduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[5]
+	mi := &file_fragment_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +636,7 @@ func (x *ReduceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReduceRequest.ProtoReflect.Descriptor instead.
 func (*ReduceRequest) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{5}
+	return file_fragment_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReduceRequest) GetFragment() []byte {
@@ -549,7 +692,7 @@ type RetainedOutputs struct {
 
 func (x *RetainedOutputs) Reset() {
 	*x = RetainedOutputs{}
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +704,7 @@ func (x *RetainedOutputs) String() string {
 func (*RetainedOutputs) ProtoMessage() {}
 
 func (x *RetainedOutputs) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[6]
+	mi := &file_fragment_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +717,7 @@ func (x *RetainedOutputs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedOutputs.ProtoReflect.Descriptor instead.
 func (*RetainedOutputs) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{6}
+	return file_fragment_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RetainedOutputs) GetStoreId() uint64 {
@@ -604,7 +747,7 @@ type ReduceResponse struct {
 
 func (x *ReduceResponse) Reset() {
 	*x = ReduceResponse{}
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +759,7 @@ func (x *ReduceResponse) String() string {
 func (*ReduceResponse) ProtoMessage() {}
 
 func (x *ReduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
+	mi := &file_fragment_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +772,7 @@ func (x *ReduceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReduceResponse.ProtoReflect.Descriptor instead.
 func (*ReduceResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
+	return file_fragment_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReduceResponse) GetPage() []byte {
@@ -665,7 +808,7 @@ type FetchPartitionsRequest struct {
 
 func (x *FetchPartitionsRequest) Reset() {
 	*x = FetchPartitionsRequest{}
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +820,7 @@ func (x *FetchPartitionsRequest) String() string {
 func (*FetchPartitionsRequest) ProtoMessage() {}
 
 func (x *FetchPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[8]
+	mi := &file_fragment_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +833,7 @@ func (x *FetchPartitionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPartitionsRequest.ProtoReflect.Descriptor instead.
 func (*FetchPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{8}
+	return file_fragment_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FetchPartitionsRequest) GetOutputIds() []uint64 {
@@ -724,7 +867,7 @@ type FetchPartitionsResponse struct {
 
 func (x *FetchPartitionsResponse) Reset() {
 	*x = FetchPartitionsResponse{}
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +879,7 @@ func (x *FetchPartitionsResponse) String() string {
 func (*FetchPartitionsResponse) ProtoMessage() {}
 
 func (x *FetchPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[9]
+	mi := &file_fragment_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +892,7 @@ func (x *FetchPartitionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchPartitionsResponse.ProtoReflect.Descriptor instead.
 func (*FetchPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{9}
+	return file_fragment_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchPartitionsResponse) GetChunks() [][]byte {
@@ -769,7 +912,7 @@ type ReleaseOutputsRequest struct {
 
 func (x *ReleaseOutputsRequest) Reset() {
 	*x = ReleaseOutputsRequest{}
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +924,7 @@ func (x *ReleaseOutputsRequest) String() string {
 func (*ReleaseOutputsRequest) ProtoMessage() {}
 
 func (x *ReleaseOutputsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[10]
+	mi := &file_fragment_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +937,7 @@ func (x *ReleaseOutputsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOutputsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseOutputsRequest) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{10}
+	return file_fragment_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReleaseOutputsRequest) GetExchangeId() uint64 {
@@ -812,7 +955,7 @@ type ReleaseOutputsResponse struct {
 
 func (x *ReleaseOutputsResponse) Reset() {
 	*x = ReleaseOutputsResponse{}
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +967,7 @@ func (x *ReleaseOutputsResponse) String() string {
 func (*ReleaseOutputsResponse) ProtoMessage() {}
 
 func (x *ReleaseOutputsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[11]
+	mi := &file_fragment_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,18 +980,18 @@ func (x *ReleaseOutputsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseOutputsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseOutputsResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{11}
+	return file_fragment_proto_rawDescGZIP(), []int{13}
 }
 
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xe0\x02\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xa5\x03\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
-	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1a\n" +
+	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
+	"\x05spans\x18\x03 \x01(\fR\x05spans\x12\x1a\n" +
 	"\bfragment\x18\x04 \x01(\fR\bfragment\x12*\n" +
 	"\apatches\x18\x05 \x03(\v2\x10.tessel.RowPatchR\apatches\x12!\n" +
 	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\x12+\n" +
@@ -856,24 +999,37 @@ const file_fragment_proto_rawDesc = "" +
 	"\vexchange_id\x18\b \x01(\x04R\n" +
 	"exchangeId\x12\x1f\n" +
 	"\vmay_decline\x18\t \x01(\bR\n" +
-	"mayDecline\"Q\n" +
+	"mayDecline\x12\x1b\n" +
+	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
+	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\"=\n" +
+	"\n" +
+	"Assignment\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
+	"\x05spans\x18\x02 \x01(\fR\x05spans\"\xb4\x01\n" +
+	"\tRemainder\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x16\n" +
+	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1a\n" +
+	"\bdeclined\x18\x03 \x01(\fR\bdeclined\x123\n" +
+	"\trejection\x18\x04 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12#\n" +
+	"\ris_unanswered\x18\x05 \x01(\bR\fisUnanswered\"Q\n" +
 	"\bRowPatch\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xd1\x02\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xa8\x02\n" +
 	"\x10FragmentResponse\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page\x12&\n" +
-	"\acovered\x18\x02 \x03(\v2\f.tessel.SpanR\acovered\x123\n" +
-	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12(\n" +
+	"\x04page\x18\x01 \x01(\fR\x04page\x12)\n" +
+	"\x10covered_checksum\x18\x02 \x01(\x06R\x0fcoveredChecksum\x121\n" +
+	"\n" +
+	"remainders\x18\x03 \x03(\v2\x11.tessel.RemainderR\n" +
+	"remainders\x12(\n" +
 	"\x05error\x18\x04 \x01(\v2\x12.tessel.QueryErrorR\x05error\x12:\n" +
 	"\n" +
 	"statistics\x18\x05 \x01(\v2\x1a.tessel.FragmentStatisticsR\n" +
 	"statistics\x12\x1b\n" +
 	"\toutput_id\x18\x06 \x01(\x04R\boutputId\x12\x1f\n" +
 	"\voutput_size\x18\a \x01(\x03R\n" +
-	"outputSize\x12(\n" +
-	"\bdeclined\x18\b \x03(\v2\f.tessel.SpanR\bdeclined\"f\n" +
+	"outputSize\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -926,40 +1082,40 @@ func file_fragment_proto_rawDescGZIP() []byte {
 	return file_fragment_proto_rawDescData
 }
 
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_fragment_proto_goTypes = []any{
 	(*FragmentRequest)(nil),         // 0: tessel.FragmentRequest
-	(*RowPatch)(nil),                // 1: tessel.RowPatch
-	(*FragmentResponse)(nil),        // 2: tessel.FragmentResponse
-	(*QueryError)(nil),              // 3: tessel.QueryError
-	(*FragmentStatistics)(nil),      // 4: tessel.FragmentStatistics
-	(*ReduceRequest)(nil),           // 5: tessel.ReduceRequest
-	(*RetainedOutputs)(nil),         // 6: tessel.RetainedOutputs
-	(*ReduceResponse)(nil),          // 7: tessel.ReduceResponse
-	(*FetchPartitionsRequest)(nil),  // 8: tessel.FetchPartitionsRequest
-	(*FetchPartitionsResponse)(nil), // 9: tessel.FetchPartitionsResponse
-	(*ReleaseOutputsRequest)(nil),   // 10: tessel.ReleaseOutputsRequest
-	(*ReleaseOutputsResponse)(nil),  // 11: tessel.ReleaseOutputsResponse
-	(ReplicaRead)(0),                // 12: tessel.ReplicaRead
-	(*Span)(nil),                    // 13: tessel.Span
-	(*ReadRejection)(nil),           // 14: tessel.ReadRejection
+	(*Assignment)(nil),              // 1: tessel.Assignment
+	(*Remainder)(nil),               // 2: tessel.Remainder
+	(*RowPatch)(nil),                // 3: tessel.RowPatch
+	(*FragmentResponse)(nil),        // 4: tessel.FragmentResponse
+	(*QueryError)(nil),              // 5: tessel.QueryError
+	(*FragmentStatistics)(nil),      // 6: tessel.FragmentStatistics
+	(*ReduceRequest)(nil),           // 7: tessel.ReduceRequest
+	(*RetainedOutputs)(nil),         // 8: tessel.RetainedOutputs
+	(*ReduceResponse)(nil),          // 9: tessel.ReduceResponse
+	(*FetchPartitionsRequest)(nil),  // 10: tessel.FetchPartitionsRequest
+	(*FetchPartitionsResponse)(nil), // 11: tessel.FetchPartitionsResponse
+	(*ReleaseOutputsRequest)(nil),   // 12: tessel.ReleaseOutputsRequest
+	(*ReleaseOutputsResponse)(nil),  // 13: tessel.ReleaseOutputsResponse
+	(ReplicaRead)(0),                // 14: tessel.ReplicaRead
+	(*ReadRejection)(nil),           // 15: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	12, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	13, // 1: tessel.FragmentRequest.spans:type_name -> tessel.Span
-	1,  // 2: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	13, // 3: tessel.FragmentResponse.covered:type_name -> tessel.Span
-	14, // 4: tessel.FragmentResponse.rejection:type_name -> tessel.ReadRejection
-	3,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	4,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	13, // 7: tessel.FragmentResponse.declined:type_name -> tessel.Span
-	6,  // 8: tessel.ReduceRequest.sources:type_name -> tessel.RetainedOutputs
-	3,  // 9: tessel.ReduceResponse.error:type_name -> tessel.QueryError
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	14, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
+	15, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	2,  // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
+	5,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	6,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	8,  // 7: tessel.ReduceRequest.sources:type_name -> tessel.RetainedOutputs
+	5,  // 8: tessel.ReduceResponse.error:type_name -> tessel.QueryError
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -975,7 +1131,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,3 +12,12 @@ var (
 	StoreFetchPartitions = transport.NewMethod[FetchPartitionsRequest, FetchPartitionsResponse]("store.FetchPartitions", transport.ClassBulk)
 	StoreReleaseOutputs  = transport.NewMethod[ReleaseOutputsRequest, ReleaseOutputsResponse]("store.ReleaseOutputs", transport.ClassDefault)
 )
+
+// Add adds the counts of other, which may be nil, and keeps the longer barrier wait.
+func (x *FragmentStatistics) Add(other *FragmentStatistics) {
+	x.RegionCount += other.GetRegionCount()
+	x.LockCount += other.GetLockCount()
+	x.BarrierWaitNanoseconds = max(x.BarrierWaitNanoseconds, other.GetBarrierWaitNanoseconds())
+	x.SegmentRowCount += other.GetSegmentRowCount()
+	x.RowStoreRowCount += other.GetRowStoreRowCount()
+}

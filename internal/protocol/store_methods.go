@@ -16,6 +16,8 @@ var (
 	StoreProbeRows = transport.NewMethod[ProbeRequest, ProbeResponse]("store.ProbeRows", transport.ClassDefault)
 	// StoreReadOutcomes reads the outcome records of transactions.
 	StoreReadOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("store.ReadOutcomes", transport.ClassDefault)
+	// RelayOutcomes asks the caller of a read for outcomes at that read's timestamp.
+	RelayOutcomes = transport.NewCallback[OutcomesRequest, OutcomesResponse]("store.RelayOutcomes")
 	// StoreCollectGarbage resolves old locks and deletes old versions, outcomes and dropped tables.
 	StoreCollectGarbage = transport.NewMethod[CollectGarbageRequest, CollectGarbageResponse](
 		"store.CollectGarbage", transport.ClassBulk)

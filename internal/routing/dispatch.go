@@ -47,6 +47,11 @@ func (b KeyBatch[Item]) ListItems() []Item {
 // GroupSpans cuts the disjoint spans at the cached region boundaries and groups the pieces by the
 // store that ChooseStore returns. The batches and the gaps, which have no route, cover spans exactly.
 func (r *Router) GroupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead, attempt int) (batches []SpanBatch, gaps []keys.Span) {
+	return r.groupSpans(spans, replicaRead, attempt, nil)
+}
+
+// groupSpans avoids excluded, which may be nil, like a slow store.
+func (r *Router) groupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead, attempt int, excluded *Store) (batches []SpanBatch, gaps []keys.Span) {
 	table := r.Snapshot()
 	batchIndexes := map[protocol.NodeID]int{}
 	// A leader that has been chosen for one region is the choice for all regions that it leads.
@@ -59,12 +64,12 @@ func (r *Router) GroupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead,
 			}
 			index, ok := leaderIndexes[region.Leader]
 			if !ok {
-				store := r.ChooseStore(region, replicaRead, attempt)
+				store := r.chooseReadStore(region, replicaRead, attempt, excluded)
 				if index, ok = batchIndexes[store.ID]; !ok {
 					index, batchIndexes[store.ID] = len(batches), len(batches)
 					batches = append(batches, SpanBatch{Store: store})
 				}
-				if attempt == 0 && replicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER && store.ID == region.Leader && store.isHealthy() {
+				if attempt == 0 && replicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER && store.ID == region.Leader && store.isResponsive() && store != excluded {
 					leaderIndexes[store.ID] = index
 				}
 			}

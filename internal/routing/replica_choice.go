@@ -47,3 +47,20 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 	}
 	return r.GetStore(0) // A descriptor without voters: calls fail as to an unknown store.
 }
+
+// chooseReadStore is ChooseStore, except that the first attempts prefer any other allowed replica to a
+// slow store or to excluded.
+func (r *Router) chooseReadStore(region *Region, replicaRead protocol.ReplicaRead, attempt int, excluded *Store) *Store {
+	chosen := r.ChooseStore(region, replicaRead, attempt)
+	if replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER || attempt >= leaderHintAttemptCount || chosen != excluded && !chosen.isSlow() {
+		return chosen
+	}
+	for i := range region.Voters {
+		store := r.GetStore(region.Voters[(int(region.ID)+i)%len(region.Voters)])
+		isAllowed := replicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER || store.ID != region.Leader
+		if isAllowed && store != excluded && store.isResponsive() {
+			return store
+		}
+	}
+	return chosen
+}

@@ -18,6 +18,9 @@ const refreshTimeout = 250 * time.Millisecond
 
 // Router is a cache of the routing table, with the health of the stores. It is safe for concurrent use.
 type Router struct {
+	// MaxFanOut is the number of stores above which a scan goes through coordinators. It may be set before the first use.
+	MaxFanOut int
+
 	meta       *metaclient.Client
 	transport  *transport.Client
 	ctx        context.Context
@@ -32,6 +35,11 @@ type Router struct {
 	isWatching atomic.Bool
 	// isSuspected is nil until UseFailureDetector.
 	isSuspected atomic.Pointer[func(protocol.NodeID) bool]
+	// tree is nil until a scan needs it. coordinatorTurn rotates the choice among its candidates.
+	tree            atomic.Pointer[fanOutTree]
+	coordinatorTurn atomic.Uint64
+	// hedgeDebt is the cost of the hedges that later requests have not earned back.
+	hedgeDebt atomic.Int64
 
 	mutex sync.Mutex
 	table Table
@@ -39,7 +47,7 @@ type Router struct {
 
 // NewRouter returns a router that looks up routes at meta when it needs them.
 func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Router {
-	router := &Router{meta: meta, transport: transportClient}
+	router := &Router{MaxFanOut: DefaultMaxFanOut, meta: meta, transport: transportClient}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	router.snapshot.Store(&Table{})
 	router.goroutines.Go(router.monitorStores)
@@ -68,6 +76,9 @@ func (r *Router) StartWatch() {
 func (r *Router) UseFailureDetector(isSuspected func(protocol.NodeID) bool) {
 	r.isSuspected.Store(&isSuspected)
 }
+
+// IsLargeCluster reports whether there are so many stores that most pairs have no connection.
+func (r *Router) IsLargeCluster() bool { return len(*r.meta.GetDirectory()) > r.MaxFanOut/4 }
 
 // Close cancels the calls in flight and stops the router's goroutines.
 func (r *Router) Close() {

@@ -54,6 +54,8 @@ type Store struct {
 	// hasResponded is set by each response, and cleared by the monitor.
 	hasResponded atomic.Bool
 	isPinging    atomic.Bool
+	// avoidance is nil until the store has been slow.
+	avoidance atomic.Pointer[avoidance]
 }
 
 // GetStore returns the store with the ID.
@@ -94,6 +96,9 @@ func Call[Request, Response any](
 	}
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
+	}
+	if failure, isCallback := errors.AsType[*transport.CallbackError](err); isCallback && callCtx.Err() == nil {
+		return nil, failure.Cause
 	}
 	if callCtx.Err() != nil {
 		err = errUnresponsive

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 
 	"tessel/internal/exec/spill"
@@ -23,6 +24,7 @@ func startGateway(ctx context.Context, node *node) error {
 	node.limitHeap(0)
 	router := routing.NewRouter(node.meta, node.client)
 	node.addCleanup(router.Close)
+	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
 	router.StartWatch()
 	member, err := membership.Open(node.description, nil, node.meta, config.Logger)
 	if err != nil {

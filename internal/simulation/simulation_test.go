@@ -131,6 +131,7 @@ func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testc
 	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed)}
 	options.GatewayCount, options.WrapDialed = gatewayCount, s.messages.wrapConn
 	options.RegionSize = drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize)
+	options.MaxFanOut = drawItem(random, 1, 8, 0) // With coordinators and relays, with relays, with neither.
 	s.Cluster = testcluster.Start(t, options)
 	return s
 }

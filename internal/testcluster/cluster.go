@@ -48,6 +48,7 @@ type Options struct {
 	RegionSize    int64
 	Retention     time.Duration
 	StoreDownTime time.Duration
+	MaxFanOut     int
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
@@ -135,7 +136,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 	name := fmt.Sprintf("%s-%d", role, index+1)
 	added := &node{run: run, disk: vfs.NewCrashableMem(), config: server.Config{
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
-		MemoryLimit: 256 << 20, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
+		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount,
 		Logger: c.logger.With("node", name),
 	}}

@@ -19,6 +19,7 @@ const (
 
 type callResult struct {
 	kind    frameKind
+	method  methodID
 	payload []byte
 }
 
@@ -46,37 +47,51 @@ func (c *clientConnection) call(ctx context.Context, method methodID, request me
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	results := make(chan callResult, 1)
+	results, kind, callback := make(chan callResult, 1), frameRequest, findOfferedCallback(ctx)
+	if callback != nil {
+		kind = frameRequestWithCallback
+	}
 	c.mutex.Lock()
 	c.lastCallID++
 	callID := c.lastCallID
 	c.calls[callID] = results
 	c.mutex.Unlock()
 
-	if err := c.queue.push(ctx, c.ctx, frameHeader{kind: frameRequest, method: method, callID: callID}, request); err != nil {
+	if err := c.queue.push(ctx, c.ctx, frameHeader{kind: kind, method: method, callID: callID}, request); err != nil {
 		c.removeCall(callID)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
-	select {
-	case result := <-results:
-		switch result.kind {
-		case frameResponse:
-			return result.payload, nil
-		case frameUnhandled:
-			return nil, fmt.Errorf("%w: the node does not serve this method", ErrNotSent)
-		default:
-			return nil, &RemoteError{Message: string(result.payload)}
+	for {
+		select {
+		case result := <-results:
+			switch result.kind {
+			case frameResponse:
+				return result.payload, nil
+			case frameUnhandled:
+				return nil, fmt.Errorf("%w: the node does not serve this method", ErrNotSent)
+			case frameCallback:
+				if err := c.serveCallback(ctx, callID, results, callback, result); err != nil {
+					return nil, c.cancelCall(callID, err)
+				}
+			default:
+				return nil, &RemoteError{Message: string(result.payload)}
+			}
+		case <-ctx.Done():
+			return nil, c.cancelCall(callID, ctx.Err())
+		case <-c.ctx.Done():
+			if !c.isEstablished.Load() {
+				return nil, fmt.Errorf("%w: %w", ErrNotSent, context.Cause(c.ctx))
+			}
+			return nil, fmt.Errorf("connection failed: %w", context.Cause(c.ctx))
 		}
-	case <-ctx.Done():
-		c.removeCall(callID)
-		c.queue.pushEmpty(frameCancel, callID)
-		return nil, ctx.Err()
-	case <-c.ctx.Done():
-		if !c.isEstablished.Load() {
-			return nil, fmt.Errorf("%w: %w", ErrNotSent, context.Cause(c.ctx))
-		}
-		return nil, fmt.Errorf("connection failed: %w", context.Cause(c.ctx))
 	}
+}
+
+// cancelCall ends the handler's context, and returns cause.
+func (c *clientConnection) cancelCall(callID uint64, cause error) error {
+	c.removeCall(callID)
+	c.queue.pushEmpty(frameCancel, callID)
+	return cause
 }
 
 func (c *clientConnection) removeCall(callID uint64) chan callResult {
@@ -109,7 +124,7 @@ func (c *clientConnection) readResponses(conn net.Conn) error {
 			return err
 		}
 		if results := c.removeCall(header.callID); results != nil {
-			results <- callResult{kind: header.kind, payload: payload}
+			results <- callResult{kind: header.kind, method: header.method, payload: payload}
 		}
 	}
 }

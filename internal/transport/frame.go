@@ -33,7 +33,12 @@ const (
 	frameStream
 	framePing
 	framePong
+	frameRequestWithCallback // A request whose caller serves a callback.
+	frameCallback            // From the handler of a call to its caller.
+	frameCallbackResponse
 )
+
+func (k frameKind) isRequest() bool { return k == frameRequest || k == frameRequestWithCallback }
 
 // frameHeader follows the payload's length, in little-endian byte order.
 type frameHeader struct {

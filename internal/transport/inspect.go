@@ -13,7 +13,7 @@ func (m Method[Request, Response]) FindRequests(written []byte) (requests []*Req
 		if err != nil {
 			return requests
 		}
-		if request := new(Request); header.kind == frameRequest && header.method == m.id && any(request).(message).UnmarshalVT(payload) == nil {
+		if request := new(Request); header.kind.isRequest() && header.method == m.id && any(request).(message).UnmarshalVT(payload) == nil {
 			requests = append(requests, request)
 		}
 	}

@@ -83,14 +83,18 @@ func (m Method[Request, Response]) Call(
 // Handle registers the method's handler, which runs concurrently with other calls. It may be
 // called while the server is serving; earlier calls fail with ErrNotSent.
 func (m Method[Request, Response]) Handle(server *Server, handle func(context.Context, *Request) (*Response, error)) {
-	server.register(m.endpoint, func(ctx context.Context, payload []byte) (message, error) {
+	server.register(m.endpoint, newHandler(handle))
+}
+
+func newHandler[Request, Response any](handle func(context.Context, *Request) (*Response, error)) handler {
+	return func(ctx context.Context, payload []byte) (message, error) {
 		request := new(Request)
 		if err := any(request).(message).UnmarshalVT(payload); err != nil {
 			return nil, err
 		}
 		response, err := handle(ctx, request)
 		return any(response).(message), err
-	})
+	}
 }
 
 // Stream is a one-way flow of messages. Messages that arrive on one connection arrive in order;

@@ -20,10 +20,14 @@ type serverConnection struct {
 
 	mutex sync.Mutex
 	calls map[uint64]context.CancelFunc
+	// callbacks has the channel of each call whose handler waits for a callback's response.
+	callbacks map[uint64]chan []byte
 }
 
 func newServerConnection(server *Server) *serverConnection {
-	connection := &serverConnection{server: server, queue: newSendQueue(), calls: map[uint64]context.CancelFunc{}}
+	connection := &serverConnection{
+		server: server, queue: newSendQueue(), calls: map[uint64]context.CancelFunc{}, callbacks: map[uint64]chan []byte{},
+	}
 	connection.ctx, connection.fail = context.WithCancelCause(server.ctx)
 	return connection
 }
@@ -54,8 +58,12 @@ func (c *serverConnection) readRequests(conn net.Conn) error {
 			return err
 		}
 		switch header.kind {
-		case frameRequest:
+		case frameRequest, frameRequestWithCallback:
 			c.startCall(header, payload)
+		case frameCallbackResponse:
+			if responses := c.removeCallback(header.callID); responses != nil {
+				responses <- payload
+			}
 		case frameCancel:
 			c.endCall(header.callID)
 		case framePing:
@@ -84,6 +92,9 @@ func (c *serverConnection) startCall(header frameHeader, payload []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
 	c.calls[header.callID] = cancel
 	c.mutex.Unlock()
+	if header.kind == frameRequestWithCallback {
+		ctx = context.WithValue(ctx, callerKey{}, &caller{connection: c, callID: header.callID, ctx: ctx, slot: make(chan struct{}, 1)})
+	}
 
 	c.server.runCall(func() {
 		defer c.endCall(header.callID)

@@ -79,29 +79,27 @@ func (c *outcomeCache) lookUp(transactions []mvcc.Transaction) (outcomes []Outco
 // LookUpOutcomes returns the outcome of each transaction, with one request per store. It writes nothing
 // and waits for no writer. A pending transaction can only commit above readTS, which must not be above
 // the oracle's last timestamp. With a readTS of 0 there is no such guarantee, and no read barrier.
+// In a handler whose caller runs an OutcomeRelay, it asks that caller instead of the stores.
 func (c *Client) LookUpOutcomes(ctx context.Context, transactions []mvcc.Transaction, readTS protocol.Timestamp) ([]Outcome, error) {
 	outcomes, missingIndexes := c.outcomes.lookUp(transactions)
 	if len(missingIndexes) == 0 {
 		return outcomes, nil
 	}
+	if protocol.RelayOutcomes.IsOffered(ctx) {
+		return outcomes, c.askCaller(ctx, transactions, missingIndexes, readTS, outcomes)
+	}
 	getKey := func(index int) keys.Key { return transactions[index].PrimaryKey }
 	send := func(ctx context.Context, batch routing.KeyBatch[int]) (rejectedIndexes []int, err error) {
 		indexes := batch.ListItems()
-		request := &protocol.OutcomesRequest{ReadTs: uint64(readTS), Transactions: make([]*protocol.TransactionRef, len(indexes))}
-		for i, index := range indexes {
-			request.Transactions[i] = transactions[index].Ref()
+		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadOutcomes, newOutcomesRequest(transactions, indexes, readTS))
+		if err == nil {
+			err = c.acceptOutcomes(response, transactions, indexes, outcomes)
 		}
-		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadOutcomes, request)
 		if err != nil {
 			return nil, err
 		}
-		if len(response.GetStatuses()) != len(indexes) || len(response.GetCommitTimestamps()) != len(indexes) {
-			return nil, fmt.Errorf("store %d returned %d outcomes for %d transactions", batch.Store.ID, len(response.GetStatuses()), len(indexes))
-		}
 		rejected := keys.NewSpanSet(c.acceptRejection(response.GetRejection())...)
-		for i, index := range indexes {
-			outcomes[index] = Outcome{Status: response.GetStatuses()[i], CommitTS: protocol.Timestamp(response.GetCommitTimestamps()[i])}
-			c.outcomes.add(transactions[index].StartTS, outcomes[index])
+		for _, index := range indexes {
 			if !outcomes[index].IsDecided() && !rejected.IsEmpty() && rejected.Contains(keys.PointSpan(getKey(index))) {
 				rejectedIndexes = append(rejectedIndexes, index)
 			}
@@ -109,6 +107,26 @@ func (c *Client) LookUpOutcomes(ctx context.Context, transactions []mvcc.Transac
 		return rejectedIndexes, nil
 	}
 	return outcomes, routing.DispatchKeys(ctx, c.router, protocol.ReplicaRead_REPLICA_READ_ANY, missingIndexes, getKey, send)
+}
+
+func newOutcomesRequest(transactions []mvcc.Transaction, indexes []int, readTS protocol.Timestamp) *protocol.OutcomesRequest {
+	request := &protocol.OutcomesRequest{ReadTs: uint64(readTS), Transactions: make([]*protocol.TransactionRef, len(indexes))}
+	for i, index := range indexes {
+		request.Transactions[i] = transactions[index].Ref()
+	}
+	return request
+}
+
+// acceptOutcomes sets and caches the outcomes at indexes, which response lists in that order.
+func (c *Client) acceptOutcomes(response *protocol.OutcomesResponse, transactions []mvcc.Transaction, indexes []int, outcomes []Outcome) error {
+	if len(response.GetStatuses()) != len(indexes) || len(response.GetCommitTimestamps()) != len(indexes) {
+		return fmt.Errorf("a response has %d outcomes for %d transactions", len(response.GetStatuses()), len(indexes))
+	}
+	for i, index := range indexes {
+		outcomes[index] = Outcome{Status: response.GetStatuses()[i], CommitTS: protocol.Timestamp(response.GetCommitTimestamps()[i])}
+		c.outcomes.add(transactions[index].StartTS, outcomes[index])
+	}
+	return nil
 }
 
 // DecideOutcomes rolls back each transaction that has no outcome and whose primary lock is absent or

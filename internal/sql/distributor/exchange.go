@@ -192,7 +192,7 @@ func (e *exchange) acceptResult(result taskResult) (lostStores []protocol.NodeID
 	switch {
 	case lostStores != nil:
 		e.tasks = append(e.tasks, result.task)
-		e.statistics.record(result.store.ID, nil, true)
+		e.statistics.record(routing.SpanGroup{Store: result.store}, nil, true)
 		return lostStores, nil
 	case result.response.Error != nil:
 		return nil, convertQueryError(result.response.Error)

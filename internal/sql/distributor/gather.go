@@ -2,7 +2,7 @@ package distributor
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"sync"
 
 	"tessel/internal/exec"
@@ -10,8 +10,10 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
+
+var errInexactCoverage = errors.New("the pages do not cover each key of the scan exactly once")
 
 // gather is one execution of a fragment over a set of spans.
 type gather struct {
@@ -21,6 +23,8 @@ type gather struct {
 	statistics statistics
 	// exchangeID is 0 unless stores may retain their results.
 	exchangeID uint64
+	// relay is nil if the stores look up outcomes themselves.
+	relay *txn.OutcomeRelay
 
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page
@@ -36,12 +40,13 @@ type gather struct {
 type page struct {
 	store    *routing.Store
 	response *protocol.FragmentResponse
-	covered  []keys.Span
+	// covered is set only if the request is ordered or the store has retained the rows.
+	covered []keys.Span
 }
 
 // cover passes pages that cover the sorted spans exactly once to accept, on the calling goroutine.
 func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page) error) error {
-	checksum := newCoverageChecksum(spans)
+	checksum := keys.ChecksumSpans(spans)
 	if g.pages = make(chan page); g.request.IsOrdered {
 		g.pending = newPendingSpans(spans)
 	}
@@ -52,7 +57,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 		if g.request.IsOrdered {
 			err = g.runOrdered(ctx, spans)
 		} else {
-			err = g.Router.DispatchSpans(ctx, g.Transaction.ReplicaRead, spans, g.readUnordered)
+			err = g.runUnordered(ctx, spans, g.Transaction.ReplicaRead)
 		}
 	}()
 	defer func() {
@@ -61,7 +66,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 		}
 	}()
 	for page := range g.pages {
-		if checksum.subtract(page.covered); g.request.IsOrdered {
+		if checksum -= page.response.CoveredChecksum; g.request.IsOrdered {
 			if err := g.markCovered(page.covered); err != nil {
 				return err
 			}
@@ -70,89 +75,63 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 			return err
 		}
 	}
-	if err != nil {
-		return err
+	if err == nil && checksum != 0 {
+		return errInexactCoverage
 	}
-	return checksum.checkZero()
+	return err
 }
 
-// readUnordered reads the pages of one store's batch. It returns the spans to route again.
-func (g *gather) readUnordered(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-	return g.readPages(ctx, batch.Store, batch.Spans, g.Transaction.ReplicaRead == protocol.ReplicaRead_REPLICA_READ_ANY)
-}
-
-// readDeclined reads spans from followers. A leader that has just restarted or received
-// a replica lacks column segments, and would take a hundred times as long.
-func (g *gather) readDeclined(ctx context.Context, spans []keys.Span) error {
-	if len(spans) == 0 {
-		return nil
-	}
-	return g.Router.DispatchSpans(ctx, protocol.ReplicaRead_REPLICA_READ_FOLLOWER, spans,
-		func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-			return g.readPages(ctx, batch.Store, batch.Spans, false)
+// runUnordered reads spans from the replicas that replicaRead selects. A transaction's own writes
+// do not go through coordinators, which would have to copy them to each of their stores.
+func (g *gather) runUnordered(ctx context.Context, spans []keys.Span, replicaRead protocol.ReplicaRead) error {
+	return g.Router.DispatchSpanGroups(ctx, replicaRead, spans, len(g.patches) == 0,
+		func(ctx context.Context, group routing.SpanGroup) ([]keys.Span, error) {
+			return g.readPages(ctx, group, replicaRead == protocol.ReplicaRead_REPLICA_READ_ANY)
 		})
 }
 
-// readPages requests pages until the store has covered spans or rejected a part of them. It returns
-// the spans that are not covered.
-func (g *gather) readPages(ctx context.Context, store *routing.Store, spans []keys.Span, mayDecline bool) ([]keys.Span, error) {
-	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
-		request := g.newRequest(remaining.Spans())
-		request.MayDecline = mayDecline
-		response, err := routing.Call(ctx, store, protocol.StoreRunFragment, request)
-		isRejected := err != nil || len(response.GetRejection().GetSpans()) > 0
-		g.statistics.record(store.ID, response.GetStatistics(), isRejected)
+// readPages requests pages until they cover group, or until a part of it is rejected or hedged. It
+// returns the spans that are not covered.
+func (g *gather) readPages(ctx context.Context, group routing.SpanGroup, mayDecline bool) (remaining []keys.Span, err error) {
+	for {
+		answers, err := g.requestHedged(ctx, group, mayDecline)
 		if err != nil {
-			return remaining.Spans(), err
+			return keys.NewSpanSet(group.ListSpans()...).Spans(), err
 		}
-		if response.Error != nil {
-			return nil, convertQueryError(response.Error)
+		for _, result := range answers {
+			if err := g.acceptAnswer(ctx, result); err != nil {
+				return nil, err
+			}
+			remaining = append(remaining, result.rejected...)
 		}
-		covered := keys.NewSpanSet(protocol.KeySpans(response.Covered)...)
-		declined := keys.NewSpanSet(protocol.KeySpans(response.Declined)...)
-		if !remaining.ContainsSet(covered) || covered.IsEmpty() && declined.IsEmpty() && !isRejected {
-			return nil, fmt.Errorf("store %d covered %v in response to a request for %v", store.ID, covered.Spans(), remaining.Spans())
+		if len(answers) == 1 && len(remaining) == 0 && len(answers[0].unread) > 0 {
+			group = answers[0].getUnreadGroup()
+			continue
 		}
-		if err := g.submitPage(ctx, page{store: store, response: response, covered: covered.Spans()}); err != nil {
-			return nil, err
+		for _, result := range answers {
+			remaining = append(remaining, result.getUnreadGroup().ListSpans()...)
 		}
-		if err := g.readDeclined(ctx, declined.Spans()); err != nil {
-			return nil, err
-		}
-		if remaining = remaining.Subtract(covered).Subtract(declined); isRejected {
-			g.Router.UpdateRoutes(response.Rejection.Routes)
-			return remaining.Spans(), nil
-		}
+		return keys.NewSpanSet(remaining...).Spans(), nil
 	}
-	return nil, nil
 }
 
-func convertQueryError(failure *protocol.QueryError) error {
-	return &sqlerror.Error{Code: sqlerror.Code(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
+// acceptAnswer delivers the page, and reads the declined spans from followers. A leader that has just
+// restarted or received a replica lacks column segments, and would take a hundred times as long.
+func (g *gather) acceptAnswer(ctx context.Context, result *answer) error {
+	if err := g.submitPage(ctx, result); err != nil || len(result.declined) == 0 {
+		return err
+	}
+	return g.runUnordered(ctx, keys.NewSpanSet(result.declined...).Spans(), protocol.ReplicaRead_REPLICA_READ_FOLLOWER)
 }
 
-func (g *gather) newRequest(spans []keys.Span) *protocol.FragmentRequest {
-	request := &protocol.FragmentRequest{
-		ReadTs:           uint64(g.Transaction.ReadTS()),
-		ReplicaRead:      g.Transaction.ReplicaRead,
-		Spans:            protocol.NewSpans(spans),
-		Fragment:         g.request.Fragment,
-		MemoryLimit:      g.MemoryLimit,
-		BypassesSegments: g.BypassesSegments,
-		ExchangeId:       g.exchangeID,
-	}
-	for _, span := range spans {
-		for _, patch := range mvcc.SelectPatches(g.patches, span) {
-			request.Patches = append(request.Patches, &protocol.RowPatch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted})
-		}
-	}
-	return request
-}
-
-// submitPage passes result to the consumer.
-func (g *gather) submitPage(ctx context.Context, result page) error {
-	if len(result.covered) == 0 {
+// submitPage passes the page of source to the consumer.
+func (g *gather) submitPage(ctx context.Context, source *answer) error {
+	if !source.coversKeys() {
 		return nil
+	}
+	result := page{store: source.group.Store, response: source.response}
+	if g.request.IsOrdered || source.response.OutputId != 0 {
+		result.covered = source.listCoveredSpans()
 	}
 	if g.request.IsOrdered {
 		if err := g.waitForPrecedingPages(ctx, getBounds(result.covered)); err != nil {

@@ -58,7 +58,8 @@ func (g *gather) readOrdered(ctx context.Context, batch routing.SpanBatch) ([]ke
 		slices.Reverse(runs)
 	}
 	for i, run := range runs {
-		if rest, err := g.readPages(ctx, batch.Store, run, false); err != nil || len(rest) > 0 {
+		group := routing.SpanGroup{Store: batch.Store, Batches: []routing.SpanBatch{{Store: batch.Store, Spans: run}}}
+		if rest, err := g.readPages(ctx, group, false); err != nil || len(rest) > 0 {
 			return append(slices.Concat(runs[i+1:]...), rest...), err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"tessel/internal/exec"
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/txn"
 )
@@ -35,7 +36,12 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 	if g.patches, err = r.Transaction.GetPatches(ctx, getBounds(request.Spans)); err != nil {
 		return err
 	}
+	if r.Router.IsLargeCluster() {
+		g.relay = r.Transaction.NewOutcomeRelay(ctx)
+		defer g.relay.Close()
+	}
 	if request.Annotate != nil {
+		g.statistics.stores = map[protocol.NodeID]struct{}{}
 		defer g.statistics.annotate(request.Annotate)
 	}
 	if request.Reduction != nil {

@@ -6,44 +6,54 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 // statistics sums the responses of one gather, for EXPLAIN ANALYZE. It is safe for concurrent use.
 type statistics struct {
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// stores is nil unless the statistics are requested.
 	stores       map[protocol.NodeID]struct{}
 	requestCount int
-	// retryCount counts the requests that failed or were rejected in part.
-	retryCount         int
-	regionCount        int64
-	lockCount          int64
-	longestBarrierWait time.Duration
-	segmentRowCount    int64
-	rowStoreRowCount   int64
+	// retryCount counts the requests that failed or were rejected in part, and hedgeCount those that a hedge replaced.
+	retryCount, hedgeCount int
+	coordinatedCount       int
+	totals                 protocol.FragmentStatistics
 }
 
-func (s *statistics) record(store protocol.NodeID, response *protocol.FragmentStatistics, isRetried bool) {
+func (s *statistics) record(group routing.SpanGroup, response *protocol.FragmentStatistics, isRetried bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.stores == nil {
-		s.stores = map[protocol.NodeID]struct{}{}
+		return
 	}
-	s.stores[store] = struct{}{}
+	for _, batch := range group.Batches {
+		s.stores[batch.Store.ID] = struct{}{}
+	}
 	s.requestCount++
 	if isRetried {
 		s.retryCount++
 	}
-	s.regionCount += response.GetRegionCount()
-	s.lockCount += response.GetLockCount()
-	s.longestBarrierWait = max(s.longestBarrierWait, time.Duration(response.GetBarrierWaitNanoseconds()))
-	s.segmentRowCount += response.GetSegmentRowCount()
-	s.rowStoreRowCount += response.GetRowStoreRowCount()
+	if group.IsDelegated() {
+		s.coordinatedCount++
+	}
+	s.totals.Add(response)
+}
+
+func (s *statistics) recordHedge() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hedgeCount++
 }
 
 func (s *statistics) annotate(addLine func(string)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	addLine(fmt.Sprintf("Regions: %d  Stores: %d  Requests: %d  Epoch retries: %d", s.regionCount, len(s.stores), s.requestCount, s.retryCount))
-	addLine(fmt.Sprintf("Locks met: %d  Barrier wait: %.3f ms", s.lockCount, s.longestBarrierWait.Seconds()*1000))
-	addLine(fmt.Sprintf("Rows from segments: %d  Rows from row store: %d", s.segmentRowCount, s.rowStoreRowCount))
+	totals := &s.totals
+	addLine(fmt.Sprintf("Regions: %d  Stores: %d  Requests: %d  Epoch retries: %d", totals.RegionCount, len(s.stores), s.requestCount, s.retryCount))
+	if s.coordinatedCount+s.hedgeCount > 0 {
+		addLine(fmt.Sprintf("Requests to coordinators: %d  Replaced by hedges: %d", s.coordinatedCount, s.hedgeCount))
+	}
+	addLine(fmt.Sprintf("Locks met: %d  Barrier wait: %.3f ms", totals.LockCount, time.Duration(totals.BarrierWaitNanoseconds).Seconds()*1000))
+	addLine(fmt.Sprintf("Rows from segments: %d  Rows from row store: %d", totals.SegmentRowCount, totals.RowStoreRowCount))
 }

@@ -19,8 +19,6 @@ import (
 )
 
 const (
-	// pageSize is the size of the output, in bytes, at which a page ends.
-	pageSize = 4 << 20
 	// minBytesPerWorker is the cost, in bytes of the row store, that justifies setting up another worker.
 	minBytesPerWorker = 2 << 20
 	// scalarCallCostFactor is how much a function without a kernel adds to the cost of a row.
@@ -31,6 +29,9 @@ const (
 
 // execution runs the morsels of one request.
 type execution struct {
+	spans []keys.Span
+	// pageSize is the size of the output, in bytes, at which the page ends.
+	pageSize  int64
 	slots     chan struct{}
 	fragment  *exec.Fragment
 	scan      *scan.Scan
@@ -93,7 +94,7 @@ func (e *execution) run(ctx context.Context) error {
 }
 
 func (e *execution) isPageComplete() bool {
-	return e.fragment.IsSatisfied() || e.fragment.OutputSize() >= pageSize
+	return e.fragment.IsSatisfied() || e.fragment.OutputSize() >= e.pageSize
 }
 
 func (e *execution) runWorker(ctx context.Context) (err error) {

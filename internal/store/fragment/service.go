@@ -4,6 +4,8 @@
 // them on several workers. The response is one page, with exactly the spans whose rows are in it. The
 // store keeps no scan state between pages, so the gateway may ask any replica for the next one.
 //
+// A request with assignments makes the store a coordinator in the fan-out tree of a large cluster.
+//
 // In an exchange, the store retains the rows of a large page in memory instead of returning them,
 // and stores fetch hash partitions of them from each other. Losing them only repeats the scan.
 package fragment
@@ -33,7 +35,7 @@ type Config struct {
 	Server   *transport.Server
 	Store    *store.Store
 	Segments *segment.Store
-	// Router reaches the other stores of an exchange.
+	// Router reaches the stores of an exchange, and those that this one coordinates.
 	Router *routing.Router
 	// QueryMemoryLimit bounds the bytes of all running fragments, and OutputMemoryLimit
 	// those that the store retains for exchanges.
@@ -71,15 +73,19 @@ func Register(config Config) {
 }
 
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
-	response, err := s.runFragment(ctx, request)
-	if err == nil {
-		return response, nil
+	run := s.runFragment
+	if len(request.Assignments) > 0 {
+		run = s.coordinate
 	}
-	if ctx.Err() != nil {
-		// If the store is closing, the gateway must send the spans elsewhere. Otherwise it has stopped waiting.
-		return &protocol.FragmentResponse{Rejection: &protocol.ReadRejection{Spans: request.Spans}}, nil
+	response, err := run(ctx, request)
+	switch {
+	case ctx.Err() != nil:
+		// The caller has stopped waiting, or the store is closing and has closed the connection.
+		return nil, ctx.Err()
+	case err != nil:
+		return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
 	}
-	return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
+	return response, nil
 }
 
 func newQueryError(err error) *protocol.QueryError {
@@ -95,11 +101,15 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	if err != nil {
 		return nil, err
 	}
+	spans, err := keys.UnpackSpans(request.Spans)
+	if err != nil {
+		return nil, err
+	}
 	description, segments := fragment.Scan(), s.segments
 	if request.BypassesSegments {
 		segments = nil
 	}
-	e := &execution{slots: s.slots, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
+	e := &execution{spans: spans, pageSize: request.PageSize, slots: s.slots, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
 		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()), Segments: segments,
 	})}
@@ -118,7 +128,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	} else if e.estimateRowStoreCost() >= minDeclinedBytes {
 		defer s.rowStoreScanCount.Add(-1)
 		// Several scans of the row store cost more than one build, and would starve the background builder.
-		if s.rowStoreScanCount.Add(1) > 1 && e.scan.BuildSegments(ctx, protocol.KeySpans(request.Spans), cap(s.slots)) {
+		if s.rowStoreScanCount.Add(1) > 1 && e.scan.BuildSegments(ctx, spans, cap(s.slots)) {
 			staleResult := result
 			result, views, err = s.loadMorsels(ctx, request, e)
 			if err := errors.Join(err, staleResult.Close()); err != nil {
@@ -130,29 +140,41 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		return nil, err
 	}
 
-	response := &protocol.FragmentResponse{Rejection: result.Rejection, Statistics: &protocol.FragmentStatistics{
+	response := &protocol.FragmentResponse{Statistics: &protocol.FragmentStatistics{
 		LockCount: int64(result.LockCount), BarrierWaitNanoseconds: int64(result.BarrierWait),
 		SegmentRowCount: e.statistics.SegmentRowCount, RowStoreRowCount: e.statistics.RowStoreRowCount,
 	}}
-	covered := keys.NewSpanSet(e.covered...)
+	// The rows that a LIMIT cuts off cannot be part of the query's result.
 	if fragment.IsSatisfied() {
-		// The rows that the LIMIT cuts off cannot be part of the query's result.
-		covered, response.Rejection, declined = keys.NewSpanSet(protocol.KeySpans(request.Spans)...), nil, nil
+		e.covered = spans
 	}
-	response.Covered, response.Declined = protocol.NewSpans(covered.Spans()), protocol.NewSpans(declined)
-	response.Statistics.RegionCount = countFinishedRegions(views, covered)
+	if response.CoveredChecksum = keys.ChecksumSpans(e.covered); response.CoveredChecksum != keys.ChecksumSpans(spans) {
+		remainder := &protocol.Remainder{StoreId: uint64(s.nodeID), Declined: keys.PackSpans(declined), Rejection: result.Rejection}
+		handled := keys.NewSpanSet(slices.Concat(e.covered, declined, protocol.KeySpans(result.Rejection.GetSpans()))...)
+		remainder.Unread = keys.PackSpans(keys.NewSpanSet(spans...).Subtract(handled).Spans())
+		response.Remainders = append(response.Remainders, remainder)
+		// A region that takes several pages counts in the last one.
+		covered := keys.NewSpanSet(e.covered...)
+		views = slices.DeleteFunc(views, func(view store.ReadView) bool { return !covered.Contains(view.View.Span) })
+	}
+	response.Statistics.RegionCount = countRegions(views)
+	return response, s.finishPage(request, fragment, response)
+}
+
+// finishPage sets the page of response, whose rows the store may retain for an exchange.
+func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
 	if request.ExchangeId != 0 && fragment.OutputSize() >= minRetainedSize && s.outputs.hasCapacity(fragment.OutputSize()) {
-		return response, s.retainOutput(request.ExchangeId, fragment, response)
+		return s.retainOutput(request.ExchangeId, fragment, response)
 	}
 	response.Page, err = fragment.Finish()
-	return response, err
+	return err
 }
 
 // loadMorsels passes the read barrier and replaces the morsels of e with those of new views. It
 // returns the views that the morsels cover. The caller closes the result, which is nil after an error.
 func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentRequest, e *execution) (*store.ReadResult, []store.ReadView, error) {
 	result, err := s.store.Read(ctx, store.ReadRequest{
-		ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans), ReplicaRead: request.ReplicaRead,
+		ReadTS: protocol.Timestamp(request.ReadTs), Spans: e.spans, ReplicaRead: request.ReplicaRead,
 	})
 	if err != nil {
 		return nil, nil, err
@@ -186,12 +208,11 @@ func selectLeadingViews(views []store.ReadView, rejected []keys.Span, isReverse 
 	return slices.DeleteFunc(views, func(view store.ReadView) bool { return compareSpans(view.View.Span, firstRejected) > 0 })
 }
 
-// countFinishedRegions counts the regions of the sorted views that are covered. A region that takes
-// several pages counts in the last one.
-func countFinishedRegions(views []store.ReadView, covered keys.SpanSet) (count int64) {
+// countRegions counts the regions of the sorted views.
+func countRegions(views []store.ReadView) (count int64) {
 	var lastRegionID protocol.RegionID
 	for _, view := range views {
-		if view.View.RegionID != lastRegionID && covered.Contains(view.View.Span) {
+		if view.View.RegionID != lastRegionID {
 			lastRegionID = view.View.RegionID
 			count++
 		}

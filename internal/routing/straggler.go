@@ -1,0 +1,112 @@
+package routing
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/timeutil"
+)
+
+const (
+	// A request is a straggler after stragglerFactor times its round's median duration, plus stragglerMargin.
+	stragglerFactor = 2
+	stragglerMargin = 60 * time.Millisecond
+
+	// Reads avoid a slow store for minAvoidance, and twice as long each time that it is still slow afterwards.
+	minAvoidance = 250 * time.Millisecond
+	maxAvoidance = 32 * time.Second
+	// relapseMargin is added to the last avoidance to give the time within which a store counts as still slow.
+	relapseMargin = time.Second
+
+	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most a tenth to an overload.
+	hedgeCost    = 10
+	maxHedgeDebt = 20 * hedgeCost
+)
+
+// Round is a set of similar requests that start together. It is safe for concurrent use.
+type Round struct {
+	start time.Time
+	// remainingCount is the number of responses that the median still needs.
+	remainingCount atomic.Int64
+	// hasLimit is closed once limit is set.
+	hasLimit chan struct{}
+	limit    time.Duration
+}
+
+// NewRound starts a round of requestCount requests. It returns nil for a single one, which is never a straggler.
+func NewRound(requestCount int) *Round {
+	if requestCount < 2 {
+		return nil
+	}
+	round := &Round{start: time.Now(), hasLimit: make(chan struct{})}
+	round.remainingCount.Store(int64(requestCount+1) / 2)
+	return round
+}
+
+// RecordResponse is called at most once for each request.
+func (r *Round) RecordResponse() {
+	if r.remainingCount.Add(-1) == 0 {
+		r.limit = stragglerFactor*time.Since(r.start) + stragglerMargin
+		close(r.hasLimit)
+	}
+}
+
+// WaitForStragglers returns true once the unanswered requests are stragglers, and false if ctx ends first.
+// Their time counts from getLastBusyTime, until which they may have waited for the caller itself.
+func (r *Round) WaitForStragglers(ctx context.Context, getLastBusyTime func() time.Time) bool {
+	select {
+	case <-r.hasLimit:
+	case <-ctx.Done():
+		return false
+	}
+	for {
+		elapsed := min(time.Since(r.start), time.Since(getLastBusyTime()))
+		if elapsed >= r.limit {
+			return ctx.Err() == nil
+		}
+		if !timeutil.Sleep(ctx, r.limit-elapsed) {
+			return false
+		}
+	}
+}
+
+// EarnHedgeCredit is called for each request that could be hedged.
+func (r *Router) EarnHedgeCredit() {
+	if r.hedgeDebt.Load() > 0 {
+		r.hedgeDebt.Add(-1)
+	}
+}
+
+// SpendHedgeCredit reports whether a hedge may be sent.
+func (r *Router) SpendHedgeCredit() bool {
+	isAllowed := r.hedgeDebt.Load() < maxHedgeDebt
+	if isAllowed {
+		r.hedgeDebt.Add(hedgeCost)
+	}
+	return isAllowed
+}
+
+// avoidance is the last period in which reads avoided a store.
+type avoidance struct {
+	end      time.Time
+	duration time.Duration
+}
+
+// MarkSlow makes reads prefer other replicas for a while.
+func (s *Store) MarkSlow() {
+	now, duration := time.Now(), minAvoidance
+	if last := s.avoidance.Load(); last != nil && now.Before(last.end) {
+		return
+	} else if last != nil && now.Sub(last.end) < last.duration+relapseMargin {
+		duration = min(2*last.duration, maxAvoidance)
+	}
+	s.avoidance.Store(&avoidance{end: now.Add(duration), duration: duration})
+}
+
+func (s *Store) isSlow() bool {
+	last := s.avoidance.Load()
+	return last != nil && time.Now().Before(last.end)
+}
+
+func (s *Store) isResponsive() bool { return s.isHealthy() && !s.isSlow() }
