@@ -169,7 +169,8 @@ func TestH39OrderedLimitWithStaleRoutes(t *testing.T) {
 
 func TestH41TimeoutIsAnErrorAndNotAShortResult(t *testing.T) {
 	runWithTable(t, func(t *testing.T, f *fixture) {
-		f.exec("SET statement_timeout = '200ms'; BEGIN; SELECT count(*) FROM items")
+		// Otherwise a hedge would complete the answer from the followers.
+		f.exec("SET tessel.replica_read = 'leader'; SET statement_timeout = '200ms'; BEGIN; SELECT count(*) FROM items")
 		f.Network.Block(gatewayName, f.GetStoreName(f.listRegions()[regionCount-1].Leader))
 		defer f.Network.Heal()
 		_, err := f.queryIntegers("SELECT count(*) FROM items")
