@@ -108,7 +108,19 @@ var mutations = []mutation{
 		"request.DiskCounter < known.GetDiskCounter()", "false", "testcluster",
 	},
 	{
-		"segments survive the loss of their range", "segment/store.go",
-		"func (s *Store) dropSpan(span keys.Span) {", "func (s *Store) dropSpan(span keys.Span) {\n\treturn", "scan",
+		"segments survive the loss of their range", "segment/journal.go",
+		"t.dropSpan(span)", "_ = t", "scan",
+	},
+	{
+		"stored segments survive the loss of their range", "segment/journal.go",
+		"record = appendInvalidSpan(record, span)", "_ = span", "scan",
+	},
+	{
+		"segment checkpoint deletes unobserved journal records", "segment/checkpoint.go",
+		"endSequence, _ := s.journal.getBounds()", "_, endSequence := s.journal.getBounds()", "scan",
+	},
+	{
+		"segments are stored during an unjournaled batch", "segment/checkpoint.go",
+		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
 }

@@ -53,6 +53,8 @@ func (r versionRecorder) ObserveChanges(report *mvcc.Report) {
 	}
 }
 
+func (versionRecorder) ObserveLoad(keys.Span) {}
+
 func (versionRecorder) PrepareChanges(*pebble.Batch, *mvcc.Report, mvcc.Changes) error { return nil }
 
 // history runs random transactions on two replicas and compares their reads with the list of commits.

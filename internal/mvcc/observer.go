@@ -41,12 +41,15 @@ type Observer interface {
 	// ObserveChanges is called after the batch is in Pebble, and before the locks of its versions
 	// disappear from new snapshots.
 	ObserveChanges(report *Report)
+	// ObserveLoad is called after the engine has loaded a replica of span.
+	ObserveLoad(span keys.Span)
 }
 
 type noObserver struct{}
 
 func (noObserver) PrepareChanges(*pebble.Batch, *Report, Changes) error { return nil }
 func (noObserver) ObserveChanges(*Report)                               {}
+func (noObserver) ObserveLoad(keys.Span)                                {}
 
 // pendingReport is the report of the batch that a machine is applying.
 type pendingReport struct {

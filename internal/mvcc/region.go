@@ -77,6 +77,7 @@ func (e *Engine) Load(descriptor *protocol.RegionDescriptor) (replication.Region
 		return nil, fmt.Errorf("load the locks of region %d: %w", loaded.RegionID, err)
 	}
 	e.replaceRegions(nil, loaded)
+	e.observer.ObserveLoad(loaded.Span)
 	return &machine{engine: e, region: loaded}, nil
 }
 

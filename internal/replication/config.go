@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
 )
@@ -25,6 +26,9 @@ type Config struct {
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)
+	// AwaitLearner, if not nil, is called after a learner has installed a snapshot of more than one
+	// chunk. The learner does not become a voter, and so serves no reads, before it returns.
+	AwaitLearner func(ctx context.Context, span keys.Span)
 	Logger       *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer

@@ -135,6 +135,9 @@ func (s *snapshotReceiver) handleChunk(ctx context.Context, chunk *protocol.Snap
 		err = h.installSnapshot(ctx, session.header, nil, session.fileNames)
 	}
 	s.removeFiles(session.fileNames)
+	if region := session.header.State.GetRegion(); err == nil && h.config.AwaitLearner != nil && region.FindReplica(h.config.NodeID).Role == roleLearner {
+		h.config.AwaitLearner(ctx, region.Span())
+	}
 	return complete, err
 }
 

@@ -40,15 +40,16 @@ func TestSegmentsAgreeWithRowStore(t *testing.T) {
 	if totals.historyCount == *seedCount {
 		require.Greater(t, totals.segmentRowCount.Load(), totals.rowStoreRowCount.Load())
 		require.Positive(t, totals.rebuiltRowCount)
+		require.Positive(t, totals.restoredRowCount)
 		require.Positive(t, totals.loadedBytes)
 	}
 }
 
 // coverage shows that the histories reached the paths under test.
 type coverage struct {
-	historyCount                      uint64
-	segmentRowCount, rowStoreRowCount atomic.Int64
-	rebuiltRowCount, loadedBytes      float64
+	historyCount                                   uint64
+	segmentRowCount, rowStoreRowCount              atomic.Int64
+	rebuiltRowCount, restoredRowCount, loadedBytes float64
 }
 
 type history struct {
@@ -64,6 +65,7 @@ type history struct {
 	unresolved []protocol.Timestamp
 	// lastTS and safePoint change under the fixture's mutex.
 	lastTS, safePoint protocol.Timestamp
+	savedDisk         *disk
 	// readers are scans that overlap later writes and background work.
 	readers sync.WaitGroup
 }
@@ -84,13 +86,14 @@ func newHistory(t *testing.T, seed uint64, totals *coverage) *history {
 	}
 	h.safePoint = h.issueTimestamp()
 	h.writeRows(h.table, h.issueTimestamp(), h.rows[:rowCount*3/4])
+	h.syncRowStore()
 	return h
 }
 
 func (h *history) run() {
 	defer h.readers.Wait()
 	frequentSteps := []func(){h.beginTransaction, h.beginIncrements, h.commitTransaction, h.resolveTransaction, h.sleep, h.startScan}
-	rareSteps := []func(){h.split, h.merge, h.collectGarbage, h.reloadReplica, h.addColumn, h.restart}
+	rareSteps := []func(){h.split, h.merge, h.collectGarbage, h.reloadReplica, h.addColumn, h.saveDisk, h.crash, h.crash}
 	for range 480 {
 		steps := frequentSteps
 		if h.random.IntN(25) == 0 {
@@ -104,6 +107,7 @@ func (h *history) run() {
 
 func (h *history) addMetrics() {
 	h.totals.rebuiltRowCount += h.getMetric("rebuilt_rows_total")
+	h.totals.restoredRowCount += h.getMetric("restored_rows_total")
 	h.totals.loadedBytes += h.getMetric("loaded_bytes_total")
 }
 
@@ -202,6 +206,7 @@ func (h *history) merge() {
 			h.replicas = slices.Delete(h.replicas, i, i+1)
 			return left.machine.Merge(batch, left.descriptor, right.machine)
 		})
+		h.syncRowStore()
 	}
 }
 
@@ -237,11 +242,43 @@ func (h *history) addColumn() {
 	h.table.AddColumn(schema.Column{Type: types.Varchar, MissingValue: h.random.NextNullableDatum(types.Varchar)})
 }
 
-func (h *history) restart() {
+func (h *history) copyRandomDisk() *disk {
+	if h.random.IntN(3) > 0 {
+		h.syncRowStore()
+	}
+	return h.copyDisk([]int{0, 50, 100, 100, 100}[h.random.IntN(5)])
+}
+
+// saveDisk copies the disk for a later crash, in the middle of a batch that background work has overtaken.
+func (h *history) saveDisk() {
+	h.commitTransaction()
+	h.beforePublish = func() {
+		time.Sleep(time.Duration(h.random.IntN(25)) * 100 * time.Millisecond)
+		h.savedDisk = h.copyRandomDisk()
+	}
+	h.resolveTransaction()
+	h.beforePublish = nil
+}
+
+// crash restarts on the saved disk, or else on the current one.
+func (h *history) crash() {
+	source := h.savedDisk
+	if h.savedDisk = nil; source == nil {
+		source = h.copyRandomDisk()
+	}
 	h.readers.Wait()
 	h.addMetrics()
-	h.stop()
-	h.start()
+	h.restartOn(source)
+	// The crash may have undone the resolution of any transaction.
+	h.unresolved = nil
+	views, release := h.takeViews(keys.FullSpan(), func() protocol.Timestamp { return h.lastTS })
+	defer release()
+	for _, v := range views {
+		v.view.VisitLockHolders(func(holder mvcc.Transaction) { h.unresolved = append(h.unresolved, holder.StartTS) })
+	}
+	slices.Sort(h.unresolved)
+	h.unresolved = slices.Compact(h.unresolved)
+	h.startScan()
 }
 
 func (h *history) generatePredicate() *expr.Expr {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/expr"
@@ -55,7 +56,7 @@ type payments struct {
 
 func loadPayments(b *testing.B) *payments {
 	p := &payments{
-		fixture: newFixture(b, segment.Config{MemoryLimit: 4 << 30}),
+		fixture: newFixture(b, segment.Config{FS: vfs.NewMem(), MemoryLimit: 4 << 30}),
 		table:   &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{merchantColumn, timeColumn, idColumn}},
 		random:  rand.New(rand.NewPCG(1, 1)),
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -38,6 +39,10 @@ type fixture struct {
 	segments *segment.Store
 	registry *prometheus.Registry
 	stop     func()
+	// releases close the views that stay open until stop.
+	releases []func()
+	// Each hook, if not nil, is called once, at that step of the next batch.
+	beforeCommit, beforePublish func()
 
 	// mutex stands in for replication.Host.Capture. It guards replicas and commitTimestamps.
 	mutex    sync.RWMutex
@@ -57,36 +62,71 @@ type replica struct {
 }
 
 func newFixture(t testing.TB, config segment.Config) *fixture {
-	config.FS, config.Directory, config.Logger = vfs.NewMem(), segmentDirectory, slog.New(slog.DiscardHandler)
-	db, err := pebble.Open("rows", &pebble.Options{
-		FS: config.FS, Comparer: mvcc.NewComparer(), FormatMajorVersion: pebble.FormatNewest,
-		Logger: quietLogger{pebble.DefaultLogger},
-	})
-	require.NoError(t, err)
-	f := &fixture{TB: t, config: config, db: db, commitTimestamps: map[protocol.Timestamp]protocol.Timestamp{}}
+	config.Directory, config.Logger = segmentDirectory, slog.New(slog.DiscardHandler)
+	if config.FS == nil {
+		config.FS = vfs.NewCrashableMem()
+	}
+	f := &fixture{TB: t, config: config, commitTimestamps: map[protocol.Timestamp]protocol.Timestamp{}}
 	f.replicas = []*replica{{descriptor: f.newDescriptor(keys.FullSpan())}}
 	f.start()
-	t.Cleanup(func() {
-		f.stop()
-		require.NoError(t, db.Close())
-	})
+	t.Cleanup(func() { f.stop() })
 	return f
 }
 
+// disk is the durable state of a fixture.
+type disk struct {
+	files       *vfs.MemFS
+	descriptors []*protocol.RegionDescriptor
+}
+
+// copyDisk returns what a crash would leave, with keptPercent of the unsynced data.
+func (f *fixture) copyDisk(keptPercent int) *disk {
+	copied := &disk{files: f.config.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{
+		UnsyncedDataPercent: keptPercent, RNG: rand.New(rand.NewPCG(f.lastID, 0)),
+	})}
+	for _, r := range f.replicas {
+		copied.descriptors = append(copied.descriptors, r.descriptor)
+	}
+	return copied
+}
+
+func (f *fixture) syncRowStore() { require.NoError(f, f.db.LogData(nil, pebble.Sync)) }
+
+func (f *fixture) restartOn(source *disk) {
+	f.stop()
+	f.config.FS, f.replicas = source.files, nil
+	for _, descriptor := range source.descriptors {
+		f.replicas = append(f.replicas, &replica{descriptor: descriptor})
+	}
+	f.start()
+}
+
 func (f *fixture) start() {
+	var err error
+	f.db, err = pebble.Open("rows", &pebble.Options{
+		FS: f.config.FS, Comparer: mvcc.NewComparer(), FormatMajorVersion: pebble.FormatNewest,
+		Logger: quietLogger{pebble.DefaultLogger},
+	})
+	require.NoError(f, err)
 	f.registry = prometheus.NewRegistry()
-	f.config.Registerer = f.registry
-	f.segments = segment.NewStore(f.config)
+	f.config.DB, f.config.Registerer = f.db, f.registry
+	f.segments, err = segment.OpenStore(f.config)
+	require.NoError(f, err)
 	f.engine = mvcc.NewEngine(f.db, f.segments)
 	for _, r := range f.replicas {
 		f.loadReplica(r)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
-	go func(engine *mvcc.Engine) { result <- f.segments.Run(ctx, engine) }(f.engine)
+	go func(segments *segment.Store, engine *mvcc.Engine) { result <- segments.Run(ctx, engine) }(f.segments, f.engine)
 	f.stop = func() {
 		cancel()
 		require.NoError(f, <-result)
+		for _, release := range f.releases {
+			release()
+		}
+		f.releases = nil
+		require.NoError(f, f.db.Close())
 	}
 }
 
@@ -101,14 +141,23 @@ func (f *fixture) newDescriptor(span keys.Span) *protocol.RegionDescriptor {
 	return &protocol.RegionDescriptor{RegionId: f.lastID, StartKey: span.Start, EndKey: span.End}
 }
 
+func runHook(hook *func()) {
+	if run := *hook; run != nil {
+		*hook = nil
+		run()
+	}
+}
+
 // applyBatch commits the batch that apply fills, and publishes it.
 func (f *fixture) applyBatch(r *replica, apply func(batch *replication.ApplyBatch) error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	batch := &replication.ApplyBatch{Batch: f.db.NewIndexedBatch(), Region: r.descriptor}
 	require.NoError(f, apply(batch))
+	runHook(&f.beforeCommit)
 	require.NoError(f, batch.Commit(pebble.NoSync))
 	require.NoError(f, batch.Close())
+	runHook(&f.beforePublish)
 	r.machine.Publish()
 }
 
@@ -140,6 +189,7 @@ func (f *fixture) splitAt(key keys.Key) {
 		f.replicas = slices.Insert(f.replicas, i+1, &replica{right, machines[0]})
 		return nil
 	})
+	f.syncRowStore() // No crash undoes the descriptors, which are not in Pebble.
 }
 
 // prewrite locks the keys of mutations, and reports whether every region agreed.
@@ -221,7 +271,7 @@ func (f *fixture) takeViews(span keys.Span, getReadTS func() protocol.Timestamp)
 
 func (f *fixture) takeTableViews(table *schema.Table, readTS protocol.Timestamp) []regionView {
 	views, release := f.takeViews(keys.TableSpan(table.ID), func() protocol.Timestamp { return readTS })
-	f.Cleanup(release)
+	f.releases = append(f.releases, release)
 	return views
 }
 

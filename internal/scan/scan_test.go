@@ -56,6 +56,12 @@ func waitForMaintenance() {
 	synctest.Wait()
 }
 
+// waitForCheckpoints returns after the current segments are stored, and the files of earlier ones are deleted.
+func waitForCheckpoints() {
+	time.Sleep(2 * time.Second)
+	waitForMaintenance()
+}
+
 // writeRange sets the value of each id in [start, end) to id+offset.
 func (c counters) writeRange(commitTS protocol.Timestamp, start, end, offset int64) {
 	var rows [][]types.Datum
@@ -241,7 +247,7 @@ func TestCorruptFileIsBypassedAndRebuilt(t *testing.T) {
 		checkScan(Statistics{RowStoreRowCount: counterRowCount})
 		require.EqualValues(t, 1, c.getMetric("failures_total"))
 
-		waitForMaintenance()
+		waitForCheckpoints()
 		checkScan(Statistics{SegmentRowCount: counterRowCount})
 		newNames, err := c.config.FS.List(segmentDirectory)
 		require.NoError(t, err)

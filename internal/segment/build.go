@@ -11,15 +11,41 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
 
-// targetSegmentBytes ends a segment of large rows early.
-const targetSegmentBytes = 16 << 20
+const (
+	// targetSegmentBytes ends a segment of large rows early.
+	targetSegmentBytes = 16 << 20
+	// maxBuildWait is about twice the time that one core needs to build a region of 96 MiB.
+	maxBuildWait = 3 * time.Second
+)
 
 // buildTask is a span of one region to build from the row store.
 type buildTask struct {
 	table *Table
 	mvcc.RegionSpan
+}
+
+// ObserveLoad implements mvcc.Observer.
+func (s *Store) ObserveLoad(span keys.Span) {
+	for _, t := range s.listOverlappingTables(span) {
+		t.mayHaveGaps.Store(true)
+	}
+}
+
+// WaitForSegments returns when the tables that have segments have them throughout span, or after maxBuildWait.
+func (s *Store) WaitForSegments(ctx context.Context, span keys.Span) {
+	ctx, cancel := context.WithTimeout(ctx, maxBuildWait)
+	defer cancel()
+	for _, t := range s.listOverlappingTables(span) {
+		spans := []keys.Span{span.Intersect(keys.TableSpan(t.definition.ID))}
+		for t.hasPart(spans, func(s *Segment) bool { return s == nil || s.isPlaceholder() }) {
+			if s.areBuildsSuspended() || !timeutil.Sleep(ctx, maintenanceInterval) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
@@ -42,7 +68,7 @@ func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
 func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount int) (wasMissing bool) {
 	s := t.store
 	engine := s.engine.Load()
-	if engine == nil || !t.hasGaps(spans) {
+	if engine == nil || !t.hasPart(spans, func(s *Segment) bool { return s == nil }) {
 		return false
 	}
 	requested, tableSpan := keys.NewSpanSet(spans...), keys.TableSpan(t.definition.ID)
@@ -61,13 +87,14 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 	return true
 }
 
-func (t *Table) hasGaps(spans []keys.Span) (hasGap bool) {
+// hasPart reports whether matches is true for the segment of any part of spans. A gap has a nil segment.
+func (t *Table) hasPart(spans []keys.Span, matches func(s *Segment) bool) (hasMatch bool) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, span := range spans {
-		t.visitPartsLocked(span, func(_ keys.Span, s *Segment) { hasGap = hasGap || s == nil })
+		t.visitPartsLocked(span, func(_ keys.Span, s *Segment) { hasMatch = hasMatch || matches(s) })
 	}
-	return hasGap
+	return hasMatch
 }
 
 func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCount int, tasks []buildTask) {
@@ -182,8 +209,8 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, placeholder *Se
 			rest = t.newPlaceholder(keys.Span{Start: built.span.End, End: view.Span.End})
 			replacements = append(replacements, rest)
 		}
-		if !t.replaceSegment(placeholder, replacements, 0) {
-			break
+		if isInstalled, err := t.installSegments(placeholder, replacements, 0); !isInstalled {
+			return placeholder, err
 		}
 		placeholder = rest
 		store.metrics.builtRows.Add(float64(decoder.RowCount()))

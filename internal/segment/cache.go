@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"tessel/internal/vector"
 )
@@ -19,16 +20,14 @@ const (
 	columnIdleTimeout = 30 * time.Second
 )
 
-// cacheState accounts for the memory and the file of one segment.
+// cacheState accounts for the memory of one segment.
 type cacheState struct {
 	lastUse useTime
 	// fixedBytes is the memory that cannot be evicted.
 	fixedBytes int64
 
-	// mutex guards path, and changes of isReleased and of the columns' data pointers.
+	// mutex guards changes of isReleased and of the columns' data pointers.
 	mutex sync.Mutex
-	// path is empty until the first eviction.
-	path string
 	// isReleased is set once the segment has left its table. Its memory is then no
 	// longer counted, and lasts only as long as its readers.
 	isReleased atomic.Bool
@@ -36,25 +35,43 @@ type cacheState struct {
 
 // register counts a segment that joins its table.
 func (s *Segment) register() {
-	s.table.store.baseBytes.Add(s.cache.fixedBytes + int64(s.sumColumnSizes()))
+	s.cache.fixedBytes = int64(unsafe.Sizeof(*s))
+	for ordinal := range s.columns {
+		c := &s.columns[ordinal]
+		s.cache.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
+		if c.dictionary != nil && !s.hasSharedDictionary(ordinal) {
+			s.cache.fixedBytes += c.dictionary.getValues().MemorySize()
+		}
+	}
+	s.table.store.baseBytes.Add(s.getMemorySize())
+	s.table.store.fileBytes.Add(s.fileSize)
 }
 
 // release undoes register. The caller holds Table.mutex, so the log is final.
 func (s *Segment) release() {
 	store := s.table.store
-	store.overlayBytes.Add(-s.log.sizeBytes)
+	store.overlayBytes.Add(-s.log.sizeBytes.Load())
+	store.fileBytes.Add(-s.fileSize)
+	s.discardFile()
 	s.cache.mutex.Lock()
+	defer s.cache.mutex.Unlock()
 	s.cache.isReleased.Store(true)
-	size, path := s.cache.fixedBytes, s.cache.path
+	store.baseBytes.Add(-s.getMemorySize())
+}
+
+func (s *Segment) getMemorySize() int64 {
+	size := s.cache.fixedBytes
 	for i := range s.columns {
 		if s.columns[i].data.Load() != nil {
 			size += int64(s.columns[i].size)
 		}
 	}
-	s.cache.mutex.Unlock()
-	store.baseBytes.Add(-size)
-	if path != "" {
-		store.obsoleteFiles.push(path)
+	return size
+}
+
+func (s *Segment) discardFile() {
+	if s.fileNumber != 0 {
+		s.table.store.obsoleteFiles.push(s.fileNumber)
 	}
 }
 
@@ -76,59 +93,68 @@ func (s *Segment) hasKeysInMemory() bool {
 	return !slices.ContainsFunc(s.table.definition.PrimaryKey, func(ordinal int) bool { return s.columns[ordinal].data.Load() == nil })
 }
 
-// appendLoadedColumns appends the columns at ordinals, and keeps those that it reads
-// from the file in memory if they fit. buffers is nil, or has a reusable buffer for each
-// of ordinals, which a column that does not fit may occupy until the next call.
-func (s *Segment) appendLoadedColumns(columns []loadedColumn, ordinals []int, buffers [][]byte) ([]loadedColumn, error) {
+// loadColumns replaces columns with those at ordinals, and keeps those that it reads from
+// the file in memory if they fit. buffers is nil, or has a reusable buffer for each of
+// ordinals, which a column that does not fit may occupy until the next call.
+func (s *Segment) loadColumns(columns []loadedColumn, ordinals []int, buffers [][]byte) ([]loadedColumn, error) {
 	store := s.table.store
-	for i, ordinal := range ordinals {
+	for _, ordinal := range ordinals {
 		s.table.columns[ordinal].lastUse.refresh(store)
-		c := &s.columns[ordinal]
-		loaded, isResident := c.getResident()
-		if !isResident {
-			fits := store.getFreeBytes() >= int64(c.size)
-			// Decoded strings reference the column's data, and outlive the call.
-			if fits || buffers == nil || c.encoding == encodingString || c.encoding == encodingDatum {
-				loaded = loadedColumn{c, make([]byte, c.size)}
-			} else {
-				buffers[i] = vector.ResizeSlice(buffers[i], c.size)
-				loaded = loadedColumn{c, buffers[i]}
-			}
-			if err := s.readColumn(ordinal, loaded.data); err != nil {
-				return nil, err
-			}
-			if fits {
-				s.admitColumn(loaded)
-			} else {
-				store.hasRefusedColumn.Store(true)
-			}
+	}
+	columns, missingBytes := s.getResidentColumns(columns, ordinals)
+	if missingBytes == 0 {
+		return columns, nil
+	}
+	fits := store.getFreeBytes() >= missingBytes
+	err := s.readColumns(columns, func(i int) []byte {
+		// Decoded strings reference the column's data, and outlive the call.
+		if c := columns[i]; fits || buffers == nil || c.encoding == encodingString || c.encoding == encodingDatum {
+			return nil
 		}
-		columns = append(columns, loaded)
+		buffers[i] = vector.ResizeSlice(buffers[i], columns[i].size)
+		return buffers[i]
+	})
+	if err != nil {
+		return nil, err
+	}
+	if fits {
+		s.admitColumns(columns)
+	} else {
+		store.hasRefusedColumn.Store(true)
 	}
 	return columns, nil
+}
+
+// getResidentColumns replaces columns with those at ordinals. Those that are not in memory have no data.
+func (s *Segment) getResidentColumns(columns []loadedColumn, ordinals []int) (_ []loadedColumn, missingBytes int64) {
+	columns = columns[:0]
+	for _, ordinal := range ordinals {
+		c, isResident := s.columns[ordinal].getResident()
+		if columns = append(columns, c); !isResident {
+			missingBytes += int64(c.size)
+		}
+	}
+	return columns, missingBytes
 }
 
 // loadAllColumns returns every column without counting that as a use.
 func (s *Segment) loadAllColumns() ([]loadedColumn, error) {
-	columns := make([]loadedColumn, len(s.columns))
-	for ordinal := range columns {
-		c := &s.columns[ordinal]
-		var isResident bool
-		if columns[ordinal], isResident = c.getResident(); !isResident {
-			columns[ordinal] = loadedColumn{c, make([]byte, c.size)}
-			if err := s.readColumn(ordinal, columns[ordinal].data); err != nil {
-				return nil, err
-			}
+	columns, missingBytes := s.getResidentColumns(nil, s.table.definition.ListOrdinals())
+	if missingBytes > 0 {
+		if err := s.readColumns(columns, func(int) []byte { return nil }); err != nil {
+			return nil, err
 		}
 	}
 	return columns, nil
 }
 
-func (s *Segment) admitColumn(loaded loadedColumn) {
+func (s *Segment) admitColumns(columns []loadedColumn) {
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
-	if !s.cache.isReleased.Load() && loaded.column.data.CompareAndSwap(nil, &loaded.data[0]) {
-		s.table.store.baseBytes.Add(int64(loaded.size))
+	for _, c := range columns {
+		if !s.cache.isReleased.Load() && c.column.data.CompareAndSwap(nil, &c.data[0]) {
+			s.table.store.baseBytes.Add(int64(c.size))
+		}
 	}
 }
 
@@ -144,8 +170,8 @@ func (s *Store) evictColumns() {
 	if s.getFreeBytes() >= 0 && !s.hasRefusedColumn.Load() {
 		return
 	}
-	s.evictionSlot <- struct{}{}
-	defer func() { <-s.evictionSlot }()
+	s.evictionMutex.Lock()
+	defer s.evictionMutex.Unlock()
 	isOverLimit := s.getFreeBytes() < 0
 	if !s.hasRefusedColumn.Swap(false) && !isOverLimit {
 		return
@@ -154,10 +180,7 @@ func (s *Store) evictColumns() {
 		if s.getFreeBytes() >= s.config.MemoryLimit/100*evictionPercent {
 			return
 		}
-		if err := candidate.segment.evictColumn(candidate.column); err != nil {
-			s.suspendBuilds()
-			candidate.segment.table.dropFailedSegment(candidate.segment, err)
-		}
+		candidate.segment.evictColumn(candidate.column)
 	}
 }
 
@@ -178,37 +201,11 @@ func (s *Store) listEvictionCandidates(includesActive bool) []evictionCandidate 
 	return candidates
 }
 
-// evictColumn must be called by the holder of Store.evictionSlot.
-func (s *Segment) evictColumn(c *column) error {
-	store := s.table.store
-	if s.cache.isReleased.Load() {
-		return nil
-	}
-	path := s.getPath()
-	if path == "" {
-		var err error
-		if path, err = s.writeFile(); err != nil {
-			store.obsoleteFiles.push(path)
-			return err
-		}
-	}
-	s.cache.mutex.Lock()
-	isReleased := s.cache.isReleased.Load()
-	if !isReleased {
-		s.cache.path = path
-		c.data.Store(nil)
-		store.baseBytes.Add(-int64(c.size))
-		store.metrics.evictedBytes.Add(float64(c.size))
-	}
-	s.cache.mutex.Unlock()
-	if isReleased {
-		store.obsoleteFiles.push(path)
-	}
-	return nil
-}
-
-func (s *Segment) getPath() string {
+func (s *Segment) evictColumn(c *column) {
 	s.cache.mutex.Lock()
 	defer s.cache.mutex.Unlock()
-	return s.cache.path
+	if !s.cache.isReleased.Load() && c.data.Swap(nil) != nil {
+		s.table.store.baseBytes.Add(-int64(c.size))
+		s.table.store.metrics.evictedBytes.Add(float64(c.size))
+	}
 }

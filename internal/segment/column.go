@@ -44,7 +44,7 @@ type block struct {
 	hasNulls  bool
 }
 
-// column is one column of a segment's base. Only data and checksum ever change.
+// column is one column of a segment's base. Only data changes once the segment is in its table.
 type column struct {
 	valueType types.Type
 	encoding  encoding
@@ -58,8 +58,7 @@ type column struct {
 	// data points to size bytes. It is nil while the column is only in the segment's file.
 	data atomic.Pointer[byte]
 	size int
-	// checksum is set before data first becomes nil.
-	checksum uint32
+	file fileExtent
 }
 
 // getResident returns the column with its data, if that is in memory.
@@ -67,7 +66,7 @@ func (c *column) getResident() (loaded loadedColumn, isResident bool) {
 	if data := c.data.Load(); data != nil {
 		return loadedColumn{c, unsafe.Slice(data, c.size)}, true
 	}
-	return loadedColumn{}, false
+	return loadedColumn{column: c}, false
 }
 
 // loadedColumn is a column with its data, which eviction cannot take away.

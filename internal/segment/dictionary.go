@@ -23,6 +23,12 @@ type dictionary struct {
 	values atomic.Pointer[vector.Vector]
 }
 
+func newDictionary(values *vector.Vector) *dictionary {
+	d := &dictionary{}
+	d.values.Store(values)
+	return d
+}
+
 func (d *dictionary) getValues() *vector.Vector { return d.values.Load() }
 
 // pinnedDictionary keeps one vector of a growing dictionary for as long as that has

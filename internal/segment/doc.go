@@ -19,10 +19,14 @@
 // has grown, the segment is rebuilt from its base and overlay, without Pebble.
 //
 // Segments are independent of regions: splits and merges do not touch them. They
-// are dropped when a Raft snapshot or a replica removal changes their span, and
-// they do not outlive the process, so no crash can leave a stale one. Files only
-// hold the columns that exceed the memory limit. Where a segment is missing,
-// newer than T or unreadable, the caller reads the row store instead.
+// are dropped when a Raft snapshot or a replica removal changes their span. Where a
+// segment is missing, newer than T or unreadable, the caller reads the row store instead.
+//
+// Segments survive a restart. A base is an immutable file. Everything else is in the
+// store's Pebble database, and so shares its fate in a crash or on an old disk: the
+// file's checksums, the overlay as of the last checkpoint, and a journal of later
+// changes, each written in the batch that makes the change. Finding the changes in the
+// row store instead would read all of it, because random keys touch every block.
 //
 // Lock order: overlay.mutex or Store.mutex, Table.mutex, then any one of the others.
 package segment

@@ -109,9 +109,7 @@ func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDic
 	for i, text := range entries.Strings {
 		entries.Strings[i] = arena.AddString(text)
 	}
-	private := &dictionary{}
-	private.values.Store(entries)
-	return private
+	return newDictionary(entries)
 }
 
 // listDistinctValues sets e.integers to indexes into its result. The result is empty

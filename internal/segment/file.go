@@ -5,67 +5,129 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tessel/internal/vector"
 )
 
-// A segment's file is the data of its columns, concatenated. Sizes and checksums
-// stay in memory: only the process that wrote a file reads it, so it needs no
-// header, no version and no sync.
+// A segment's file is its columns, concatenated. Their sizes and checksums are in the segment's
+// description, so a file that is damaged, incomplete or from another history fails its checksum.
+
+const (
+	fileSuffix = ".segment"
+	// minSyncedFileSize is the size below which a sync costs more than building the segment again after a power loss.
+	minSyncedFileSize = 128 << 10
+)
+
+// fileExtent locates one column in its segment's file.
+type fileExtent struct {
+	offset         int64
+	size, checksum uint32
+}
+
+var fileBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func computeChecksum(data []byte) uint32 {
 	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
 }
 
-// writeFile writes every column, all of which are in memory, to a new file. It
-// returns the path even on an error.
-func (s *Segment) writeFile() (path string, err error) {
-	store, config := s.table.store, &s.table.store.config
-	store.lastFileNumber++
-	path = config.FS.PathJoin(config.Directory, fmt.Sprintf("%d-%d.segment", s.table.definition.ID, store.lastFileNumber))
-	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
-		return path, err
-	}
-	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return path, err
-	}
-	var buffer []byte
-	for i := 0; i < len(s.columns) && err == nil; i++ {
-		// vfs.File.Write may modify its argument, which readers are using.
-		resident, _ := s.columns[i].getResident()
-		buffer = append(buffer[:0], resident.data...)
-		s.columns[i].checksum = computeChecksum(buffer)
-		_, err = file.Write(buffer)
-	}
-	return path, errors.Join(err, file.Close())
+func (s *Store) getPath(fileNumber uint64) string {
+	return s.config.FS.PathJoin(s.config.Directory, strconv.FormatUint(fileNumber, 10)+fileSuffix)
 }
 
-// readColumn fills data, which has the column's size.
-func (s *Segment) readColumn(ordinal int, data []byte) error {
-	store, path := s.table.store, s.getPath()
+// listFiles creates the directory if it is missing, and returns the numbers of its files.
+func (s *Store) listFiles() (fileNumbers []uint64, err error) {
+	fileSystem := s.config.FS
+	if err := fileSystem.MkdirAll(s.config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fileSystem.List(s.config.Directory)
+	for _, name := range names {
+		if number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 10, 64); err == nil {
+			fileNumbers = append(fileNumbers, number)
+		}
+	}
+	return fileNumbers, errors.Join(err, syncPath(fileSystem.OpenDir(fileSystem.PathDir(s.config.Directory))))
+}
+
+// writeFile writes the columns of a new segment.
+func (s *Segment) writeFile() error {
+	store, buffer := s.table.store, fileBufferPool.Get().(*[]byte)
+	defer fileBufferPool.Put(buffer)
+	data := (*buffer)[:0]
+	for i := range s.columns {
+		c, _ := s.columns[i].getResident()
+		start := len(data)
+		data = append(data, c.data...)
+		c.file = fileExtent{offset: int64(start), size: uint32(len(data) - start), checksum: computeChecksum(data[start:])}
+	}
+	*buffer, s.fileNumber, s.fileSize = data, store.lastFileNumber.Add(1), int64(len(data))
+	file, err := store.config.FS.Create(store.getPath(s.fileNumber), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	store.metrics.writtenBytes.Add(float64(len(data)))
+	return errors.Join(err, file.Close())
+}
+
+func syncPath(file vfs.File, err error) error {
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// syncFiles lets large files survive a power loss. A failure affects only speed, because reads verify checksums.
+func (s *Store) syncFiles(segments []*Segment) {
+	var err error
+	hasSynced := false
+	for _, segment := range segments {
+		if segment.fileSize >= minSyncedFileSize {
+			err, hasSynced = errors.Join(err, syncPath(s.config.FS.Open(s.getPath(segment.fileNumber)))), true
+		}
+	}
+	if hasSynced {
+		err = errors.Join(err, syncPath(s.config.FS.OpenDir(s.config.Directory)))
+	}
+	if err != nil {
+		s.config.Logger.Warn("syncing the files of column segments failed", "error", err)
+	}
+}
+
+// readColumns reads the elements of columns that have no data. allocate returns the buffer of one of them.
+func (s *Segment) readColumns(columns []loadedColumn, allocate func(index int) []byte) (err error) {
+	store := s.table.store
+	path := store.getPath(s.fileNumber)
 	file, err := store.config.FS.Open(path)
 	if err != nil {
 		return err
 	}
-	offset := 0
-	for i := range ordinal {
-		offset += s.columns[i].size
+	defer func() { err = errors.Join(err, file.Close()) }()
+	for i := range columns {
+		c := &columns[i]
+		if c.data != nil {
+			continue
+		}
+		c.data = vector.ResizeSlice(allocate(i), c.size)
+		if _, err := file.ReadAt(c.data, c.file.offset); err != nil {
+			return fmt.Errorf("read offset %d of %s: %w", c.file.offset, path, err)
+		}
+		if actual := computeChecksum(c.data); actual != c.file.checksum {
+			return fmt.Errorf("the column at offset %d of %s has checksum %#x, expected %#x", c.file.offset, path, actual, c.file.checksum)
+		}
+		store.metrics.loadedBytes.Add(float64(c.file.size))
 	}
-	_, err = file.ReadAt(data, int64(offset))
-	if err = errors.Join(err, file.Close()); err != nil {
-		return fmt.Errorf("read column %d of %s: %w", ordinal, path, err)
-	}
-	if actual, expected := computeChecksum(data), s.columns[ordinal].checksum; actual != expected {
-		return fmt.Errorf("column %d of %s has checksum %#x, expected %#x", ordinal, path, actual, expected)
-	}
-	store.metrics.loadedBytes.Add(float64(len(data)))
 	return nil
 }
 
-func (s *Store) removeObsoleteFiles() {
-	for _, path := range s.obsoleteFiles.takeAll() {
-		if err := s.config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+func (s *Store) removeFiles(fileNumbers []uint64) {
+	for _, number := range fileNumbers {
+		if err := s.config.FS.Remove(s.getPath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			s.config.Logger.Warn("removing a column segment's file failed", "error", err)
 		}
 	}

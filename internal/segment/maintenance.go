@@ -2,10 +2,11 @@ package segment
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/mvcc"
 	"tessel/internal/timeutil"
@@ -23,28 +24,35 @@ const (
 	maxWorkerCount = 4
 )
 
-// Run builds, rebuilds and evicts the segments of engine's regions until ctx ends.
+// Run builds, rebuilds, stores and evicts the segments of engine's regions, until ctx ends or Pebble fails.
 func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
-	if err := s.config.FS.RemoveAll(s.config.Directory); err != nil {
-		return fmt.Errorf("delete old column segments: %w", err)
-	}
 	s.engine.Store(engine)
-	var group sync.WaitGroup
-	group.Go(func() {
-		for timeutil.Sleep(ctx, maintenanceInterval) {
-			s.buildMissingSegments(ctx, engine)
-		}
+	group, ctx := errgroup.WithContext(ctx)
+	runPeriodically := func(interval time.Duration, run func() error) {
+		group.Go(func() (err error) {
+			for err == nil && timeutil.Sleep(ctx, interval) {
+				err = run()
+			}
+			return err
+		})
+	}
+	startTime := time.Now()
+	runPeriodically(checkpointInterval, s.checkpointer.writeCheckpoint)
+	runPeriodically(maintenanceInterval, func() error {
+		s.buildMissingSegments(ctx, engine)
+		return nil
 	})
-	for startTime := time.Now(); timeutil.Sleep(ctx, maintenanceInterval); {
-		s.clock.Store(int64(time.Since(startTime)))
+	runPeriodically(maintenanceInterval, func() error {
+		s.clock.Store(int64(initialClock + time.Since(startTime)))
+		s.forceLargestRebuilds()
 		runWorkers(ctx, getBackgroundWorkerCount(), s.queue.takeAll(), (*worker).maintainSegment)
 		s.closeIdleTables()
 		s.measureDictionaries()
 		s.evictColumns()
-		s.removeObsoleteFiles()
-	}
-	group.Wait()
-	return nil
+		return nil
+	})
+	s.preloadSegments(ctx)
+	return group.Wait()
 }
 
 // worker holds the buffers of one background goroutine.
@@ -86,7 +94,7 @@ func runWorkers[T any](ctx context.Context, workerCount int, items []T, process 
 // maintainSegment brings the overlay of s up to date, so that readers need not,
 // and rebuilds s if its overlay is large.
 func (w *worker) maintainSegment(s *Segment) {
-	s.log.setQueued(false)
+	s.log.isQueued.Store(false)
 	table, store := s.table, s.table.store
 	switch {
 	case s.log.isOverflowed.Load():
@@ -102,19 +110,24 @@ func (w *worker) maintainSegment(s *Segment) {
 		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
 		store.evictColumns()
 	} else if !isIdle && s.hasKeysInMemory() {
-		w.finder.reset(s)
-		s.overlay.mutex.Lock()
-		err = s.overlay.catchUp(versions, &w.finder)
-		s.overlay.mutex.Unlock()
-		store.metrics.indexSeconds.Add(time.Since(startTime).Seconds())
+		err = w.indexOverlay(s)
 	}
 	if err != nil {
 		table.dropFailedSegment(s, err)
 	}
 	// Versions that are too new to merge now become old enough without another write.
-	if len(versions) >= s.getRebuildThreshold() && !s.log.setQueued(true) {
-		store.queue.push(s)
+	if len(versions) >= s.getRebuildThreshold() {
+		s.enqueue()
 	}
+}
+
+func (w *worker) indexOverlay(s *Segment) error {
+	startTime := time.Now()
+	defer func() { s.table.store.metrics.indexSeconds.Add(time.Since(startTime).Seconds()) }()
+	w.finder.reset(s)
+	s.overlay.mutex.Lock()
+	defer s.overlay.mutex.Unlock()
+	return s.overlay.catchUp(s.log.getVersions(), &w.finder)
 }
 
 // isIdle reports whether s has not been read recently, as on a follower. Its versions are
@@ -126,12 +139,7 @@ func (s *Segment) isIdle() bool {
 func (s *Store) closeIdleTables() {
 	for _, t := range s.listTables() {
 		if t.lastUse.getIdleTime(s) > tableIdleTimeout {
-			s.mutex.Lock()
-			if s.tables[t.definition.ID] == t {
-				t.close()
-				delete(s.tables, t.definition.ID)
-			}
-			s.mutex.Unlock()
+			t.close()
 		}
 	}
 }

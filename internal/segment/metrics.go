@@ -8,9 +8,10 @@ import (
 )
 
 type metrics struct {
-	builtRows, rebuiltRows                     prometheus.Counter
-	buildSeconds, rebuildSeconds, indexSeconds prometheus.Counter
-	evictedBytes, loadedBytes, failures        prometheus.Counter
+	builtRows, rebuiltRows                        prometheus.Counter
+	buildSeconds, rebuildSeconds, indexSeconds    prometheus.Counter
+	restoredRows, writtenBytes, checkpointSeconds prometheus.Counter
+	evictedBytes, loadedBytes, failures           prometheus.Counter
 }
 
 func newMetrics(s *Store) metrics {
@@ -25,14 +26,18 @@ func newMetrics(s *Store) metrics {
 	addGauge("base_bytes", "Memory of the segments' bases.", &s.baseBytes)
 	addGauge("overlay_bytes", "Estimated memory of the segments' overlays.", &s.overlayBytes)
 	addGauge("dictionary_bytes", "Estimated memory of the table-wide dictionaries.", &s.dictionaryBytes)
+	addGauge("file_bytes", "Size of the segments' files.", &s.fileBytes)
 	return metrics{
-		builtRows:      addCounter("built_rows", "Rows of the segments built from the row store."),
-		rebuiltRows:    addCounter("rebuilt_rows", "Rows of the segments rebuilt from a base and its overlay."),
-		buildSeconds:   addCounter("build_seconds", "Time spent building from the row store."),
-		rebuildSeconds: addCounter("rebuild_seconds", "Time spent rebuilding."),
-		indexSeconds:   addCounter("index_seconds", "Background time spent decoding and locating new versions."),
-		evictedBytes:   addCounter("evicted_bytes", "Column data evicted from memory."),
-		loadedBytes:    addCounter("loaded_bytes", "Column data read from files."),
-		failures:       addCounter("failures", "Segments dropped because of an error."),
+		restoredRows:      addCounter("restored_rows", "Rows of the segments that were found at the start."),
+		writtenBytes:      addCounter("written_bytes", "Column data written to files."),
+		checkpointSeconds: addCounter("checkpoint_seconds", "Time spent storing the logs and syncing the files of segments."),
+		builtRows:         addCounter("built_rows", "Rows of the segments built from the row store."),
+		rebuiltRows:       addCounter("rebuilt_rows", "Rows of the segments rebuilt from a base and its overlay."),
+		buildSeconds:      addCounter("build_seconds", "Time spent building from the row store."),
+		rebuildSeconds:    addCounter("rebuild_seconds", "Time spent rebuilding."),
+		indexSeconds:      addCounter("index_seconds", "Background time spent decoding and locating new versions."),
+		evictedBytes:      addCounter("evicted_bytes", "Column data evicted from memory."),
+		loadedBytes:       addCounter("loaded_bytes", "Column data read from files."),
+		failures:          addCounter("failures", "Segments dropped because of an error."),
 	}
 }

@@ -72,7 +72,7 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	r.finder.reset(s)
 	r.overridden = r.overridden[:0]
 	var err error
-	if r.columns, err = s.appendLoadedColumns(r.columns[:0], r.ordinals, r.fileBuffers); err == nil {
+	if r.columns, err = s.loadColumns(r.columns, r.ordinals, r.fileBuffers); err == nil {
 		// A small segment ends before the hardware would start to prefetch it.
 		for i := 0; i < len(r.columns) && s.rowCount <= maxPrefetchedRowCount; i++ {
 			kernel.Prefetch(r.columns[i].data[:min(len(r.columns[i].data), maxPrefetchedBytes)])

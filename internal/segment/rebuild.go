@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"cmp"
 	"slices"
 
 	"tessel/internal/kernel"
@@ -15,14 +16,44 @@ const (
 	rowsPerVersion = 32
 	// minRebuildVersionCount amortizes the fixed cost of rebuilding a small segment.
 	minRebuildVersionCount = 16
+	// overlayPercent of the memory limit is the size of all overlays above which the largest are rebuilt early.
+	overlayPercent = 25
+	// maxEarlyRebuildCount bounds those rebuilds in one round of maintenance.
+	maxEarlyRebuildCount = 32
 )
 
 func (s *Segment) getRebuildThreshold() int {
+	if s.log.isRebuildForced.Load() {
+		return 1
+	}
 	threshold := max(s.rowCount/rowsPerVersion, minRebuildVersionCount)
 	if s.isIdle() {
 		return 2 * threshold
 	}
 	return threshold
+}
+
+// forceLargestRebuilds queues the segments with the largest overlays, if all overlays are too large. Otherwise,
+// overlays below their thresholds could fill the memory of a store whose bases are mostly in files.
+func (s *Store) forceLargestRebuilds() {
+	excessBytes := s.overlayBytes.Load() - s.config.MemoryLimit/100*overlayPercent
+	if excessBytes <= 0 {
+		return
+	}
+	type candidate struct {
+		segment   *Segment
+		sizeBytes int64
+	}
+	var candidates []candidate
+	for _, segment := range s.listSegments() {
+		candidates = append(candidates, candidate{segment, segment.log.sizeBytes.Load()})
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
+	for i := 0; i < min(len(candidates), maxEarlyRebuildCount) && excessBytes > 0; i++ {
+		candidates[i].segment.log.isRebuildForced.Store(true)
+		candidates[i].segment.enqueue()
+		excessBytes -= candidates[i].sizeBytes
+	}
 }
 
 // isRebuildDue reports whether a rebuild would merge enough of versions. Those that
@@ -87,11 +118,12 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 			replacement.span.Start, replacements[i-1].span.End = replacement.firstKeys[0], replacement.firstKeys[0]
 		}
 	}
-	if t.replaceSegment(s, replacements, plan.versionCount) && replacements[0].isSmall() && !s.isSmall() {
+	isInstalled, err := t.installSegments(s, replacements, plan.versionCount)
+	if isInstalled && replacements[0].isSmall() && !s.isSmall() {
 		t.mayHaveGaps.Store(true)
 	}
 	t.store.metrics.rebuiltRows.Add(float64(rowCount))
-	return nil
+	return err
 }
 
 // concatenateColumn sets w.concatenation to the rows of c followed by added. If added

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"sort"
-	"unsafe"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -29,6 +28,10 @@ type Segment struct {
 	// firstKeys holds the key of the first row of each block.
 	firstKeys []keys.Key
 
+	// fileNumber is 0 while the segment has no file.
+	fileNumber uint64
+	fileSize   int64
+
 	log     versionLog
 	overlay overlay
 	cache   cacheState
@@ -49,16 +52,10 @@ func (t *Table) newSegment(rowCount int, baseTS protocol.Timestamp, sourceSequen
 // encodeColumn stores values, which are in key order. They are flat, or codes of
 // the column's shared dictionary.
 func (s *Segment) encodeColumn(encoder *columnEncoder, ordinal int, values *vector.Vector) {
-	c := &s.columns[ordinal]
-	encoder.encode(c, values, &s.table.columns[ordinal].dictionary)
-	s.cache.fixedBytes += int64(unsafe.Sizeof(*c)) + int64(len(c.blocks))*int64(unsafe.Sizeof(block{}))
-	if c.dictionary != nil && !s.hasSharedDictionary(ordinal) {
-		s.cache.fixedBytes += c.dictionary.getValues().MemorySize()
-	}
+	encoder.encode(&s.columns[ordinal], values, &s.table.columns[ordinal].dictionary)
 }
 
 func (s *Segment) finishBase() {
-	s.cache.fixedBytes += int64(unsafe.Sizeof(*s))
 	for row := 0; row < s.rowCount; row += blockSize {
 		key := keys.TablePrefix(s.table.definition.ID)
 		for _, ordinal := range s.table.definition.PrimaryKey {
@@ -101,7 +98,7 @@ func (f *keyFinder) findRow(key keys.Key) (row int, isFound bool, err error) {
 		return blockIndex * blockSize, isFirstKey, nil
 	}
 	if len(f.keyColumns) == 0 {
-		if f.keyColumns, err = s.appendLoadedColumns(f.keyColumns, s.table.definition.PrimaryKey, nil); err != nil {
+		if f.keyColumns, err = s.loadColumns(f.keyColumns, s.table.definition.PrimaryKey, nil); err != nil {
 			return 0, false, err
 		}
 	}

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -23,12 +24,16 @@ const (
 	// layoutIdleTimeout is how long a layout must be unused before one with a lower
 	// schema version replaces it, as after an ALTER TABLE that was rolled back.
 	layoutIdleTimeout = 10 * time.Second
+	// initialClock makes the columns and layouts that have not been used since the start count as idle.
+	initialClock = time.Minute
 )
 
 // Config configures a Store.
 type Config struct {
+	// DB is the database of the store's mvcc.Engine. It also holds the descriptions and logs of the segments.
+	DB *pebble.DB
 	FS vfs.FS
-	// Directory holds the evicted columns. Run deletes its contents.
+	// Directory holds one file for each segment.
 	Directory string
 	// MemoryLimit bounds the bytes of bases and overlays in memory.
 	MemoryLimit int64
@@ -44,7 +49,7 @@ type Config struct {
 type Store struct {
 	config  Config
 	metrics metrics
-	// engine is nil until Run has cleared the directory.
+	// engine is nil until Run is called.
 	engine atomic.Pointer[mvcc.Engine]
 	// foregroundBuildSlot is a semaphore of size 1 for Table.BuildRegions.
 	foregroundBuildSlot chan struct{}
@@ -54,33 +59,42 @@ type Store struct {
 
 	// queue holds the segments whose logs need maintenance.
 	queue workList[*Segment]
-	// obsoleteFiles holds the paths of the files of removed segments.
-	obsoleteFiles workList[string]
+	// obsoleteFiles holds the numbers of the files of removed segments.
+	obsoleteFiles  workList[uint64]
+	lastFileNumber atomic.Uint64
 
-	// clock is the running time of maintenance, as a time.Duration.
+	journal      journal
+	checkpointer checkpointer
+	// isCheckpointDue is set when a table or a segment is added or removed.
+	isCheckpointDue atomic.Bool
+
+	// clock is initialClock plus the running time of maintenance, as a time.Duration.
 	clock atomic.Int64
 	// baseBytes and overlayBytes are the memory of the segments in tables.
 	baseBytes, overlayBytes atomic.Int64
+	// fileBytes is the size of their files.
+	fileBytes atomic.Int64
 	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
 	dictionaryBytes atomic.Int64
 	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
 	hasRefusedColumn atomic.Bool
 	// buildResumeTime is the clock reading before which no segment is built.
 	buildResumeTime atomic.Int64
-	// evictionSlot is a semaphore of size 1, whose holder owns lastFileNumber.
-	evictionSlot   chan struct{}
-	lastFileNumber uint64
+	// evictionMutex is held while columns are evicted.
+	evictionMutex sync.Mutex
 }
 
-// NewStore returns a store without segments. It builds none until Run is called.
-func NewStore(config Config) *Store {
+// OpenStore returns a store with the segments that config.DB describes. It must observe every later
+// change of that database's rows. It builds no segment until Run is called.
+func OpenStore(config Config) (*Store, error) {
 	config.TargetRowCount = cmp.Or(config.TargetRowCount, defaultTargetRowCount)
-	s := &Store{
-		config: config, tables: map[keys.TableID]*Table{},
-		evictionSlot: make(chan struct{}, 1), foregroundBuildSlot: make(chan struct{}, 1),
+	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: make(chan struct{}, 1)}
+	s.metrics, s.checkpointer = newMetrics(s), checkpointer{store: s, tables: map[*Table]*storedTable{}}
+	s.clock.Store(int64(initialClock))
+	if err := s.restoreSegments(); err != nil {
+		return nil, fmt.Errorf("restore the column segments in %s: %w", config.Directory, err)
 	}
-	s.metrics = newMetrics(s)
-	return s
+	return s, nil
 }
 
 // OpenTable returns the segments of the table that definition describes, or nil if
@@ -111,7 +125,9 @@ func (s *Store) adoptLayout(definition *schema.Table) *Table {
 	}
 	t := s.newTable(definition)
 	t.lastUse.refresh(s)
+	_, t.firstSequence = s.journal.getBounds()
 	s.tables[definition.ID] = t
+	s.isCheckpointDue.Store(true)
 	return t
 }
 
@@ -127,37 +143,26 @@ func (s *Store) listTables() []*Table {
 	return slices.Collect(maps.Values(s.tables))
 }
 
-// PrepareChanges implements mvcc.Observer.
-func (s *Store) PrepareChanges(*pebble.Batch, *mvcc.Report, mvcc.Changes) error { return nil }
-
-// ObserveChanges implements mvcc.Observer.
-func (s *Store) ObserveChanges(report *mvcc.Report) {
-	s.recordVersions(report.Versions)
-	for _, span := range report.InvalidSpans {
-		s.dropSpan(span)
-	}
+func (s *Store) listOverlappingTables(span keys.Span) []*Table {
+	return slices.DeleteFunc(s.listTables(), func(t *Table) bool { return !keys.TableSpan(t.definition.ID).Overlaps(span) })
 }
 
-func (s *Store) recordVersions(versions []mvcc.Version) {
-	// A table must receive its versions in one call, wherever they are in the report.
-	var stackBuffer [8]keys.TableID
-	visitedIDs := stackBuffer[:0]
-	for i := range versions {
-		if id := keys.DecodeTableID(versions[i].Key); !slices.Contains(visitedIDs, id) {
-			visitedIDs = append(visitedIDs, id)
-			if t := s.getTable(id); t != nil {
-				t.recordVersions(versions[i:])
-			}
-		}
-	}
-}
-
-func (s *Store) dropSpan(span keys.Span) {
+func (s *Store) listSegments() (segments []*Segment) {
 	for _, t := range s.listTables() {
-		if keys.TableSpan(t.definition.ID).Overlaps(span) {
-			t.dropSpan(span)
-		}
+		segments = append(segments, t.listSegments()...)
 	}
+	return segments
+}
+
+// listClosedTables returns the tables that were closed because they were idle.
+func (s *Store) listClosedTables() []*Table {
+	return slices.DeleteFunc(s.listTables(), func(t *Table) bool { return !t.isClosed.Load() })
+}
+
+func (s *Store) forgetTables(tables []*Table) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.tables, func(_ keys.TableID, t *Table) bool { return slices.Contains(tables, t) })
 }
 
 // useTime is the reading of Store.clock at the last use of something.

@@ -21,8 +21,11 @@ type Table struct {
 	codec      *rowcodec.Codec
 	// columns is indexed by ordinal.
 	columns []tableColumn
-	lastUse useTime
-	readLag readLag
+	// firstSequence is the journal's next sequence when the table joined the store. Earlier reports
+	// may have journaled nothing, so no segment is stored until they have all been observed.
+	firstSequence uint64
+	lastUse       useTime
+	readLag       readLag
 	// mayHaveGaps is set if a local replica may hold keys that no segment covers.
 	mayHaveGaps atomic.Bool
 
@@ -31,8 +34,8 @@ type Table struct {
 	mutex sync.RWMutex
 	// segments is sorted and disjoint. Only its members receive versions.
 	segments []*Segment
-	// isClosed is set when the table has left the store. segments then stays empty.
-	isClosed bool
+	// isClosed is set, under the mutex, when the table is replaced or idle. segments then stays empty.
+	isClosed atomic.Bool
 }
 
 type tableColumn struct {
@@ -144,6 +147,7 @@ func (t *Table) spliceLocked(span keys.Span, added ...*Segment) {
 		s.register()
 	}
 	t.segments = slices.Replace(t.segments, start, end, added...)
+	t.store.isCheckpointDue.Store(true)
 }
 
 // addPlaceholder starts recording the versions of span, in place of the segments
@@ -151,13 +155,29 @@ func (t *Table) spliceLocked(span keys.Span, added ...*Segment) {
 func (t *Table) addPlaceholder(span keys.Span) *Segment {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isClosed {
+	if t.isClosed.Load() {
 		return nil
 	}
 	placeholder := t.newPlaceholder(span)
 	placeholder.cache.lastUse.refresh(t.store)
 	t.spliceLocked(span, placeholder)
 	return placeholder
+}
+
+// installSegments writes the files of replacements, and then calls replaceSegment.
+func (t *Table) installSegments(old *Segment, replacements []*Segment, mergedCount int) (isInstalled bool, err error) {
+	for _, s := range replacements {
+		if err == nil && !s.isPlaceholder() {
+			err = s.writeFile()
+		}
+	}
+	if err == nil && t.replaceSegment(old, replacements, mergedCount) {
+		return true, nil
+	}
+	for _, s := range replacements {
+		s.discardFile()
+	}
+	return false, err
 }
 
 // replaceSegment substitutes replacements, which cover the same span, for old.
@@ -219,7 +239,8 @@ func (t *Table) close() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.spliceLocked(keys.FullSpan())
-	t.isClosed = true
+	t.isClosed.Store(true)
+	t.store.isCheckpointDue.Store(true)
 }
 
 func (t *Table) listSegments() []*Segment {

@@ -26,19 +26,21 @@ type versionLog struct {
 	versions []mvcc.Version
 	chunk    []byte
 	// sizeBytes estimates the memory of the log and of the overlay derived from it.
-	sizeBytes int64
+	sizeBytes atomic.Int64
 	// isQueued is set while the segment is in Store.queue.
-	isQueued bool
+	isQueued atomic.Bool
 	// isOverflowed is set once a version was discarded. Readers that took their
 	// views earlier may finish; no new reader may use the segment.
 	isOverflowed atomic.Bool
+	// isRebuildForced is set if the store needs the memory of this log.
+	isRebuildForced atomic.Bool
 }
 
 // recordVersion copies version into the log. The caller holds Table.mutex.
 func (s *Segment) recordVersion(version *mvcc.Version) {
 	store, log := s.table.store, &s.log
 	log.mutex.Lock()
-	if log.sizeBytes > maxLogBytes || store.overlayBytes.Load() > store.config.MemoryLimit/2 {
+	if log.sizeBytes.Load() > maxLogBytes || store.overlayBytes.Load() > store.config.MemoryLimit/2 {
 		log.isOverflowed.Store(true)
 	}
 	if !log.isOverflowed.Load() {
@@ -46,14 +48,17 @@ func (s *Segment) recordVersion(version *mvcc.Version) {
 		copied.Key, copied.Value = log.copyBytes(version.Key), log.copyBytes(version.Value)
 		log.versions = append(log.versions, copied)
 		size := int64(len(copied.Key) + 2*len(copied.Value) + versionOverheadBytes + decodedValueBytes*len(s.columns))
-		log.sizeBytes += size
+		log.sizeBytes.Add(size)
 		store.overlayBytes.Add(size)
 	}
-	wasQueued := log.isQueued
-	log.isQueued = true
 	log.mutex.Unlock()
-	if !wasQueued {
-		store.queue.push(s)
+	s.enqueue()
+}
+
+// enqueue requests maintenance of the segment.
+func (s *Segment) enqueue() {
+	if !s.log.isQueued.Swap(true) {
+		s.table.store.queue.push(s)
 	}
 }
 
@@ -70,12 +75,4 @@ func (l *versionLog) getVersions() []mvcc.Version {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.versions
-}
-
-// setQueued sets isQueued and returns its previous value.
-func (l *versionLog) setQueued(isQueued bool) (wasQueued bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	wasQueued, l.isQueued = l.isQueued, isQueued
-	return wasQueued
 }

@@ -40,24 +40,29 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	router := routing.NewRouter(node.meta, node.client)
 	node.addCleanup(router.Close)
-	segments := segment.NewStore(segment.Config{
+	segments, err := segment.OpenStore(segment.Config{
+		DB:          engine.DB,
 		FS:          config.FS,
 		Directory:   node.getPath(segmentDirectory),
 		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, config.MemoryLimit/100*segmentPercent),
 		Logger:      config.Logger,
 		Registerer:  node.registry,
 	})
+	if err != nil {
+		return err
+	}
 	regions, err := store.Open(store.Config{
-		NodeID:     node.description.ID(),
-		Address:    node.description.Address,
-		Engine:     engine,
-		Server:     server,
-		Client:     node.client,
-		Meta:       node.meta,
-		Router:     router,
-		Observer:   segments,
-		Registerer: node.registry,
-		Logger:     config.Logger,
+		NodeID:       node.description.ID(),
+		Address:      node.description.Address,
+		Engine:       engine,
+		Server:       server,
+		Client:       node.client,
+		Meta:         node.meta,
+		Router:       router,
+		AwaitLearner: segments.WaitForSegments,
+		Observer:     segments,
+		Registerer:   node.registry,
+		Logger:       config.Logger,
 	})
 	if err != nil {
 		return err

@@ -51,6 +51,7 @@ var rarePathCounters = []string{
 	"tessel_store_swept_rollbacks_total",
 	"tessel_store_outcome_collections_total",
 	"tessel_segment_built_rows_total",
+	"tessel_segment_restored_rows_total",
 	"reordered_messages",
 	"duplicated_messages",
 	"duplicated_requests",

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -28,10 +29,11 @@ type Config struct {
 	Client *transport.Client
 	Meta   *metaclient.Client
 	Router *routing.Router
-	// Observer and Registerer may be nil.
-	Observer   mvcc.Observer
-	Registerer prometheus.Registerer
-	Logger     *slog.Logger
+	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
+	AwaitLearner func(ctx context.Context, span keys.Span)
+	Observer     mvcc.Observer
+	Registerer   prometheus.Registerer
+	Logger       *slog.Logger
 }
 
 // Store serves the regions of one node. It is safe for concurrent use.
@@ -75,6 +77,7 @@ func Open(config Config) (*Store, error) {
 		NodeID:         config.NodeID,
 		Address:        config.Address,
 		Engine:         config.Engine,
+		AwaitLearner:   config.AwaitLearner,
 		StateMachine:   rows,
 		Server:         config.Server,
 		Client:         config.Client,

@@ -1,0 +1,182 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"tessel/internal/keys"
+	"tessel/internal/replication"
+)
+
+// checkpointInterval is short enough that most journal records are deleted in the memtable.
+const checkpointInterval = time.Second
+
+// checkpointer brings the records in Pebble up to date with the segments in memory, and deletes the
+// journal records that this makes redundant, in one batch. It belongs to one goroutine.
+//
+// The invariant: a stored base, its stored log and then the journal hold every change that Pebble
+// has in the segment's span. They may hold some twice, which is harmless because the journal
+// repeats the most recent changes of a key in their order.
+type checkpointer struct {
+	store *Store
+	// firstSequence is a lower bound of the sequences in the journal.
+	firstSequence uint64
+	tables        map[*Table]*storedTable
+	// obsoleteFiles lost their records in the previous checkpoint, which is probably durable by the next.
+	obsoleteFiles []uint64
+
+	batch *pebble.Batch
+	// count numbers the checkpoints.
+	count uint64
+}
+
+// storedTable is what Pebble holds of a table.
+type storedTable struct {
+	// entryCounts is the length of each column's shared dictionary.
+	entryCounts []int
+	segments    map[*Segment]*storedSegment
+}
+
+type storedSegment struct {
+	versionCount, chunkCount int
+	// lastCheckpoint is the last one that found the segment usable.
+	lastCheckpoint uint64
+}
+
+func newStoredTable(t *Table) *storedTable {
+	return &storedTable{entryCounts: make([]int, len(t.columns)), segments: map[*Segment]*storedSegment{}}
+}
+
+func (c *checkpointer) writeCheckpoint() (err error) {
+	s, startTime := c.store, time.Now()
+	c.count++
+	c.batch = s.config.DB.NewBatch()
+	defer func() { err = errors.Join(err, c.batch.Close()) }()
+	// The changes before endSequence are in the logs, or have dropped their segments, before these are listed.
+	endSequence, _ := s.journal.getBounds()
+	obsoleteFiles := s.obsoleteFiles.takeAll()
+	if err := c.deleteJournalPrefix(endSequence); err != nil {
+		return err
+	}
+	closedTables := s.listClosedTables()
+	if s.isCheckpointDue.Swap(false) || !c.batch.Empty() {
+		if err := c.storeTables(endSequence); err != nil {
+			return err
+		}
+		if err := c.batch.Commit(pebble.NoSync); err != nil {
+			return err
+		}
+		// The versions of a table must be journaled for as long as it has records.
+		s.forgetTables(closedTables)
+	}
+	s.removeFiles(c.obsoleteFiles)
+	c.firstSequence, c.obsoleteFiles = endSequence, obsoleteFiles
+	s.metrics.checkpointSeconds.Add(time.Since(startTime).Seconds())
+	return nil
+}
+
+func (c *checkpointer) deleteJournalPrefix(endSequence uint64) error {
+	if endSequence == c.firstSequence {
+		return nil
+	}
+	options := &pebble.IterOptions{LowerBound: appendJournalKey(nil, c.firstSequence), UpperBound: appendJournalKey(nil, endSequence)}
+	// Each key is set once, so the deletion and the record cancel out when they meet.
+	return replication.ScanEngine(c.store.config.DB, options, func(key, _ []byte) error { return c.batch.SingleDelete(key, nil) })
+}
+
+func (c *checkpointer) storeTables(endSequence uint64) error {
+	tables := c.store.listTables()
+	// A table that is closed after this loop has no segments to list, or lists those that it had.
+	for t := range c.tables {
+		if t.isClosed.Load() {
+			span := keys.PrefixSpan(t.makeKey())
+			if err := c.batch.DeleteRange(span.Start, span.End, nil); err != nil {
+				return err
+			}
+			delete(c.tables, t)
+		}
+	}
+	for _, t := range tables {
+		if t.firstSequence > endSequence {
+			c.store.isCheckpointDue.Store(true)
+		} else if err := c.storeTable(t); err != nil {
+			return fmt.Errorf("store the column segments of table %d: %w", t.definition.ID, err)
+		}
+	}
+	return nil
+}
+
+func (c *checkpointer) storeTable(t *Table) error {
+	stored := c.tables[t]
+	if stored == nil {
+		if t.isClosed.Load() {
+			return nil
+		}
+		definition, err := cbor.Marshal(t.definition)
+		if err = errors.Join(err, c.batch.Set(t.makeKey(), definition, nil)); err != nil {
+			return err
+		}
+		stored = newStoredTable(t)
+		c.tables[t] = stored
+	}
+	var added []*Segment
+	for _, s := range t.listSegments() {
+		if s.isPlaceholder() || s.log.isOverflowed.Load() {
+			continue
+		}
+		if stored.segments[s] == nil {
+			description, err := s.encodeDescription()
+			if err = errors.Join(err, c.batch.Set(s.makeKey(), description, nil)); err != nil {
+				return err
+			}
+			stored.segments[s], added = &storedSegment{}, append(added, s)
+		}
+		if err := c.storeLog(s, stored.segments[s]); err != nil {
+			return err
+		}
+	}
+	c.store.syncFiles(added)
+	// The dictionaries are read last, so they have the codes of every listed segment.
+	return errors.Join(c.deleteUnlistedSegments(stored), c.storeDictionaries(t, stored))
+}
+
+func (c *checkpointer) storeLog(s *Segment, stored *storedSegment) error {
+	stored.lastCheckpoint = c.count
+	versions := s.log.getVersions()
+	if len(versions) == stored.versionCount {
+		return nil
+	}
+	var chunk []byte
+	for i := stored.versionCount; i < len(versions); i++ {
+		chunk = appendVersion(chunk, &versions[i])
+	}
+	stored.versionCount, stored.chunkCount = len(versions), stored.chunkCount+1
+	return c.batch.Set(s.makeChunkKey(stored.chunkCount-1), chunk, nil)
+}
+
+func (c *checkpointer) deleteUnlistedSegments(table *storedTable) (err error) {
+	for s, stored := range table.segments {
+		if stored.lastCheckpoint != c.count {
+			err = errors.Join(err, c.batch.Delete(s.makeKey(), nil))
+			for index := range stored.chunkCount {
+				err = errors.Join(err, c.batch.Delete(s.makeChunkKey(index), nil))
+			}
+			delete(table.segments, s)
+		}
+	}
+	return err
+}
+
+func (c *checkpointer) storeDictionaries(t *Table, stored *storedTable) (err error) {
+	for ordinal, entryCount := range stored.entryCounts {
+		if entries := t.columns[ordinal].dictionary.getValues(); entries != nil && entries.Length > entryCount {
+			err = errors.Join(err, c.batch.Set(t.makeDictionaryKey(ordinal, entryCount), encodeEntries(entries, entryCount), nil))
+			stored.entryCounts[ordinal] = entries.Length
+		}
+	}
+	return err
+}

@@ -1,0 +1,196 @@
+package segment
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// The store's Pebble database holds everything about segments except their columns. In key order:
+//
+//	prefix 't' tableID                          the table's definition
+//	prefix 't' tableID 'd' ordinal firstCode    entries of a shared dictionary
+//	prefix 't' tableID 's' fileNumber           a protocol.StoredSegment
+//	prefix 't' tableID 's' fileNumber index     a chunk of that segment's log, as changes
+//	prefix 'u' sequence                         a journal record, as changes
+//
+// Numbers are big-endian. The prefix ends with formatVersion, which also covers the files.
+const (
+	recordOwnerTag = 's'
+	formatVersion  = 1
+
+	tableTag, journalTag      = 't', 'u'
+	dictionaryTag, segmentTag = 'd', 's'
+
+	recordPrefixLength = 3
+	journalKeyLength   = recordPrefixLength + 1 + 8
+	tableKeyLength     = recordPrefixLength + 1 + 4
+	segmentKeyLength   = tableKeyLength + 1 + 8
+)
+
+var errInvalidRecord = errors.New("a record of column segments has an invalid encoding")
+
+// getRecordSpan returns the keys of the records of every format version.
+func getRecordSpan() keys.Span {
+	return keys.PrefixSpan([]byte{replication.NodeLocalPrefix, recordOwnerTag})
+}
+
+func appendRecordPrefix(buffer []byte, tag byte) []byte {
+	return append(buffer, replication.NodeLocalPrefix, recordOwnerTag, formatVersion, tag)
+}
+
+func appendJournalKey(buffer []byte, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(appendRecordPrefix(buffer, journalTag), sequence)
+}
+
+func (t *Table) makeKey() []byte {
+	return binary.BigEndian.AppendUint32(appendRecordPrefix(make([]byte, 0, segmentKeyLength+4), tableTag), uint32(t.definition.ID))
+}
+
+func (t *Table) makeDictionaryKey(ordinal, firstCode int) []byte {
+	key := binary.BigEndian.AppendUint32(append(t.makeKey(), dictionaryTag), uint32(ordinal))
+	return binary.BigEndian.AppendUint32(key, uint32(firstCode))
+}
+
+func (s *Segment) makeKey() []byte {
+	return binary.BigEndian.AppendUint64(append(s.table.makeKey(), segmentTag), s.fileNumber)
+}
+
+func (s *Segment) makeChunkKey(index int) []byte {
+	return binary.BigEndian.AppendUint32(s.makeKey(), uint32(index))
+}
+
+// changeKind starts each encoded change. A commit_ts and two byte strings follow.
+type changeKind byte
+
+const (
+	changePut changeKind = iota
+	changeDelete
+	changeInvalidSpan
+)
+
+func appendChange(buffer []byte, kind changeKind, commitTS protocol.Timestamp, first, second []byte) []byte {
+	buffer = protowire.AppendFixed64(append(buffer, byte(kind)), uint64(commitTS))
+	return protowire.AppendBytes(protowire.AppendBytes(buffer, first), second)
+}
+
+func appendVersion(buffer []byte, version *mvcc.Version) []byte {
+	if version.IsDeleted {
+		return appendChange(buffer, changeDelete, version.CommitTS, version.Key, nil)
+	}
+	return appendChange(buffer, changePut, version.CommitTS, version.Key, version.Value)
+}
+
+func appendInvalidSpan(buffer []byte, span keys.Span) []byte {
+	return appendChange(buffer, changeInvalidSpan, 0, span.Start, span.End)
+}
+
+// decodeChanges replaces changes with those in record, which they reference.
+func decodeChanges(record []byte, changes *mvcc.Changes) error {
+	const headerLength = 1 + 8
+	changes.Versions, changes.InvalidSpans = changes.Versions[:0], changes.InvalidSpans[:0]
+	for len(record) > 0 {
+		first, firstLength := protowire.ConsumeBytes(record[min(headerLength, len(record)):])
+		if firstLength < 0 {
+			return errInvalidRecord
+		}
+		second, secondLength := protowire.ConsumeBytes(record[headerLength+firstLength:])
+		if secondLength < 0 {
+			return errInvalidRecord
+		}
+		if kind := changeKind(record[0]); kind == changeInvalidSpan {
+			changes.InvalidSpans = append(changes.InvalidSpans, keys.Span{Start: first, End: second})
+		} else {
+			commitTS := protocol.Timestamp(binary.LittleEndian.Uint64(record[1:]))
+			changes.Versions = append(changes.Versions, mvcc.Version{Key: first, Value: second, CommitTS: commitTS, IsDeleted: kind == changeDelete})
+		}
+		record = record[headerLength+firstLength+secondLength:]
+	}
+	return nil
+}
+
+// encodeEntries encodes the entries of a dictionary from firstCode on.
+func encodeEntries(entries *vector.Vector, firstCode int) (encoded []byte) {
+	for code := firstCode; code < entries.Length; code++ {
+		encoded = types.AppendDatum(encoded, entries.Get(code))
+	}
+	return encoded
+}
+
+func decodeEntries(encoded []byte, valueType types.Type) (*vector.Vector, error) {
+	entries := vector.New(valueType)
+	for len(encoded) > 0 {
+		value, rest, err := types.DecodeDatum(encoded)
+		if err != nil {
+			return nil, err
+		}
+		entries.AppendDatum(value)
+		encoded = rest
+	}
+	return entries, nil
+}
+
+func (s *Segment) encodeDescription() ([]byte, error) {
+	stored := protocol.StoredSegment{
+		Span: protocol.NewSpan(s.span), BaseTs: uint64(s.baseTS), RowCount: uint32(s.rowCount), FirstKeys: s.firstKeys,
+	}
+	for ordinal := range s.columns {
+		c := &s.columns[ordinal]
+		column := &protocol.StoredColumn{
+			Encoding: uint32(c.encoding), Scale: uint32(c.scale), Size: uint32(c.size), FileSize: c.file.size, Checksum: c.file.checksum,
+		}
+		for _, b := range c.blocks {
+			column.Blocks = append(column.Blocks, &protocol.StoredBlock{
+				Minimum: b.minimum, Maximum: b.maximum, NullsOffset: b.nullsOffset, PackedOffset: b.packedOffset,
+				TextOffset: b.textOffset, MinLength: b.minLength, Width: uint32(b.width), HasNulls: b.hasNulls,
+			})
+		}
+		if c.dictionary != nil && !s.hasSharedDictionary(ordinal) {
+			column.PrivateDictionary = encodeEntries(c.dictionary.getValues(), 0)
+		}
+		stored.Columns = append(stored.Columns, column)
+	}
+	return stored.MarshalVT()
+}
+
+// decodeDescription returns a segment that has no column in memory.
+func (t *Table) decodeDescription(fileNumber uint64, encoded []byte) (*Segment, error) {
+	var stored protocol.StoredSegment
+	if err := stored.UnmarshalVT(encoded); err != nil || len(stored.Columns) != len(t.columns) {
+		return nil, errInvalidRecord
+	}
+	// Every view of this process is later than the segment's source.
+	s := t.newSegment(int(stored.RowCount), protocol.Timestamp(stored.BaseTs), 0)
+	s.span, s.firstKeys, s.fileNumber = stored.Span.KeySpan(), stored.FirstKeys, fileNumber
+	for ordinal, column := range stored.Columns {
+		c := &s.columns[ordinal]
+		c.valueType, c.encoding, c.scale, c.size = t.definition.Columns[ordinal].Type, encoding(column.Encoding), int(column.Scale), int(column.Size)
+		c.file = fileExtent{offset: s.fileSize, size: column.FileSize, checksum: column.Checksum}
+		s.fileSize += int64(column.FileSize)
+		c.blocks = c.onlyBlock[:0]
+		for _, b := range column.Blocks {
+			c.blocks = append(c.blocks, block{
+				minimum: b.Minimum, maximum: b.Maximum, nullsOffset: b.NullsOffset, packedOffset: b.PackedOffset,
+				textOffset: b.TextOffset, minLength: b.MinLength, width: uint8(b.Width), hasNulls: b.HasNulls,
+			})
+		}
+		if len(column.PrivateDictionary) > 0 {
+			entries, err := decodeEntries(column.PrivateDictionary, c.valueType)
+			if err != nil {
+				return nil, err
+			}
+			c.dictionary = newDictionary(entries)
+		} else if c.encoding == encodingDictionary {
+			c.dictionary = &t.columns[ordinal].dictionary.dictionary
+		}
+	}
+	return s, nil
+}
