@@ -33,9 +33,22 @@ func (s *Service) resolvePeer(id protocol.NodeID) (string, bool) {
 	return address.(string), true
 }
 
+func (s *Service) recordPeer(id protocol.NodeID, address string) {
+	s.peerAddresses.Store(id, address)
+	s.currentPeers.Store(address, id)
+}
+
+// isPeerReplaced reports whether other nodes have answered at all addresses of the group.
+func (s *Service) isPeerReplaced(id protocol.NodeID) bool {
+	return !slices.ContainsFunc(s.config.Addresses, func(address string) bool {
+		current, isKnown := s.currentPeers.Load(address)
+		return !isKnown || current == id
+	})
+}
+
 // getPeerStatus reads the engine directly, because peers ask before this node has started its replica.
 func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeerStatusRequest) (*protocol.GetMetaPeerStatusResponse, error) {
-	s.peerAddresses.Store(request.Sender.ID(), request.Sender.GetAddress())
+	s.recordPeer(request.Sender.ID(), request.Sender.GetAddress())
 	group, sender := &protocol.RegionDescriptor{}, &protocol.NodeRecord{}
 	db := s.config.Engine.DB
 	hasGroup, groupErr := membership.ReadRecord(db, initialGroupKey(), group)
@@ -65,7 +78,7 @@ func (s *Service) pollPeers(ctx context.Context) (statuses []*protocol.GetMetaPe
 			silent = append(silent, s.config.Addresses[i])
 			continue
 		}
-		s.peerAddresses.Store(protocol.NodeID(response.NodeId), s.config.Addresses[i])
+		s.recordPeer(protocol.NodeID(response.NodeId), s.config.Addresses[i])
 		statuses = append(statuses, response)
 	}
 	return statuses, silent

@@ -57,6 +57,8 @@ type Service struct {
 	metrics metrics
 	// peerAddresses maps the protocol.NodeID of a meta node to its address.
 	peerAddresses sync.Map
+	// currentPeers maps an address to the protocol.NodeID of the meta node that was last heard from it.
+	currentPeers sync.Map
 
 	// serving is nil unless this node leads and is ready for requests.
 	serving       atomic.Pointer[leader]
@@ -94,6 +96,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		StateMachine:   stateMachine{engine: config.Engine, regionSizeBytes: config.RegionSizeBytes, peerAddresses: &service.peerAddresses},
 		Server:         config.Server,
 		Client:         config.Client,
+		IsReplaced:     service.isPeerReplaced,
 		ResolveAddress: service.resolvePeer,
 		Logger:         config.Logger,
 		Registerer:     config.Registerer,

@@ -163,8 +163,10 @@ type PeerHeartbeat struct {
 	IsUsable bool `protobuf:"varint,5,opt,name=is_usable,json=isUsable,proto3" json:"is_usable,omitempty"`
 	// True if the sender shares a region with the receiver, and so needs its heartbeats.
 	ExpectsHeartbeats bool `protobuf:"varint,6,opt,name=expects_heartbeats,json=expectsHeartbeats,proto3" json:"expects_heartbeats,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// True while a sync of the sender has taken so long that another replica would commit sooner.
+	IsDiskSlow    bool `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -235,6 +237,13 @@ func (x *PeerHeartbeat) GetIsUsable() bool {
 func (x *PeerHeartbeat) GetExpectsHeartbeats() bool {
 	if x != nil {
 		return x.ExpectsHeartbeats
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetIsDiskSlow() bool {
+	if x != nil {
+		return x.IsDiskSlow
 	}
 	return false
 }
@@ -1362,7 +1371,7 @@ const file_replication_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\xe0\x01\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\x82\x02\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1371,7 +1380,9 @@ const file_replication_proto_rawDesc = "" +
 	"\ffrom_address\x18\x03 \x01(\tR\vfromAddress\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1b\n" +
 	"\tis_usable\x18\x05 \x01(\bR\bisUsable\x12-\n" +
-	"\x12expects_heartbeats\x18\x06 \x01(\bR\x11expectsHeartbeats\"\xad\x01\n" +
+	"\x12expects_heartbeats\x18\x06 \x01(\bR\x11expectsHeartbeats\x12 \n" +
+	"\fis_disk_slow\x18\a \x01(\bR\n" +
+	"isDiskSlow\"\xad\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +

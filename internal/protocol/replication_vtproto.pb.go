@@ -54,6 +54,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Incarnation = m.Incarnation
 	r.IsUsable = m.IsUsable
 	r.ExpectsHeartbeats = m.ExpectsHeartbeats
+	r.IsDiskSlow = m.IsDiskSlow
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -527,6 +528,16 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskSlow {
+		i--
+		if m.IsDiskSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ExpectsHeartbeats {
 		i--
@@ -1674,6 +1685,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.ExpectsHeartbeats {
 		n += 2
 	}
+	if m.IsDiskSlow {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2352,6 +2366,26 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ExpectsHeartbeats = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskSlow = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

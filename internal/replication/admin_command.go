@@ -85,6 +85,9 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 		panic(fmt.Sprintf("region %d: unknown admin command kind %d", r.regionID, command.Kind))
 	}
 	a.commitState(state, func() { r.setStateLocked(state) })
+	if command.Kind == commandAbortMerge {
+		r.host.startTask(func() { r.host.resolveMerge(state) })
+	}
 	return true
 }
 

@@ -127,7 +127,7 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		isExpired := func() bool {
 			hasPassed = hasPassed || hasPassedWait(waits)
 			elapsed := time.Since(start)
-			return elapsed >= barrierTimeout || hasPassed && elapsed >= stragglerTimeout || ctx.Err() != nil
+			return elapsed >= barrierTimeout || hasPassed && elapsed >= stragglerTimeout || ctx.Err() != nil || h.isDiskSlow(nil)
 		}
 		for !round.wait(ctx, stragglerTimeout/2) && !isExpired() {
 		}
@@ -192,6 +192,9 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 			w.finish(waitFailed)
 		} else if kind == readBarrier && readTS <= r.reads.safeTS {
 			w.finish(waitPassed)
+		} else if r.isCutOffLocked() {
+			read.Err = newUnavailableError(r.regionID, "the replica reaches no leader")
+			w.finish(waitFailed)
 		} else {
 			r.startWaitLocked(w, kind)
 		}

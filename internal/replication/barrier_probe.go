@@ -48,7 +48,7 @@ func (p *peer) confirmTerms(probes []barrierProbe) {
 	}
 	answers := make([]uint64, count)
 	if p.isLive() {
-		ctx, cancel := context.WithTimeout(p.host.ctx, barrierTimeout)
+		ctx, cancel := p.newCallContext(barrierTimeout)
 		response, _ := protocol.ConfirmTerms.Call(ctx, p.host.config.Client, p.getAddress(), request)
 		cancel()
 		copy(answers, response.GetAnswers()) // A failed call refuses all probes.

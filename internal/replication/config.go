@@ -23,6 +23,9 @@ type Config struct {
 	// ResolveAddress returns the address of a node, and must not block. It is not needed for a node
 	// that has sent this one a heartbeat.
 	ResolveAddress func(protocol.NodeID) (address string, isKnown bool)
+	// IsReplaced, if not nil, reports whether a new node has taken over the address of a node, whose disk
+	// is then lost. It must not block.
+	IsReplaced func(protocol.NodeID) bool
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)

@@ -1,16 +1,18 @@
 package replication
 
 import (
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
 const (
-	// campaignStaggerTicks separates the first campaigns of a region's voters, so that they do not tie.
-	campaignStaggerTicks = 2
-	// electionTicks is the time that an election gets before the next one starts. Failures extend it.
+	// campaignStaggerTicks separates the first campaigns of a region's voters, so that one usually suffices.
+	campaignStaggerTicks = 1
+	// preVoteTicks is the time that a round of pre-votes gets. Unlike an election, it waits for no sync.
+	preVoteTicks = 2
+	// electionTicks is the time that an election gets before the next one starts.
 	electionTicks = 5
-	// campaignBackoffTicks is added for each failed campaign. No multiple of it equals one or two staggers,
-	// so two voters that have tied never wait equally long again.
+	// campaignBackoffTicks is added to these times for each campaign after the first.
 	campaignBackoffTicks = 3
 	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
 	maxCampaignBackoffTicks = 7 * campaignBackoffTicks
@@ -24,6 +26,8 @@ type election struct {
 	// campaignTick is the earliest tick of the next campaign, or 0 if none is planned.
 	campaignTick tick
 	attemptCount int
+	// preVoteDeadline is the tick at which the pre-votes of the last campaign are overdue.
+	preVoteDeadline tick
 	// isUrgent exempts the next campaign from pacing, because a request is waiting for a leader.
 	isUrgent bool
 	// isDesignated is true from a split until the replica that the split names has become the leader.
@@ -40,8 +44,29 @@ func (r *Replica) hasLiveLeaderLocked() bool {
 	if r.isLeader() {
 		return r.hasLiveQuorumLocked()
 	}
-	return r.leader != nil && r.leader.peer.isLive() &&
+	return r.leader != nil && r.leader.peer.isLive() && !r.isOutpacedLocked(r.leader.peer) &&
 		(r.timers.isIdle || r.host.getTick()-r.timers.lastContact < leaderSilenceTicks)
+}
+
+// isOutpacedLocked reports whether the disk of p, or the local one if p is nil, is slow while those of
+// a live quorum are not. If most disks are slow, a change of leader would not help.
+func (r *Replica) isOutpacedLocked(p *peer) bool {
+	if !r.host.isDiskSlow(p) {
+		return false
+	}
+	var responsive memberSet
+	for _, m := range r.members {
+		if r.host.isResponsive(m.peer) {
+			responsive |= m.bit
+		}
+	}
+	return r.voters.isQuorum(responsive)
+}
+
+// isCutOffLocked reports whether the replica has no leader and should not expect one soon. The others
+// may still have theirs, so a request had better go to them.
+func (r *Replica) isCutOffLocked() bool {
+	return r.election.attemptCount > 1 && !r.hasLiveLeaderLocked() || r.leader != nil && !r.leader.peer.isLive() && !r.hasLiveQuorumLocked()
 }
 
 func (r *Replica) forgetLeaderLocked() {
@@ -52,13 +77,13 @@ func (r *Replica) forgetLeaderLocked() {
 	}
 }
 
-// getCampaignDelayLocked orders the live voters, starting at a different one in each region.
+// getCampaignDelayLocked orders the responsive voters, starting at a different one in each region.
 func (r *Replica) getCampaignDelayLocked() (delay tick) {
 	for i := range r.members {
 		m := r.members[(uint64(i)+uint64(r.regionID))%uint64(len(r.members))]
 		if m.peer == nil {
 			break
-		} else if m.isVoter() && m.peer.isLive() {
+		} else if m.isVoter() && r.host.isResponsive(m.peer) {
 			delay += campaignStaggerTicks
 		}
 	}
@@ -66,35 +91,53 @@ func (r *Replica) getCampaignDelayLocked() (delay tick) {
 }
 
 func (r *Replica) postponeCampaignLocked(ticks tick) {
-	backoff := min(tick(r.election.attemptCount)*campaignBackoffTicks, maxCampaignBackoffTicks)
+	backoff := min(tick(max(r.election.attemptCount-1, 0))*campaignBackoffTicks, maxCampaignBackoffTicks)
 	r.election.campaignTick = max(r.election.campaignTick, r.host.getTick()+ticks+backoff+r.getCampaignDelayLocked())
 }
 
 func (r *Replica) tickFollowerLocked(round *tickRound) {
 	e := &r.election
+	if r.host.isDiskSlow(nil) {
+		// This replica will learn late what became of the entries of its leadership. Their callers can ask the new leader.
+		r.proposals.abandonAppended(neverTick)
+	}
 	if r.hasLiveLeaderLocked() {
 		e.reset()
 		return
-	} else if !r.hasLiveQuorumLocked() || r.host.logWriter.isStalled(round.now) {
+	} else if !r.isFitToLeadLocked() {
 		return
 	}
 	if e.campaignTick == 0 {
 		r.postponeCampaignLocked(0)
 	}
-	if round.now < e.campaignTick || !e.isUrgent && !round.takeBudget() {
-		return
+	if round.now >= e.campaignTick && (e.isUrgent || round.takeBudget()) {
+		r.campaignLocked(&round.output)
 	}
+}
+
+func (r *Replica) isFitToLeadLocked() bool {
+	return r.hasLiveQuorumLocked() && !r.isOutpacedLocked(nil) && !r.host.logWriter.isStalled(r.host.getTick())
+}
+
+func (r *Replica) mayCampaignLocked() bool {
+	return r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.getLastPosition())
+}
+
+// campaignLocked asks for pre-votes if the replica may lead, and otherwise only tells the others that it has no leader.
+func (r *Replica) campaignLocked(output *dispatcher) {
+	e := &r.election
 	e.attemptCount, e.isUrgent, e.isDesignated = e.attemptCount+1, false, false
-	r.postponeCampaignLocked(0)
-	mayCampaign := r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.getLastPosition())
+	r.postponeCampaignLocked(preVoteTicks)
+	mayCampaign := r.mayCampaignLocked()
 	if mayCampaign {
 		r.host.metrics.elections.Inc()
+		e.preVoteDeadline = r.host.getTick() + preVoteTicks
 		_ = r.raft.Campaign() // It never fails for a voter.
-		round.output.schedule(r)
+		output.schedule(r)
 	}
 	for _, m := range r.members {
 		if m.peer != nil && (!mayCampaign || e.attemptCount > 1 || isMoving(r.state.Region)) {
-			r.sendNoticeLocked(leaderInquiry, m, &round.output)
+			r.sendNoticeLocked(leaderInquiry, m, output)
 		}
 	}
 }
@@ -122,22 +165,43 @@ func (r *Replica) handleInquiryLocked(inquiry *raftpb.Message, sender *member) {
 	}
 }
 
-// acceptVoteRequestLocked ignores a pre-vote request while the region has a live leader, so that one
-// node's connectivity problem does not cause an election.
-func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *member) bool {
+// acceptVoteRequestLocked reports whether Raft should get a request for a vote or a pre-vote.
+func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *member, output *dispatcher) bool {
 	r.requestHeartbeatLocked(candidate)
 	if candidate == r.leader && request.GetTerm() > r.term {
 		r.forgetLeaderLocked()
 	}
-	isPreVote := request.GetType() == raftpb.MsgPreVote
-	if isPreVote && r.hasLiveLeaderLocked() {
+	position := logPosition{request.GetLogTerm(), request.GetIndex()}
+	if request.GetType() == raftpb.MsgPreVote {
+		// One node's connectivity problem must not cause an election.
+		if r.hasLiveLeaderLocked() {
+			return false
+		} else if request.GetTerm() <= r.term {
+			return true // Raft rejects it, and so tells the candidate the current term.
+		} else if !r.yieldToCandidateLocked(candidate, position, request.GetTerm(), output) {
+			return false
+		}
+	}
+	return (r.voteLimits == nil || request.GetTerm() > r.voteLimits.term) && r.isLogElectableLocked(position)
+}
+
+// yieldToCandidateLocked decides which of two replicas without a leader goes ahead. candidate asks for a
+// pre-vote in term, with a log that ends at position. The result is false if it must get no answer.
+func (r *Replica) yieldToCandidateLocked(candidate *member, position logPosition, term uint64, output *dispatcher) bool {
+	e, now, last := &r.election, r.host.getTick(), r.log.getLastPosition()
+	if position.isBefore(last) {
+		// The candidate cannot get this vote, so waiting for this replica's turn would only lose time.
+		if e.attemptCount == 0 && r.role == raft.StateFollower && r.isFitToLeadLocked() {
+			r.campaignLocked(output)
+		}
+		return true
+	}
+	// If two candidates granted each other's pre-votes, both would vote for themselves. The parity of the
+	// region ID spreads the wins over the nodes.
+	isTie := position == last && term == r.term+1 && now < e.preVoteDeadline && r.raft.BasicStatus().RaftState == raft.StatePreCandidate
+	if isTie && uint64(r.replicaID) < candidate.replicaID == (r.regionID%2 == 0) {
 		return false
 	}
-	position := logPosition{request.GetLogTerm(), request.GetIndex()}
-	if isPreVote && !position.isBefore(r.log.getLastPosition()) && request.GetTerm() > r.term {
-		r.election.campaignTick = max(r.election.campaignTick, r.host.getTick()+campaignStaggerTicks)
-	}
-	// Raft rejects a pre-vote request of a past term, and so tells the candidate the current one.
-	mayVote := r.voteLimits == nil || request.GetTerm() > r.voteLimits.term
-	return mayVote && r.isLogElectableLocked(position) || isPreVote && request.GetTerm() <= r.term
+	e.campaignTick = max(e.campaignTick, now+preVoteTicks)
+	return true
 }

@@ -5,7 +5,11 @@ import (
 	"time"
 )
 
-const floorTimeout = 2 * time.Second
+const (
+	floorTimeout = 2 * time.Second
+	// maxFloorWaitTicks is longer than a change of the meta leader takes.
+	maxFloorWaitTicks = 9
+)
 
 // floorRequest asks to raise a leader's max_read_ts to an oracle timestamp. Earlier leaders, and the
 // regions that this one was split from or merged with, served reads that it does not know of; all their
@@ -30,6 +34,17 @@ func (s *readState) invalidateFloor() {
 	s.floorGeneration++
 }
 
+// tickFloorLocked hands over the leadership while commits wait for a floor that this node cannot get.
+// The node may be the only one that is cut off from the oracle.
+func (r *Replica) tickFloorLocked(now tick) {
+	start := tick(r.host.floorWaitStart.Load())
+	if start != 0 && now-start >= maxFloorWaitTicks && r.reads.isFloorRequested && len(r.proposals.queued) > 0 && r.timers.transferee == nil {
+		if successor := r.chooseSuccessorLocked(); successor != nil {
+			r.transferLeaderLocked(successor)
+		}
+	}
+}
+
 // runFloorRefresher serves all waiting replicas with one oracle timestamp.
 func (h *Host) runFloorRefresher() {
 	output := dispatcher{host: h}
@@ -39,8 +54,11 @@ func (h *Host) runFloorRefresher() {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(h.ctx, floorTimeout)
+		h.floorWaitStart.CompareAndSwap(0, int64(h.getTick()))
 		floor, err := h.config.GetTimestamp(ctx)
-		cancel()
+		if cancel(); err == nil {
+			h.floorWaitStart.Store(0)
+		}
 		for _, request := range requests {
 			r := request.replica
 			r.mutex.Lock()

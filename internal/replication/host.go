@@ -29,6 +29,10 @@ type Host struct {
 	incarnation uint64
 	// clock is the current tick.
 	clock atomic.Int64
+	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
+	hasSlowSync atomic.Bool
+	// floorWaitStart is the tick since which the oracle has answered no request for a floor, or 0.
+	floorWaitStart atomic.Int64
 	// replicaCount counts the handles that were ever created.
 	replicaCount atomic.Uint64
 

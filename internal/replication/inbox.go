@@ -80,7 +80,7 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		r.handleInquiryLocked(e.message, sender)
 	case raftMessage:
 		sender.missingSince = 0
-		if r.acceptMessageLocked(e, sender) {
+		if r.acceptMessageLocked(e, sender, output) {
 			r.stepLocalLocked(e.message)
 		}
 	}
@@ -106,7 +106,7 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 }
 
 // acceptMessageLocked updates the timers for a Raft message, and reports whether Raft should get it.
-func (r *Replica) acceptMessageLocked(e *envelope, sender *member) bool {
+func (r *Replica) acceptMessageLocked(e *envelope, sender *member, output *dispatcher) bool {
 	message := e.message
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
@@ -128,7 +128,7 @@ func (r *Replica) acceptMessageLocked(e *envelope, sender *member) bool {
 			r.wakeLocked()
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return r.acceptVoteRequestLocked(message, sender)
+		return r.acceptVoteRequestLocked(message, sender, output)
 	case raftpb.MsgTimeoutNow:
 		return r.acceptTimeoutNowLocked(message)
 	case raftpb.MsgTransferLeader:

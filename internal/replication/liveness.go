@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,8 @@ const (
 	maxGraceTicks = 24
 	// diskProbeTicks is the interval of the synced write that detects a stalled disk.
 	diskProbeTicks = 5
+	// slowSyncTicks is the duration of a sync after which busy regions replace this node as their leader.
+	slowSyncTicks = 5
 	// diskStallTicks is the duration of a sync after which the node tells its peers to replace it.
 	diskStallTicks = 20
 	// replyTicks is how long a node sends heartbeats to a peer that asked for them.
@@ -28,6 +31,10 @@ const (
 type liveness struct {
 	// isSuspected is written by the ticker.
 	isSuspected atomic.Bool
+	// isDiskSlow is as of the peer's last heartbeat.
+	isDiskSlow atomic.Bool
+	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
+	scope atomic.Pointer[callScope]
 	// wasDownAtStart means that the peer was suspected before this node's restart, and is silent since.
 	wasDownAtStart atomic.Bool
 
@@ -44,6 +51,36 @@ type liveness struct {
 	isUnusable    bool
 }
 
+// callScope is the lifetime of the calls that start between two suspicions of a peer.
+type callScope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// renewCallScope cancels the calls to the peer that are in flight.
+func (p *peer) renewCallScope() {
+	ctx, cancel := context.WithCancel(p.host.ctx)
+	if previous := p.liveness.scope.Swap(&callScope{ctx, cancel}); previous != nil {
+		previous.cancel()
+	}
+}
+
+// newCallContext returns a context that ends after timeout, or when the peer becomes suspected.
+func (p *peer) newCallContext(timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(p.liveness.scope.Load().ctx, timeout)
+}
+
+// isDiskSlow reports whether a sync of p, or of this node if p is nil, is overdue.
+func (h *Host) isDiskSlow(p *peer) bool {
+	if p == nil {
+		return h.hasSlowSync.Load()
+	}
+	return p.liveness.isDiskSlow.Load()
+}
+
+// isResponsive reports whether p, or this node if p is nil, can be expected to acknowledge an entry soon.
+func (h *Host) isResponsive(p *peer) bool { return p.isLive() && !h.isDiskSlow(p) }
+
 func (l *liveness) markDownAtStart() {
 	l.silentTicks = suspicionTicks + maxGraceTicks
 	l.isSuspected.Store(true)
@@ -58,6 +95,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	p.learnedAddress.Store(&heartbeat.FromAddress)
 	l := &p.liveness
 	l.wasDownAtStart.Store(false)
+	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.hasRestarted = l.hasRestarted || l.incarnation != 0 && l.incarnation != heartbeat.Incarnation
@@ -88,10 +126,12 @@ func (d *failureDetector) updateTimeout(delay time.Duration) tick {
 
 func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	h, delay := d.host, time.Since(due)
-	if due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
+	timeout := d.updateTimeout(delay)
+	hasSlowSync := h.logWriter.getSyncTicks(now) > slowSyncTicks+timeout-suspicionTicks
+	hasDiskChanged := h.hasSlowSync.Swap(hasSlowSync) != hasSlowSync
+	if hasDiskChanged || due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
 		d.lastHeartbeat = now
 	}
-	timeout := d.updateTimeout(delay)
 	var suspects []uint64
 	for _, p := range h.peers.listPeers() {
 		d.checkPeer(p, now, timeout)
@@ -114,6 +154,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 		l.silentTicks++
 	} else {
 		l.silentTicks, l.isUnusable = 0, false
+		l.isDiskSlow.Store(false)
 	}
 	// A longer timeout does not clear a suspicion; only a heartbeat does.
 	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks
@@ -127,6 +168,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 		h.config.Logger.Info("peer changed", "peer_node_id", p.nodeID, "is_live", !isSuspected, "has_restarted", hasRestarted)
 		if hasChanged && isSuspected {
 			h.metrics.suspicions.Inc()
+			p.renewCallScope()
 		}
 		for _, replica := range h.index.listReplicas() {
 			replica.handlePeerChange(p, hasRestarted)
@@ -140,6 +182,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			Incarnation:       h.incarnation,
 			IsUsable:          !isSilent && !h.logWriter.isStalled(now),
 			ExpectsHeartbeats: sharesRegion,
+			IsDiskSlow:        h.isDiskSlow(nil),
 		})
 	}
 }
@@ -151,8 +194,8 @@ func (r *Replica) handlePeerChange(p *peer, hasRestarted bool) {
 	if r.isStopped {
 		return
 	}
-	if limits := r.voteLimits; hasRestarted && limits != nil && limits.lastHolder == p {
-		limits.lastHolder = nil
+	if hasRestarted && r.voteLimits != nil {
+		r.voteLimits.markRestarted(p)
 	}
 	if r.isLeader() {
 		if m := r.findMemberOnPeer(p); m != nil && p.isLive() {

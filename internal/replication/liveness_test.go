@@ -1,14 +1,17 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 )
 
 // failoverTime is the virtual time within which commits resume after the loss of a leader.
@@ -72,31 +75,29 @@ func TestH47IdleRegionsElectAfterLeaderFails(t *testing.T) {
 	}
 }
 
-func TestSplitVoteDoesNotRepeat(t *testing.T) {
+func TestSimultaneousCampaignsElectInFirstTerm(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
+		regions := c.splitEvenly(4)
+		c.waitUntilIdle()
+		c.crash(0)
 		updateFollowers := func(update func(*Replica)) {
-			for _, index := range []int{1, 2} {
-				r := c.getHost(index).GetReplica(firstRegionID)
+			for _, r := range slices.Concat(c.getHost(1).index.listReplicas(), c.getHost(2).index.listReplicas()) {
 				r.mutex.Lock()
 				update(r)
 				r.mutex.Unlock()
 			}
 		}
-		c.waitUntilIdle()
-		c.crash(0)
+		terms := map[protocol.RegionID]uint64{}
 		updateFollowers(func(r *Replica) {
 			r.forgetLeaderLocked()
 			r.wakeLocked()
-			r.election.campaignTick = neverTick
+			r.election.campaignTick, terms[r.regionID] = neverTick, r.term
 		})
 		time.Sleep(time.Second + tickInterval/2)
-		// Both campaign on the next tick, and the one with the shorter delay has made one more attempt.
-		updateFollowers(func(r *Replica) {
-			r.election.campaignTick, r.election.attemptCount = r.host.getTick(), int(1-r.getCampaignDelayLocked()/campaignStaggerTicks)
-		})
-		startTime := time.Now()
-		c.waitForLeader(makeKey(0))
-		require.Less(t, time.Since(startTime), 2*time.Second)
+		updateFollowers(func(r *Replica) { r.election.campaignTick = r.host.getTick() })
+		time.Sleep(tickInterval)
+		require.Equal(t, len(regions), c.countLeaders(1, 2))
+		updateFollowers(func(r *Replica) { assert.Equal(t, terms[r.regionID]+1, r.term) })
 	})
 }
 
@@ -189,6 +190,46 @@ func TestH44LeaderWithStalledDiskIsReplaced(t *testing.T) {
 	})
 }
 
+func TestSlowDiskDeposesOnlyBusyLeaders(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.splitEvenly(4)
+		c.waitUntilIdle()
+		c.stallDisk(0)
+		start := time.Now()
+		_, err := c.tryIncrement(0, makeKey(0), 0)
+		require.ErrorIs(t, err, ErrOutcomeUnknown)
+		require.Less(t, time.Since(start), time.Second)
+		require.Equal(t, 1, c.countLeaders(1, 2))
+	})
+}
+
+func TestSlowDisksOfAllVotersCauseNoElection(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(0))
+		electionCount := c.sumMetric(selectElections)
+		for index := range 3 {
+			c.stallDisk(index)
+			time.AfterFunc(diskStallTicks*tickInterval*3/4, func() { openGate(&c.nodes[index].syncGate) })
+		}
+		c.increment(makeKey(0))
+		require.Equal(t, electionCount, c.sumMetric(selectElections))
+	})
+}
+
+func TestRestartDoesNotWaitForReplacedVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) {
+			config.IsReplaced = func(id protocol.NodeID) bool { return id == c.nodes[0].id }
+		}
+		c.increment(makeKey(0))
+		c.crash(0)
+		c.restart(1)
+		start := time.Now()
+		c.increment(makeKey(0))
+		require.Less(t, time.Since(start), failoverTime)
+	})
+}
+
 func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.isolate(2)
@@ -205,7 +246,8 @@ func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
 
 		c.start(0)
 		c.waitUntil("the voter is replaced", func() bool {
-			_, err := c.getHost(0).MoveReplica(t.Context(), firstRegionID, oldID, node.id)
+			leaderIndex, _ := c.waitForLeader(makeKey(0))
+			_, err := c.getHost(leaderIndex).MoveReplica(t.Context(), firstRegionID, oldID, node.id)
 			return err == nil
 		})
 		require.Equal(t, expected, c.read(1, makeKey(0)))
@@ -317,7 +359,7 @@ func TestVoteLimitOfDemotedReplicaExpires(t *testing.T) {
 		r.mutex.Lock()
 		// The state after node 3, which is live but never campaigns, has reported a longer log.
 		last := r.log.getLastPosition()
-		r.voteLimits = &voteLimits{last: logPosition{last.term, last.index + 1}, lastHolder: r.host.peers.getPeer(c.nodes[3].id)}
+		r.voteLimits = &voteLimits{logEnds: []reportedLogEnd{{position: logPosition{last.term, last.index + 1}, holder: r.host.peers.getPeer(c.nodes[3].id)}}}
 		r.mutex.Unlock()
 		c.crash(0)
 		time.Sleep(3 * failoverTime)

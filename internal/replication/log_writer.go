@@ -116,10 +116,15 @@ func (w *logWriter) sync(ctx context.Context) error {
 	}
 }
 
-func (w *logWriter) isStalled(now tick) bool {
-	start := tick(w.syncStart.Load())
-	return start != 0 && now-start > diskStallTicks
+// getSyncTicks returns the duration of the current sync, or 0.
+func (w *logWriter) getSyncTicks(now tick) tick {
+	if start := tick(w.syncStart.Load()); start != 0 {
+		return now - start
+	}
+	return 0
 }
+
+func (w *logWriter) isStalled(now tick) bool { return w.getSyncTicks(now) > diskStallTicks }
 
 func (w *logWriter) run() {
 	h := w.host

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
 
 // A merge is decided in the left region's log alone:
@@ -24,8 +25,11 @@ import (
 // replica finds its right neighbor complete and unchanging. The left region cannot change between the
 // begin and the forget, so the right region's leader always has the proof of an abort on its own node.
 
-// mergeTimeout bounds the preparation of a merge, and then again the time for which a region is frozen.
-const mergeTimeout = time.Second
+const (
+	// mergeTimeout bounds the preparation of a merge, and then again the time for which a region is frozen.
+	mergeTimeout               = time.Second
+	responsivenessPollInterval = 20 * time.Millisecond
+)
 
 // Merge extends a region that this node leads over its right neighbor, whose replicas must be on the
 // same nodes. The neighbor may have any leader. It returns the merged descriptor.
@@ -107,9 +111,23 @@ func (h *Host) prepareMerge(ctx context.Context, left *protocol.RegionDescriptor
 	return h.checkMergeOnAllNodes(ctx, left, merge, true)
 }
 
+func (h *Host) areAllResponsive(region *protocol.RegionDescriptor) bool {
+	return !h.isDiskSlow(nil) && !slices.ContainsFunc(region.Replicas, func(replica *protocol.Replica) bool {
+		return replica.Node() != h.config.NodeID && !h.isResponsive(h.peers.getPeer(replica.Node()))
+	})
+}
+
+// checkMergeOnAllNodes fails as soon as one of the nodes is not responsive.
 func (h *Host) checkMergeOnAllNodes(
 	ctx context.Context, left *protocol.RegionDescriptor, merge *protocol.PendingMerge, expectsFreeze bool,
 ) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	h.startTask(func() {
+		for h.areAllResponsive(left) && timeutil.Sleep(ctx, responsivenessPollInterval) {
+		}
+		cancel()
+	})
 	group, ctx := errgroup.WithContext(ctx)
 	for _, replica := range left.Replicas {
 		request := &protocol.MergeCheckRequest{
@@ -192,8 +210,8 @@ func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
 	return true
 }
 
-// resolveMerge advances an attempt that has no coordinator. It runs on each tick of every left replica.
-// Each proposal is rejected at once unless this node leads its region.
+// resolveMerge advances an attempt that has no coordinator. It runs on each tick of every left replica,
+// and when one has applied the abort. Each proposal is rejected at once unless this node leads its region.
 func (h *Host) resolveMerge(left *protocol.RegionState) {
 	merge := left.PendingMerge
 	propose := func(regionID protocol.RegionID, kind protocol.AdminCommandKind, epoch uint64) {

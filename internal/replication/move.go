@@ -116,8 +116,11 @@ func (r *Replica) prepareMoveStep(ctx context.Context, region, next *protocol.Re
 	h := r.host
 	isOutgoing := region.FindReplica(h.config.NodeID).GetRole() == roleOutgoing
 	if isOutgoing || source == h.config.NodeID {
-		if successor := r.chooseSuccessor(); successor != 0 {
-			if err := h.TransferLeader(ctx, r.regionID, successor); err != nil {
+		r.mutex.Lock()
+		successor := r.chooseSuccessorLocked()
+		r.mutex.Unlock()
+		if successor != nil {
+			if err := h.TransferLeader(ctx, r.regionID, successor.nodeID); err != nil {
 				return err
 			}
 			return newNotLeaderError(r.regionID)
@@ -157,15 +160,13 @@ func (r *Replica) isCaughtUpLocked(replicaID uint64, maxLag int64) bool {
 		r.log.estimateSizeAfter(progress.Match) <= maxLag
 }
 
-// chooseSuccessor returns the node of the live, remaining voter with the longest log, or 0.
-func (r *Replica) chooseSuccessor() (successor protocol.NodeID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+// chooseSuccessorLocked returns the responsive, remaining voter with the longest log, or nil.
+func (r *Replica) chooseSuccessorLocked() (successor *member) {
 	var bestMatch uint64
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := r.findMember(replicaID)
-		if m.peer != nil && m.peer.isLive() && (m.role == roleVoter || m.role == roleIncoming) && progress.Match >= bestMatch {
-			successor, bestMatch = m.nodeID, progress.Match
+		if m.peer != nil && r.host.isResponsive(m.peer) && (m.role == roleVoter || m.role == roleIncoming) && progress.Match >= bestMatch {
+			successor, bestMatch = m, progress.Match
 		}
 	})
 	return successor
@@ -219,8 +220,8 @@ func (h *Host) TransferLeader(ctx context.Context, regionID protocol.RegionID, t
 		switch {
 		case r.leader != nil && r.leader == transferee:
 			return true, nil
-		case !transferee.isVoter() || !transferee.peer.isLive():
-			return false, newUnavailableError(regionID, fmt.Sprintf("node %d has no live voter", target))
+		case !transferee.isVoter() || !h.isResponsive(transferee.peer):
+			return false, newUnavailableError(regionID, fmt.Sprintf("node %d has no responsive voter", target))
 		case time.Since(start) > transferTimeout:
 			return false, newUnavailableError(regionID, fmt.Sprintf("node %d did not take over the leadership", target))
 		case r.leader == nil && nextRequest > 0:
@@ -239,15 +240,26 @@ func (h *Host) TransferLeader(ctx context.Context, regionID protocol.RegionID, t
 func (r *Replica) transferLeaderLocked(transferee *member) {
 	if r.isLeader() {
 		// Proposals wait during a transfer, so a replica that is far behind does not get one.
-		if !r.isCaughtUpLocked(transferee.replicaID, maxInflightSize) {
+		if !r.host.isResponsive(transferee.peer) || !r.isCaughtUpLocked(transferee.replicaID, maxInflightSize) {
 			r.requestHeartbeatLocked(transferee)
 			return
 		}
-		r.timers.isTransferring = true
+		r.timers.transferee = transferee
 	}
 	r.wakeLocked()
 	r.raft.TransferLeader(transferee.replicaID)
 	r.schedule()
+}
+
+// tickTransferLocked notices the end of a transfer, and aborts one to a node that has failed.
+func (r *Replica) tickTransferLocked() {
+	t := &r.timers
+	if t.transferee != nil && !r.host.isResponsive(t.transferee.peer) {
+		r.raft.TransferLeader(uint64(r.replicaID))
+	}
+	if t.transferee != nil && r.raft.BasicStatus().LeadTransferee == raft.None {
+		t.transferee = nil
+	}
 }
 
 // acceptTimeoutNowLocked defers the leader's request to campaign while committed entries are unapplied,

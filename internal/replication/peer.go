@@ -59,6 +59,7 @@ func (t *peerTable) getPeer(nodeID protocol.NodeID) *peer {
 		p = &peer{host: t.host, nodeID: nodeID}
 		p.barriers.host, p.barriers.runBatch = t.host, p.confirmTerms
 		p.barriers.maxRunning, p.barriers.maxBatchSize = maxBarrierCalls, maxBarrierBatchSize
+		p.renewCallScope()
 		t.byNode[nodeID] = p
 		t.peers = append(t.peers, p)
 	}
@@ -80,6 +81,12 @@ func (t *peerTable) listPeers() []*peer {
 
 // isLive is true for a nil peer, which stands for the local node.
 func (p *peer) isLive() bool { return p == nil || !p.liveness.isSuspected.Load() }
+
+// isReplaced reports whether the node is gone for good, with its disk.
+func (p *peer) isReplaced() bool {
+	isReplaced := p.host.config.IsReplaced
+	return isReplaced != nil && isReplaced(p.nodeID)
+}
 
 // getAddress prefers the address from heartbeats while they arrive. It returns "" if none is known.
 func (p *peer) getAddress() string {

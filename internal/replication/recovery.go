@@ -36,12 +36,23 @@ type voteLimits struct {
 	term uint64
 	// committed is the most recent reported commit position. A candidate's log must reach it.
 	committed logPosition
-	// last is the most recent reported log end. A candidate's log must reach it until lastDeadline, and
-	// later while lastHolder is live, has not restarted, and has not had its time to win an election.
+	// logEnds are the reported ends of the logs. A candidate's log must reach each until logEndDeadline, and
+	// later while its holder is live, has not restarted, and has not had its time to win an election.
 	// Without these bounds, an uncommitted entry that is lost, or only on a learner, would block all elections.
-	last         logPosition
-	lastHolder   *peer
-	lastDeadline tick
+	logEnds        []reportedLogEnd
+	logEndDeadline tick
+}
+
+type reportedLogEnd struct {
+	position     logPosition
+	holder       *peer
+	hasRestarted bool
+}
+
+func (l *voteLimits) markRestarted(holder *peer) {
+	for i := range l.logEnds {
+		l.logEnds[i].hasRestarted = l.logEnds[i].hasRestarted || l.logEnds[i].holder == holder
+	}
 }
 
 func (r *Replica) getNewestRegionLocked() *protocol.RegionDescriptor {
@@ -67,7 +78,8 @@ func (r *Replica) checkRecoveryLocked() (unreported []*peer, isComplete bool) {
 			continue
 		}
 		unreported = append(unreported, p)
-		if p.isLive() || replica.Role != roleLearner && !hasTimedOut && !p.liveness.wasDownAtStart.Load() {
+		mayReturn := replica.Role != roleLearner && !hasTimedOut && !p.liveness.wasDownAtStart.Load()
+		if (p.isLive() || mayReturn) && !p.isReplaced() {
 			isComplete = false
 		}
 	}
@@ -126,7 +138,7 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 
 // fetchReports returns a report for each region, or nil if the call fails.
 func (p *peer) fetchReports(regionIDs []uint64) []*protocol.LogPositionReport {
-	ctx, cancel := context.WithTimeout(p.host.ctx, reportTimeout)
+	ctx, cancel := p.newCallContext(reportTimeout)
 	defer cancel()
 	request := &protocol.LogPositionsRequest{ToNodeId: uint64(p.nodeID), RegionIds: regionIDs}
 	response, err := protocol.ReportLogPositions.Call(ctx, p.host.config.Client, p.getAddress(), request)
@@ -161,11 +173,9 @@ func (r *Replica) finishRecoveryLocked() {
 	} else if _, isComplete := r.checkRecoveryLocked(); !isComplete {
 		return
 	}
-	limits := &voteLimits{term: r.term, lastDeadline: r.host.getTick() + recoveryTimeoutTicks}
+	limits := &voteLimits{term: r.term, logEndDeadline: r.host.getTick() + recoveryTimeoutTicks}
 	for p, report := range r.recovery.reports {
-		if last := (logPosition{report.LastTerm, report.LastIndex}); limits.last.isBefore(last) {
-			limits.last, limits.lastHolder = last, p
-		}
+		limits.logEnds = append(limits.logEnds, reportedLogEnd{position: logPosition{report.LastTerm, report.LastIndex}, holder: p})
 		if committed := (logPosition{report.CommitTerm, report.CommitIndex}); limits.committed.isBefore(committed) {
 			limits.committed = committed
 		}
@@ -192,10 +202,11 @@ func (r *Replica) isLogElectableLocked(position logPosition) bool {
 	if limits == nil {
 		return true
 	}
-	holder := limits.lastHolder
-	isHolderAvailable := holder != nil && holder.isLive() && r.election.attemptCount < maxBlockedCampaigns
-	if (isHolderAvailable || r.host.getTick() < limits.lastDeadline) && position.isBefore(limits.last) {
-		return false
+	for _, end := range limits.logEnds {
+		isHolderAvailable := !end.hasRestarted && end.holder.isLive() && r.election.attemptCount < maxBlockedCampaigns
+		if position.isBefore(end.position) && (isHolderAvailable || r.host.getTick() < limits.logEndDeadline && !end.holder.isReplaced()) {
+			return false
+		}
 	}
 	return !position.isBefore(limits.committed)
 }
@@ -204,7 +215,8 @@ func (r *Replica) isLogElectableLocked(position logPosition) bool {
 func (r *Replica) mayHaveAppliedBeforeRestart(position logPosition) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.recovery != nil || r.voteLimits != nil && !r.voteLimits.last.isBefore(position)
+	return r.recovery != nil || r.voteLimits != nil &&
+		slices.ContainsFunc(r.voteLimits.logEnds, func(end reportedLogEnd) bool { return !end.position.isBefore(position) })
 }
 
 // detectLostEntriesLocked reports whether a heartbeat shows that the leader counts entries that this

@@ -44,7 +44,8 @@ type timers struct {
 	stuckTicks tick
 
 	// The rest is for leaders.
-	isTransferring bool
+	// transferee is nil unless a transfer of the leadership may be in progress.
+	transferee *member
 	// isHeartbeatRequested makes the next tick send a heartbeat.
 	isHeartbeatRequested bool
 	proposedIdleIndex    uint64
@@ -200,9 +201,11 @@ func (r *Replica) warnIfStuckLocked(round *tickRound) {
 }
 
 func (r *Replica) tickLeaderLocked(round *tickRound) {
+	r.tickTransferLocked()
+	r.tickFloorLocked(round.now)
 	t, lastIndex := &r.timers, r.log.lastIndex
 	isDue := t.isHeartbeatRequested || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
-	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && !t.isTransferring {
+	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && t.transferee == nil {
 		return // All followers are caught up, and the heartbeat that proposes to go idle is not due.
 	}
 	isCaughtUp := r.appliedIndex == lastIndex && r.proposals.isEmpty() && !r.isFrozen &&
@@ -223,8 +226,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	if lastIndex != t.previousLastIndex {
 		t.previousLastIndex, t.lastAppend, isDue = lastIndex, round.now, t.isHeartbeatRequested
 	}
-	t.isTransferring = t.isTransferring && r.raft.BasicStatus().LeadTransferee != raft.None
-	if t.proposedIdleIndex = 0; isCaughtUp && !isLagging && !t.isTransferring {
+	if t.proposedIdleIndex = 0; isCaughtUp && !isLagging && t.transferee == nil {
 		t.proposedIdleIndex = lastIndex
 		r.updateRetentionLocked()
 		if t.isIdle = haveAllAgreed; t.isIdle {
@@ -235,7 +237,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 		t.retryTicks = 0
 	}
 	isDue = isDue || isLagging && round.now-t.lastHeartbeat > t.retryTicks
-	if t.isTransferring || isDue && round.takeBudget() {
+	if t.transferee != nil || isDue && round.takeBudget() {
 		t.isHeartbeatRequested, t.lastHeartbeat, t.retryTicks = false, round.now, min(t.retryTicks+1, heartbeatTicks/2)
 		r.raft.Tick()
 		round.output.schedule(r)

@@ -218,7 +218,7 @@ func (r *Replica) handleNewTermLocked() {
 
 func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 	r.role, r.leader = state.RaftState, r.findSender(state.Lead)
-	r.timers.isTransferring = false
+	r.timers.transferee = nil
 	if r.leader != nil {
 		r.election.reset()
 	}

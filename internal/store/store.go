@@ -82,6 +82,7 @@ func Open(config Config) (*Store, error) {
 		Server:         config.Server,
 		Client:         config.Client,
 		ResolveAddress: config.Meta.ResolveStore,
+		IsReplaced:     func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsReplaced() },
 		GetTimestamp:   config.Meta.GetTimestamp,
 		Logger:         config.Logger,
 		Registerer:     config.Registerer,

@@ -50,7 +50,9 @@ func (s *session) attempt(ctx context.Context, action func(context.Context) erro
 	if err == nil {
 		return nil
 	}
-	s.recordError(err)
+	if !errors.Is(ctx.Err(), context.Canceled) { // The end of the load is no failure of the cluster.
+		s.recordError(err)
+	}
 	if s.conn != nil && (client.GetSQLState(err) == "" || s.rollBack(ctx) != nil) {
 		s.close()
 	}
