@@ -98,6 +98,11 @@ func TestPresplitCutsEqualRanges(t *testing.T) {
 		f.first.requireError("CALL tessel.presplit('accounts', 4, 30, 30)", sqlerror.InvalidParameterValue)
 		f.first.requireError("CALL tessel.presplit('accounts', 0, 1, 30)", sqlerror.InvalidParameterValue)
 
+		f.first.run("CALL tessel.split_at_keys('accounts', ARRAY['25', '22', '25'])")
+		f.first.requireResult("SELECT start_key FROM tessel.regions WHERE table_name = 'accounts' OFFSET 4", "(20)\n(22)\n(25)")
+		f.first.requireError("CALL tessel.split_at_keys('accounts', ARRAY['1', NULL])", sqlerror.InvalidParameterValue)
+		f.first.run("CALL tessel.split_at_keys('accounts', '{}')")
+
 		f.first.run("CREATE TABLE events (id uuid PRIMARY KEY)")
 		f.first.run("CALL tessel.presplit('events', 400, '00000000-0000-0000-0000-000000000000', 'ffffffff-ffff-ffff-ffff-ffffffffffff')")
 		f.first.requireResult("SELECT count(*), count(DISTINCT leader_node) FROM tessel.regions WHERE table_name = 'events'", "401|3")

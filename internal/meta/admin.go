@@ -24,13 +24,15 @@ const (
 	// busyTimeout is how long a forced change waits for the other operators on its regions.
 	busyTimeout    = time.Minute
 	busyRetryDelay = 5 * time.Millisecond
-	// bulkConcurrency bounds the regions that one SplitAt or Scatter changes at a time.
-	bulkConcurrency = 64
+	// minBulkConcurrency is the number of regions that one SplitAt or Scatter changes at a time in a small cluster.
+	minBulkConcurrency = 64
 	// maxSplitKeyCount bounds the keys of one split, and with it the size of its log entry.
 	maxSplitKeyCount = 512
-	// seedsPerStore sets how many regions a bulk split scatters. One more or less on a store is then
-	// within the balancer's tolerance.
-	seedsPerStore = 32
+	// minSpreadKeyCount is the number of keys from which a SplitAt also spreads its regions.
+	minSpreadKeyCount = 64
+	// A seed is a region that a SplitAt scatters before it splits it further. More seeds mix the key ranges
+	// better, but each costs up to three moves.
+	maxSeedsPerStore, minRegionsPerSeed, seedGrowthFactor = 32, 8, 16
 )
 
 func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
@@ -109,7 +111,7 @@ func (l *leader) cloneTable() (table *routing.Table) {
 	return table
 }
 
-// splitAndSpread makes each key the start of a region. With many keys, it splits at a sample and
+// splitAndSpread makes each key the start of a region. With many keys, it splits at growing samples and
 // scatters those regions first. The others then split off where they belong, and need no move.
 func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error {
 	for _, key := range splitKeys {
@@ -119,10 +121,8 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error
 	}
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
-	var seedCount int
-	l.state.inspect(func() { seedCount = seedsPerStore * max(l.state.storesByVersion.Len(), 1) })
-	if len(splitKeys) > 2*seedCount {
-		if err := l.splitAt(ctx, sampleKeys(splitKeys, seedCount)); err != nil {
+	for _, seeds := range listSeedLevels(splitKeys, l.countStores()) {
+		if err := l.splitAt(ctx, seeds); err != nil {
 			return err
 		}
 		if err := l.scatter(ctx, keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); err != nil {
@@ -130,6 +130,26 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error
 		}
 	}
 	return l.splitAt(ctx, splitKeys)
+}
+
+// listSeedLevels returns samples of splitKeys, each a subset of the next. The last has the same number of keys for each store.
+// A sample grows by seedGrowthFactor, so that no store has to send more than that many regions to others.
+func listSeedLevels(splitKeys []keys.Key, storeCount int) [][]keys.Key {
+	if len(splitKeys) < minSpreadKeyCount {
+		return nil
+	}
+	seedCount := min(max(len(splitKeys)/storeCount/minRegionsPerSeed, 1), maxSeedsPerStore) * storeCount
+	var levels [][]keys.Key
+	for seeds := sampleKeys(splitKeys, seedCount); len(seeds) > 1; seeds = sampleKeys(seeds, len(seeds)/seedGrowthFactor) {
+		levels = append(levels, seeds)
+	}
+	slices.Reverse(levels)
+	return levels
+}
+
+func (l *leader) countStores() (storeCount int) {
+	l.state.inspect(func() { storeCount = max(l.state.storesByVersion.Len(), 1) })
+	return storeCount
 }
 
 // splitAt splits in rounds until each of the ascending keys starts a region, and overwrites pending.
@@ -154,7 +174,7 @@ func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
 		if len(keysByRegion) == 0 && !timeutil.Sleep(ctx, busyRetryDelay) {
 			return ctx.Err()
 		}
-		if err := changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
+		if err := l.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
 			return l.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
 		}); err != nil {
 			return err
@@ -165,9 +185,9 @@ func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
 
 // sampleKeys returns at most maxCount evenly spaced elements of sorted.
 func sampleKeys(sorted []keys.Key, maxCount int) []keys.Key {
-	var sample []keys.Key
-	for chunk := range slices.Chunk(sorted, (len(sorted)+maxCount-1)/maxCount) {
-		sample = append(sample, chunk[0])
+	sample := make([]keys.Key, min(maxCount, len(sorted)))
+	for i := range sample {
+		sample[i] = sorted[i*len(sorted)/len(sample)]
 	}
 	return sample
 }
@@ -181,15 +201,17 @@ func (l *leader) scatter(ctx context.Context, span keys.Span) error {
 	}
 	// In key order, the regions that stay where they are would all be neighbors.
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
-	return changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
+	return l.changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
 		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, l.executeOperator)
 	})
 }
 
 // changeEachRegion calls change concurrently, and ignores the regions that have merged away.
-func changeEachRegion(ctx context.Context, ids iter.Seq[protocol.RegionID], change func(context.Context, protocol.RegionID) error) error {
+func (l *leader) changeEachRegion(
+	ctx context.Context, ids iter.Seq[protocol.RegionID], change func(context.Context, protocol.RegionID) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(bulkConcurrency)
+	group.SetLimit(max(minBulkConcurrency, l.countStores()/2))
 	for id := range ids {
 		group.Go(func() error {
 			if ctx.Err() != nil {

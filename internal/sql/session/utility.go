@@ -175,8 +175,11 @@ func (s *Session) bindCall(ctx context.Context, node *pg.CallStmt, declaredTypes
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	keyTypes := slices.Repeat([]types.Type{types.Text}, len(call.Args)-len(procedure.ArgumentTypes))
-	arguments, parameterTypes, err := s.bindArguments(ctx, call.Args, slices.Concat(procedure.ArgumentTypes, keyTypes), declaredTypes)
+	argumentTypes := slices.Clone(procedure.ArgumentTypes)
+	for len(argumentTypes) < len(call.Args) {
+		argumentTypes = append(argumentTypes, *procedure.KeyValueType)
+	}
+	arguments, parameterTypes, err := s.bindArguments(ctx, call.Args, argumentTypes, declaredTypes)
 	return procedure, arguments, parameterTypes, err
 }
 

@@ -22,6 +22,8 @@ const (
 	// minStripeRowCount is the smallest share of a table that gets its own connection.
 	minStripeRowCount   = 5 * copyRowCount
 	maxCopyAttemptCount = 10
+	// maxScatteredRegionCount is the region count above which tessel.split_at_keys spreads the regions by itself.
+	maxScatteredRegionCount = 64
 )
 
 //go:embed schema.sql
@@ -32,6 +34,8 @@ type LoadOptions struct {
 	URLs            []string
 	Dataset         Dataset
 	ConnectionCount int
+	// RegionCount is the number of regions to create before the load. With 0, regions split as they fill.
+	RegionCount int64
 	// DropsExisting replaces the ledger's tables if they exist. Otherwise existing tables are an error.
 	DropsExisting bool
 	// Progress receives a progress bar.
@@ -39,10 +43,11 @@ type LoadOptions struct {
 }
 
 type loader struct {
-	pool      *client.Pool
-	generator *generator
-	isTessel  bool
-	progress  *progressbar.ProgressBar
+	pool        *client.Pool
+	generator   *generator
+	isTessel    bool
+	progress    *progressbar.ProgressBar
+	regionCount int64
 }
 
 // Load creates the ledger's tables and fills them. It returns the number of rows loaded.
@@ -59,7 +64,7 @@ func Load(ctx context.Context, options LoadOptions) (rowCount int64, err error) 
 		return 0, err
 	}
 	defer pool.Close()
-	l := &loader{pool: pool, generator: newGenerator(dataset)}
+	l := &loader{pool: pool, generator: newGenerator(dataset), regionCount: options.RegionCount}
 	if l.isTessel, err = pool.IsTessel(ctx); err != nil {
 		return 0, err
 	}
@@ -97,17 +102,8 @@ func (l *loader) loadTable(ctx context.Context, source tableSource, connectionCo
 	l.progress.Describe(source.name)
 	stripeCount := min(connectionCount, source.rowCount/minStripeRowCount+1)
 	getStripeStart := func(stripe int64) int64 { return source.rowCount * stripe / stripeCount }
-	if l.isTessel && stripeCount > 1 {
-		for stripe := int64(1); stripe < stripeCount; stripe++ {
-			values := strings.Split(string(source.appendRow(nil, l.generator, getStripeStart(stripe))), "\t")
-			key := strings.Join(values[:source.keyColumnCount], "', '")
-			if err := l.pool.Exec(ctx, fmt.Sprintf("CALL tessel.split_at('%s', '%s')", source.name, key)); err != nil {
-				return err
-			}
-		}
-		if err := l.pool.Exec(ctx, fmt.Sprintf("CALL tessel.scatter('%s')", source.name)); err != nil {
-			return err
-		}
+	if err := l.splitTable(ctx, source, max(stripeCount, l.regionCount*source.regionPercent/100)); err != nil {
+		return err
 	}
 	group, groupCtx := errgroup.WithContext(ctx)
 	for stripe := range stripeCount {
@@ -117,6 +113,29 @@ func (l *loader) loadTable(ctx context.Context, source tableSource, connectionCo
 		return err
 	}
 	return l.pool.Exec(ctx, "VACUUM ANALYZE "+source.name)
+}
+
+// splitTable cuts the empty table into regions that will hold equally many rows, and spreads them over the stores.
+func (l *loader) splitTable(ctx context.Context, source tableSource, regionCount int64) error {
+	if regionCount = min(regionCount, source.rowCount); !l.isTessel || regionCount < 2 {
+		return nil
+	}
+	keyColumns := make([][]string, source.keyColumnCount)
+	for regionIndex := int64(1); regionIndex < regionCount; regionIndex++ {
+		values := strings.Split(string(source.appendRow(nil, l.generator, source.rowCount*regionIndex/regionCount)), "\t")
+		for i := range keyColumns {
+			keyColumns[i] = append(keyColumns[i], values[i])
+		}
+	}
+	statement, arguments := "CALL tessel.split_at_keys($1", []any{source.name}
+	for _, column := range keyColumns {
+		arguments = append(arguments, column)
+		statement += fmt.Sprintf(", $%d", len(arguments))
+	}
+	if err := l.pool.Exec(ctx, statement+")", arguments...); err != nil || regionCount > maxScatteredRegionCount {
+		return err
+	}
+	return l.pool.Exec(ctx, "CALL tessel.scatter($1)", source.name)
 }
 
 func (l *loader) loadStripe(ctx context.Context, source tableSource, startIndex, endIndex int64) error {

@@ -14,6 +14,8 @@ type tableSource struct {
 	appendRow func(buffer []byte, g *generator, index int64) []byte
 	// keyColumnCount is the number of leading columns that the loader splits the table at.
 	keyColumnCount int
+	// regionPercent is the table's share of LoadOptions.RegionCount.
+	regionPercent int64
 }
 
 // buildTableSources indexes the dataset's transfers by account, which takes 20 bytes per transfer.
@@ -42,20 +44,20 @@ func buildTableSources(g *generator) []tableSource {
 	}
 
 	return []tableSource{
-		{"merchants", g.MerchantCount, appendMerchant, 1},
+		{"merchants", g.MerchantCount, appendMerchant, 1, 0},
 		{"accounts", g.AccountCount, func(buffer []byte, g *generator, index int64) []byte {
 			return appendAccount(buffer, g, index+1, balanceChanges[index+1])
-		}, 1},
+		}, 1, 4},
 		{"transfers", g.TransferCount, func(buffer []byte, g *generator, index int64) []byte {
 			return appendTransfer(buffer, g.generateLoadedTransfer(int64(transferIDs[index])))
-		}, 2},
+		}, 2, 48},
 		{"entries", 2 * g.TransferCount, func(buffer []byte, g *generator, index int64) []byte {
 			t := g.generateLoadedTransfer(int64(transferIDs[index]))
 			if index < g.TransferCount {
 				return appendEntry(buffer, t, t.MerchantID, t.Amount)
 			}
 			return appendEntry(buffer, t, t.DebitAccountID, -t.Amount)
-		}, 2},
+		}, 2, 48},
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 // Procedure is the target of a CALL. It returns once its change is complete, and is not transactional.
 type Procedure struct {
 	ArgumentTypes []types.Type
-	// TakesKeyValues allows further arguments of type text: leading primary key values.
-	TakesKeyValues bool
+	// KeyValueType, if it is set, is the type of one or more further arguments, which hold primary key values.
+	KeyValueType *types.Type
 	// Run is never called with a NULL.
 	Run func(state State, arguments []types.Datum) error
 }
@@ -31,7 +31,7 @@ func (r *Registry) LookupProcedure(qualifiedName []string, argumentCount int) (*
 		return nil, sqlerror.New(sqlerror.UndefinedFunction, "procedure %s does not exist", name).
 			WithHint("The procedures are %s.", strings.Join(slices.Sorted(maps.Keys(r.procedures)), ", "))
 	}
-	if extraCount := argumentCount - len(procedure.ArgumentTypes); extraCount < 0 || (extraCount > 0) != procedure.TakesKeyValues {
+	if extraCount := argumentCount - len(procedure.ArgumentTypes); extraCount < 0 || (extraCount > 0) != (procedure.KeyValueType != nil) {
 		return nil, sqlerror.New(sqlerror.UndefinedFunction, "procedure %s does not take %d arguments", name, argumentCount)
 	}
 	return procedure, nil
@@ -48,8 +48,9 @@ func defineProcedures() map[string]*Procedure {
 		"tessel.merge_region":    changeRegion((*metaclient.Client).MergeRegion),
 		"tessel.move_region":     changeRegion((*metaclient.Client).MoveRegion),
 		"tessel.transfer_leader": {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: transferLeader},
-		"tessel.split_at":        {ArgumentTypes: []types.Type{types.Text}, TakesKeyValues: true, Run: splitAt},
-		"tessel.presplit":        {ArgumentTypes: []types.Type{types.Text, types.Int8}, TakesKeyValues: true, Run: presplitTable},
+		"tessel.split_at":        {ArgumentTypes: []types.Type{types.Text}, KeyValueType: new(types.Text), Run: splitAt},
+		"tessel.split_at_keys":   {ArgumentTypes: []types.Type{types.Text}, KeyValueType: new(types.Text.Array()), Run: splitAtKeys},
+		"tessel.presplit":        {ArgumentTypes: []types.Type{types.Text, types.Int8}, KeyValueType: new(types.Text), Run: presplitTable},
 		"tessel.scatter":         {ArgumentTypes: []types.Type{types.Text}, Run: scatterTable},
 	}
 }
@@ -67,24 +68,6 @@ func resolveTable(state State, name string) (*catalog.Relation, error) {
 		return relation, nil
 	}
 	return nil, sqlerror.New(sqlerror.WrongObjectType, "%q is not a table", name)
-}
-
-func splitAt(state State, arguments []types.Datum) error {
-	relation, err := resolveTable(state, arguments[0].Text())
-	if err != nil {
-		return err
-	}
-	table, keyValues := relation.Table, slices.Clone(arguments[1:])
-	if len(keyValues) > len(table.PrimaryKey) {
-		return sqlerror.New(sqlerror.InvalidParameterValue, "%d key values are given, but the primary key of %q has %d columns",
-			len(keyValues), table.Name, len(table.PrimaryKey))
-	}
-	for i, value := range keyValues {
-		if keyValues[i], err = types.ParseText(table.Columns[table.PrimaryKey[i]].Type, value.Text(), state.Settings().TimeZone); err != nil {
-			return err
-		}
-	}
-	return state.Cluster().Meta.SplitAt(state.Context(), relation.Codec().AppendKeyPrefix(nil, keyValues))
 }
 
 func scatterTable(state State, arguments []types.Datum) error {

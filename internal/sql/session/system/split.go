@@ -3,6 +3,7 @@ package system
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
@@ -11,6 +12,46 @@ import (
 
 // maxPresplitRegionCount keeps the keys of one call within a message.
 const maxPresplitRegionCount = 2_000_000
+
+// splitAt starts a region at one key. Its arguments are the table and leading primary key values.
+func splitAt(state State, arguments []types.Datum) error {
+	arrays := []types.Datum{arguments[0]}
+	for _, value := range arguments[1:] {
+		arrays = append(arrays, types.NewArray([]types.Datum{value}))
+	}
+	return splitAtKeys(state, arrays)
+}
+
+// splitAtKeys starts a region at each of many keys. Its arguments are the table and one text array for each leading primary key column.
+func splitAtKeys(state State, arguments []types.Datum) error {
+	relation, err := resolveTable(state, arguments[0].Text())
+	if err != nil {
+		return err
+	}
+	table, arrays := relation.Table, arguments[1:]
+	if len(arrays) > len(table.PrimaryKey) {
+		return sqlerror.New(sqlerror.InvalidParameterValue, "%d key values are given, but the primary key of %q has %d columns",
+			len(arrays), table.Name, len(table.PrimaryKey))
+	}
+	keyCount := len(arrays[0].Elements())
+	if keyCount > maxPresplitRegionCount || slices.ContainsFunc(arrays, func(array types.Datum) bool {
+		return len(array.Elements()) != keyCount || slices.ContainsFunc(array.Elements(), types.Datum.IsNull)
+	}) {
+		return sqlerror.New(sqlerror.InvalidParameterValue,
+			"the arrays of key values must have the same length, of at most %d, and no NULL", maxPresplitRegionCount)
+	}
+	splitKeys, keyValues := make([]keys.Key, keyCount), make([]types.Datum, len(arrays))
+	for keyIndex := range splitKeys {
+		for i, array := range arrays {
+			columnType := table.Columns[table.PrimaryKey[i]].Type
+			if keyValues[i], err = types.ParseText(columnType, array.Elements()[keyIndex].Text(), state.Settings().TimeZone); err != nil {
+				return err
+			}
+		}
+		splitKeys[keyIndex] = relation.Codec().AppendKeyPrefix(nil, keyValues)
+	}
+	return state.Cluster().Meta.SplitAt(state.Context(), splitKeys...)
+}
 
 // presplitTable cuts the range [low, high) of the first primary key column into regions of equal
 // width. Its arguments are the table, the region count, low and high.
@@ -62,6 +103,6 @@ func findKeyScale(keyType types.Type) (toPosition func(types.Datum) uint64, toDa
 			}, nil
 	default:
 		return nil, nil, sqlerror.New(sqlerror.FeatureNotSupported, "tessel.presplit on a key column of type %s is not supported", keyType).
-			WithHint("Use tessel.split_at.")
+			WithHint("Use tessel.split_at_keys.")
 	}
 }
