@@ -54,10 +54,11 @@ func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Rout
 	return router
 }
 
-// StartWatch makes the router load the whole routing table and follow its changes. Gateways do so;
-// stores, which are many and use few routes, do not.
+// StartWatch makes the router load the whole routing table and follow its changes, and keep connections
+// to all stores. Gateways do so; stores, which are many and use few routes, do not.
 func (r *Router) StartWatch() {
 	r.isWatching.Store(true)
+	r.goroutines.Go(r.keepConnectionsOpen)
 	r.goroutines.Go(func() {
 		var version uint64
 		for r.ctx.Err() == nil {

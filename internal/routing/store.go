@@ -121,7 +121,7 @@ func (s *Store) isHealthy() bool {
 // monitorStores pings the stores that have failed, and those whose calls have had no response for
 // a whole interval.
 func (r *Router) monitorStores() {
-	for timeutil.Sleep(r.ctx, monitorInterval) {
+	for timeutil.SleepUntilTick(r.ctx, monitorInterval) {
 		for _, value := range r.stores.Range {
 			store := value.(*Store)
 			isSilent := !store.hasResponded.Swap(false) && store.callCount.Load() > 0

@@ -15,3 +15,9 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 		return false
 	}
 }
+
+// SleepUntilTick is Sleep until the next multiple of interval on the wall clock. The periodic tasks of a
+// process then share their wake-ups, which cost more than an idle task's work.
+func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, interval-time.Duration(time.Now().UnixNano())%interval)
+}

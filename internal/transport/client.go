@@ -22,7 +22,7 @@ type connectionKey struct {
 	class   Class
 }
 
-// Client holds a node's outgoing connections, which it opens on first use. It is safe for concurrent use.
+// Client holds a node's outgoing connections, which it opens on first use and closes when idle. It is safe for concurrent use.
 type Client struct {
 	network    Network
 	ctx        context.Context
@@ -37,6 +37,7 @@ type Client struct {
 func NewClient(network Network) *Client {
 	client := &Client{network: network, connections: map[connectionKey]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
+	client.goroutines.Go(client.monitorConnections)
 	return client
 }
 
@@ -49,16 +50,33 @@ func (c *Client) Close() {
 }
 
 func (c *Client) call(ctx context.Context, address string, target endpoint, request message) ([]byte, error) {
-	connection, err := c.getConnection(connectionKey{address: address, class: target.class})
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
+	for {
+		connection, err := c.getConnection(connectionKey{address: address, class: target.class})
+		if err != nil {
+			err = fmt.Errorf("%w: %w", ErrNotSent, err)
+		}
+		var payload []byte
+		if err == nil {
+			payload, err = connection.call(ctx, target.id, request)
+		}
+		// The monitor has removed an idle connection, so the second attempt gets a new one.
+		if !errors.Is(err, errIdle) || !errors.Is(err, ErrNotSent) {
+			return payload, err
+		}
 	}
-	return connection.call(ctx, target.id, request)
+}
+
+// Connect opens the connection in the background unless it is open, and keeps it from being closed as idle.
+func (c *Client) Connect(address string, class Class) {
+	if connection, err := c.getConnection(connectionKey{address: address, class: class}); err == nil {
+		connection.activity.isNeeded.Store(true)
+	}
 }
 
 func (c *Client) send(address string, target endpoint, value message) bool {
 	connection, err := c.getConnection(connectionKey{address: address, class: target.class})
 	if err == nil {
+		connection.activity.isUsed.Store(true)
 		_, err = connection.queue.tryPush(frameHeader{kind: frameStream, method: target.id}, value)
 	}
 	return err == nil
@@ -91,7 +109,9 @@ func (c *Client) runConnection(key connectionKey, connection *clientConnection) 
 	defer func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		delete(c.connections, key)
+		if c.connections[key] == connection {
+			delete(c.connections, key)
+		}
 	}()
 	conn, err := c.dial(key.address)
 	if err == nil {

@@ -6,15 +6,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
-)
-
-const (
-	// pingInterval is how often a connection that is in use but receives nothing sends a ping.
-	pingInterval = 500 * time.Millisecond
-	// maxUnansweredPingCount is the number of intervals without received bytes after which a connection fails.
-	// Otherwise TCP's retransmission backoff would keep it unusable long after a partition has healed.
-	maxUnansweredPingCount = 6
 )
 
 type callResult struct {
@@ -31,6 +22,7 @@ type clientConnection struct {
 	queue *sendQueue
 	// isEstablished is set before the first frame is written.
 	isEstablished atomic.Bool
+	activity      activity
 
 	mutex      sync.Mutex
 	lastCallID uint64
@@ -55,7 +47,13 @@ func (c *clientConnection) call(ctx context.Context, method methodID, request me
 	c.lastCallID++
 	callID := c.lastCallID
 	c.calls[callID] = results
+	c.activity.isUsed.Store(true)
+	// The monitor closes an idle connection under the mutex, so it is either closed by now or stays open.
+	cause := context.Cause(c.ctx)
 	c.mutex.Unlock()
+	if cause != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNotSent, cause)
+	}
 
 	if err := c.queue.push(ctx, c.ctx, frameHeader{kind: kind, method: method, callID: callID}, request); err != nil {
 		c.removeCall(callID)
@@ -105,19 +103,19 @@ func (c *clientConnection) removeCall(callID uint64) chan callResult {
 // run exchanges frames over conn until the connection fails.
 func (c *clientConnection) run(conn net.Conn) {
 	c.isEstablished.Store(true)
-	monitored := &monitoredConn{Conn: conn}
-	var goroutines sync.WaitGroup
+	// The connection has failed when it is closed, and closing it ends a blocked read or write.
+	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
+	var writer sync.WaitGroup
 	if c.ctx.Err() == nil {
-		goroutines.Go(func() { c.fail(c.queue.writeTo(c.ctx, monitored)) })
-		goroutines.Go(func() { c.fail(c.readResponses(monitored)) })
-		c.fail(c.checkLiveness(monitored))
+		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
+		c.fail(c.readResponses(monitoredConn{Conn: conn, activity: &c.activity}))
 	}
-	_ = conn.Close() // The connection has failed already.
-	goroutines.Wait()
+	_ = conn.Close()
+	writer.Wait()
 }
 
 func (c *clientConnection) readResponses(conn net.Conn) error {
-	reader := newFrameReader(conn)
+	reader := newFrameReader(conn, responseBufferSize)
 	for {
 		header, payload, err := reader.readFrame()
 		if err != nil {
@@ -127,45 +125,4 @@ func (c *clientConnection) readResponses(conn net.Conn) error {
 			results <- callResult{kind: header.kind, method: header.method, payload: payload}
 		}
 	}
-}
-
-// checkLiveness pings a silent peer while the connection is in use, and returns when the peer does not answer.
-func (c *clientConnection) checkLiveness(conn *monitoredConn) error {
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	for unansweredCount := 0; unansweredCount <= maxUnansweredPingCount; {
-		select {
-		case <-ticker.C:
-		case <-c.ctx.Done():
-			return nil
-		}
-		c.mutex.Lock()
-		isInUse := conn.hasWritten.Swap(false) || len(c.calls) > 0
-		c.mutex.Unlock()
-		if conn.hasRead.Swap(false) {
-			unansweredCount = 0
-		} else if isInUse || unansweredCount > 0 {
-			unansweredCount++
-			c.queue.pushEmpty(framePing, 0)
-		}
-	}
-	return fmt.Errorf("no response from %s for %s", conn.RemoteAddr(), maxUnansweredPingCount*pingInterval)
-}
-
-// monitoredConn records whether bytes have crossed a connection.
-type monitoredConn struct {
-	net.Conn
-	hasRead    atomic.Bool
-	hasWritten atomic.Bool
-}
-
-func (c *monitoredConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	c.hasRead.Store(true)
-	return count, err
-}
-
-func (c *monitoredConn) Write(buffer []byte) (int, error) {
-	c.hasWritten.Store(true)
-	return c.Conn.Write(buffer)
 }

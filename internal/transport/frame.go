@@ -19,7 +19,8 @@ const (
 	frameKindOffset, frameMethodOffset, frameCallIDOffset = 4, 5, 9
 
 	frameHeaderSize = 17
-	readBufferSize  = 32 << 10
+	// Most responses are small, and a gateway has connections to thousands of stores.
+	requestBufferSize, responseBufferSize = 32 << 10, 4 << 10
 )
 
 type frameKind uint8
@@ -78,8 +79,8 @@ type frameReader struct {
 	buffer []byte
 }
 
-func newFrameReader(input io.Reader) *frameReader {
-	return &frameReader{input: bufio.NewReaderSize(input, readBufferSize)}
+func newFrameReader(input io.Reader, bufferSize int) *frameReader {
+	return &frameReader{input: bufio.NewReaderSize(input, bufferSize)}
 }
 
 func (r *frameReader) readHandshake(conn net.Conn) error {

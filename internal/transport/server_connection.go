@@ -48,7 +48,7 @@ func (c *serverConnection) run(conn net.Conn) {
 }
 
 func (c *serverConnection) readRequests(conn net.Conn) error {
-	reader := newFrameReader(conn)
+	reader := newFrameReader(conn, requestBufferSize)
 	if err := reader.readHandshake(conn); err != nil {
 		return err
 	}

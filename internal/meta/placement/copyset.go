@@ -13,7 +13,7 @@ import (
 type CopysetID uint32
 
 // maxCopysetSize is the number of stores above which a copyset is divided in two.
-const maxCopysetSize = 17
+const maxCopysetSize = 11
 
 // copyset holds the live members of one copyset.
 type copyset struct {

@@ -12,8 +12,8 @@
 // Balance is per table first because a query scans one table: stores with equal totals can still
 // leave that table on three of them.
 //
-// A copyset is a group of about 9 to 17 stores that spans zones and machines. A store therefore has at
-// most 16 Raft peers at any cluster size, and few triples of stores hold all replicas of a region.
+// A copyset is a group of 6 to 11 stores that spans zones and machines. A store therefore has at
+// most 10 Raft peers at any cluster size, and few triples of stores hold all replicas of a region.
 //
 // The work is proportional to the changes. A region is checked when it or one of its stores has
 // changed, and a table is balanced when one of its regions has, by sampling the regions of its most

@@ -1,0 +1,33 @@
+package routing
+
+import (
+	"time"
+
+	"tessel/internal/timeutil"
+	"tessel/internal/transport"
+)
+
+const (
+	// The router visits connectBatchSize stores every connectInterval, and pauses for connectPause after the last.
+	connectBatchSize = 32
+	connectInterval  = 100 * time.Millisecond
+	connectPause     = 2 * time.Second
+)
+
+// keepConnectionsOpen opens the connections for reads and commits to each live store ahead of need. In a
+// large cluster most requests would otherwise be the first to their store for a while, and wait for a dial.
+func (r *Router) keepConnectionsOpen() {
+	for timeutil.Sleep(r.ctx, connectPause) {
+		visitedCount := 0
+		for _, store := range *r.meta.GetDirectory() {
+			if !store.IsLive || r.GetStore(store.ID()).hasFailed.Load() {
+				continue
+			}
+			r.transport.Connect(store.Address, transport.ClassDefault)
+			r.transport.Connect(store.Address, transport.ClassBulk)
+			if visitedCount++; visitedCount%connectBatchSize == 0 && !timeutil.Sleep(r.ctx, connectInterval) {
+				return
+			}
+		}
+	}
+}
