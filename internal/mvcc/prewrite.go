@@ -83,9 +83,6 @@ func (r *region) watchBlockers(group *lockGroup) ([]Blocker, <-chan struct{}) {
 }
 
 func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
-	if _, err := m.applyResolve(prewrite.GetCarriedResolutions()); err != nil {
-		return Result{}, err
-	}
 	group, err := newLockGroup(prewrite)
 	if err != nil || !group.isWithin(m.region.Span) {
 		return Result{Status: StatusInvalid}, nil //nolint:nilerr // A malformed command is no failure of the engine.

@@ -224,10 +224,8 @@ type Prewrite struct {
 	CheckedIndex uint64 `protobuf:"varint,6,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
 	// Set by the leader: for each increment, the newest version of its row at that index, or an empty value.
 	CheckedVersions [][]byte `protobuf:"bytes,7,rep,name=checked_versions,json=checkedVersions,proto3" json:"checked_versions,omitempty"`
-	// Outcomes of other transactions, applied first as by Resolve. Carrying them saves a log entry.
-	CarriedResolutions []*Resolution `protobuf:"bytes,8,rep,name=carried_resolutions,json=carriedResolutions,proto3" json:"carried_resolutions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Prewrite) Reset() {
@@ -305,13 +303,6 @@ func (x *Prewrite) GetCheckedIndex() uint64 {
 func (x *Prewrite) GetCheckedVersions() [][]byte {
 	if x != nil {
 		return x.CheckedVersions
-	}
-	return nil
-}
-
-func (x *Prewrite) GetCarriedResolutions() []*Resolution {
-	if x != nil {
-		return x.CarriedResolutions
 	}
 	return nil
 }
@@ -576,6 +567,59 @@ func (x *Resolve) GetResolutions() []*Resolution {
 	return nil
 }
 
+// ResolutionBatch asks a store to resolve locks soon in the regions that it leads. The lists are parallel.
+type ResolutionBatch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionIds     []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	Resolutions   []*Resolution          `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolutionBatch) Reset() {
+	*x = ResolutionBatch{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolutionBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolutionBatch) ProtoMessage() {}
+
+func (x *ResolutionBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolutionBatch.ProtoReflect.Descriptor instead.
+func (*ResolutionBatch) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResolutionBatch) GetRegionIds() []uint64 {
+	if x != nil {
+		return x.RegionIds
+	}
+	return nil
+}
+
+func (x *ResolutionBatch) GetResolutions() []*Resolution {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
 // Collect raises the region's GC safe point and deletes records that no read at or above it needs.
 type Collect struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -591,7 +635,7 @@ type Collect struct {
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +647,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +660,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Collect) GetSafePoint() uint64 {
@@ -665,7 +709,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +721,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +734,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -810,7 +854,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +866,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +879,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommandResult) GetStatus() CommandStatus {
@@ -880,7 +924,7 @@ type RegionCommand struct {
 
 func (x *RegionCommand) Reset() {
 	*x = RegionCommand{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +936,7 @@ func (x *RegionCommand) String() string {
 func (*RegionCommand) ProtoMessage() {}
 
 func (x *RegionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +949,7 @@ func (x *RegionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCommand.ProtoReflect.Descriptor instead.
 func (*RegionCommand) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionCommand) GetRegionId() uint64 {
@@ -945,7 +989,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1001,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1014,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteRequest) GetCommands() []*RegionCommand {
@@ -990,7 +1034,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1046,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1059,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetResults() []*CommandResult {
@@ -1036,7 +1080,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1092,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1105,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReserveRequest) GetKey() []byte {
@@ -1086,7 +1130,7 @@ type ReserveResponse struct {
 
 func (x *ReserveResponse) Reset() {
 	*x = ReserveResponse{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1098,7 +1142,7 @@ func (x *ReserveResponse) String() string {
 func (*ReserveResponse) ProtoMessage() {}
 
 func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1111,7 +1155,7 @@ func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
 func (*ReserveResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 // ReadRejection lists the parts of a read that a store did not serve.
@@ -1126,7 +1170,7 @@ type ReadRejection struct {
 
 func (x *ReadRejection) Reset() {
 	*x = ReadRejection{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1182,7 @@ func (x *ReadRejection) String() string {
 func (*ReadRejection) ProtoMessage() {}
 
 func (x *ReadRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1195,7 @@ func (x *ReadRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRejection.ProtoReflect.Descriptor instead.
 func (*ReadRejection) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRejection) GetSpans() []*Span {
@@ -1180,7 +1224,7 @@ type RowsRequest struct {
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1236,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1249,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RowsRequest) GetReadTs() uint64 {
@@ -1242,7 +1286,7 @@ type RowsResponse struct {
 
 func (x *RowsResponse) Reset() {
 	*x = RowsResponse{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1298,7 @@ func (x *RowsResponse) String() string {
 func (*RowsResponse) ProtoMessage() {}
 
 func (x *RowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1311,7 @@ func (x *RowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsResponse.ProtoReflect.Descriptor instead.
 func (*RowsResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RowsResponse) GetRows() []byte {
@@ -1301,7 +1345,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1313,7 +1357,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1326,7 +1370,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbeRequest) GetKeys() [][]byte {
@@ -1346,7 +1390,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1402,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1415,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ProbeResponse) GetStates() []RowState {
@@ -1392,7 +1436,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1404,7 +1448,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1417,7 +1461,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1447,7 +1491,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1503,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1516,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1507,7 +1551,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1563,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1576,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1560,7 +1604,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1616,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1629,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1619,7 +1663,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1675,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1688,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1678,7 +1722,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1734,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1747,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1743,7 +1787,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1755,7 +1799,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1768,7 +1812,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -1786,7 +1830,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\xb2\x02\n" +
+	"primaryKey\"\xed\x01\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -1795,8 +1839,7 @@ const file_store_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x01(\fR\tmutations\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12#\n" +
 	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
-	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\x12C\n" +
-	"\x13carried_resolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\x12carriedResolutions\"_\n" +
+	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\"_\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"c\n" +
@@ -1813,7 +1856,11 @@ const file_store_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"?\n" +
 	"\aResolve\x124\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"\x9f\x01\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"f\n" +
+	"\x0fResolutionBatch\x12\x1d\n" +
+	"\n" +
+	"region_ids\x18\x01 \x03(\x04R\tregionIds\x124\n" +
+	"\vresolutions\x18\x02 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"\x9f\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +
@@ -1922,7 +1969,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(RowState)(0),                  // 1: tessel.RowState
@@ -1933,65 +1980,66 @@ var file_store_proto_goTypes = []any{
 	(*ExtendLock)(nil),             // 6: tessel.ExtendLock
 	(*Resolution)(nil),             // 7: tessel.Resolution
 	(*Resolve)(nil),                // 8: tessel.Resolve
-	(*Collect)(nil),                // 9: tessel.Collect
-	(*Command)(nil),                // 10: tessel.Command
-	(*CommandResult)(nil),          // 11: tessel.CommandResult
-	(*RegionCommand)(nil),          // 12: tessel.RegionCommand
-	(*WriteRequest)(nil),           // 13: tessel.WriteRequest
-	(*WriteResponse)(nil),          // 14: tessel.WriteResponse
-	(*ReserveRequest)(nil),         // 15: tessel.ReserveRequest
-	(*ReserveResponse)(nil),        // 16: tessel.ReserveResponse
-	(*ReadRejection)(nil),          // 17: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 18: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 19: tessel.RowsResponse
-	(*ProbeRequest)(nil),           // 20: tessel.ProbeRequest
-	(*ProbeResponse)(nil),          // 21: tessel.ProbeResponse
-	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
-	(*LocksRequest)(nil),           // 24: tessel.LocksRequest
-	(*LockInfo)(nil),               // 25: tessel.LockInfo
-	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 29: tessel.Span
-	(*RegionError)(nil),            // 30: tessel.RegionError
-	(*RegionRoute)(nil),            // 31: tessel.RegionRoute
-	(ReplicaRead)(0),               // 32: tessel.ReplicaRead
+	(*ResolutionBatch)(nil),        // 9: tessel.ResolutionBatch
+	(*Collect)(nil),                // 10: tessel.Collect
+	(*Command)(nil),                // 11: tessel.Command
+	(*CommandResult)(nil),          // 12: tessel.CommandResult
+	(*RegionCommand)(nil),          // 13: tessel.RegionCommand
+	(*WriteRequest)(nil),           // 14: tessel.WriteRequest
+	(*WriteResponse)(nil),          // 15: tessel.WriteResponse
+	(*ReserveRequest)(nil),         // 16: tessel.ReserveRequest
+	(*ReserveResponse)(nil),        // 17: tessel.ReserveResponse
+	(*ReadRejection)(nil),          // 18: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 19: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 20: tessel.RowsResponse
+	(*ProbeRequest)(nil),           // 21: tessel.ProbeRequest
+	(*ProbeResponse)(nil),          // 22: tessel.ProbeResponse
+	(*OutcomesRequest)(nil),        // 23: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 24: tessel.OutcomesResponse
+	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
+	(*LockInfo)(nil),               // 26: tessel.LockInfo
+	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 30: tessel.Span
+	(*RegionError)(nil),            // 31: tessel.RegionError
+	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
+	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
-	7,  // 0: tessel.Prewrite.carried_resolutions:type_name -> tessel.Resolution
-	2,  // 1: tessel.Commit.transaction:type_name -> tessel.TransactionRef
-	2,  // 2: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
-	2,  // 3: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
-	7,  // 4: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	29, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	2,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
+	2,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
+	2,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
+	7,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
+	7,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
+	30, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	3,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	4,  // 7: tessel.Command.commit:type_name -> tessel.Commit
 	5,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
 	6,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
 	8,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
-	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
+	10, // 11: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	30, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	29, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
-	12, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	11, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	29, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
-	31, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	32, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	29, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
-	17, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	31, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	11, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
+	30, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	13, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	12, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	30, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
+	32, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	33, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	30, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
+	18, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
 	1,  // 23: tessel.ProbeResponse.states:type_name -> tessel.RowState
 	2,  // 24: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
 	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	17, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	29, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
-	25, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	17, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	29, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	29, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	17, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	18, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
+	26, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	18, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	30, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	18, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
 	33, // [33:33] is the sub-list for method output_type
 	33, // [33:33] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
@@ -2005,7 +2053,7 @@ func file_store_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_store_proto_msgTypes[8].OneofWrappers = []any{
+	file_store_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_Prewrite)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Rollback)(nil),
@@ -2019,7 +2067,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

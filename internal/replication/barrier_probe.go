@@ -79,26 +79,33 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 	if len(request.ReplicaIds) != count || len(request.Terms) != count || len(request.ReadTimestamps) != count {
 		return nil, errors.New("lists of a barrier request differ in length")
 	}
-	answers := make([]uint64, count)
+	answers, output := make([]uint64, count), dispatcher{host: h}
+	defer output.flush()
 	for i, r := range h.index.getReplicas(request.RegionIds) {
 		if r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
-			answers[i] = r.answerProbe(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]))
+			answers[i] = r.answerProbe(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]), &output)
 		}
 	}
 	return &protocol.BarrierResponse{Answers: answers}, nil
 }
 
 // ConfirmsTerm reports whether the replica may count toward a quorum that confirms the leader of term.
-func (r *Replica) ConfirmsTerm(term uint64) bool { return r.answerProbe(term, 0) != answerRefused }
+func (r *Replica) ConfirmsTerm(term uint64) bool {
+	output := dispatcher{host: r.host}
+	defer output.flush()
+	return r.answerProbe(term, 0, &output) != answerRefused
+}
 
-func (r *Replica) answerProbe(term uint64, readTS protocol.Timestamp) uint64 {
+func (r *Replica) answerProbe(term uint64, readTS protocol.Timestamp, output *dispatcher) uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
 	case r.isStopped || r.recovery != nil || r.term > term:
 		return answerRefused
 	case r.isLeader() && r.term == term:
-		return r.raiseMaxReadTimestampLocked(readTS)
+		index := r.raiseMaxReadTimestampLocked(readTS)
+		r.announceCommitLocked(index, output)
+		return index
 	}
 	return answerConfirmed
 }

@@ -33,7 +33,7 @@ func TestH21NewLeaderWaitsForItsOwnTerm(t *testing.T) {
 func TestH22BarrierDoesNotJoinEarlierRound(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
-		c.increment(key)
+		require.Equal(t, c.increment(key), c.read(2, key))
 		resume := c.pause(2, firstRegionID)
 		c.network.Block("node0", "node2")
 		var earlier []<-chan readResult

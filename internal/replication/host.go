@@ -41,6 +41,7 @@ type Host struct {
 	scheduler scheduler
 	logWriter logWriter
 	awake     workQueue[*Replica]
+	deferred  workQueue[*Replica]
 	floors    workQueue[floorRequest]
 	changes   changeFeed
 	sender    snapshotSender
@@ -66,6 +67,7 @@ func Open(config Config) (*Host, error) {
 	h.clock.Store(1)
 	h.scheduler.initialize()
 	h.floors.initialize()
+	h.deferred.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
 	if err := h.loadReplicas(); err != nil {
@@ -86,6 +88,7 @@ func Open(config Config) (*Host, error) {
 	h.startTask(h.runCheckpoints)
 	h.startTask(h.runTicker)
 	h.startTask(h.runFloorRefresher)
+	h.startTask(h.runDeferredProposals)
 	return h, nil
 }
 

@@ -15,7 +15,9 @@ type inbox struct {
 	envelopes []envelope
 	// completionCount is the number of log writes that have completed.
 	completionCount int
-	isClosed        bool
+	// areCompletionsDeferred is set while a completion is no reason to schedule the replica.
+	areCompletionsDeferred bool
+	isClosed               bool
 }
 
 // pushEnvelope returns false if the replica is stopped.
@@ -28,13 +30,22 @@ func (b *inbox) pushEnvelope(e envelope) bool {
 	return !b.isClosed
 }
 
-func (b *inbox) pushLogCompletion(responses []*raftpb.Message) {
+func (b *inbox) pushLogCompletion(responses []*raftpb.Message) (needsWorker bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.completionCount++
 	for _, response := range responses {
 		b.envelopes = append(b.envelopes, envelope{message: response})
 	}
+	return !b.areCompletionsDeferred
+}
+
+// deferCompletions sets areCompletionsDeferred, and reports whether a completion that has arrived needs a worker.
+func (b *inbox) deferCompletions(isDeferred bool) (needsWorker bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.areCompletionsDeferred = isDeferred
+	return !isDeferred && b.completionCount > 0
 }
 
 // take appends the envelopes to buffer.

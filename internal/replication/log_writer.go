@@ -150,8 +150,7 @@ func (w *logWriter) run() {
 			for i := range completion.remote {
 				output.send(&completion.remote[i])
 			}
-			if replica := completion.replica; replica != nil {
-				replica.inbox.pushLogCompletion(completion.local)
+			if replica := completion.replica; replica != nil && replica.inbox.pushLogCompletion(completion.local) {
 				output.schedule(replica)
 			}
 			completion.done.notify()

@@ -34,6 +34,7 @@ type member struct {
 	nextSnapshotTick tick
 	// snapshotIndex is the log index of the snapshot that is being sent, or 0.
 	snapshotIndex uint64
+	notices       commitNotices
 }
 
 func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {

@@ -42,6 +42,8 @@ type Proposal struct {
 	Data     []byte
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
+	// IsDeferrable lets the command wait up to 20 ms to share a log entry, a frame or an fsync with others.
+	IsDeferrable bool
 }
 
 // Result is the outcome of a proposal. Err is nil, a *RejectionError or ErrOutcomeUnknown, unless the
@@ -72,8 +74,10 @@ type appendedEntry struct {
 type proposalQueue struct {
 	queued     []queuedProposal
 	queuedSize int
-	// queuedSince is when queued last became non-empty.
+	// queuedSince is when queued last became non-empty, or stopped being deferred.
 	queuedSince time.Time
+	// isDeferred is set while queued holds only deferrable proposals, and the replica is in Host.deferred.
+	isDeferred bool
 	// appended is in order of proposal.
 	appended []appendedEntry
 }
@@ -161,13 +165,18 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 		return false, newUnavailableError(r.regionID, "too many proposals are waiting")
 	}
 	proposal.deadline = r.host.getTick() + proposalTimeoutTicks
-	if len(r.proposals.queued) == 0 {
-		r.proposals.queuedSince = time.Now()
+	q := &r.proposals
+	if len(q.queued) == 0 && proposal.IsDeferrable {
+		q.isDeferred = true
+		r.host.deferred.push(r)
 	}
-	r.proposals.queued = append(r.proposals.queued, proposal)
-	r.proposals.queuedSize += len(proposal.Data)
+	if len(q.queued) == 0 || q.isDeferred {
+		q.queuedSince, q.isDeferred = time.Now(), proposal.IsDeferrable
+	}
+	q.queued = append(q.queued, proposal)
+	q.queuedSize += len(proposal.Data)
 	r.wakeLocked()
-	return !r.isAccumulatingLocked(r.commitIndex), nil
+	return !q.isDeferred && !r.isAccumulatingLocked(r.commitIndex), nil
 }
 
 // isAccumulatingLocked reports whether the queued proposals wait for the commit of an entry. An entry
@@ -196,7 +205,7 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 // Those that cannot be appended yet stay queued.
 func (r *Replica) appendProposalsLocked() {
 	q := &r.proposals
-	if len(q.queued) == 0 {
+	if len(q.queued) == 0 || q.isDeferred {
 		return
 	}
 	now, lastIndex := r.host.getTick(), r.log.lastIndex
@@ -252,7 +261,9 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	if r.raft.Step(message) != nil {
 		return false
 	}
-	*lastIndex++
+	if *lastIndex++; group[0].admin != nil {
+		r.promptCommitIndex = *lastIndex
+	}
 	callbacks := make([]func(Result), len(group))
 	for i := range group {
 		if callbacks[i] = group[i].done; group[i].NeedsCommitTimestamp || group[i].admin != nil {

@@ -73,6 +73,8 @@ type Replica struct {
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
 	lastAcknowledgement logPosition
+	// promptCommitIndex is, on a leader, the last entry whose commit notice must not be withheld.
+	promptCommitIndex uint64
 	// truncationIndex is the index through which no member is expected to need the log.
 	truncationIndex uint64
 	// reportedSize is attributes.SizeBytes as of the last change that was reported.

@@ -204,7 +204,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	r.tickTransferLocked()
 	r.tickFloorLocked(round.now)
 	t, lastIndex := &r.timers, r.log.lastIndex
-	isDue := t.isHeartbeatRequested || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
+	isDue := t.isHeartbeatRequested || r.hasWithheldNoticeLocked() || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
 	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && t.transferee == nil {
 		return // All followers are caught up, and the heartbeat that proposes to go idle is not due.
 	}

@@ -32,6 +32,7 @@ func (w *worker) process(r *Replica) {
 	r.finishRecoveryLocked()
 	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
 	r.pendingWriteCount -= completionCount
+	hasEarlierWrites := r.pendingWriteCount > 0
 	for i := range envelopes {
 		r.stepLocked(&envelopes[i], &w.output)
 	}
@@ -56,7 +57,19 @@ func (w *worker) process(r *Replica) {
 	}
 	r.truncateLogLocked()
 	r.notifyProgressLocked()
+	if r.inbox.deferCompletions(r.canDeferCompletionsLocked(hasEarlierWrites)) {
+		r.schedule()
+	}
 	r.mutex.Unlock()
+}
+
+// canDeferCompletionsLocked reports whether the replica can do nothing with the completion of its log
+// writes until it gets a message. hasEarlierWrites tells whether a write precedes the current step.
+func (r *Replica) canDeferCompletionsLocked(hasEarlierWrites bool) bool {
+	if r.isLeader() {
+		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.isQuorum(r.self)
+	}
+	return r.role == raft.StateFollower && r.commitIndex == r.appliedIndex
 }
 
 // prepareForApply keeps a long apply from delaying the worker's messages and its other replicas.
@@ -87,7 +100,7 @@ func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
 	if r.isLeader() {
 		r.updateRetentionLocked()
 	}
-	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 && !r.proposals.isDeferred && r.appliedIndex == r.log.lastIndex {
 		r.schedule()
 	}
 }
@@ -104,7 +117,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	var completion logCompletion
-	for i, message := range ready.Messages {
+	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageApply:
 			committed = message
@@ -118,7 +131,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 			// A candidate that won before its term was durable could lead the same term again after a crash.
 			r.addDeferredMessage(&completion, r.replaceDesignatedVote(message))
 		default:
-			if e := r.newEnvelope(message); e.peer != nil && !isSupersededAppend(message, ready.Messages[i+1:]) {
+			if e := r.newEnvelope(message); e.peer != nil && !r.withholdCommitNoticeLocked(message) {
 				output.send(&e)
 			}
 		}
@@ -128,14 +141,6 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 		r.handleNewRoleLocked(ready.SoftState)
 	}
 	return committed
-}
-
-// isSupersededAppend reports whether message carries only a commit index that a later append carries too.
-func isSupersededAppend(message *raftpb.Message, later []*raftpb.Message) bool {
-	isEmptyAppend := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0
-	return isEmptyAppend && slices.ContainsFunc(later, func(other *raftpb.Message) bool {
-		return other.GetType() == raftpb.MsgApp && other.GetTo() == message.GetTo()
-	})
 }
 
 // isRepeatedAcknowledgementLocked reports whether response tells the leader nothing new. Raft answers
@@ -223,7 +228,7 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 		r.election.reset()
 	}
 	if r.isLeader() {
-		r.termStartIndex, r.reads.lastOrderedIndex = r.log.lastIndex, r.log.lastIndex
+		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.lastIndex, r.log.lastIndex, r.log.lastIndex
 	}
 	if r.isLeader() || r.leader == nil {
 		r.wakeLocked()

@@ -107,6 +107,13 @@ func Call[Request, Response any](
 	return nil, &StoreError{NodeID: store.ID, Cause: err}
 }
 
+// Send queues a one-way message for store. It may be lost.
+func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
+	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
+		stream.Send(store.router.transport, address, message)
+	}
+}
+
 // isReachable reports whether a call to the store has a chance to succeed.
 func (s *Store) isReachable() bool {
 	_, hasAddress := s.router.meta.ResolveStore(s.ID)

@@ -102,6 +102,7 @@ func Open(config Config) (*Store, error) {
 	}
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWrite)
+	protocol.StoreResolutions.Handle(config.Server, s.handleResolutions)
 	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
 	protocol.StoreProbeRows.Handle(config.Server, s.handleProbeRows)

@@ -8,11 +8,24 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/txn"
 )
 
 func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	results, err := s.runCommands(ctx, request.GetCommands())
 	return &protocol.WriteResponse{Results: results}, err
+}
+
+// handleResolutions proposes at each region's current epoch: a decided outcome is valid in any region.
+func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
+	for i := range min(len(batch.GetRegionIds()), len(batch.GetResolutions())) {
+		regionID := protocol.RegionID(batch.GetRegionIds()[i])
+		data, err := txn.NewResolveCommand(batch.GetResolutions()[i]).MarshalVT()
+		if replica := s.host.GetReplica(regionID); replica != nil && err == nil {
+			epoch := protocol.Epoch(replica.Region().GetEpoch())
+			s.host.Submit(replication.Proposal{RegionID: regionID, Epoch: epoch, Data: data, IsDeferrable: true}, func(replication.Result) {})
+		}
+	}
 }
 
 // runCommands proposes the commands together and returns their results. It repeats a resolution until

@@ -23,7 +23,7 @@ type Client struct {
 
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
-	deferred    deferredResolutions
+	deferred    *deferredResolutions
 	groupQueue  chan *groupMember
 	probeQueue  chan *probe
 
@@ -40,11 +40,13 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		router:      router,
 		logger:      logger,
 		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
+		deferred:    newDeferredResolutions(),
 		groupQueue:  make(chan *groupMember, maxQueuedItemCount),
 		probeQueue:  make(chan *probe, maxQueuedItemCount),
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
+	client.goroutines.Go(func() { client.deferred.run(client.ctx) })
 	commits := batcher[*groupMember]{
 		queue:    client.groupQueue,
 		getSize:  func(member *groupMember) int { return member.sizeBytes },

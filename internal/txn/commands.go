@@ -25,18 +25,19 @@ type commandSender[Item any] struct {
 	// isOnePerItem calls build for each item instead of each region.
 	isOnePerItem bool
 	// accept, if not nil, receives each result, concurrently. Its error ends the sending.
-	accept func(region *routing.Region, items []Item, result *protocol.CommandResult) error
+	accept func(leader *routing.Store, region *routing.Region, items []Item, result *protocol.CommandResult) error
 	// rejectionDeadline, if not zero, is when a failed attempt ends the sending with a *routing.UnavailableError.
 	// Unlike a context's deadline, it does not cancel a request that is only slow.
 	rejectionDeadline time.Time
 }
 
-func (s commandSender[Item]) send(ctx context.Context, router *routing.Router, items []Item) error {
+func (s commandSender[Item]) send(ctx context.Context, client *Client, items []Item) error {
 	if len(items) == 0 {
 		return nil
 	}
-	return routing.DispatchKeys(ctx, router, toLeader, items, s.getKey, func(ctx context.Context, batch routing.KeyBatch[Item]) ([]Item, error) {
-		rejected, err := s.sendBatch(ctx, router, batch)
+	return routing.DispatchKeys(ctx, client.router, toLeader, items, s.getKey, func(ctx context.Context, batch routing.KeyBatch[Item]) ([]Item, error) {
+		client.deferred.sendTo(batch.Store)
+		rejected, err := s.sendBatch(ctx, client.router, batch)
 		if s.rejectionDeadline.IsZero() || time.Now().Before(s.rejectionDeadline) {
 			return rejected, err
 		}
@@ -87,7 +88,7 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Rout
 		case result.GetStatus() == mvcc.StatusInvalid:
 			return nil, fmt.Errorf("region %d refused a command as invalid", groups[i].Region.ID)
 		case s.accept != nil:
-			if err := s.accept(groups[i].Region, groups[i].Items, result); err != nil {
+			if err := s.accept(batch.Store, groups[i].Region, groups[i].Items, result); err != nil {
 				return nil, err
 			}
 		}
@@ -105,11 +106,11 @@ func (c *Client) sendToPrimary(
 		method: protocol.StoreWrite,
 		getKey: getPrimaryKey,
 		build:  func(*routing.Region, []mvcc.Transaction) *protocol.Command { return command },
-		accept: func(region *routing.Region, _ []mvcc.Transaction, result *protocol.CommandResult) error {
+		accept: func(_ *routing.Store, region *routing.Region, _ []mvcc.Transaction, result *protocol.CommandResult) error {
 			outcome, regionSpan = newOutcome(result), region.Span
 			return nil
 		},
-	}.send(ctx, c.router, []mvcc.Transaction{transaction})
+	}.send(ctx, c, []mvcc.Transaction{transaction})
 	return outcome, regionSpan, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -72,6 +73,10 @@ type committer struct {
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
+
+	// mutex guards lockedRegions while prewrites are in flight.
+	mutex         sync.Mutex
+	lockedRegions []lockedRegion
 }
 
 func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *committer {
@@ -170,10 +175,10 @@ func (c *committer) prewrite(ctx context.Context, mutations []mvcc.Mutation) err
 	if len(c.chunks) > 1 {
 		sender.method = protocol.StoreWriteBulk
 	}
-	return sender.send(ctx, c.client.router, mutations)
+	return sender.send(ctx, c.client, mutations)
 }
 
-func (c *committer) buildPrewrite(region *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
+func (c *committer) buildPrewrite(_ *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
 	sizeBytes := 0
 	for _, mutation := range mutations {
 		sizeBytes += mutation.GetEncodedSize()
@@ -183,18 +188,20 @@ func (c *committer) buildPrewrite(region *routing.Region, mutations []mvcc.Mutat
 		encoded = mvcc.AppendMutation(encoded, mutation)
 	}
 	return &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
-		StartTs:            uint64(c.StartTS),
-		PrimaryKey:         c.PrimaryKey,
-		ExpiryTs:           uint64(c.StartTS.Add(time.Since(c.startTime) + LockTTL)),
-		Priority:           uint64(c.priority),
-		Mutations:          encoded,
-		CarriedResolutions: c.client.deferred.takeResolutions(region.Span),
+		StartTs:    uint64(c.StartTS),
+		PrimaryKey: c.PrimaryKey,
+		ExpiryTs:   uint64(c.StartTS.Add(time.Since(c.startTime) + LockTTL)),
+		Priority:   uint64(c.priority),
+		Mutations:  encoded,
 	}}}
 }
 
-func (c *committer) acceptPrewrite(_ *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
+func (c *committer) acceptPrewrite(leader *routing.Store, region *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
 	switch result.GetStatus() {
 	case mvcc.StatusOK:
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.lockedRegions = append(c.lockedRegions, lockedRegion{store: leader, region: region})
 		return nil
 	case mvcc.StatusLocked, mvcc.StatusWriteConflict, mvcc.StatusRolledBack, mvcc.StatusMissingRow, mvcc.StatusOverflow:
 		return &ConflictError{Key: result.GetKey(), priority: c.priority, status: result.GetStatus()}

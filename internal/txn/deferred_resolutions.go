@@ -1,51 +1,100 @@
 package txn
 
 import (
-	"bytes"
-	"slices"
+	"context"
 	"sync"
 	"time"
 
-	"tessel/internal/keys"
-	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/timeutil"
 )
 
-// maxResolutionDelay is how long a resolution waits for a prewrite in its region.
-const maxResolutionDelay = 50 * time.Millisecond
+// A resolution waits for a request to its store for between one and two deferralIntervals.
+const deferralInterval = 25 * time.Millisecond
 
-// deferredResolutions holds the secondary locks of committed groups until later prewrites carry their
-// resolutions. A log entry costs far more than what it holds, and this about halves their number.
-// If the prewrite fails, the locks are left to the sweeper or to the next writer that meets them.
+// deferredResolutions holds the resolutions of committed groups until they can share a packet with a
+// request to their store, whose leaders in turn let them share a log entry with the next prewrite.
+// Nothing is acknowledged. After a loss or a change of the region, the locks are left to the sweeper or
+// to the next writer that meets them.
 type deferredResolutions struct {
+	nonEmpty chan struct{}
+
 	mutex   sync.Mutex
-	entries []*secondaryLocks
+	byStore map[*routing.Store]*storeResolutions
 }
 
-// add defers locks, and passes those that no prewrite has taken after maxResolutionDelay to send.
-func (d *deferredResolutions) add(locks secondaryLocks, send func(secondaryLocks)) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.entries = append(d.entries, &locks)
-	time.AfterFunc(maxResolutionDelay, func() {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		d.entries = slices.DeleteFunc(d.entries, func(entry *secondaryLocks) bool { return entry == &locks })
-		send(locks)
-	})
+type storeResolutions struct {
+	batch protocol.ResolutionBatch
+	// isDue is set at the end of the interval in which the first resolution was added.
+	isDue bool
 }
 
-// takeResolutions removes the locks in regionSpan, and returns their transactions' resolutions.
-func (d *deferredResolutions) takeResolutions(regionSpan keys.Span) (resolutions []*protocol.Resolution) {
-	compareKey := func(mutation mvcc.Mutation, key keys.Key) int { return bytes.Compare(mutation.Key, key) }
+// lockedRegion is a region in which a prewrite has succeeded, with the store that led it.
+type lockedRegion struct {
+	store  *routing.Store
+	region *routing.Region
+}
+
+func newDeferredResolutions() *deferredResolutions {
+	return &deferredResolutions{nonEmpty: make(chan struct{}, 1), byStore: map[*routing.Store]*storeResolutions{}}
+}
+
+func (d *deferredResolutions) add(regions []lockedRegion, resolution *protocol.Resolution) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for _, entry := range d.entries {
-		from, _ := slices.BinarySearchFunc(entry.mutations, regionSpan.Start, compareKey)
-		if count, _ := slices.BinarySearchFunc(entry.mutations[from:], regionSpan.End, compareKey); count > 0 {
-			entry.mutations = slices.Delete(entry.mutations, from, from+count)
-			resolutions = append(resolutions, entry.resolution)
+	for _, locked := range regions {
+		pending := d.byStore[locked.store]
+		if pending == nil {
+			pending = &storeResolutions{}
+			d.byStore[locked.store] = pending
+		}
+		pending.batch.RegionIds = append(pending.batch.RegionIds, uint64(locked.region.ID))
+		pending.batch.Resolutions = append(pending.batch.Resolutions, resolution)
+	}
+	select {
+	case d.nonEmpty <- struct{}{}:
+	default:
+	}
+}
+
+// sendTo sends the resolutions for store, if there are any.
+func (d *deferredResolutions) sendTo(store *routing.Store) {
+	d.mutex.Lock()
+	pending := d.byStore[store]
+	delete(d.byStore, store)
+	d.mutex.Unlock()
+	if pending != nil {
+		routing.Send(store, protocol.StoreResolutions, &pending.batch)
+	}
+}
+
+// run sends the resolutions that no request has taken, until ctx ends.
+func (d *deferredResolutions) run(ctx context.Context) {
+	for {
+		select {
+		case <-d.nonEmpty:
+		case <-ctx.Done():
+			return
+		}
+		for hasMore := true; hasMore && timeutil.Sleep(ctx, deferralInterval); {
+			var dueStores []*routing.Store
+			dueStores, hasMore = d.endInterval()
+			for _, store := range dueStores {
+				d.sendTo(store)
+			}
 		}
 	}
-	return resolutions
+}
+
+func (d *deferredResolutions) endInterval() (dueStores []*routing.Store, hasMore bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for store, pending := range d.byStore {
+		if pending.isDue {
+			dueStores = append(dueStores, store)
+		}
+		pending.isDue = true
+	}
+	return dueStores, len(d.byStore) > len(dueStores)
 }

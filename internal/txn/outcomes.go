@@ -144,10 +144,10 @@ func (c *Client) DecideOutcomes(ctx context.Context, transactions []mvcc.Transac
 		build: func(_ *routing.Region, indexes []int) *protocol.Command {
 			return newRollbackCommand(transactions[indexes[0]], currentTS)
 		},
-		accept: func(_ *routing.Region, indexes []int, result *protocol.CommandResult) error {
+		accept: func(_ *routing.Store, _ *routing.Region, indexes []int, result *protocol.CommandResult) error {
 			outcomes[indexes[0]] = newOutcome(result)
 			c.outcomes.add(transactions[indexes[0]].StartTS, outcomes[indexes[0]])
 			return nil
 		},
-	}.send(ctx, c.router, missingIndexes)
+	}.send(ctx, c, missingIndexes)
 }

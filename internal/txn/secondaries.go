@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tessel/internal/keys"
@@ -36,7 +37,12 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 			method: protocol.StoreWrite,
 			getKey: getMutationKey,
 			build:  func(*routing.Region, []mvcc.Mutation) *protocol.Command { return NewResolveCommand(resolution) },
-		}.send(ctx, c.client.router, c.mutations))
+		}.send(ctx, c.client, c.mutations))
+		return
+	}
+	if c.isBusy && commitTS != 0 {
+		isResolved := func(locked lockedRegion) bool { return resolvedSpan.Contains(locked.region.Span) }
+		c.client.deferred.add(slices.DeleteFunc(c.lockedRegions, isResolved), resolution)
 		return
 	}
 	remaining := make([]mvcc.Mutation, 0, len(c.mutations))
@@ -45,18 +51,9 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 			remaining = append(remaining, mutation)
 		}
 	}
-	locks := secondaryLocks{resolution: resolution, mutations: remaining}
-	if c.isBusy && commitTS != 0 {
-		c.client.deferred.add(locks, c.client.queueSecondaries)
-	} else {
-		c.client.queueSecondaries(locks)
-	}
-}
-
-func (c *Client) queueSecondaries(locks secondaryLocks) {
-	if len(locks.mutations) > 0 {
+	if len(remaining) > 0 {
 		select {
-		case c.secondaries <- locks:
+		case c.client.secondaries <- secondaryLocks{resolution: resolution, mutations: remaining}:
 		default:
 		}
 	}
@@ -108,7 +105,7 @@ func (c *Client) sendResolutions(locks []secondaryLock) {
 			}
 			return NewResolveCommand(resolutions...)
 		},
-	}.send(ctx, c.router, locks))
+	}.send(ctx, c, locks))
 }
 
 func (c *Client) logResolveFailure(err error) {
