@@ -81,10 +81,8 @@ type committer struct {
 
 func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *committer {
 	chunks := cutChunks(mutations)
-	// An inserted row is rarely contended, so the primary's lock and outcome stay clear of hot keys.
-	primaryIndex := max(slices.IndexFunc(chunks[0], func(mutation mvcc.Mutation) bool { return mutation.MustNotExist }), 0)
 	return &committer{
-		Transaction: mvcc.Transaction{StartTS: current.startTS, PrimaryKey: mutations[primaryIndex].Key},
+		Transaction: mvcc.Transaction{StartTS: current.startTS, PrimaryKey: choosePrimaryKey(c.router.Snapshot(), chunks[0])},
 		client:      c,
 		priority:    current.priority,
 		startTime:   current.startTime,
