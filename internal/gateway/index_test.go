@@ -48,7 +48,13 @@ func startItemWriters(t *testing.T, f fixture, rowCount int) (stop func()) {
 }
 
 func TestIndexesBuiltUnderLoadAgreeWithTheTable(t *testing.T) {
-	const rowCount = 300
+	// The larger table has several runs of entries.
+	for _, rowCount := range []int{300, 35_000} {
+		t.Run(fmt.Sprint(rowCount), func(t *testing.T) { checkBuildsUnderLoad(t, rowCount) })
+	}
+}
+
+func checkBuildsUnderLoad(t *testing.T, rowCount int) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run(fmt.Sprintf(`CREATE TABLE items (id int PRIMARY KEY, kind int, code int);
 			INSERT INTO items SELECT i, i %% 7, i FROM generate_series(0, %d) i`, rowCount-1))

@@ -123,4 +123,8 @@ var mutations = []mutation{
 		"segments are stored during an unjournaled batch", "segment/checkpoint.go",
 		"t.firstSequence > endSequence", "t.firstSequence > endSequence && false", "scan",
 	},
+	{
+		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",
+		"transaction.MarkRead()", "", "gateway",
+	},
 }

@@ -2,38 +2,25 @@ package ddl
 
 import (
 	"context"
-	"math"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"tessel/internal/clustererror"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
-	"tessel/internal/plan"
 	"tessel/internal/routing"
-	"tessel/internal/rowcodec"
-	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn"
-	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
 const (
-	// A backfill transaction covers about maxChunkRowCount rows, and fewer after a conflict.
-	maxChunkRowCount    = 16 << 10
-	backfillWorkerCount = 8
-	lockPollInterval    = 20 * time.Millisecond
+	lockPollInterval = 20 * time.Millisecond
 	// discardTimeout bounds the removal of what a failed or canceled build leaves.
 	discardTimeout = 5 * time.Second
 )
@@ -60,8 +47,10 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending); err != nil {
 		return err
 	}
-	if _, err := b.backfillChunk(ctx, &dml.Buffer{Transaction: transaction}, pending.Relation, pending, keys.TableSpan(pending.Relation.Table.ID), math.MaxInt64); err != nil {
-		return err
+	for _, index := range pending.Indexes {
+		if err := b.backfillInTransaction(ctx, transaction, pending.Relation, index.ID); err != nil {
+			return err
+		}
 	}
 	return pending.publish(ctx, editor)
 }
@@ -92,8 +81,8 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
 	if err != nil {
 		return err
 	}
-	if len(pending.Indexes) > 0 {
-		if err := b.backfillTable(ctx, pending, span); err != nil {
+	for _, index := range pending.Indexes {
+		if err := b.backfillOnline(ctx, pending, index.ID); err != nil {
 			return err
 		}
 	}
@@ -162,123 +151,4 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 		}
 	}
 	return nil
-}
-
-// backfillTable cuts span into chunks of rows, which is fast, and has several workers index them.
-func (b *Builder) backfillTable(ctx context.Context, pending Pending, span keys.Span) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + backfillWorkerCount)
-	group.Go(func() error {
-		for !span.IsEmpty() {
-			chunk := span
-			err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
-				relation := pending.findTable(snapshot)
-				chunk.End, err = b.scanChunk(ctx, transaction, relation, relation.Table.PrimaryKey, span, maxChunkRowCount, nil)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-			span.Start = chunk.End
-			group.Go(func() error { return b.backfillSpan(ctx, pending, chunk) })
-		}
-		return nil
-	})
-	return group.Wait()
-}
-
-func (b *Builder) backfillSpan(ctx context.Context, pending Pending, span keys.Span) error {
-	const maxFailureCount = 1000
-	// The first attempt assumes that no entry exists yet, and leaves the check to its commit.
-	rowLimit, failureCount, defersChecks := int64(2*maxChunkRowCount), 0, true
-	for !span.IsEmpty() {
-		var resumeKey keys.Key
-		err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
-			buffer := &dml.Buffer{Transaction: transaction, DefersChecks: defersChecks}
-			resumeKey, err = b.backfillChunk(ctx, buffer, pending.findTable(snapshot), pending, span, rowLimit)
-			return err
-		})
-		// A chunk can be repeated, so an unknown outcome counts as a conflict.
-		isConflict := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err)
-		isTooLarge := clustererror.HasType[*txn.TooLargeError](err) && rowLimit > 1
-		switch {
-		case err == nil:
-			span.Start, rowLimit, failureCount = resumeKey, min(2*rowLimit, maxChunkRowCount), 0
-		case defersChecks && clustererror.HasType[*txn.DuplicateKeyError](err):
-		case (isConflict || isTooLarge) && failureCount < maxFailureCount:
-			rowLimit, failureCount = max(rowLimit/4, 1), failureCount+1
-		default:
-			return err
-		}
-		defersChecks = false
-	}
-	return nil
-}
-
-// backfillChunk indexes the first rowLimit rows of span, and returns the key at which the rest starts.
-func (b *Builder) backfillChunk(
-	ctx context.Context, buffer *dml.Buffer, relation *catalog.Relation, pending Pending, span keys.Span, rowLimit int64,
-) (resumeKey keys.Key, err error) {
-	indexes := slices.DeleteFunc(slices.Clone(relation.IndexCodecs()), func(codec *rowcodec.IndexCodec) bool { return !pending.hasIndex(*codec.Index) })
-	var ordinals []int
-	for _, index := range indexes {
-		ordinals = append(ordinals, index.Entries.SourceOrdinals...)
-	}
-	if slices.Sort(ordinals); len(ordinals) == 0 {
-		return span.End, nil
-	}
-	writer := dml.Writer{Buffer: buffer, Table: relation}
-	return b.scanChunk(ctx, buffer.Transaction, relation, slices.Compact(ordinals), span, rowLimit, func(rows [][]types.Datum) error {
-		for _, index := range indexes {
-			if err := writer.Backfill(ctx, index, rows); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// scanChunk passes the first rowLimit rows of span to consume, if that is not nil, and returns the key at
-// which the rest starts. The rows have only the columns at ordinals, which include the primary key.
-func (b *Builder) scanChunk(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, ordinals []int, span keys.Span, rowLimit int64,
-	consume func(rows [][]types.Datum) error,
-) (resumeKey keys.Key, err error) {
-	options := exec.Options{Environment: b.Environment, Tables: spanReader{b.newReader(transaction), span}}
-	err = exec.Run(ctx, newChunkQuery(relation.Table, ordinals, rowLimit), options, func(batch *vector.Batch) error {
-		if rowLimit -= int64(batch.RowCount); consume == nil {
-			batch = batch.Slice(batch.RowCount-1, batch.RowCount)
-		}
-		rows := dml.NewRows(batch.RowCount, len(relation.Table.Columns))
-		for i, row := range rows {
-			for column, ordinal := range ordinals {
-				row[ordinal] = batch.Columns[column].Get(i)
-			}
-		}
-		if resumeKey = keys.Next(relation.Codec().AppendKey(nil, rows[len(rows)-1])); consume == nil {
-			return nil
-		}
-		return consume(rows)
-	})
-	if rowLimit > 0 {
-		resumeKey = span.End
-	}
-	return resumeKey, err
-}
-
-func newChunkQuery(table *schema.Table, ordinals []int, rowLimit int64) *plan.Node {
-	count := expr.NewConstant(types.NewInt(rowLimit), types.Int8)
-	fragment := plan.NewLimit(plan.NewScan(plan.Scan{Table: table, Columns: ordinals, IsOrdered: true}), plan.Limit{Count: count, IsPartial: true})
-	return plan.NewLimit(plan.NewGather(fragment), plan.Limit{Count: count})
-}
-
-// spanReader narrows the scan of a whole table to span.
-type spanReader struct {
-	*distributor.Reader
-	span keys.Span
-}
-
-func (r spanReader) Gather(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) error {
-	request.Spans = []keys.Span{r.span}
-	return r.Reader.Gather(ctx, request, deliver)
 }

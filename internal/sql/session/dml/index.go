@@ -75,12 +75,12 @@ func (w *Writer) updateEntries(ctx context.Context, oldRow, newRow []types.Datum
 }
 
 // Backfill writes the entries of existing table rows to an index that is building. Concurrent
-// transactions may have written some of them, which with DefersChecks is a *txn.DuplicateKeyError.
+// transactions may have written some of them.
 func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows [][]types.Datum) error {
 	entries := make([]rowcodec.Entry, len(rows))
 	var uniqueKeys []keys.Key
 	for i, row := range rows {
-		if entries[i] = index.EncodeEntry(row); entries[i].IsUnique && !w.Buffer.DefersChecks {
+		if entries[i] = index.EncodeEntry(row); entries[i].IsUnique {
 			uniqueKeys = append(uniqueKeys, entries[i].Key)
 		}
 	}
@@ -96,9 +96,6 @@ func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows 
 }
 
 func (w *Writer) backfillEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
-	if entry.IsUnique && w.Buffer.DefersChecks {
-		return w.Buffer.beginWrite(entry.Key).Insert(entry.Key, entry.Value)
-	}
 	if entry.IsUnique {
 		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); err != nil {
 			return err

@@ -1,0 +1,256 @@
+package ddl
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/clustererror"
+	"tessel/internal/keys"
+	"tessel/internal/plan"
+	"tessel/internal/rowcodec"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/dml"
+	"tessel/internal/sql/tablescan"
+	"tessel/internal/txn"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+// An online backfill reads the table in passes. It cuts the entries of a pass into runs with disjoint
+// key ranges, and commits each run separately. A store checks and inserts adjacent keys several
+// times faster than scattered ones.
+const (
+	maxPassBytes = 192 << 20
+	// entryOverheadBytes is what an entry is charged beyond its key and value, which bounds the runs of a pass.
+	entryOverheadBytes = 128
+	runEntryCount      = 16 << 10
+	maxRunCount        = maxPassBytes/entryOverheadBytes/runEntryCount + 1
+	// samplesPerRun keys for each run are sorted to find the boundaries of the runs.
+	samplesPerRun       = 64
+	backfillWorkerCount = 8
+	// runsPerRegion is the number of runs of the first pass that get one region, so that several regions apply them.
+	runsPerRegion = 8
+	splitTimeout  = 3 * time.Second
+	// maxConflictCount bounds the consecutive conflicts of one run.
+	maxConflictCount = 1000
+)
+
+var errPassFull = errors.New("the pass has reached its memory limit")
+
+// scanRows passes the rows of span to consume, in key order. They have only the columns of index, and are reused.
+func (b *Builder) scanRows(
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *rowcodec.IndexCodec, span keys.Span,
+	consume func(rows [][]types.Datum) error,
+) error {
+	scan := plan.Scan{Table: relation.Table, Columns: index.Entries.SourceOrdinals, IsOrdered: true}
+	var rows [][]types.Datum
+	return tablescan.Scanner{Reader: b.newReader(transaction)}.Scan(ctx, scan, span, 0, func(batch *vector.Batch) error {
+		if len(rows) < batch.RowCount {
+			rows = dml.NewRows(batch.RowCount, len(relation.Table.Columns))
+		}
+		for column, ordinal := range scan.Columns {
+			for i, row := range rows[:batch.RowCount] {
+				row[ordinal] = batch.Columns[column].Get(i)
+			}
+		}
+		return consume(rows[:batch.RowCount])
+	})
+}
+
+func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
+	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}, relation.FindIndex(indexID)
+	return b.scanRows(ctx, transaction, relation, index, keys.TableSpan(relation.Table.ID), func(rows [][]types.Datum) error {
+		return writer.Backfill(ctx, index, rows)
+	})
+}
+
+func (b *Builder) backfillOnline(ctx context.Context, pending Pending, indexID keys.TableID) (err error) {
+	for span := keys.TableSpan(pending.Relation.Table.ID); err == nil && !span.IsEmpty(); {
+		span.Start, err = b.runPass(ctx, pending, indexID, span)
+	}
+	return err
+}
+
+// runPass indexes the first rows of span, and returns the key at which the rest starts.
+func (b *Builder) runPass(ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span) (resumeKey keys.Key, err error) {
+	// The transactions of the runs start before the snapshot of the pass. So each conflicts with every
+	// writer that has changed one of its entries since that snapshot.
+	var transactions [maxRunCount]*txn.Transaction
+	defer func() {
+		for _, transaction := range transactions {
+			if transaction != nil {
+				transaction.Close()
+			}
+		}
+	}()
+	var starts errgroup.Group
+	for i := range transactions {
+		starts.Go(func() (err error) {
+			transactions[i], err = b.Transactions.Begin(ctx)
+			return err
+		})
+	}
+	if err := starts.Wait(); err != nil {
+		return nil, err
+	}
+	entries, resumeKey, err := b.readEntries(ctx, pending, indexID, span)
+	if err != nil {
+		return nil, err
+	}
+	runs, boundaries := cutRuns(entries)
+	if bytes.Equal(span.Start, keys.TablePrefix(pending.Relation.Table.ID)) {
+		b.splitIndex(ctx, boundaries)
+	}
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(backfillWorkerCount)
+	for offset := range runsPerRegion {
+		for i := offset; i < len(runs); i += runsPerRegion {
+			workers.Go(func() error {
+				err := commitRun(ctx, transactions[i], runs[i])
+				if isRepeatable(err) || clustererror.HasType[*txn.DuplicateKeyError](err) {
+					return b.repeatRun(ctx, pending, indexID, runs[i])
+				}
+				return err
+			})
+		}
+	}
+	return resumeKey, workers.Wait()
+}
+
+// readEntries returns the entries of the first rows of span in a new snapshot, and the key at which the rest starts.
+func (b *Builder) readEntries(
+	ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span,
+) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
+	resumeKey, sizeBytes := span.End, 0
+	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
+		relation := pending.findTable(snapshot)
+		index := relation.FindIndex(indexID)
+		return b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
+			for _, row := range rows {
+				entry := index.EncodeEntry(row)
+				entries = append(entries, entry)
+				if sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes; sizeBytes > maxPassBytes {
+					resumeKey = keys.Next(relation.Codec().AppendKey(nil, row))
+					return errPassFull
+				}
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, errPassFull) {
+		err = nil
+	}
+	return entries, resumeKey, err
+}
+
+// cutRuns distributes entries over runs of about runEntryCount. Run i+1 has the keys from boundaries[i] on.
+func cutRuns(entries []rowcodec.Entry) (runs [][]rowcodec.Entry, boundaries []keys.Key) {
+	runs = make([][]rowcodec.Entry, len(entries)/runEntryCount+1)
+	if len(runs) == 1 {
+		return [][]rowcodec.Entry{entries}, nil
+	}
+	sample := make([]keys.Key, len(runs)*samplesPerRun)
+	for i := range sample {
+		sample[i] = entries[i*len(entries)/len(sample)].Key
+	}
+	slices.SortFunc(sample, bytes.Compare)
+	for i := 1; i < len(runs); i++ {
+		boundaries = append(boundaries, sample[i*samplesPerRun])
+	}
+	for _, entry := range entries {
+		i, isBoundary := slices.BinarySearchFunc(boundaries, entry.Key, bytes.Compare)
+		if isBoundary {
+			i++
+		}
+		runs[i] = append(runs[i], entry)
+	}
+	return runs, boundaries
+}
+
+func (b *Builder) splitIndex(ctx context.Context, boundaries []keys.Key) {
+	var splitKeys []keys.Key
+	for i := runsPerRegion - 1; i < len(boundaries); i += runsPerRegion {
+		splitKeys = append(splitKeys, boundaries[i])
+	}
+	if len(splitKeys) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+		defer cancel()
+		// The splits only make the build faster.
+		_ = b.Meta.SplitAt(ctx, slices.CompactFunc(splitKeys, bytes.Equal)...)
+	}
+}
+
+// commitRun writes run on the assumption that no other transaction has touched its keys.
+func commitRun(ctx context.Context, transaction *txn.Transaction, run []rowcodec.Entry) error {
+	// Without a read, a transaction of inserts would be moved to a later start timestamp.
+	transaction.MarkRead()
+	slices.SortFunc(run, func(a, b rowcodec.Entry) int { return bytes.Compare(a.Key, b.Key) })
+	for _, entry := range run {
+		write := transaction.Put
+		if entry.IsUnique {
+			write = transaction.Insert
+		}
+		if err := write(entry.Key, entry.Value); err != nil {
+			return err
+		}
+	}
+	_, err := transaction.Commit(ctx, nil)
+	return err
+}
+
+// isRepeatable reports whether err is a conflict or an unknown outcome. Indexing a row twice does no harm.
+func isRepeatable(err error) bool {
+	return clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err)
+}
+
+// repeatRun indexes the current versions of the rows of run, in transactions that shrink after each conflict.
+func (b *Builder) repeatRun(ctx context.Context, pending Pending, indexID keys.TableID, run []rowcodec.Entry) error {
+	for entryLimit, conflictCount := runEntryCount, 0; len(run) > 0; {
+		part := run[:min(entryLimit, len(run))]
+		err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
+			return backfillRowsOfEntries(ctx, transaction, pending.findTable(snapshot), indexID, part)
+		})
+		switch {
+		case err == nil:
+			run, entryLimit, conflictCount = run[len(part):], min(2*entryLimit, runEntryCount), 0
+		case isRepeatable(err) && conflictCount < maxConflictCount:
+			entryLimit, conflictCount = max(len(part)/4, 1), conflictCount+1
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+func backfillRowsOfEntries(
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, entries []rowcodec.Entry,
+) (err error) {
+	index, rowKeys := relation.FindIndex(indexID), make([]keys.Key, len(entries))
+	for i, entry := range entries {
+		if rowKeys[i], err = index.DecodeRowKey(entry.Key, entry.Value); err != nil {
+			return err
+		}
+	}
+	values, err := transaction.BatchGet(ctx, rowKeys)
+	if err != nil {
+		return err
+	}
+	var rows [][]types.Datum
+	for i, value := range values {
+		if value == nil {
+			continue
+		}
+		row, err := relation.Codec().DecodeRow(rowKeys[i], value)
+		if err != nil {
+			return err
+		}
+		rows = append(rows, row)
+	}
+	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}
+	return writer.Backfill(ctx, index, rows)
+}
