@@ -1909,6 +1909,120 @@ func (x *PingStoreResponse) GetIsDiskStalled() bool {
 	return false
 }
 
+// RelayRequest is a call to another store.
+type RelayRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	MethodId      uint32                 `protobuf:"fixed32,2,opt,name=method_id,json=methodId,proto3" json:"method_id,omitempty"`
+	Request       []byte                 `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_meta_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RelayRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetMethodId() uint32 {
+	if x != nil {
+		return x.MethodId
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type RelayResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the other store has not responded. The call may have run.
+	IsAnswered    bool   `protobuf:"varint,1,opt,name=is_answered,json=isAnswered,proto3" json:"is_answered,omitempty"`
+	Response      []byte `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayResponse) Reset() {
+	*x = RelayResponse{}
+	mi := &file_meta_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayResponse) ProtoMessage() {}
+
+func (x *RelayResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
+func (*RelayResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *RelayResponse) GetIsAnswered() bool {
+	if x != nil {
+		return x.IsAnswered
+	}
+	return false
+}
+
+func (x *RelayResponse) GetResponse() []byte {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
 type ExecuteStepRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Kind     RegionStepKind         `protobuf:"varint,1,opt,name=kind,proto3,enum=tessel.RegionStepKind" json:"kind,omitempty"`
@@ -1929,7 +2043,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2055,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2068,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2020,7 +2134,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2146,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2159,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -2078,7 +2192,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2090,7 +2204,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2103,7 +2217,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2129,7 +2243,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2141,7 +2255,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2154,7 +2268,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2299,7 +2413,15 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"\x12\n" +
 	"\x10PingStoreRequest\";\n" +
 	"\x11PingStoreResponse\x12&\n" +
-	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\"\x86\x02\n" +
+	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\"^\n" +
+	"\fRelayRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
+	"\tmethod_id\x18\x02 \x01(\aR\bmethodId\x12\x18\n" +
+	"\arequest\x18\x03 \x01(\fR\arequest\"L\n" +
+	"\rRelayResponse\x12\x1f\n" +
+	"\vis_answered\x18\x01 \x01(\bR\n" +
+	"isAnswered\x12\x1a\n" +
+	"\bresponse\x18\x02 \x01(\fR\bresponse\"\x86\x02\n" +
 	"\x12ExecuteStepRequest\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tessel.RegionStepKindR\x04kind\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x14\n" +
@@ -2354,7 +2476,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(HeartbeatVerdict)(0),                // 1: tessel.HeartbeatVerdict
@@ -2391,37 +2513,39 @@ var file_meta_proto_goTypes = []any{
 	(*ChangeRegionsResponse)(nil),        // 32: tessel.ChangeRegionsResponse
 	(*PingStoreRequest)(nil),             // 33: tessel.PingStoreRequest
 	(*PingStoreResponse)(nil),            // 34: tessel.PingStoreResponse
-	(*ExecuteStepRequest)(nil),           // 35: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 36: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 37: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 38: tessel.GetMetaPeerStatusResponse
-	(*RegionRoute)(nil),                  // 39: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 40: tessel.RegionDescriptor
-	(*Span)(nil),                         // 41: tessel.Span
+	(*RelayRequest)(nil),                 // 35: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 36: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 37: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 38: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 39: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 40: tessel.GetMetaPeerStatusResponse
+	(*RegionRoute)(nil),                  // 41: tessel.RegionRoute
+	(*RegionDescriptor)(nil),             // 42: tessel.RegionDescriptor
+	(*Span)(nil),                         // 43: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	4,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
 	5,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	39, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	41, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	4,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	5,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
 	1,  // 6: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	40, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	42, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	4,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	39, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	41, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	41, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	43, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	7,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	7,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	41, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	43, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
 	6,  // 14: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
 	8,  // 15: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 16: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	41, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	43, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
 	3,  // 18: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
 	7,  // 19: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
 	4,  // 20: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	40, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	42, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
 	22, // [22:22] is the sub-list for method output_type
 	22, // [22:22] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
@@ -2441,7 +2565,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   35,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

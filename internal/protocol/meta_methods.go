@@ -32,6 +32,9 @@ var (
 // PingStore tells a caller with slow requests whether the store still responds.
 var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)
 
+// RelayCall has a store make a call for a caller that cannot reach its destination.
+var RelayCall = transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault)
+
 // ExecuteStep has the leader of a region make one change, and returns when it has ended.
 var ExecuteStep = transport.NewMethod[ExecuteStepRequest, ExecuteStepResponse]("agent.ExecuteStep", transport.ClassDefault)
 

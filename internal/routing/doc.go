@@ -18,5 +18,6 @@
 // range, never the region, because a region that has merged covers ranges that are already done.
 //
 // A store that has lost power closes no connections. While a Call to a store is slow, the router
-// pings that store, and cancels the calls to it when the ping gets no answer.
+// pings that store, and cancels the calls to it when the ping gets no answer. Work that needs a leader
+// which only this router cannot reach goes through one of the leader's followers.
 package routing

@@ -16,7 +16,10 @@ const (
 	UnavailableTimeout = 15 * time.Second
 
 	minRetryDelay = 500 * time.Microsecond
-	maxRetryDelay = 100 * time.Millisecond
+	// The delay doubles up to failoverRetryDelay. After the time of a failover, it grows again as a
+	// fraction of the time since the first failure, so that retries do not prolong an overload.
+	failoverRetryDelay = 100 * time.Millisecond
+	retryDelayDivisor  = 12
 	// gapRefreshTimeout bounds a look-up of work that has no route at all.
 	gapRefreshTimeout = 2 * time.Second
 )
@@ -55,7 +58,7 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 		r.firstFailure = time.Now()
 	} else {
 		// The first retry is immediate, because its rejection usually brought the right route.
-		delay := min(minRetryDelay<<min(r.Attempt, 16), maxRetryDelay)
+		delay := min(minRetryDelay<<min(r.Attempt, 16), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor))
 		timeutil.Sleep(ctx, delay/2+rand.N(delay/2))
 	}
 	r.Attempt++

@@ -8,17 +8,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeutil"
 	"tessel/internal/transport"
-)
-
-const (
-	// monitorInterval is how often the router looks for stores to ping.
-	monitorInterval = 100 * time.Millisecond
-	// pingTimeout is how long a store may take to answer a ping before its calls are canceled.
-	pingTimeout = 700 * time.Millisecond
-	// suspectPingTimeout applies instead to a store that the router's failure detector suspects.
-	suspectPingTimeout = 100 * time.Millisecond
 )
 
 var (
@@ -54,6 +44,11 @@ type Store struct {
 	// hasResponded is set by each response, and cleared by the monitor.
 	hasResponded atomic.Bool
 	isPinging    atomic.Bool
+	pingState    pingState
+	// relay, if not nil, forwards the calls while hasFailed is set. relayTurn rotates its choice.
+	relay            atomic.Pointer[Store]
+	relayTurn        atomic.Uint64
+	relayFailureTime atomic.Pointer[time.Time]
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
 }
@@ -77,6 +72,15 @@ func (r *Router) newCallScope() *callScope {
 // Call calls a method of store. It returns a *StoreError if the store is unreachable or stops
 // responding, ctx's error if ctx ends, and a *transport.RemoteError if the handler fails.
 func Call[Request, Response any](
+	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
+) (*Response, error) {
+	if relay := store.relay.Load(); relay != nil && store.hasFailed.Load() {
+		return callThroughRelay(ctx, store, relay, method, request)
+	}
+	return callDirectly(ctx, store, method, request)
+}
+
+func callDirectly[Request, Response any](
 	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	address, ok := store.router.meta.ResolveStore(store.ID)
@@ -123,38 +127,4 @@ func (s *Store) isReachable() bool {
 // isHealthy reports whether neither this router nor meta suspects the store.
 func (s *Store) isHealthy() bool {
 	return !s.hasFailed.Load() && s.router.meta.FindStore(s.ID).GetIsLive()
-}
-
-// monitorStores pings the stores that have failed, and those whose calls have had no response for
-// a whole interval.
-func (r *Router) monitorStores() {
-	for timeutil.SleepUntilTick(r.ctx, monitorInterval) {
-		for _, value := range r.stores.Range {
-			store := value.(*Store)
-			isSilent := !store.hasResponded.Swap(false) && store.callCount.Load() > 0
-			if (isSilent || store.hasFailed.Load()) && store.isPinging.CompareAndSwap(false, true) {
-				r.goroutines.Go(store.ping)
-			}
-		}
-	}
-}
-
-func (s *Store) ping() {
-	defer s.isPinging.Store(false)
-	address, ok := s.router.meta.ResolveStore(s.ID)
-	if ok {
-		timeout := pingTimeout
-		// A store that has failed gets the full time again, so that a slow one can recover.
-		if isSuspected := s.router.isSuspected.Load(); isSuspected != nil && (*isSuspected)(s.ID) && !s.hasFailed.Load() {
-			timeout = suspectPingTimeout
-		}
-		ctx, cancel := context.WithTimeout(s.router.ctx, timeout)
-		defer cancel()
-		response, err := protocol.PingStore.Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
-		ok = err == nil && !response.IsDiskStalled
-	}
-	s.hasFailed.Store(!ok)
-	if !ok {
-		s.scope.Swap(s.router.newCallScope()).cancel()
-	}
 }

@@ -69,6 +69,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	router.UseFailureDetector(regions.Host().IsSuspected)
+	router.ServeRelay(server)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,

@@ -1,0 +1,92 @@
+package routing
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+)
+
+// The monitor counts its own intervals instead of reading the clock. A process that is paused or starved
+// of CPU runs fewer of them, and so does not mistake its own delay for the silence of every store.
+const (
+	monitorInterval = 100 * time.Millisecond
+	// maxSilentIntervalCount is how long a store may answer neither a ping nor any call before its calls are canceled.
+	maxSilentIntervalCount = 6
+	// maxPingBackoff bounds the pause between the pings of a failed store, which doubles so that many
+	// routers cannot keep an overloaded store down.
+	maxPingBackoff = 2 * time.Second
+)
+
+// pingState belongs to the monitor.
+type pingState struct {
+	// cancel is nil unless a ping is in flight.
+	cancel              context.CancelFunc
+	silentIntervalCount int
+	// backoff is 0 unless the last ping has failed. nextTime is then the earliest time of the next.
+	backoff  time.Duration
+	nextTime time.Time
+}
+
+// monitorStores pings the stores that have failed, and those whose calls have had no response for
+// a whole interval.
+func (r *Router) monitorStores() {
+	for timeutil.SleepUntilTick(r.ctx, monitorInterval) {
+		for _, value := range r.stores.Range {
+			value.(*Store).checkResponses()
+		}
+	}
+}
+
+func (s *Store) checkResponses() {
+	state, hasResponded := &s.pingState, s.hasResponded.Swap(false)
+	if state.cancel != nil && !s.isPinging.Load() {
+		state.finishPing(s.hasFailed.Load())
+	}
+	switch isSilent := !hasResponded && s.callCount.Load() > 0; {
+	case state.cancel != nil && hasResponded:
+		state.silentIntervalCount = 0
+	case state.cancel != nil:
+		if state.silentIntervalCount++; state.silentIntervalCount >= maxSilentIntervalCount || s.isNewlySuspected() {
+			state.cancel()
+		}
+	case isSilent || s.hasFailed.Load() && !time.Now().Before(state.nextTime):
+		var ctx context.Context
+		ctx, state.cancel = context.WithCancel(s.router.ctx)
+		s.isPinging.Store(true)
+		s.router.goroutines.Go(func() { s.ping(ctx) })
+	}
+}
+
+func (p *pingState) finishPing(hasFailed bool) {
+	p.cancel()
+	backoff := min(max(2*p.backoff, monitorInterval/2), maxPingBackoff)
+	if *p = (pingState{}); hasFailed {
+		p.backoff, p.nextTime = backoff, time.Now().Add(backoff/2+rand.N(backoff/2))
+	}
+}
+
+// isSuspected asks the router's failure detector, if it has one.
+func (s *Store) isSuspected() bool {
+	isSuspected := s.router.isSuspected.Load()
+	return isSuspected != nil && (*isSuspected)(s.ID)
+}
+
+// isNewlySuspected is false for a store that has failed. It gets the full time again, so that a slow one can recover.
+func (s *Store) isNewlySuspected() bool { return !s.hasFailed.Load() && s.isSuspected() }
+
+func (s *Store) ping(ctx context.Context) {
+	defer s.isPinging.Store(false)
+	address, isAnswered := s.router.meta.ResolveStore(s.ID)
+	if isAnswered {
+		response, err := protocol.PingStore.Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
+		isAnswered = err == nil && !response.IsDiskStalled
+	}
+	if s.hasFailed.Store(!isAnswered); isAnswered {
+		s.relay.Store(nil)
+	} else {
+		s.scope.Swap(s.router.newCallScope()).cancel()
+	}
+}

@@ -1,0 +1,39 @@
+package transport
+
+import "fmt"
+
+// Payload is an encoded request or response.
+type Payload []byte
+
+// SizeVT is part of the interface of a message.
+func (p *Payload) SizeVT() int { return len(*p) }
+
+// MarshalToSizedBufferVT is part of the interface of a message.
+func (p *Payload) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, *p), nil }
+
+// UnmarshalVT is part of the interface of a message. It retains buffer.
+func (p *Payload) UnmarshalVT(buffer []byte) error {
+	*p = buffer
+	return nil
+}
+
+// NewOpaqueMethod returns the method with an ID from EncodeRequest, for a node that forwards a call without decoding it.
+func NewOpaqueMethod(id uint32) Method[Payload, Payload] {
+	return Method[Payload, Payload]{endpoint{name: fmt.Sprintf("method %d", id), id: methodID(id), class: ClassDefault}}
+}
+
+// EncodeRequest returns what another node needs to make the call.
+func (m Method[Request, Response]) EncodeRequest(request *Request) (id uint32, payload Payload, err error) {
+	payload = make(Payload, any(request).(message).SizeVT())
+	_, err = any(request).(message).MarshalToSizedBufferVT(payload)
+	return uint32(m.id), payload, err
+}
+
+// DecodeResponse decodes the response that another node has received.
+func (m Method[Request, Response]) DecodeResponse(payload Payload) (*Response, error) {
+	response := new(Response)
+	if err := any(response).(message).UnmarshalVT(payload); err != nil {
+		return nil, fmt.Errorf("%s: %w", m.name, err)
+	}
+	return response, nil
+}
