@@ -15,12 +15,15 @@ require (
 	github.com/spf13/cobra v1.10.2
 	github.com/stretchr/testify v1.12.1
 	github.com/tidwall/btree v1.8.2
+	github.com/xdg-go/scram v1.4.1
 	go.etcd.io/raft/v3 v3.7.0
 	golang.org/x/sync v0.23.0
 	golang.org/x/sys v0.49.0
 	golang.org/x/time v0.3.0
 	pgregory.net/rapid v1.3.0
 )
+
+require github.com/xdg-go/stringprep v1.0.5 // indirect
 
 require (
 	github.com/cockroachdb/datadriven v1.0.3

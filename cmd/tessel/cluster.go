@@ -49,6 +49,7 @@ func newClusterStartCommand() *cobra.Command {
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")
 	flags.IntVar(&options.MetaCount, "metas", options.MetaCount, "number of meta nodes")
 	flags.IntVar(&options.BasePort, "base-port", options.BasePort, "SQL port of the first gateway; each node takes the next two ports")
+	flags.BoolVar(&options.IsInsecure, "insecure", false, "use no passwords and no TLS, so that every user of this machine can connect")
 	flags.Var((*byteSize)(&options.MemoryLimit), "memory-limit", "memory of all nodes together (default: 70% of the machine's)")
 	return command
 }

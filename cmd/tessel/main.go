@@ -22,7 +22,8 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("tessel", "A distributed SQL engine for exact queries over a live ledger",
-		newDemoCommand(), newClusterCommand(), newWorkloadCommand(), newMetaCommand(), newStoreCommand(), newGatewayCommand())
+		newDemoCommand(), newClusterCommand(), newWorkloadCommand(), newCredentialsCommand(),
+		newMetaCommand(), newStoreCommand(), newGatewayCommand())
 	root.SilenceUsage, root.SilenceErrors = true, true
 	return root
 }

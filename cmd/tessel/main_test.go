@@ -31,10 +31,14 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-func runTessel(arguments ...string) (string, error) {
+func newTesselCommand(arguments ...string) *exec.Cmd {
 	command := exec.Command(os.Args[0], arguments...)
 	command.Env = append(os.Environ(), runMainVariable+"=1")
-	output, err := command.CombinedOutput()
+	return command
+}
+
+func runTessel(arguments ...string) (string, error) {
+	output, err := newTesselCommand(arguments...).CombinedOutput()
 	return string(output), err
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tessel/internal/credentials"
 	"tessel/internal/faultinject"
 	"tessel/internal/routing"
 	"tessel/internal/server"
@@ -14,9 +15,14 @@ import (
 // newNodeCommand returns the command that runs one node of a role, with the flags that all roles share.
 func newNodeCommand(role, description string, config *server.Config, run func(context.Context, server.Config) error) *cobra.Command {
 	var level slog.Level
-	var faultPath string
-	command := newCommand(role, description, func(command *cobra.Command, _ []string) error {
-		config.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+	var credentialsPath, faultPath string
+	command := newCommand(role, description, func(command *cobra.Command, _ []string) (err error) {
+		config.Logger = server.NewLogger(command.ErrOrStderr(), level)
+		if command.Flags().Changed("credentials-dir") {
+			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
+				return err
+			}
+		}
 		if faultPath != "" {
 			return faultinject.RunNode(command.Context(), faultPath, *config, run)
 		}
@@ -28,7 +34,10 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	flags.StringSliceVar(&config.Join, "join", nil, "advertised addresses of all meta nodes, separated by commas")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a region are spread over zones")
 	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "memory that the node stays within (default: a share of the machine's)")
-	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /metrics and /debug/pprof (default: not served)")
+	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /health, /ready, /metrics and /debug/pprof (default: not served)")
+	flags.StringVar(&credentialsPath, "credentials-dir", "", "copy of the directory DIR/node of 'tessel credentials create'")
+	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow addresses outside loopback without passwords and TLS")
+	command.MarkFlagsMutuallyExclusive("credentials-dir", "insecure")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&faultPath, "fault-file", "", "file that makes the node's network, disk and clock fail, for chaos runs")
 	cobra.CheckErr(flags.MarkHidden("fault-file"))

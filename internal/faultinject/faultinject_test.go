@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/server"
+	"tessel/internal/transport"
 )
 
 // runWithFaults calls test as a node. setFaults returns once the node follows the new faults.
@@ -47,9 +48,10 @@ func TestFullDiskCoversReusedFiles(t *testing.T) {
 
 func TestOneWayPartitionDeliversAfterHealing(t *testing.T) {
 	runWithFaults(t, func(config server.Config, setFaults func(Faults)) {
-		listener, err := config.Network.Listen("127.0.0.1:0")
+		network := config.WrapPeerNetwork(transport.TCP{})
+		listener, err := network.Listen("127.0.0.1:0")
 		require.NoError(t, err)
-		dialed, err := config.Network.Dial(t.Context(), listener.Addr().String())
+		dialed, err := network.Dial(t.Context(), listener.Addr().String())
 		require.NoError(t, err)
 		accepted, err := listener.Accept()
 		require.NoError(t, err)

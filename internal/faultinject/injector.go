@@ -10,6 +10,7 @@ import (
 
 	"tessel/internal/server"
 	"tessel/internal/timeutil"
+	"tessel/internal/transport"
 )
 
 // pollInterval is how often the fault file is read, and how often a blocked operation looks at it.
@@ -32,7 +33,7 @@ func RunNode(ctx context.Context, path string, config server.Config, run func(co
 	if err := faulty.load(); err != nil {
 		return err
 	}
-	config.Network = network{injector: faulty}
+	config.WrapPeerNetwork = func(wrapped transport.Network) transport.Network { return network{wrapped, faulty} }
 	config.FS = newFaultyFS(vfs.Default, faulty.injectDiskFault)
 	config.GetClockOffset = func() time.Duration { return faulty.faults.Load().ClockOffset }
 	config.SegmentMemoryLimit = faulty.faults.Load().SegmentMemoryLimit

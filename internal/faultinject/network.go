@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
 
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
@@ -14,7 +15,7 @@ import (
 )
 
 type network struct {
-	transport.TCP
+	transport.Network
 	*injector
 }
 
@@ -34,7 +35,7 @@ func (n network) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if !n.waitForLink(ctx, address, func(link Link) bool { return link.IsSendBlocked || link.IsReceiveBlocked }) {
 		return nil, ctx.Err()
 	}
-	conn, err := n.TCP.Dial(ctx, address)
+	conn, err := n.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func (c *connection) Close() error {
 		c.injector.waitForLink(c.injector.ctx, c.address, isSendBlocked)
 		_ = c.Conn.Close() // The caller has returned.
 	}()
-	return c.Conn.(*net.TCPConn).CloseRead()
+	return c.SetReadDeadline(time.Now())
 }
 
 func containsStep(written []byte, step CommitStep) bool {

@@ -16,7 +16,7 @@ import (
 func startLoopbackCluster(t *testing.T) string {
 	address, err := url.Parse(testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1}).ServeOnLoopback("gateway-1"))
 	require.NoError(t, err)
-	address.User, address.Path = url.User("postgres"), "/postgres"
+	address.Path = "/postgres"
 	return address.String()
 }
 

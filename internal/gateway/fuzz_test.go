@@ -34,7 +34,7 @@ func FuzzClientMessages(f *testing.F) {
 	require.NoError(f, err)
 	config := cluster.NewConnConfig("gateway-1")
 	startup := encodeMessages(f, &pgproto3.StartupMessage{
-		ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "fuzz", "statement_timeout": "200ms"},
+		ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "tessel", "statement_timeout": "200ms"},
 	})
 	terminate := encodeMessages(f, &pgproto3.Sync{}, &pgproto3.Terminate{})
 

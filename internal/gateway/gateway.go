@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/credentials"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/metaclient"
@@ -36,7 +37,9 @@ type Config struct {
 	MemoryLimit int64
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
-	Logger         *slog.Logger
+	// Credentials is nil if clients need neither TLS nor a password.
+	Credentials *credentials.Node
+	Logger      *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -52,6 +55,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	defer cancel()
 	cluster := system.Cluster{Meta: config.Meta, Transactions: transactions, Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger)}
 	background.Go(func() { cluster.Catalog.Run(ctx) })
+	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 
 	engine := session.NewEngine(session.Config{
 		Cluster:          cluster,
@@ -63,5 +67,5 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Logger:           config.Logger,
 		Registerer:       config.Registerer,
 	})
-	return pgwire.NewServer(engine, config.Logger).Serve(ctx, listener)
+	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener)
 }

@@ -1,8 +1,8 @@
 // Package localcluster runs a cluster on one machine, with each node as a detached process on loopback.
 //
-// The cluster's directory holds cluster.json and, for each node NAME, the data directory NAME, the
-// log NAME.log and the lock file NAME.lock. A node's process inherits the lock and holds it until it
-// exits, so a process ID in cluster.json is signaled only while it still belongs to that node.
+// The cluster's directory holds cluster.json, the directory credentials and, for each node NAME, the data
+// directory NAME, the log NAME.log and the lock file NAME.lock. A node's process inherits the lock and holds it
+// until it exits, so a process ID in cluster.json is signaled only while it still belongs to that node.
 package localcluster
 
 import (
@@ -116,6 +116,9 @@ func (c *Cluster) Start(ctx context.Context, executable string) error {
 	defer cancel(nil)
 	var started []*Node
 	err := c.update(func() error {
+		if err := c.prepareCredentials(); err != nil {
+			return err
+		}
 		for _, node := range c.Nodes {
 			if err := node.start(executable, c.getArguments(node), cancel); err == nil {
 				started = append(started, node)
@@ -171,11 +174,11 @@ func (c *Cluster) FindNode(name string) (*Node, error) {
 	return c.Nodes[index], nil
 }
 
-// GetSQLURLs returns the connection URL of each gateway.
+// GetSQLURLs returns the connection URL of each gateway, without a password.
 func (c *Cluster) GetSQLURLs() (urls []string) {
 	for _, node := range c.Nodes {
 		if node.Role == RoleGateway {
-			urls = append(urls, node.SQLURL)
+			urls = append(urls, node.SQLPassfileURL)
 		}
 	}
 	return urls

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
-	"strings"
 	"syscall"
 	"time"
 )
@@ -22,10 +22,7 @@ const (
 	RoleGateway Role = "gateway"
 )
 
-const (
-	httpScheme  = "http://"
-	killTimeout = 30 * time.Second
-)
+const killTimeout = 30 * time.Second
 
 var errAlreadyRunning = errors.New("the node is already running")
 
@@ -37,8 +34,10 @@ type Node struct {
 	DataDir string `json:"data_dir"`
 	// Address is where a gateway serves SQL, and where other roles serve other nodes.
 	Address string `json:"address"`
-	SQLURL  string `json:"sql_url,omitempty"`
-	HTTPURL string `json:"http_url"`
+	// SQLURL and HTTPURL hold passwords. SQLPassfileURL names the password's file instead, so it may be printed.
+	SQLURL         string `json:"sql_url,omitempty"`
+	SQLPassfileURL string `json:"sql_passfile_url,omitempty"`
+	HTTPURL        string `json:"http_url"`
 }
 
 // GetLogPath returns the file that receives the node's output.
@@ -47,7 +46,11 @@ func (n *Node) GetLogPath() string { return n.DataDir + ".log" }
 // GetFaultPath returns the node's file of package faultinject. It outlasts the data directory.
 func (n *Node) GetFaultPath() string { return n.DataDir + ".faults" }
 
-func (n *Node) getHTTPAddress() string { return strings.TrimPrefix(n.HTTPURL, httpScheme) }
+// getHTTPAddress returns the port after Address, or an address that checkPorts refuses if Address is malformed.
+func (n *Node) getHTTPAddress() string {
+	address, _ := netip.ParseAddrPort(n.Address)
+	return netip.AddrPortFrom(address.Addr(), address.Port()+1).String()
+}
 
 func (n *Node) checkPorts() error {
 	for _, address := range []string{n.Address, n.getHTTPAddress()} {

@@ -31,6 +31,8 @@ type Options struct {
 	Retention    time.Duration `json:"retention_nanoseconds"`
 	// MemoryLimit is the memory of all nodes together, in bytes. With 0, it is 70% of the machine's.
 	MemoryLimit int64 `json:"memory_limit_bytes"`
+	// IsInsecure turns off authentication and TLS.
+	IsInsecure bool `json:"insecure,omitempty"`
 	// HasFaultFiles makes each node follow the file at Node.GetFaultPath.
 	HasFaultFiles bool `json:"fault_files,omitempty"`
 }
@@ -93,10 +95,6 @@ func (o Options) buildNodes(directory string) (nodes []*Node) {
 			port := o.BasePort + portsPerNode*len(nodes)
 			node.DataDir = filepath.Join(directory, node.Name)
 			node.Address = fmt.Sprintf("127.0.0.1:%d", port)
-			node.HTTPURL = fmt.Sprintf("%s127.0.0.1:%d", httpScheme, port+1)
-			if role == RoleGateway {
-				node.SQLURL = "postgres://tessel@" + node.Address + "/tessel?sslmode=disable"
-			}
 			nodes = append(nodes, node)
 		}
 	}
@@ -124,6 +122,9 @@ func (c *Cluster) getArguments(node *Node) []string {
 	if node.Role == RoleMeta {
 		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),
 			"--retention", c.Options.Retention.String(), "--initial-stores", strconv.Itoa(c.Options.StoreCount))
+	}
+	if !c.Options.IsInsecure {
+		arguments = append(arguments, "--credentials-dir", c.getCredentialsDirectory().GetNodePath())
 	}
 	if c.Options.HasFaultFiles {
 		arguments = append(arguments, "--fault-file", node.GetFaultPath())

@@ -33,7 +33,7 @@ const (
 
 // Server is a running PostgreSQL server.
 type Server struct {
-	// URL connects to the database postgres as its superuser.
+	// URL connects to the database postgres as its superuser, who has the name of Tessel's.
 	URL string
 }
 
@@ -53,7 +53,7 @@ func Start(t testing.TB) *Server {
 		return command
 	}
 
-	output, err := newCommand("initdb", "--locale=C", "--encoding=UTF8", "--username=postgres", "--auth=trust", "--no-sync").CombinedOutput()
+	output, err := newCommand("initdb", "--locale=C", "--encoding=UTF8", "--username=tessel", "--auth=trust", "--no-sync").CombinedOutput()
 	require.NoError(t, err, "initdb failed: %s", output)
 
 	port := findFreePort(t)
@@ -76,7 +76,7 @@ func Start(t testing.TB) *Server {
 		<-exited
 	})
 
-	server := &Server{URL: fmt.Sprintf("postgres://postgres@127.0.0.1:%s/postgres?sslmode=disable", port)}
+	server := &Server{URL: fmt.Sprintf("postgres://tessel@127.0.0.1:%s/postgres?sslmode=disable", port)}
 	if err := server.waitUntilReady(t.Context(), exited); err != nil {
 		output, _ := os.ReadFile(log.Name())
 		t.Fatalf("PostgreSQL did not start: %v\n%s", err, output)

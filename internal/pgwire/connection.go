@@ -5,12 +5,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"maps"
 	"net"
 	"os"
 	"runtime/debug"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,14 +16,8 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-const (
-	// startupTimeout bounds the time from accepting a connection to its startup message.
-	startupTimeout = time.Minute
-	// fatalWriteTimeout bounds the attempt to tell a client why its connection ends.
-	fatalWriteTimeout = time.Second
-	// maxEncryptionRequestCount allows one request each for GSSAPI and TLS.
-	maxEncryptionRequestCount = 2
-)
+// fatalWriteTimeout bounds the attempt to tell a client why its connection ends.
+const fatalWriteTimeout = time.Second
 
 // connection is the protocol state of one client.
 type connection struct {
@@ -54,15 +45,14 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	c := &connection{server: s, socket: socket, reader: newSocketReader(socket, cancel), output: output{socket: socket}}
-	c.backend = pgproto3.NewBackend(c.reader, socket)
-	c.backend.SetMaxBodyLen(maxMessageBytes)
+	c := &connection{server: s, reader: newSocketReader(cancel)}
+	c.useSocket(socket)
 	defer c.reader.stopWatching()
 
 	if err := c.serve(ctx); err != nil && sqlerror.GetCode(err) != sqlerror.ConnectionFailure {
 		s.logger.Info("closing SQL connection", "client", socket.RemoteAddr().String(), "sqlstate", sqlerror.GetCode(err))
 		// Queued statements have not run, so no response after them is valid.
-		c.output = output{socket: socket}
+		c.output = output{socket: c.socket}
 		c.output.send(newErrorResponse("FATAL", err))
 		_ = socket.SetWriteDeadline(time.Now().Add(fatalWriteTimeout))
 		_ = c.output.flush()
@@ -76,11 +66,7 @@ func (c *connection) serve(ctx context.Context) (err error) {
 			err = sqlerror.New(sqlerror.InternalError, "internal error: %v", cause)
 		}
 	}()
-	parameters, err := c.receiveStartup()
-	if err != nil || parameters == nil {
-		return err
-	}
-	if c.session, err = c.server.engine.NewSession(ctx, parameters); err != nil {
+	if err := c.startSession(ctx); err != nil || c.session == nil {
 		return err
 	}
 	defer c.session.Close()
@@ -102,46 +88,6 @@ func (c *connection) serve(ctx context.Context) (err error) {
 		c.handleMessage(message)
 	}
 	return errors.Join(c.fatalError, c.output.err)
-}
-
-// receiveStartup returns the client's startup parameters, or nil if it only came to cancel a statement.
-func (c *connection) receiveStartup() (map[string]string, error) {
-	_ = c.socket.SetReadDeadline(time.Now().Add(startupTimeout))
-	defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
-	for range maxEncryptionRequestCount + 1 {
-		message, err := c.backend.ReceiveStartupMessage()
-		if err != nil {
-			return nil, convertReceiveError(err)
-		}
-		switch message := message.(type) {
-		case *pgproto3.CancelRequest:
-			c.server.handleCancelRequest(message)
-			return nil, nil
-		case *pgproto3.StartupMessage:
-			c.negotiateVersion(message)
-			return message.Parameters, nil
-		default:
-			// Decline encryption.
-			if _, err := c.socket.Write([]byte{'N'}); err != nil {
-				return nil, sqlerror.Wrap(sqlerror.ConnectionFailure, err)
-			}
-		}
-	}
-	return nil, sqlerror.New(sqlerror.ProtocolViolation, "expected a startup message after the encryption requests")
-}
-
-// negotiateVersion declines a newer minor version, and declines and removes protocol extensions.
-func (c *connection) negotiateVersion(startup *pgproto3.StartupMessage) {
-	var extensions []string
-	for _, name := range slices.Sorted(maps.Keys(startup.Parameters)) {
-		if strings.HasPrefix(name, "_pq_.") {
-			extensions = append(extensions, name)
-			delete(startup.Parameters, name)
-		}
-	}
-	if startup.ProtocolVersion != pgproto3.ProtocolVersion30 || len(extensions) > 0 {
-		c.output.send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: extensions})
-	}
 }
 
 // receiveMessage returns the next message, which is valid until the next call. An error is fatal.

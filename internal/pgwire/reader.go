@@ -32,8 +32,8 @@ type socketReader struct {
 	err      error
 }
 
-func newSocketReader(socket net.Conn, onDisconnect func()) *socketReader {
-	return &socketReader{socket: socket, onDisconnect: onDisconnect, watcherDone: make(chan struct{}, 1)}
+func newSocketReader(onDisconnect func()) *socketReader {
+	return &socketReader{onDisconnect: onDisconnect, watcherDone: make(chan struct{}, 1)}
 }
 
 // Read ends the watch, if there is one, and reads.

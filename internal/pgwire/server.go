@@ -3,6 +3,7 @@ package pgwire
 import (
 	"context"
 	"crypto/subtle"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,7 +12,9 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
 
+	"tessel/internal/credentials"
 	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
 )
@@ -19,6 +22,8 @@ import (
 const (
 	// maxConnectionCount bounds the sessions of one server.
 	maxConnectionCount = 10_000
+	// maxStartupCount bounds the connections that have not authenticated. Further ones wait in the listener's backlog.
+	maxStartupCount = 1024
 	// maxMessageBytes bounds the body of one client message.
 	maxMessageBytes = 64 << 20
 	// acceptRetryDelay follows a failed Accept, such as one without free file descriptors.
@@ -29,15 +34,28 @@ const (
 type Server struct {
 	engine *session.Engine
 	logger *slog.Logger
+	// credentials and tlsConfig are nil if the server trusts every client.
+	credentials    *credentials.Node
+	tlsConfig      *tls.Config
+	channelBinding scram.ChannelBinding
+	// startupPermits holds one value for each connection before its session, and one for the next Accept.
+	startupPermits chan struct{}
 
 	mu sync.Mutex
 	// connections holds the connections that completed startup, by process ID. Guarded by mu.
 	connections map[uint32]*connection
 }
 
-// NewServer returns a server whose sessions run on engine.
-func NewServer(engine *session.Engine, logger *slog.Logger) *Server {
-	return &Server{engine: engine, logger: logger, connections: map[uint32]*connection{}}
+// NewServer returns a server whose sessions run on engine. Unless secrets is nil, it requires TLS and a password.
+func NewServer(engine *session.Engine, secrets *credentials.Node, logger *slog.Logger) *Server {
+	server := &Server{
+		engine: engine, logger: logger, credentials: secrets,
+		startupPermits: make(chan struct{}, maxStartupCount), connections: map[uint32]*connection{},
+	}
+	if secrets != nil {
+		server.tlsConfig, server.channelBinding = secrets.NewServerTLSConfig(), findChannelBinding(secrets.Certificate.Leaf)
+	}
+	return server
 }
 
 // Serve accepts connections until ctx ends. It then closes listener and every
@@ -52,6 +70,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		_ = listener.Close()
 	})
 	for {
+		// The end of ctx closes every connection, which releases its permit.
+		s.startupPermits <- struct{}{}
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
@@ -62,6 +82,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return fmt.Errorf("accept SQL connection: %w", err)
 		default:
 			s.logger.Warn("cannot accept SQL connection", "error", err)
+			<-s.startupPermits
 			time.Sleep(acceptRetryDelay)
 		}
 	}

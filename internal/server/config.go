@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/credentials"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/transport"
@@ -63,13 +64,19 @@ type Config struct {
 	SQLListen string
 	// MaxFanOut is the number of stores above which a gateway's scans go through coordinating stores.
 	MaxFanOut int
-	// HTTPListen is the "host:port" of /metrics and /debug/pprof. By default they are not served.
+	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served.
 	HTTPListen string
+
+	// Credentials secures every port. Without it, all addresses must be on loopback unless IsInsecure is set.
+	Credentials *credentials.Node
+	IsInsecure  bool
 
 	// FS is the file system. The default is the operating system's.
 	FS vfs.FS
 	// Network carries all connections. The default is TCP.
 	Network transport.Network
+	// WrapPeerNetwork, if not nil, wraps the connections between nodes above their encryption, for fault tests.
+	WrapPeerNetwork func(transport.Network) transport.Network
 	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
 	GetClockOffset func() time.Duration
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
@@ -113,9 +120,13 @@ func (c *Config) complete(role protocol.NodeRole) error {
 
 func (c *Config) check(role protocol.NodeRole) error {
 	advertise := cmp.Or(c.Advertise, c.Listen)
-	for _, address := range append([]string{c.Listen, advertise}, c.Join...) {
+	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen)}, c.Join...) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("expected an address of the form host:port: %w", err)
+		}
+		if c.Credentials == nil && !c.IsInsecure && !isLoopback(address) {
+			return fmt.Errorf("%s is not a loopback address, so the node needs certificates: "+
+				"run 'tessel credentials create' and pass --credentials-dir, or pass --insecure", address)
 		}
 	}
 	isGateway := role == protocol.NodeRole_NODE_ROLE_GATEWAY
@@ -136,6 +147,28 @@ func (c *Config) check(role protocol.NodeRole) error {
 		return fmt.Errorf("the store down time %s and the initial store count %d must not be negative", c.StoreDownTime, c.InitialStoreCount)
 	}
 	return nil
+}
+
+// SecureNetwork returns network with mutual TLS, or unchanged if secrets is nil.
+func SecureNetwork(network transport.Network, secrets *credentials.Node, logger *slog.Logger) transport.Network {
+	if secrets == nil {
+		return network
+	}
+	return transport.NewTLSNetwork(network, secrets.NewPeerTLSConfig(), logger)
+}
+
+// newPeerNetwork returns the network of the connections between nodes.
+func (c *Config) newPeerNetwork() transport.Network {
+	network := SecureNetwork(c.Network, c.Credentials, c.Logger)
+	if c.WrapPeerNetwork != nil {
+		network = c.WrapPeerNetwork(network)
+	}
+	return network
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // isWildcard reports whether address stands for all interfaces.

@@ -16,7 +16,7 @@ import (
 
 func newConfig() server.Config {
 	return server.Config{
-		DataDir: "/data", Listen: "node:1", Join: []string{"node:1", "other:1"},
+		DataDir: "/data", Listen: "node:1", Join: []string{"node:1", "other:1"}, IsInsecure: true,
 		MemoryLimit: server.MinMemoryLimit, FS: vfs.NewMem(), Network: memnet.New().Host("node"), Logger: slog.New(slog.DiscardHandler),
 	}
 }
@@ -27,6 +27,7 @@ func TestInvalidConfigIsRefused(t *testing.T) {
 		"host:port":                     func(config *server.Config) { config.Join = []string{"other"} },
 		"set the address to advertise":  func(config *server.Config) { config.Listen = "0.0.0.0:1" },
 		"must include this meta node's": func(config *server.Config) { config.Advertise = "node:2" },
+		"node:1 is not a loopback":      func(config *server.Config) { config.IsInsecure = false },
 		"the memory limit is 1 bytes":   func(config *server.Config) { config.MemoryLimit = 1 },
 		"the region size is 1 bytes":    func(config *server.Config) { config.RegionSize = 1 },
 		"the retention is 1s":           func(config *server.Config) { config.Retention = time.Second },

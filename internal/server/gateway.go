@@ -34,13 +34,13 @@ func startGateway(ctx context.Context, node *node) error {
 		return err
 	}
 	node.tasks.Go(func() error { return member.Run(ctx, nil) })
-	config.Logger.Info("gateway is ready", "address", node.description.Address)
+	node.markReady()
 	var spillDirectory *spill.Directory
 	if config.DataDir != "" {
 		spillDirectory = &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit}
 	}
 	return gateway.Serve(ctx, gateway.Config{
-		SpillDirectory: spillDirectory,
-		Meta:           node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
+		SpillDirectory: spillDirectory, Credentials: config.Credentials,
+		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
 }

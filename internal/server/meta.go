@@ -44,6 +44,6 @@ func startMeta(ctx context.Context, node *node) error {
 	if _, err := member.Join(ctx); err != nil {
 		return err
 	}
-	config.Logger.Info("meta node is ready", "node_id", node.description.NodeId, "address", node.description.Address)
+	node.markReady()
 	return member.Run(ctx, nil)
 }

@@ -7,22 +7,18 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"os"
 	"slices"
-	"time"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
 )
-
-const httpHeaderTimeout = 10 * time.Second
 
 // node holds what all roles have, for one run under one identity.
 type node struct {
@@ -32,6 +28,9 @@ type node struct {
 	registry    *prometheus.Registry
 	client      *transport.Client
 	meta        *metaclient.Client
+	// adminHandlers holds the paths of the HTTP port that only its administrator may use.
+	adminHandlers http.ServeMux
+	isReady       atomic.Bool
 
 	// tasks holds the goroutines that use the node's components. The first error ends the run.
 	tasks *errgroup.Group
@@ -70,7 +69,14 @@ func (n *node) addCleanup(cleanup func()) {
 }
 
 func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
-	if n.listener, err = n.listen(n.config.Listen); err != nil {
+	n.reportCredentials()
+	peerNetwork := n.config.newPeerNetwork()
+	listenNetwork := peerNetwork
+	if role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+		// The PostgreSQL protocol negotiates TLS itself.
+		listenNetwork = n.config.Network
+	}
+	if n.listener, err = n.listen(listenNetwork, n.config.Listen); err != nil {
 		return err
 	}
 	address := cmp.Or(n.config.Advertise, n.config.Listen)
@@ -83,7 +89,7 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone}
 
-	n.client = transport.NewClient(n.config.Network)
+	n.client = transport.NewClient(peerNetwork)
 	n.addCleanup(n.client.Close)
 	n.meta = metaclient.New(n.client, n.config.Join)
 	n.addCleanup(n.meta.Close)
@@ -93,8 +99,18 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 	return n.serveHTTP(ctx)
 }
 
-func (n *node) listen(address string) (net.Listener, error) {
-	listener, err := n.config.Network.Listen(address)
+func (n *node) reportCredentials() {
+	if n.config.Credentials == nil {
+		n.config.Logger.Info("the node has no credentials: it authenticates no client or peer, and encrypts nothing")
+		return
+	}
+	promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
+		Name: "tessel_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
+	}).Set(float64(n.config.Credentials.Certificate.Leaf.NotAfter.Unix()))
+}
+
+func (n *node) listen(network transport.Network, address string) (net.Listener, error) {
+	listener, err := network.Listen(address)
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", address, err)
 	}
@@ -114,29 +130,10 @@ func (n *node) serveTransport(ctx context.Context) *transport.Server {
 	return server
 }
 
-func (n *node) serveHTTP(ctx context.Context) error {
-	listener, err := n.listen(n.config.HTTPListen)
-	if err != nil {
-		return err
-	}
-	n.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	handlers := http.NewServeMux()
-	handlers.Handle("GET /metrics", promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{}))
-	handlers.HandleFunc("GET /debug/pprof/", pprof.Index)
-	handlers.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	handlers.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: handlers, ReadHeaderTimeout: httpHeaderTimeout}
-	n.tasks.Go(func() error {
-		if err := server.Serve(listener); ctx.Err() == nil {
-			return fmt.Errorf("serve HTTP: %w", err)
-		}
-		return nil
-	})
-	n.tasks.Go(func() error {
-		<-ctx.Done()
-		return server.Close()
-	})
-	return nil
+// markReady makes /ready succeed.
+func (n *node) markReady() {
+	n.isReady.Store(true)
+	n.config.Logger.Info("node is ready", "role", n.description.Role.Label(), "node_id", n.description.NodeId, "address", n.description.Address)
 }
 
 // limitHeap gives the Go heap what the memory limit leaves beside the engine's cache, which Pebble

@@ -83,6 +83,6 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	node.addCleanup(storeAgent.Close)
-	config.Logger.Info("store is ready", "node_id", node.description.NodeId, "address", node.description.Address)
+	node.markReady()
 	return member.Run(ctx, storeAgent.HandleHeartbeat)
 }

@@ -138,7 +138,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
 		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount,
-		Logger: c.logger.With("node", name),
+		Logger: c.logger.With("node", name), IsInsecure: true,
 	}}
 	if c.options.ZoneCount > 0 {
 		added.config.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1)

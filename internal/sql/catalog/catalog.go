@@ -153,7 +153,7 @@ func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, ver
 		}
 		snapshot.add(relation)
 	}
-	return snapshot, nil
+	return snapshot, snapshot.loadRoles(ctx, reader)
 }
 
 // CheckTablesUnchanged fails with ErrTableChanged if one of the tables that a transaction has

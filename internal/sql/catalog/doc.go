@@ -1,4 +1,4 @@
-// Package catalog stores the definitions of tables, views and sequences as
+// Package catalog stores the definitions of tables, views, sequences and roles as
 // versioned data, and caches them exactly.
 //
 // Every transaction that changes the catalog also writes one version key, with its

@@ -13,7 +13,7 @@ import (
 	"tessel/internal/types"
 )
 
-// The system tables. Each key except the first continues with a relation's ID.
+// The system tables. Each key except the first continues with the ID of a relation or role.
 const (
 	versionTableID keys.TableID = iota + 1
 	relationsTableID
@@ -22,6 +22,7 @@ const (
 	countersTableID
 	statisticsHeadersTableID
 	statisticsTableID
+	rolesTableID
 )
 
 // formatVersion starts every value of the system tables.

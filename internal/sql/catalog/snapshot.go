@@ -16,12 +16,13 @@ type Snapshot struct {
 	version protocol.Timestamp
 	byName  map[string]*Relation
 	byID    map[keys.TableID]*Relation
+	roles   map[RoleID]*Role
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
 }
 
 func newSnapshot(version protocol.Timestamp) *Snapshot {
-	return &Snapshot{version: version, byName: map[string]*Relation{}, byID: map[keys.TableID]*Relation{}}
+	return &Snapshot{version: version, byName: map[string]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
 }
 
 // Lookup returns the relation called name, or nil.
@@ -78,9 +79,16 @@ func (s *Snapshot) add(relation *Relation) {
 	s.byName[relation.Name], s.byID[relation.ID] = relation, relation
 }
 
+// cloneUncommitted returns a copy of s for an Editor to change.
+func (s *Snapshot) cloneUncommitted() *Snapshot {
+	return &Snapshot{
+		version: s.version, byName: maps.Clone(s.byName), byID: maps.Clone(s.byID), roles: maps.Clone(s.roles), base: s.WithoutUncommittedChanges(),
+	}
+}
+
 // without returns an uncommitted copy of s that lacks the relation with the ID id.
 func (s *Snapshot) without(id keys.TableID) *Snapshot {
-	changed := &Snapshot{version: s.version, byName: maps.Clone(s.byName), byID: maps.Clone(s.byID), base: s.WithoutUncommittedChanges()}
+	changed := s.cloneUncommitted()
 	if relation := s.byID[id]; relation != nil {
 		delete(changed.byName, relation.Name)
 		delete(changed.byID, id)

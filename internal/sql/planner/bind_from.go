@@ -10,6 +10,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -92,14 +93,14 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 	if table := outer.findCommonTable(name); table != nil {
 		return b.newSource(b.bindCommonTableReference(table), rangeEntry{name: name.Relname}, name.Alias)
 	}
-	found := b.lookupRelation(name)
+	found := b.lookupRelation(name, privilege.Select)
 	if found.ViewQuery != "" {
 		return b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias)
 	}
 	return b.bindTable(found, name.Alias)
 }
 
-func (b *binder) lookupRelation(name *pg.RangeVar) *Relation {
+func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Relation {
 	rejectIf(name.Catalogname != "", "a reference with a database name")
 	found := must(b.catalog.LookupRelation(name.Schemaname, name.Relname))
 	if found == nil {
@@ -112,7 +113,14 @@ func (b *binder) lookupRelation(name *pg.RangeVar) *Relation {
 	if !slices.ContainsFunc(b.dependencies, found.hasSameName) {
 		b.dependencies = append(b.dependencies, found)
 	}
+	b.recordAccess(found, required)
 	return found
+}
+
+func (b *binder) recordAccess(relation *Relation, required privilege.Set) {
+	if len(b.expandingViews) == 0 {
+		b.accesses = append(b.accesses, Access{relation, required})
+	}
 }
 
 func (r *Relation) hasSameName(other *Relation) bool {

@@ -8,13 +8,14 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 )
 
 func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 	rejectIf(statement.Override == pg.OverridingKind_OVERRIDING_USER_VALUE, "OVERRIDING USER VALUE")
 	outer := b.bindWith(nil, statement)
-	target := b.bindWriteTarget(statement.Relation)
+	target := b.bindWriteTarget(statement.Relation, privilege.Insert)
 	table := target.relation.Table
 	result := boundStatement{Statement: Statement{Write: &Write{Kind: Insert, Table: table, Checks: b.bindChecks(table)}}}
 	ordinals := listInsertColumns(table, statement.Cols)
@@ -63,6 +64,9 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		result.Write.OnConflict = b.bindOnConflict(target, statement.OnConflictClause)
 	}
 	b.bindReturning(&scope{namespace: target.namespace}, target.node.Defined, statement.ReturningList, &result)
+	if len(statement.ReturningList) > 0 || statement.OnConflictClause.GetInfer() != nil {
+		b.recordAccess(target.relation, privilege.Select)
+	}
 	return result
 }
 
@@ -121,6 +125,7 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	if node.Infer == nil {
 		fail(sqlerror.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
+	b.recordAccess(target.relation, privilege.Update)
 	excluded := b.bindTable(target.relation, &pg.Alias{Aliasname: "excluded"})
 	s := &scope{namespace: target.merge(excluded.namespace), clause: clause{name: "ON CONFLICT"}}
 	row := slices.Concat(target.node.Defined, excluded.node.Defined)

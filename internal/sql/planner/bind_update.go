@@ -8,6 +8,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/types"
 )
 
@@ -21,7 +22,11 @@ type modification struct {
 
 func (b *binder) bindModification(statement modification) boundStatement {
 	outer := b.bindWith(nil, statement.syntax)
-	target := b.bindWriteTarget(statement.relation)
+	required := privilege.Delete
+	if len(statement.assignments) > 0 {
+		required = privilege.Update
+	}
+	target := b.bindWriteTarget(statement.relation, required)
 	table, oldRow := target.relation.Table, target.node.Defined
 	from := b.bindFrom(outer, target.source, statement.from)
 	s := &scope{parent: outer, namespace: from.namespace}
@@ -37,7 +42,12 @@ func (b *binder) bindModification(statement modification) boundStatement {
 		newRow = assignColumns(oldRow, write.AssignedColumns, values)
 	}
 
-	usesOnlyTarget := logical.CollectColumns(append(values, where)...).Subtract(target.node.Outputs).IsEmpty()
+	usedColumns := logical.CollectColumns(append(values, where)...)
+	if !usedColumns.IsEmpty() || len(statement.from) > 0 || len(statement.returning) > 0 {
+		// Any column counts, because that of a subquery may depend on the target's.
+		b.recordAccess(target.relation, privilege.Select)
+	}
+	usesOnlyTarget := usedColumns.Subtract(target.node.Outputs).IsEmpty()
 	if key, filter := logical.MatchKeyPrefix(target.node, where.Conjuncts()); len(statement.from) == 0 && usesOnlyTarget && len(key) == len(table.PrimaryKey) {
 		write.Point = &PointWrite{Key: key, Filter: toRowExpression(oldRow, expr.NewAnd(filter...)), Values: toRowExpressions(oldRow, values)}
 		write.Point.Increments = b.matchIncrements(write)

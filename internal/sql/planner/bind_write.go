@@ -9,6 +9,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 )
 
@@ -18,8 +19,8 @@ type writeTarget struct {
 	relation *Relation
 }
 
-func (b *binder) bindWriteTarget(name *pg.RangeVar) writeTarget {
-	found := b.lookupRelation(name)
+func (b *binder) bindWriteTarget(name *pg.RangeVar, required privilege.Set) writeTarget {
+	found := b.lookupRelation(name, required)
 	rejectIf(found.ViewQuery != "", "a write to a view")
 	if found.Table == nil {
 		fail(sqlerror.InsufficientPrivilege, "system table %q is read-only", found.Name)

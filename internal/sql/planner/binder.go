@@ -38,6 +38,7 @@ type binder struct {
 	// initPlanColumns holds the Column of each of initPlans.
 	initPlanColumns logical.ColumnSet
 	dependencies    []*Relation
+	accesses        []Access
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
 	expansionSize  int

@@ -31,7 +31,7 @@ import (
 func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
 		bound := b.bindStatement(statement.Node)
-		bound.ParameterTypes, bound.Dependencies = b.getParameterTypes(), b.dependencies
+		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
 		if bound.root != nil {
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{

@@ -4,6 +4,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/types"
 )
 
@@ -17,6 +18,9 @@ type Statement struct {
 	// Dependencies lists the relations that the statement uses, those inside views
 	// included. The plan is valid while each name resolves to the same definition.
 	Dependencies []*Relation
+	// Accesses lists the privileges that the statement needs, apart from those for Locks.
+	// It omits the relations inside views, which are read with the privileges of their owner.
+	Accesses []Access
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or
 	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
 	Query *plan.Node
@@ -24,6 +28,12 @@ type Statement struct {
 	Locks []Lock
 	// Write is nil for a SELECT.
 	Write *Write
+}
+
+// Access is a use of a relation.
+type Access struct {
+	Relation   *Relation
+	Privileges privilege.Set
 }
 
 // Lock names the rows of one table that a SELECT ... FOR UPDATE locks.

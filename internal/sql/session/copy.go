@@ -14,6 +14,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/copyformat"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/dml"
@@ -134,6 +135,9 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	}
 	relation, err := ddl.LookupRelation(x.snapshot, node.Relation, "table")
 	if err != nil {
+		return nil, err
+	}
+	if err := x.requirePrivileges(requirement{relation, privilege.Insert}); err != nil {
 		return nil, err
 	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {

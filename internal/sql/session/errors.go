@@ -45,6 +45,6 @@ func (s *Session) finishStatement(ctx context.Context, err *error) {
 	if *err != nil {
 		converted := convertError(ctx, *err)
 		s.engine.errorCounts.WithLabelValues(string(converted.Code)).Inc()
-		*err = converted
+		*err = s.redactError(converted)
 	}
 }

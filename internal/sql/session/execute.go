@@ -39,6 +39,8 @@ type execution struct {
 	hasRows bool
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
+	// privileges is current once acquireSnapshot has returned.
+	privileges *catalog.Privileges
 	// restarts holds the calls of setval, which take effect after the query.
 	restarts []sequenceRestart
 }
@@ -98,7 +100,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 }
 
 func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWriter) *execution {
-	x := &execution{session: s, ctx: ctx, call: inputs, writer: writer, snapshot: s.transaction.snapshot}
+	x := &execution{session: s, ctx: ctx, call: inputs, writer: writer, snapshot: s.transaction.snapshot, privileges: s.privileges}
 	x.environment = expr.Environment{
 		Parameters:      inputs.parameters,
 		TransactionTime: s.transaction.startTime,

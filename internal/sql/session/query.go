@@ -18,12 +18,16 @@ import (
 
 var writeCommands = [...]string{planner.Insert: "INSERT", planner.Update: "UPDATE", planner.Delete: "DELETE"}
 
-// getPlan acquires the snapshot and returns the plan of the statement's query in it.
+// getPlan acquires the snapshot and returns the plan of the statement's query in it, if the role may run it.
 func (x *execution) getPlan() (*cachedPlan, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
 	}
-	return x.session.getPreparedPlan(x.ctx, x.prepared)
+	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared)
+	if err != nil {
+		return nil, err
+	}
+	return planned, x.requirePrivileges(planned.requirements...)
 }
 
 // runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.

@@ -11,8 +11,8 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
-	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
@@ -20,6 +20,9 @@ import (
 type Session struct {
 	engine    *Engine
 	processID uint32
+	roleID    catalog.RoleID
+	// privileges is from the catalog that the last statement has checked.
+	privileges *catalog.Privileges
 	// ctx ends with the connection.
 	ctx context.Context
 
@@ -43,14 +46,16 @@ type Session struct {
 	lastSequenceValues map[keys.TableID]int64
 }
 
-// NewSession returns a session with the startup parameters of a connection. Its statements end with ctx.
-func (e *Engine) NewSession(ctx context.Context, parameters map[string]string) (*Session, error) {
-	values, err := applyStartupParameters(e.defaults, parameters)
+// NewSession returns a session of an authenticated role with the startup parameters of a connection.
+// Its statements end with ctx.
+func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, parameters map[string]string) (*Session, error) {
+	values, err := applyStartupParameters(e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
 	if err != nil {
 		return nil, err
 	}
 	s := &Session{
 		engine: e, processID: e.lastProcessID.Add(1), ctx: ctx, settings: values, startupSettings: values,
+		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{}, lastSequenceValues: map[keys.TableID]int64{},
 	}
 	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
@@ -61,11 +66,6 @@ func (e *Engine) NewSession(ctx context.Context, parameters map[string]string) (
 }
 
 func applyStartupParameters(values *settings.Values, parameters map[string]string) (_ *settings.Values, err error) {
-	user := parameters["user"]
-	if user == "" {
-		return nil, sqlerror.New(sqlerror.InvalidAuthorizationSpecification, "no user name specified in startup packet")
-	}
-	values = values.WithIdentity(user, cmp.Or(parameters["database"], user))
 	assignments := parseStartupOptions(parameters["options"])
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		if name != "user" && name != "database" && name != "options" {

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
 	"tessel/internal/sqlerror"
@@ -17,6 +18,7 @@ func (x *execution) Cluster() *system.Cluster    { return &x.session.engine.conf
 func (x *execution) Registry() *system.Registry  { return x.session.engine.registry }
 func (x *execution) Snapshot() *catalog.Snapshot { return x.snapshot }
 func (x *execution) Settings() *settings.Values  { return x.settings }
+func (x *execution) IsSuperuser() bool           { return x.privileges.IsSuperuser }
 func (x *execution) ProcessID() uint32           { return x.session.processID }
 
 func (x *execution) GetSetting(name string) (settings.Setting, error) {
@@ -30,6 +32,9 @@ func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName st
 
 func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err := x.checkWritable("nextval()"); err != nil {
+		return 0, err
+	}
+	if err := x.requireSequencePrivilege(sequence, privilege.Usage|privilege.Update); err != nil {
 		return 0, err
 	}
 	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence)
@@ -66,13 +71,16 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	if x.isSuspendable {
 		return sqlerror.Unsupported("setval() in a cursor or with a row limit")
 	}
+	if err := x.requirePrivileges(requirement{sequence, privilege.Update}); err != nil {
+		return err
+	}
 	x.restarts = append(x.restarts, sequenceRestart{sequence, value, isCalled})
 	return nil
 }
 
 // restartSequences applies setval as a change of the catalog, so that every gateway notices it.
 func (x *execution) restartSequences() error {
-	return x.editCatalog("setval()", func(editor *catalog.Editor) error {
+	return x.editCatalogUnchecked("setval()", func(editor *catalog.Editor) error {
 		for _, restart := range x.restarts {
 			if err := editor.RestartSequence(x.ctx, *restart.sequence, restart.value, restart.isCalled); err != nil {
 				return err

@@ -43,7 +43,8 @@ type cachedPlan struct {
 	snapshot             *catalog.Snapshot
 	statisticsGeneration uint64
 	// target is the table that the statement writes, or nil.
-	target *catalog.Relation
+	target       *catalog.Relation
+	requirements []requirement
 }
 
 func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statement {
@@ -98,7 +99,7 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if err != nil {
 		return nil, err
 	}
-	cached := &cachedPlan{Statement: planned, snapshot: snapshot, statisticsGeneration: generation}
+	cached := &cachedPlan{Statement: planned, snapshot: snapshot, statisticsGeneration: generation, requirements: listRequirements(planned, snapshot)}
 	if planned.Write != nil {
 		cached.target = snapshot.Lookup(planned.Write.Table.Name)
 	}

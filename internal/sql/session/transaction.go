@@ -103,6 +103,7 @@ func (s *Session) FailTransaction() {
 }
 
 // acquireSnapshot fixes the time at which the transaction reads, unless an earlier statement has.
+// It also refreshes the privileges.
 func (x *execution) acquireSnapshot() error {
 	s := x.session
 	if s.transaction.snapshot == nil {
@@ -117,7 +118,7 @@ func (x *execution) acquireSnapshot() error {
 	}
 	x.snapshot = s.transaction.snapshot
 	s.transaction.buffer.Transaction.ReplicaRead = x.settings.ReplicaRead
-	return nil
+	return x.refreshPrivileges(x.settings.ReadTimestamp != 0)
 }
 
 func (x *execution) openTransaction() (*txn.Transaction, error) {

@@ -24,8 +24,18 @@ import (
 
 const explainColumnName = "QUERY PLAN"
 
-// editCatalog runs edit as a part of the transaction.
+// editCatalog runs edit as a part of the transaction, if the role may run the statement.
 func (x *execution) editCatalog(command string, edit func(*catalog.Editor) error) error {
+	return x.editCatalogUnchecked(command, func(editor *catalog.Editor) error {
+		if err := x.authorizeCatalogChange(command); err != nil {
+			return err
+		}
+		return edit(editor)
+	})
+}
+
+// editCatalogUnchecked is editCatalog for a caller that has checked the privileges.
+func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Editor) error) error {
 	if err := x.checkWritable(command); err != nil {
 		return err
 	}
@@ -43,6 +53,7 @@ func (x *execution) newDDLExecutor(editor *catalog.Editor) *ddl.Executor {
 	return &ddl.Executor{
 		Statement:   x.prepared.statement.Statement,
 		Editor:      editor,
+		RoleID:      x.session.roleID,
 		Catalog:     &nameResolver{ctx: x.ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
 		Environment: &x.environment,
 		SendNotice:  func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
@@ -146,6 +157,9 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return tag, err
 	}
+	if err := x.RequireSuperuser("run " + tag.Command); err != nil {
+		return tag, err
+	}
 	var relations []*catalog.Relation
 	for _, target := range node.Rels {
 		relation, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table")
@@ -190,6 +204,9 @@ func (x *execution) runCall(node *pg.CallStmt) error {
 	}
 	values, err := x.evaluateArguments(arguments, parameterTypes)
 	if err != nil {
+		return err
+	}
+	if err := x.RequireSuperuser("call a procedure"); err != nil {
 		return err
 	}
 	if index := slices.IndexFunc(values, types.Datum.IsNull); index >= 0 {

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/faultinject"
 	"tessel/internal/localcluster"
 	"tessel/internal/protocol"
+	"tessel/internal/server"
 	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
@@ -44,7 +45,11 @@ func selectRole(role localcluster.Role) selector {
 }
 
 func (r *runner) findMetaLeader(ctx context.Context) (leader *localcluster.Node, err error) {
-	client := transport.NewClient(transport.TCP{})
+	secrets, err := r.cluster.LoadCredentials()
+	if err != nil {
+		return nil, err
+	}
+	client := transport.NewClient(server.SecureNetwork(transport.TCP{}, secrets, r.logger))
 	defer client.Close()
 	err = r.waitUntil(ctx, "a meta node leads", func(ctx context.Context) (err error) {
 		for _, leader = range r.listNodes(localcluster.RoleMeta) {

@@ -27,6 +27,8 @@ const maxIdentifierBytes = 63
 type Executor struct {
 	Statement parser.Statement
 	Editor    *catalog.Editor
+	// RoleID is the role of the session, which the caller has authorized.
+	RoleID catalog.RoleID
 	// Catalog resolves names in the current snapshot of Editor.
 	Catalog     planner.Catalog
 	Environment *expr.Environment
@@ -48,6 +50,16 @@ func GetCommand(node *pg.Node) string {
 		return "TRUNCATE TABLE"
 	case *pg.Node_AlterTableStmt, *pg.Node_RenameStmt:
 		return "ALTER TABLE"
+	case *pg.Node_CreateRoleStmt:
+		return "CREATE ROLE"
+	case *pg.Node_AlterRoleStmt:
+		return "ALTER ROLE"
+	case *pg.Node_DropRoleStmt:
+		return "DROP ROLE"
+	case *pg.Node_GrantRoleStmt:
+		return formatGrantCommand(statement.GrantRoleStmt.IsGrant) + " ROLE"
+	case *pg.Node_GrantStmt:
+		return formatGrantCommand(statement.GrantStmt.IsGrant)
 	case *pg.Node_DropStmt:
 		return "DROP " + formatEnum(statement.DropStmt.RemoveType.String(), "OBJECT_")
 	default:
@@ -77,6 +89,16 @@ func (e *Executor) Execute(ctx context.Context) error {
 		return e.alterTable(ctx, statement.AlterTableStmt)
 	case *pg.Node_RenameStmt:
 		return e.rename(ctx, statement.RenameStmt)
+	case *pg.Node_CreateRoleStmt:
+		return e.createRole(ctx, statement.CreateRoleStmt)
+	case *pg.Node_AlterRoleStmt:
+		return e.alterRole(statement.AlterRoleStmt)
+	case *pg.Node_DropRoleStmt:
+		return e.dropRoles(statement.DropRoleStmt)
+	case *pg.Node_GrantRoleStmt:
+		return e.grantRoles(statement.GrantRoleStmt)
+	case *pg.Node_GrantStmt:
+		return e.grantPrivileges(statement.GrantStmt)
 	default:
 		return e.dropRelations(ctx, e.Statement.Node.GetDropStmt())
 	}

@@ -119,10 +119,13 @@ func (v *Values) ReportChanges(previous *Values, report func(name, value string)
 }
 
 // WithIdentity returns a copy of v for a connection of user to database.
-func (v *Values) WithIdentity(user, database string) *Values {
+func (v *Values) WithIdentity(user, database string, isSuperuser bool) *Values {
 	changed := v.clone()
 	changed.User, changed.Database = user, database
 	changed.texts[findDefinition("session_authorization")] = user
+	if isSuperuser {
+		changed.texts[findDefinition("is_superuser")] = "on"
+	}
 	return changed
 }
 

@@ -44,10 +44,7 @@ func defineCatalogFunctions() []*expr.Function {
 			return nil, nil
 		}),
 		defineFunctions(`pg_type_is_visible(oid) bool; pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
-			pg_relation_is_publishable(oid) bool; has_table_privilege(text, text) bool; has_table_privilege(oid, text) bool;
-			has_table_privilege(name, text, text) bool; has_schema_privilege(text, text) bool; has_schema_privilege(oid, text) bool;
-			has_schema_privilege(name, text, text) bool; has_database_privilege(text, text) bool;
-			has_any_column_privilege(name, text, text) bool`, returnConstant(true)),
+			pg_relation_is_publishable(oid) bool`, returnConstant(true)),
 		// These describe objects that cannot exist.
 		defineFunctions(`obj_description(oid) text; obj_description(oid, name) text; shobj_description(oid, name) text;
 			col_description(oid, int4) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;

@@ -74,17 +74,12 @@ func defineCatalogTables() []*Table {
 			datctype text=C, daticulocale text, datcollversion text, datacl _text`, func(state State) ([]row, error) {
 			return []row{{"oid": databaseOID, "datname": state.Settings().Database}}, nil
 		}),
-		define("pg_roles", `rolname name, rolsuper bool=t, rolinherit bool=t, rolcreaterole bool=f, rolcreatedb bool=f, rolcanlogin bool=t,
-			rolreplication bool=f, rolconnlimit int4=-1, rolpassword text, rolvaliduntil timestamptz, rolbypassrls bool=f, rolconfig _text,
-			oid oid`, func(state State) ([]row, error) {
-			return []row{{"oid": ownerOID, "rolname": state.Settings().User}}, nil
-		}),
 		define("pg_settings", `name text, setting text, unit text, category text, short_desc text, extra_desc text, context text=user,
 			vartype text=string, source text=default`, listSettings),
 		define("pg_get_keywords", `word text, catcode char`, listKeywords),
 		define("pg_tables", `schemaname name=public, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
-			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
-			return []row{{"tablename": table.name, "tableowner": state.Settings().User, "hasindexes": len(listIndexes(table)) > 0}}
+			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(_ State, table class) []row {
+			return []row{{"tablename": table.name, "tableowner": ownerName, "hasindexes": len(listIndexes(table)) > 0}}
 		})),
 		define("pg_indexes", `schemaname name=public, tablename name, indexname name, tablespace name, indexdef text`,
 			listForClasses(listTables, describeIndexes)),
@@ -100,10 +95,9 @@ func defineCatalogTables() []*Table {
 // defineEmptyTables covers features that do not exist, but that clients ask about.
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
-		"pg_auth_members": `roleid oid, member oid, grantor oid, admin_option bool`,
-		"pg_depend":       `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
-		"pg_description":  `objoid oid, classoid oid, objsubid int4, description text`,
-		"pg_enum":         `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
+		"pg_depend":      `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
+		"pg_description": `objoid oid, classoid oid, objsubid int4, description text`,
+		"pg_enum":        `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
 		"pg_extension": `oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text, extconfig _oid,
 			extcondition _text`,
 		"pg_foreign_table":     `ftrelid oid, ftserver oid, ftoptions _text`,
@@ -141,9 +135,9 @@ func listNamespaces(State) (rows []row, err error) {
 	return rows, nil
 }
 
-func describeClass(_ State, described class) []row {
+func describeClass(state State, described class) []row {
 	values := row{"oid": described.oid, "relname": described.name, "relnamespace": schemaOIDs[described.schemaName],
-		"relkind": described.kind, "relnatts": len(described.columns)}
+		"relkind": described.kind, "relnatts": len(described.columns), "relacl": formatAccessList(state, described.oid)}
 	switch described.kind {
 	case "r":
 		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
@@ -261,7 +255,7 @@ func listSequences(state State) (rows []row, err error) {
 func listViews(state State) (rows []row, err error) {
 	for _, relation := range state.Snapshot().ListRelations() {
 		if view := relation.View; view != nil {
-			rows = append(rows, row{"viewname": relation.Name, "viewowner": state.Settings().User, "definition": view.Query,
+			rows = append(rows, row{"viewname": relation.Name, "viewowner": ownerName, "definition": view.Query,
 				"table_catalog": state.Settings().Database, "table_name": relation.Name, "view_definition": view.Query})
 		}
 	}

@@ -65,7 +65,9 @@ func listRegions(state State) ([]row, error) {
 		rows[i] = row{
 			"region_id": int64(region.RegionId), "epoch": int64(region.Epoch), "size_bytes": int64(status.SizeBytes),
 			"table_name": formatter.getTableName(region.StartKey), "replica_nodes": types.NewArray(replicaNodes),
-			"start_key": formatter.formatKey(region.StartKey), "end_key": formatter.formatKey(region.EndKey),
+		}
+		if state.IsSuperuser() {
+			rows[i]["start_key"], rows[i]["end_key"] = formatter.formatKey(region.StartKey), formatter.formatKey(region.EndKey)
 		}
 		if leader := status.Route.LeaderNodeId; leader != 0 {
 			rows[i]["leader_node"] = getNodeName(protocol.NodeID(leader))
@@ -99,6 +101,9 @@ func listRegionChanges(state State) ([]row, error) {
 }
 
 func listLocks(state State) (rows []row, err error) {
+	if err := state.RequireSuperuser("read tessel.locks"); err != nil {
+		return nil, err
+	}
 	now, err := state.Cluster().Meta.GetTimestamp(state.Context())
 	if err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func formatYesNo(value bool) string {
 func listSchemata(state State) ([]row, error) {
 	rows, err := listNamespaces(state)
 	for _, values := range rows {
-		values["catalog_name"], values["schema_name"], values["schema_owner"] = state.Settings().Database, values["nspname"], state.Settings().User
+		values["catalog_name"], values["schema_name"], values["schema_owner"] = state.Settings().Database, values["nspname"], ownerName
 	}
 	return rows, err
 }

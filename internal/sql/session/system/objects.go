@@ -24,7 +24,6 @@ const (
 
 // Object IDs. Those that PostgreSQL fixes have its values.
 const (
-	ownerOID            = 10
 	databaseOID         = 5
 	heapOID             = 2
 	btreeOID            = 403

@@ -60,7 +60,7 @@ func defineSessionFunctions() []*expr.Function {
 		}),
 		defineFunctions("current_database() name; current_catalog() name",
 			func(state State, _ []types.Datum) (any, error) { return state.Settings().Database, nil }),
-		defineFunctions("current_user() name; session_user() name; current_role() name; user() name; pg_get_userbyid(oid) name",
+		defineFunctions("current_user() name; session_user() name; current_role() name; user() name",
 			func(state State, _ []types.Datum) (any, error) { return state.Settings().User, nil }),
 		defineFunctions("pg_backend_pid() int4", func(state State, _ []types.Datum) (any, error) { return int64(state.ProcessID()), nil }),
 		defineFunctions("pg_is_in_recovery() bool", returnConstant(false)),

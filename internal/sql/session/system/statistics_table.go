@@ -10,6 +10,9 @@ func defineStatisticsTable() *Table {
 	return defineTable(catalogSchema, "pg_stats", `schemaname name=public, tablename name, attname name, inherited bool=f, null_frac float4,
 		avg_width int4, n_distinct float4, most_common_vals text, most_common_freqs _float4, histogram_bounds text, correlation float4`,
 		listForClasses(listTables, func(state State, table class) (rows []row) {
+			if !state.IsSuperuser() {
+				return nil
+			}
 			sampled := state.Cluster().Catalog.GetEstimate(state.Context(), table.table).Statistics
 			for _, column := range table.table.Columns {
 				if sampled != nil && sampled.Columns[column.ID] != nil && !column.IsHidden {

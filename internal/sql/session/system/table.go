@@ -39,6 +39,9 @@ type State interface {
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
 	ProcessID() uint32
+	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
+	IsSuperuser() bool
+	RequireSuperuser(action string) error
 	// NextValue and GetLastValue implement nextval and currval.
 	NextValue(sequence *catalog.Relation) (int64, error)
 	GetLastValue(sequence *catalog.Relation) (int64, error)
@@ -57,11 +60,11 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		[]*Table{defineStatisticsTable()})
+		defineRoleTables(), []*Table{defineStatisticsTable()})
 	for i, table := range registry.tables {
 		table.oid = firstSystemTableOID + int64(i)
 	}
-	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions()) {
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry

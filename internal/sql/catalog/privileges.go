@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/sql/privilege"
+	"tessel/internal/timeutil"
+)
+
+// watermarkInterval bounds how long a gateway that needs no timestamps takes to notice a change of the catalog.
+const watermarkInterval = time.Second
+
+// Privileges is what one role may do according to one snapshot. It is immutable.
+type Privileges struct {
+	// Snapshot is the source of the privileges.
+	Snapshot    *Snapshot
+	IsSuperuser bool
+
+	// onAll applies to every relation, and byRelation only to those in Snapshot.
+	onAll      privilege.Set
+	byRelation map[keys.TableID]privilege.Set
+}
+
+// ResolvePrivileges combines the grants to a role, to the roles that it inherits and to the public.
+// A dropped role has no privileges.
+func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
+	resolved := &Privileges{Snapshot: s, byRelation: map[keys.TableID]privilege.Set{}}
+	if s.roles[id] == nil {
+		return resolved
+	}
+	resolved.IsSuperuser = s.roles[id].IsSuperuser
+	inherited := s.ListInheritedRoles(id)
+	inherited[PublicID] = s.roles[PublicID]
+	if inherited[ReadAllDataID] != nil {
+		resolved.onAll |= privilege.Select
+	}
+	if inherited[WriteAllDataID] != nil {
+		resolved.onAll |= privilege.Insert | privilege.Update | privilege.Delete
+	}
+	for _, role := range inherited {
+		for relationID, granted := range role.Grants {
+			// A historical read can name a dropped table, whose grants nobody can revoke any more.
+			if s.byID[relationID] != nil {
+				resolved.byRelation[relationID] |= granted
+			}
+		}
+	}
+	return resolved
+}
+
+// Get returns the privileges on the relation with the ID id.
+func (p *Privileges) Get(id keys.TableID) privilege.Set {
+	if p.IsSuperuser {
+		return privilege.AllOnTable | privilege.AllOnSequence
+	}
+	return p.onAll | p.byRelation[id]
+}
+
+// GetCurrentSnapshot returns a catalog with every change that committed before the last timestamp
+// that this gateway has received. It sends no request unless a change is new or in flight.
+func (c *Catalog) GetCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
+	if versions := *c.versions.Load(); len(versions) > 0 && versions[0].version >= c.meta.CatalogWatermark() {
+		return versions[0].Snapshot, nil
+	}
+	return c.FetchCurrentSnapshot(ctx)
+}
+
+// FetchCurrentSnapshot returns a catalog with every change that committed before the call.
+func (c *Catalog) FetchCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
+	now, err := c.meta.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return c.GetSnapshot(ctx, now)
+}
+
+// TrackWatermark keeps GetCurrentSnapshot current until ctx ends, so that a revocation also reaches
+// sessions that never ask for a timestamp.
+func (c *Catalog) TrackWatermark(ctx context.Context) {
+	for timeutil.Sleep(ctx, watermarkInterval) {
+		if _, err := c.meta.GetTimestamp(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Debug("cannot refresh the catalog watermark", "error", err)
+		}
+	}
+}

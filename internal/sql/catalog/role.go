@@ -1,0 +1,120 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"tessel/internal/credentials"
+	"tessel/internal/keys"
+	"tessel/internal/sql/privilege"
+	"tessel/internal/txn"
+)
+
+// RoleID identifies a role. It comes from Editor.AllocateID, so it is never reused.
+type RoleID keys.TableID
+
+// The predefined roles, which cannot be dropped.
+const (
+	// PublicID holds the grants to every role.
+	PublicID RoleID = 1
+	// AdministratorID is a superuser that owns every relation. Its password is in the nodes' credentials.
+	AdministratorID RoleID = 10
+	ReadAllDataID   RoleID = 11
+	WriteAllDataID  RoleID = 12
+)
+
+// Role is a user or a group of users. It is immutable.
+type Role struct {
+	ID          RoleID
+	Name        string
+	IsSuperuser bool `cbor:",omitempty"`
+	CanLogin    bool `cbor:",omitempty"`
+	// Verifier is empty if the role has no password.
+	Verifier credentials.Verifier `cbor:",omitempty"`
+	// MemberOf lists the roles whose grants this one inherits. It may list dropped roles.
+	MemberOf []RoleID `cbor:",omitempty"`
+	// Grants is indexed by Relation.ID. It may hold dropped relations.
+	Grants map[keys.TableID]privilege.Set `cbor:",omitempty"`
+}
+
+// NewAdministrator returns the role AdministratorID.
+func NewAdministrator() *Role {
+	return &Role{ID: AdministratorID, Name: credentials.Administrator, IsSuperuser: true, CanLogin: true}
+}
+
+func newPredefinedRoles() map[RoleID]*Role {
+	return map[RoleID]*Role{
+		PublicID:        {ID: PublicID, Name: "public"},
+		AdministratorID: NewAdministrator(),
+		ReadAllDataID:   {ID: ReadAllDataID, Name: "pg_read_all_data"},
+		WriteAllDataID:  {ID: WriteAllDataID, Name: "pg_write_all_data"},
+	}
+}
+
+// IsPredefined reports whether the role exists in every cluster.
+func (r *Role) IsPredefined() bool { return keys.TableID(r.ID) < keys.FirstUserTableID }
+
+// LookupRoleID returns the role with the ID id, or nil.
+func (s *Snapshot) LookupRoleID(id RoleID) *Role { return s.roles[id] }
+
+// LookupRole returns the role called name, or nil. It never returns PublicID.
+func (s *Snapshot) LookupRole(name string) *Role {
+	for _, role := range s.roles {
+		if role.Name == name && role.ID != PublicID {
+			return role
+		}
+	}
+	return nil
+}
+
+// ListRoles returns all roles, PublicID included, sorted by ID.
+func (s *Snapshot) ListRoles() []*Role {
+	return slices.SortedFunc(maps.Values(s.roles), func(a, b *Role) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// ListInheritedRoles returns the role with the ID id, if it exists, and all that it is directly or indirectly a member of.
+func (s *Snapshot) ListInheritedRoles(id RoleID) map[RoleID]*Role {
+	inherited := map[RoleID]*Role{}
+	for pending := []RoleID{id}; len(pending) > 0; pending = pending[1:] {
+		if role := s.roles[pending[0]]; role != nil && inherited[role.ID] == nil {
+			inherited[role.ID], pending = role, append(pending, role.MemberOf...)
+		}
+	}
+	return inherited
+}
+
+func (s *Snapshot) loadRoles(ctx context.Context, reader *txn.Transaction) error {
+	rows, err := reader.Scan(ctx, keys.TableSpan(rolesTableID))
+	for _, row := range rows {
+		role := &Role{}
+		if err := decodeValue(row.Value, role); err != nil {
+			return fmt.Errorf("decode role: %w", err)
+		}
+		s.roles[role.ID] = role
+	}
+	return err
+}
+
+// PutRole creates the role, or replaces the one with its ID. It removes references to what has been dropped.
+func (e *Editor) PutRole(role Role) error {
+	role.MemberOf = slices.DeleteFunc(slices.Clone(role.MemberOf), func(id RoleID) bool { return e.snapshot.roles[id] == nil })
+	role.Grants = maps.Clone(role.Grants)
+	maps.DeleteFunc(role.Grants, func(id keys.TableID, granted privilege.Set) bool { return granted == 0 || e.snapshot.byID[id] == nil })
+	encoded, err := encodeValue(role)
+	if err != nil {
+		return err
+	}
+	e.snapshot = e.snapshot.cloneUncommitted()
+	e.snapshot.roles[role.ID] = &role
+	return e.transaction.Put(newSystemKey(rolesTableID, keys.TableID(role.ID)), encoded)
+}
+
+// DropRole removes the role with its grants and memberships.
+func (e *Editor) DropRole(id RoleID) error {
+	e.snapshot = e.snapshot.cloneUncommitted()
+	delete(e.snapshot.roles, id)
+	return e.transaction.Delete(newSystemKey(rolesTableID, keys.TableID(id)))
+}

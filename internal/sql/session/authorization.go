@@ -1,0 +1,151 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/credentials"
+	"tessel/internal/keys"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
+	"tessel/internal/sql/privilege"
+	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/system"
+	"tessel/internal/sqlerror"
+)
+
+// Every statement is authorized when it runs, by the current catalog and not by its transaction's,
+// so that no cached plan, open transaction or historical read outlasts a revocation. The session
+// resolves its role's privileges once for each version of the catalog.
+
+// requirement is what a plan needs on one stored relation.
+type requirement struct {
+	relation   *catalog.Relation
+	privileges privilege.Set
+}
+
+// listRequirements omits virtual tables, which restrict their own rows.
+func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (requirements []requirement) {
+	for _, access := range planned.Accesses {
+		if access.Relation.Schema == system.UserSchema {
+			requirements = append(requirements, requirement{snapshot.Lookup(access.Relation.Name), access.Privileges})
+		}
+	}
+	for _, lock := range planned.Locks {
+		requirements = append(requirements, requirement{snapshot.Lookup(lock.Table.Name), privilege.Update})
+	}
+	return requirements
+}
+
+// FindRole returns the current definition of the role called name, or nil. The administrator can
+// log in while the catalog is unavailable.
+func (e *Engine) FindRole(ctx context.Context, name string) (*catalog.Role, error) {
+	if name == credentials.Administrator {
+		return catalog.NewAdministrator(), nil
+	}
+	snapshot, err := e.config.Catalog.FetchCurrentSnapshot(ctx)
+	if err != nil {
+		// The client has not authenticated, so it learns nothing about the cluster.
+		return nil, sqlerror.New(sqlerror.CannotConnectNow, "the gateway cannot read the roles now")
+	}
+	return snapshot.LookupRole(name), nil
+}
+
+// refreshPrivileges sets x.privileges. With needsTimestamp, the gateway may have received no recent timestamp.
+func (x *execution) refreshPrivileges(needsTimestamp bool) (err error) {
+	s := x.session
+	if s.roleID == catalog.AdministratorID {
+		return nil
+	}
+	var current *catalog.Snapshot
+	if needsTimestamp {
+		current, err = s.engine.config.Catalog.FetchCurrentSnapshot(x.ctx)
+	} else {
+		current, err = s.engine.config.Catalog.GetCurrentSnapshot(x.ctx)
+	}
+	if err == nil && current != s.privileges.Snapshot {
+		s.privileges = current.ResolvePrivileges(s.roleID)
+	}
+	x.privileges = s.privileges
+	return err
+}
+
+func newPermissionError(relation *catalog.Relation) error {
+	return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied for %s %s", relation.GetKindName(), relation.Name)
+}
+
+// requirePrivileges must follow acquireSnapshot, like the other checks.
+func (x *execution) requirePrivileges(requirements ...requirement) error {
+	for _, required := range requirements {
+		if !x.privileges.Get(required.relation.ID).Contains(required.privileges) {
+			return newPermissionError(required.relation)
+		}
+	}
+	return nil
+}
+
+// requireSequencePrivilege passes with any of accepted, or with INSERT on the table that owns the sequence.
+func (x *execution) requireSequencePrivilege(sequence *catalog.Relation, accepted privilege.Set) error {
+	ownerID := sequence.Sequence.OwnerID
+	if x.privileges.Get(sequence.ID)&accepted != 0 || (ownerID != 0 && x.privileges.Get(ownerID).Contains(privilege.Insert)) {
+		return nil
+	}
+	return newPermissionError(sequence)
+}
+
+// RequireSuperuser fails unless the role is a superuser. action completes the message.
+func (x *execution) RequireSuperuser(action string) error {
+	if x.privileges.IsSuperuser {
+		return nil
+	}
+	return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: only a superuser can %s", action)
+}
+
+// authorizeCatalogChange reserves every change of the catalog for superusers, except the two that it lists.
+func (x *execution) authorizeCatalogChange(command string) error {
+	if x.privileges.IsSuperuser {
+		return nil
+	}
+	node := x.prepared.statement.Node
+	if truncate := node.GetTruncateStmt(); truncate != nil && !truncate.RestartSeqs {
+		return x.authorizeTruncate(truncate)
+	}
+	if alter := node.GetAlterRoleStmt(); alter != nil {
+		role, err := ddl.LookupRole(x.snapshot, alter.Role, x.session.roleID)
+		changesMore := slices.ContainsFunc(alter.Options, func(option *pg.Node) bool { return option.GetDefElem().Defname != "password" })
+		if err != nil || (role.ID == x.session.roleID && !changesMore) {
+			return err
+		}
+	}
+	return x.RequireSuperuser("run " + command)
+}
+
+func (x *execution) authorizeTruncate(statement *pg.TruncateStmt) error {
+	for _, name := range statement.Relations {
+		relation, err := ddl.LookupRelation(x.snapshot, name.GetRangeVar(), "table")
+		if err != nil {
+			return err
+		}
+		if err := x.requirePrivileges(requirement{relation, privilege.Truncate}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// redactError removes from failure the keys and row values that the role may not read.
+func (s *Session) redactError(failure *sqlerror.Error) *sqlerror.Error {
+	if s.privileges.IsSuperuser {
+		return failure
+	}
+	redacted := *failure
+	redacted.Message, redacted.Detail = keys.Redact(failure.Message), keys.Redact(failure.Detail)
+	if failure.TableName != "" {
+		if table := s.privileges.Snapshot.Lookup(failure.TableName); table == nil || !s.privileges.Get(table.ID).Contains(privilege.Select) {
+			redacted.Detail = ""
+		}
+	}
+	return &redacted
+}
