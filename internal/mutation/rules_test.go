@@ -18,6 +18,22 @@ var mutations = []mutation{
 		"r.voters.isQuorum(w.confirmations)", "(r.isLeader() || r.voters.isQuorum(w.confirmations))", "replication",
 	},
 	{
+		"comparison of logs ignores a longer log", "replication/barrier_comparison.go",
+		"lastIndex != 0 && lastIndex <= r.appliedIndex", "lastIndex != 0", "replication",
+	},
+	{
+		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
+		"r.voteLimits != nil && !r.reads.hasRegainedLog {", "false {", "replication",
+	},
+	{
+		"comparison of logs serves outcome look-ups", "replication/barrier.go",
+		"r.reads.dataSafeTS = max(r.reads.dataSafeTS, w.round.readTS)", "r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)", "replication",
+	},
+	{
+		"comparison of logs survives a merge", "replication/replica.go",
+		"r.reads.dataSafeTS = 0", "", "replication",
+	},
+	{
 		"replica confirms an old term", "replication/barrier_probe.go",
 		" || r.term > term:", ":", "replication",
 	},

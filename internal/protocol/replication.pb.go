@@ -330,7 +330,9 @@ type BarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0: not confirmed. 1: the replica has seen no higher term. Otherwise it leads in the term, has
 	// raised max_read_ts, and this is the index that the requester must apply.
-	Answers       []uint64 `protobuf:"varint,1,rep,packed,name=answers,proto3" json:"answers,omitempty"`
+	Answers []uint64 `protobuf:"varint,1,rep,packed,name=answers,proto3" json:"answers,omitempty"`
+	// The end of the replica's log, or 0 if there is no such replica or it may have lost entries.
+	LastIndexes   []uint64 `protobuf:"varint,2,rep,packed,name=last_indexes,json=lastIndexes,proto3" json:"last_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -368,6 +370,13 @@ func (*BarrierResponse) Descriptor() ([]byte, []int) {
 func (x *BarrierResponse) GetAnswers() []uint64 {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *BarrierResponse) GetLastIndexes() []uint64 {
+	if x != nil {
+		return x.LastIndexes
 	}
 	return nil
 }
@@ -1391,9 +1400,10 @@ const file_replication_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x03 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x04 \x03(\x04R\x05terms\x12'\n" +
-	"\x0fread_timestamps\x18\x05 \x03(\x06R\x0ereadTimestamps\"+\n" +
+	"\x0fread_timestamps\x18\x05 \x03(\x06R\x0ereadTimestamps\"N\n" +
 	"\x0fBarrierResponse\x12\x18\n" +
-	"\aanswers\x18\x01 \x03(\x04R\aanswers\"R\n" +
+	"\aanswers\x18\x01 \x03(\x04R\aanswers\x12!\n" +
+	"\flast_indexes\x18\x02 \x03(\x04R\vlastIndexes\"R\n" +
 	"\x13LogPositionsRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +

@@ -22,12 +22,17 @@ import (
 //
 // Parts 1 and 2 need no order between them, so the reading replica does both itself in one round trip.
 // With three voters, a follower asks only the leader. Raft is not involved, so an idle region stays idle.
+// A read of rows may instead pass by a comparison of logs; see barrier_comparison.go.
 
 const (
 	// barrierTimeout bounds a barrier. stragglerTimeout replaces it if some of its reads have passed.
 	barrierTimeout   = time.Second
 	stragglerTimeout = 250 * time.Millisecond
 	maxRetryDelay    = 32 * time.Millisecond
+	// A first round of at least minSingleProbeCount reads asks only one other member of each region, and the
+	// rest after backupProbeDelay. Fewer reads share their messages so little that speed matters more.
+	minSingleProbeCount = 4
+	backupProbeDelay    = 20 * time.Millisecond
 )
 
 // readState is a replica's state for reads.
@@ -41,6 +46,10 @@ type readState struct {
 	lastOrderedIndex uint64
 	// safeTS is the highest T whose barrier this replica has passed.
 	safeTS protocol.Timestamp
+	// dataSafeTS is the highest T that has passed by a comparison of logs at the current epoch.
+	dataSafeTS protocol.Timestamp
+	// hasRegainedLog is set once hasRegainedLogLocked has returned true.
+	hasRegainedLog bool
 	// waits are confirmed barriers whose index is not applied yet.
 	waits []*barrierWait
 }
@@ -56,6 +65,8 @@ type barrierKind int
 
 const (
 	readBarrier barrierKind = iota
+	// dataBarrier may pass without raising max_read_ts.
+	dataBarrier
 	// forcedReadBarrier ignores safeTS.
 	forcedReadBarrier
 	// leadershipCheck requires local leadership, and waits only for the start of the term.
@@ -64,10 +75,12 @@ const (
 
 // barrierRound is one attempt for a set of reads.
 type barrierRound struct {
-	readTS       protocol.Timestamp
-	pendingCount atomic.Int64
-	done         signal
-	// probes is used only while the round starts.
+	readTS protocol.Timestamp
+	// asksOneMember limits each wait to one probe at a time, if that can complete a quorum.
+	asksOneMember bool
+	pendingCount  atomic.Int64
+	done          signal
+	// probes collects the probes until sendProbes.
 	probes []peerProbes
 }
 
@@ -83,8 +96,11 @@ type barrierWait struct {
 	epoch   protocol.Epoch
 	term    uint64
 	// index is 0 until the leader has answered.
-	index           uint64
-	confirmations   memberSet
+	index uint64
+	// probed are the members that were asked, and confirmations those that have seen no higher term.
+	probed, confirmations memberSet
+	// coveredLogs are the members whose whole log the replica has applied.
+	coveredLogs     memberSet
 	unansweredCount int8
 	isConfirmed     bool
 	outcome         atomic.Int32
@@ -106,6 +122,9 @@ type Read struct {
 type BarrierOptions struct {
 	// IgnoreSafeTimestamp asks the leaders even if a replica has passed a barrier at readTS before.
 	IgnoreSafeTimestamp bool
+	// IsDataOnly waives the guarantee about Command.MinCommitTimestamp, so that idle regions need no
+	// leader. IgnoreSafeTimestamp overrides it.
+	IsDataOnly bool
 }
 
 // PassBarrier waits until each replica may serve reads at readTS, which the oracle must have issued.
@@ -120,10 +139,16 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 	kind, hasPassed := readBarrier, false
 	if options.IgnoreSafeTimestamp {
 		kind = forcedReadBarrier
+	} else if options.IsDataOnly {
+		kind = dataBarrier
 	}
 	start := time.Now()
 	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
-		round, waits := startBarrierRound(readTS, pending, kind)
+		asksOneMember := retryDelay == time.Millisecond && len(pending) >= minSingleProbeCount
+		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
+		if asksOneMember && !round.wait(ctx, backupProbeDelay) {
+			round.sendBackupProbes(waits)
+		}
 		isExpired := func() bool {
 			hasPassed = hasPassed || hasPassedWait(waits)
 			elapsed := time.Since(start)
@@ -165,7 +190,7 @@ func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID
 	}
 	for start := time.Now(); time.Since(start) < barrierTimeout && ctx.Err() == nil; time.Sleep(maxRetryDelay / 8) {
 		read := &Read{Replica: r, Region: r.Region()}
-		round, waits := startBarrierRound(0, []*Read{read}, leadershipCheck)
+		round, waits := startBarrierRound(0, []*Read{read}, leadershipCheck, false)
 		if read.Err != nil && read.Region == r.Region() {
 			return 0, read.Err
 		} else if round.wait(ctx, barrierTimeout) && waits[0].outcome.Load() == waitPassed {
@@ -176,8 +201,8 @@ func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID
 }
 
 // startBarrierRound sets Err on the reads that no further round can help.
-func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKind) (*barrierRound, []barrierWait) {
-	round := &barrierRound{readTS: readTS, done: newSignal()}
+func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKind, asksOneMember bool) (*barrierRound, []barrierWait) {
+	round := &barrierRound{readTS: readTS, asksOneMember: asksOneMember, done: newSignal()}
 	round.pendingCount.Store(int64(len(reads)))
 	waits := make([]barrierWait, len(reads))
 	for i, read := range reads {
@@ -190,7 +215,7 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 		}
 		if read.Err != nil {
 			w.finish(waitFailed)
-		} else if kind == readBarrier && readTS <= r.reads.safeTS {
+		} else if r.hasPassedLocked(readTS, kind) {
 			w.finish(waitPassed)
 		} else if r.isCutOffLocked() {
 			read.Err = newUnavailableError(r.regionID, "the replica reaches no leader")
@@ -200,11 +225,12 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 		}
 		r.mutex.Unlock()
 	}
-	for _, group := range round.probes {
-		group.peer.barriers.push(group.probes...)
-	}
-	round.probes = nil
+	round.sendProbes()
 	return round, waits
+}
+
+func (r *Replica) hasPassedLocked(readTS protocol.Timestamp, kind barrierKind) bool {
+	return kind == readBarrier && readTS <= r.reads.safeTS || kind == dataBarrier && readTS <= max(r.reads.safeTS, r.reads.dataSafeTS)
 }
 
 // wait reports whether all waits of the round have an outcome.
@@ -221,39 +247,32 @@ func (b *barrierRound) wait(ctx context.Context, timeout time.Duration) bool {
 	return b.pendingCount.Load() == 0
 }
 
-func (b *barrierRound) addProbe(w *barrierWait, m *member) {
-	i := slices.IndexFunc(b.probes, func(group peerProbes) bool { return group.peer == m.peer })
-	if i < 0 {
-		i, b.probes = len(b.probes), append(b.probes, peerProbes{peer: m.peer})
-	}
-	b.probes[i].probes = append(b.probes[i].probes, barrierProbe{w, w.replica.regionID, m.replicaID, m.bit})
-	w.unansweredCount++
-}
-
 func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
-	leader := r.leader
-	if r.recovery != nil || leader == nil || !leader.peer.isLive() || leader.bit == 0 {
-		r.election.isUrgent = true
-		w.finish(waitFailed)
-		return
+	if w.term = r.term; kind == dataBarrier {
+		r.compareLogLocked(w, r.self, r.reportLastIndexLocked())
 	}
-	w.term = r.term
+	if r.recovery != nil || r.findBarrierLeaderLocked() == nil {
+		if r.election.isUrgent = true; !r.mayPassByComparison(w) {
+			w.finish(waitFailed)
+			return
+		}
+	}
 	if kind == leadershipCheck {
 		w.index = r.termStartIndex
 	} else if r.isLeader() {
 		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS)
 	}
-	if w.confirmations = r.self; leader.bit != r.self {
-		w.round.addProbe(w, leader)
-	}
-	if !r.voters.isQuorum(r.self | leader.bit) {
-		for _, m := range r.members {
-			if m.peer != nil && m != leader && m.isVoter() && m.peer.isLive() {
-				w.round.addProbe(w, m)
-			}
-		}
-	}
+	w.confirmations, w.probed = r.self, r.self
+	r.addProbesLocked(w)
 	r.advanceWaitLocked(w)
+}
+
+// findBarrierLeaderLocked returns the leader if it is a live member, or nil.
+func (r *Replica) findBarrierLeaderLocked() *member {
+	if leader := r.leader; leader != nil && leader.peer.isLive() && leader.bit != 0 {
+		return leader
+	}
+	return nil
 }
 
 // raiseMaxReadTimestampLocked returns the index of a barrier.
@@ -266,11 +285,16 @@ func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp) uint64 
 func (r *Replica) advanceWaitLocked(w *barrierWait) {
 	hasQuorum := w.index != 0 && r.voters.isQuorum(w.confirmations)
 	switch {
-	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen, !hasQuorum && w.unansweredCount == 0:
+	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen:
 		w.finish(waitFailed)
 	case hasQuorum && w.index <= r.appliedIndex:
 		r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)
 		w.finish(waitPassed)
+	case r.mayPassByComparison(w) && r.voters.isQuorum(w.coveredLogs):
+		r.reads.dataSafeTS = max(r.reads.dataSafeTS, w.round.readTS)
+		w.finish(waitPassed)
+	case !hasQuorum && w.unansweredCount == 0:
+		w.finish(waitFailed)
 	case hasQuorum && !w.isConfirmed:
 		if w.isConfirmed = true; len(r.reads.waits) < maxBarrierBatchSize {
 			r.reads.waits = append(r.reads.waits, w)

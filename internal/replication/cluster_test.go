@@ -297,13 +297,17 @@ func (c *testCluster) increment(key keys.Key) counter {
 }
 
 // tryRead reads once, on one node. It checks that the machine's memory agrees with the engine.
-func (c *testCluster) tryRead(index int, key keys.Key, readTS protocol.Timestamp) (value counter, err error) {
+func (c *testCluster) tryRead(index int, key keys.Key, readTS protocol.Timestamp) (counter, error) {
+	return c.tryReadWithOptions(index, key, readTS, BarrierOptions{})
+}
+
+func (c *testCluster) tryReadWithOptions(index int, key keys.Key, readTS protocol.Timestamp, options BarrierOptions) (value counter, err error) {
 	node, host := c.nodes[index], c.getHost(index)
 	reads := newReads(host.FindReplicas(keys.PointSpan(key)))
 	if len(reads) == 0 || !reads[0].Region.Span().ContainsKey(key) {
 		return counter{}, newNotFoundError(0)
 	}
-	host.PassBarrier(c.t.Context(), readTS, reads, BarrierOptions{})
+	host.PassBarrier(c.t.Context(), readTS, reads, options)
 	node.mutex.RLock()
 	defer node.mutex.RUnlock()
 	host.Capture(reads, func() {

@@ -23,6 +23,8 @@ type peer struct {
 	learnedAddress atomic.Pointer[string]
 	liveness       liveness
 	barriers       batchRunner[barrierProbe]
+	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration.
+	probeLatency atomic.Int64
 	// isReportRequested is true while a ReportLogPositions call is in flight.
 	isReportRequested atomic.Bool
 

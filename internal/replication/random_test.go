@@ -197,7 +197,8 @@ func (c *randomRun) readRandomKey(random *rand.Rand) {
 	readTS := c.getTimestamp()
 	for range 4 {
 		number, index := random.IntN(randomKeyCount), random.IntN(randomNodeCount)
-		value, err := c.tryRead(index, makeKey(number), readTS)
+		options := BarrierOptions{IsDataOnly: random.IntN(2) == 0}
+		value, err := c.tryReadWithOptions(index, makeKey(number), readTS, options)
 		if err != nil {
 			continue
 		} else if value.count < minCounts[number] {
@@ -206,7 +207,9 @@ func (c *randomRun) readRandomKey(random *rand.Rand) {
 		history := &c.histories[number]
 		history.mutex.Lock()
 		history.observe(c.t, value)
-		history.maxReadTS[value.count] = max(history.maxReadTS[value.count], readTS)
+		if !options.IsDataOnly {
+			history.maxReadTS[value.count] = max(history.maxReadTS[value.count], readTS)
+		}
 		history.mutex.Unlock()
 	}
 }

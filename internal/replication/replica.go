@@ -181,6 +181,7 @@ func (r *Replica) setStateLocked(state *protocol.RegionState) {
 		r.region.Store(state.Region)
 		r.setMembersLocked(state.Region)
 		r.reads.invalidateFloor()
+		r.reads.dataSafeTS = 0
 	}
 	r.state, r.epoch, r.isFrozen = state, protocol.Epoch(state.Region.Epoch), state.IsFrozen
 }

@@ -56,7 +56,7 @@ func (r *ReadResult) Close() error { return r.snapshot.Close() }
 // Read returns consistent views of the requested spans, which the caller must close. It fails with a
 // *txn.SnapshotTooOldError, or if the primary region of a lock is unavailable.
 func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, error) {
-	for options := (replication.BarrierOptions{}); ; options.IgnoreSafeTimestamp = true {
+	for options := (replication.BarrierOptions{IsDataOnly: true}); ; options.IgnoreSafeTimestamp = true {
 		result, err := s.takeViews(ctx, request, options)
 		if err != nil {
 			return nil, err
