@@ -244,6 +244,13 @@ func (r *Replica) getStatusLocked() Status {
 	return status
 }
 
+// IsActiveLeader reports whether the replica leads and reaches a quorum. A leader that is cut off keeps its role.
+func (r *Replica) IsActiveLeader() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isLeader() && r.hasLiveQuorumLocked()
+}
+
 // Region returns the replica's current descriptor, without locking.
 func (r *Replica) Region() *protocol.RegionDescriptor { return r.region.Load() }
 

@@ -62,7 +62,7 @@ type Config struct {
 
 	// SQLListen is the "host:port" on which a gateway serves the PostgreSQL protocol.
 	SQLListen string
-	// MaxFanOut is the number of stores above which a gateway's scans go through coordinating stores.
+	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
 	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served.
 	HTTPListen string

@@ -39,6 +39,7 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	router := routing.NewRouter(node.meta, node.client)
+	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
 	node.addCleanup(router.Close)
 	segments, err := segment.OpenStore(segment.Config{
 		DB:          engine.DB,

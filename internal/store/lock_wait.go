@@ -16,7 +16,7 @@ const (
 	// the lock's resolution arrives first.
 	outcomePollInterval = 20 * time.Millisecond
 	// outcomeTimeout bounds such a look-up. After it, the transaction counts as pending.
-	outcomeTimeout = time.Second
+	outcomeTimeout = 300 * time.Millisecond
 )
 
 // admitPrewrite waits until the prewrite is likely to succeed, or returns why it must fail. Its

@@ -54,7 +54,7 @@ func (s *Store) handleReserve(ctx context.Context, request *protocol.ReserveRequ
 	// A snapshot taken before the current holder commits would conflict with it.
 	for waiter := s.newLockWaiter(replica.Region().ID()); ; {
 		blockers, released := s.rows.WatchKey(waiter.regionID, request.GetKey())
-		if len(blockers) == 0 || !waiter.waitForRelease(waitCtx, blockers, released) {
+		if len(blockers) == 0 || !s.isLeader(waiter.regionID) || !waiter.waitForRelease(waitCtx, blockers, released) {
 			return &protocol.ReserveResponse{}, ctx.Err()
 		}
 	}

@@ -134,5 +134,5 @@ func (s *Store) NewOutcomeRelay(ctx context.Context, readTS protocol.Timestamp) 
 
 func (s *Store) isLeader(regionID protocol.RegionID) bool {
 	replica := s.host.GetReplica(regionID)
-	return replica != nil && replica.Status().IsLeader
+	return replica != nil && replica.IsActiveLeader()
 }

@@ -79,11 +79,8 @@ func (r *OutcomeRelay) Close() {
 	r.lookUps.Wait()
 }
 
-// GetLastBusyTime returns the last time at which a store may have waited for the relay. r may be nil.
+// GetLastBusyTime returns the last time at which a store may have waited for the relay.
 func (r *OutcomeRelay) GetLastBusyTime() time.Time {
-	if r == nil {
-		return time.Time{}
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.unfinishedCount > 0 {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -28,6 +29,10 @@ func newOutcome(result *protocol.CommandResult) Outcome {
 func (o Outcome) IsDecided() bool {
 	return o.Status == mvcc.StatusCommitted || o.Status == mvcc.StatusRolledBack
 }
+
+// directLookUpTimeout is how long a store of a small cluster looks up outcomes itself before it asks its
+// caller, which may reach other stores, or know already which of them have failed.
+const directLookUpTimeout = 150 * time.Millisecond
 
 const outcomeCacheBits = 14
 
@@ -85,9 +90,23 @@ func (c *Client) LookUpOutcomes(ctx context.Context, transactions []mvcc.Transac
 	if len(missingIndexes) == 0 {
 		return outcomes, nil
 	}
-	if protocol.RelayOutcomes.IsOffered(ctx) {
-		return outcomes, c.askCaller(ctx, transactions, missingIndexes, readTS, outcomes)
+	if !protocol.RelayOutcomes.IsOffered(ctx) {
+		return outcomes, c.askPrimaries(ctx, transactions, missingIndexes, readTS, outcomes)
 	}
+	if !c.router.IsLargeCluster() {
+		directCtx, cancel := context.WithTimeout(ctx, directLookUpTimeout)
+		defer cancel()
+		if c.askPrimaries(directCtx, transactions, missingIndexes, readTS, outcomes) == nil {
+			return outcomes, nil
+		}
+	}
+	return outcomes, c.askCaller(ctx, transactions, missingIndexes, readTS, outcomes)
+}
+
+// askPrimaries sets the outcomes at missingIndexes from replicas of the primary keys' regions.
+func (c *Client) askPrimaries(
+	ctx context.Context, transactions []mvcc.Transaction, missingIndexes []int, readTS protocol.Timestamp, outcomes []Outcome,
+) error {
 	getKey := func(index int) keys.Key { return transactions[index].PrimaryKey }
 	send := func(ctx context.Context, batch routing.KeyBatch[int]) (rejectedIndexes []int, err error) {
 		indexes := batch.ListItems()
@@ -106,7 +125,7 @@ func (c *Client) LookUpOutcomes(ctx context.Context, transactions []mvcc.Transac
 		}
 		return rejectedIndexes, nil
 	}
-	return outcomes, routing.DispatchKeys(ctx, c.router, protocol.ReplicaRead_REPLICA_READ_ANY, missingIndexes, getKey, send)
+	return routing.DispatchKeys(ctx, c.router, protocol.ReplicaRead_REPLICA_READ_ANY, missingIndexes, getKey, send)
 }
 
 func newOutcomesRequest(transactions []mvcc.Transaction, indexes []int, readTS protocol.Timestamp) *protocol.OutcomesRequest {

@@ -21,11 +21,9 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
 	}
-	if t.client.router.IsLargeCluster() {
-		relay := t.NewOutcomeRelay(ctx)
-		defer relay.Close()
-		ctx = relay.Offer(ctx)
-	}
+	relay := t.NewOutcomeRelay(ctx)
+	defer relay.Close()
+	ctx = relay.Offer(ctx)
 	var mutex sync.Mutex
 	var rows []mvcc.Patch
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {

@@ -23,8 +23,7 @@ type gather struct {
 	statistics statistics
 	// exchangeID is 0 unless stores may retain their results.
 	exchangeID uint64
-	// relay is nil if the stores look up outcomes themselves.
-	relay *txn.OutcomeRelay
+	relay      *txn.OutcomeRelay
 
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page

@@ -36,10 +36,8 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 	if g.patches, err = r.Transaction.GetPatches(ctx, getBounds(request.Spans)); err != nil {
 		return err
 	}
-	if r.Router.IsLargeCluster() {
-		g.relay = r.Transaction.NewOutcomeRelay(ctx)
-		defer g.relay.Close()
-	}
+	g.relay = r.Transaction.NewOutcomeRelay(ctx)
+	defer g.relay.Close()
 	if request.Annotate != nil {
 		g.statistics.stores = map[protocol.NodeID]struct{}{}
 		defer g.statistics.annotate(request.Annotate)

@@ -27,9 +27,7 @@ type answer struct {
 
 // requestPage requests one page for group.
 func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDecline bool) (*answer, error) {
-	if g.relay != nil {
-		ctx = g.relay.Offer(ctx)
-	}
+	ctx = g.relay.Offer(ctx)
 	response, err := routing.Call(ctx, group.Store, protocol.StoreRunFragment, g.newRequest(group, mayDecline))
 	result := &answer{group: group, response: response}
 	if err == nil && response.Error != nil {
