@@ -43,8 +43,8 @@ func (r *Reader) AppendPositions(positions []Position) []Position {
 	o := &r.finder.segment.overlay
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	for _, index := range r.liveEntries {
-		positions = append(positions, o.getPosition(int(index)))
+	for _, row := range r.liveRows {
+		positions = append(positions, o.getPosition(int(o.decodedRows[row].entry)))
 	}
 	return append(positions, r.patchPositions...)
 }

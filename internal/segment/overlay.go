@@ -3,6 +3,7 @@ package segment
 import (
 	"sync"
 
+	"tessel/internal/kernel"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/rowcodec"
@@ -22,11 +23,22 @@ type overlay struct {
 	newestEntries map[string]int32
 	// decoder accumulates every column of the versions that are not deletions.
 	decoder *rowcodec.Decoder
+	// decodedRows has an element for each row of the decoder's batch.
+	decodedRows []decodedRow
+	// overridden and live describe the rows after all entries: the base rows that have an entry, and
+	// the decoded rows that are the newest versions of their keys. Readers undo the entries above their T.
+	overridden, live kernel.Selection
 	// codedColumns repeats, as codes, the decoded columns that the base stores as
 	// codes of the shared dictionary. A column leaves it when a value does not fit.
 	codedColumns []codedColumn
 	// err is permanent: the overlay no longer matches the log.
 	err error
+}
+
+type decodedRow struct {
+	entry int32
+	// baseRow repeats that of the entry, so that a read of a key range loads few cache lines.
+	baseRow int32
 }
 
 type codedColumn struct {
@@ -38,6 +50,8 @@ type codedColumn struct {
 // overlayEntry is one version. It is what reads in [commitTS, endTS) see of its key.
 type overlayEntry struct {
 	commitTS, endTS protocol.Timestamp
+	// maxCommitTS is the highest commitTS of this entry and all earlier ones.
+	maxCommitTS protocol.Timestamp
 	// baseRow is the number of base rows that precede the key. If isInBase is set,
 	// that row has the key, and reads at or after commitTS must skip it.
 	baseRow  int32
@@ -72,6 +86,7 @@ func (o *overlay) catchUp(versions []mvcc.Version, finder *keyFinder) error {
 
 func (o *overlay) initialize(s *Segment) {
 	o.decoder, o.newestEntries = s.table.codec.NewDecoder(s.table.definition.ListOrdinals()), map[string]int32{}
+	o.overridden = make(kernel.Selection, kernel.CountGroups(s.rowCount))
 	for ordinal := range s.columns {
 		if s.hasSharedDictionary(ordinal) {
 			o.codedColumns = append(o.codedColumns, codedColumn{ordinal: ordinal, dictionary: &s.table.columns[ordinal].dictionary})
@@ -133,8 +148,53 @@ func (o *overlay) addEntry(version *mvcc.Version, finder *keyFinder) error {
 		// An entry with the same commit_ts is replaced: its interval becomes empty.
 		o.entries[entry.older].endTS = entry.commitTS
 	}
+	if entry.maxCommitTS = entry.commitTS; index > 0 {
+		entry.maxCommitTS = max(entry.commitTS, o.entries[index-1].maxCommitTS)
+	}
 	o.entries = append(o.entries, entry)
+	o.updateSelections(index)
 	return nil
+}
+
+// updateSelections adds the effect of the last entry, which has that index, to overridden and live.
+func (o *overlay) updateSelections(index int32) {
+	entry := &o.entries[index]
+	if entry.isInBase {
+		o.overridden.Add(int(entry.baseRow))
+	}
+	if entry.older != noIndex && o.entries[entry.older].decodedRow != noIndex {
+		o.live.Remove(int(o.entries[entry.older].decodedRow))
+	}
+	if entry.decodedRow == noIndex {
+		return
+	}
+	if o.decodedRows = append(o.decodedRows, decodedRow{index, entry.baseRow}); len(o.live) < kernel.CountGroups(len(o.decodedRows)) {
+		o.live = append(o.live, 0)
+	}
+	if entry.endTS == protocol.MaxTimestamp {
+		o.live.Add(int(entry.decodedRow))
+	}
+}
+
+// selectRows returns overridden and live as they are at ts, in the given buffers. It visits only the
+// entries that arrived after the first one above ts, and reads are recent.
+func (o *overlay) selectRows(ts protocol.Timestamp, overridden, live kernel.Selection) (_, _ kernel.Selection) {
+	overridden, live = append(overridden[:0], o.overridden...), append(live[:0], o.live...)
+	for i := len(o.entries) - 1; i >= 0 && o.entries[i].maxCommitTS > ts; i-- {
+		entry := &o.entries[i]
+		if entry.commitTS <= ts {
+			continue
+		}
+		if entry.decodedRow != noIndex {
+			live.Remove(int(entry.decodedRow))
+		}
+		if entry.older == noIndex && entry.isInBase {
+			overridden.Remove(int(entry.baseRow))
+		} else if entry.older != noIndex && o.entries[entry.older].isLiveAt(ts) {
+			live.Add(int(o.entries[entry.older].decodedRow))
+		}
+	}
+	return overridden, live
 }
 
 func (o *overlay) findNewestEntry(key []byte) int32 {

@@ -42,10 +42,9 @@ type Reader struct {
 	// overridden is empty, or has a bit for each base row.
 	overridden  kernel.Selection
 	overlayRows *vector.Batch
-	// isPatched is empty, or has an element for each overlay entry.
-	isPatched []bool
-	// liveEntries has the overlay entry of each row of overlayRows.
-	liveEntries []uint32
+	// live and liveRows hold the overlay's decoded rows that are in overlayRows.
+	live     kernel.Selection
+	liveRows []uint32
 	// patchPositions has an element for each patch that is not a deletion.
 	patchPositions []Position
 	rows           []uint32
@@ -77,10 +76,13 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 		for i := 0; i < len(r.columns) && s.rowCount <= maxPrefetchedRowCount; i++ {
 			kernel.Prefetch(r.columns[i].data[:min(len(r.columns[i].data), maxPrefetchedBytes)])
 		}
-		err = r.findBaseRows(s, span, patches)
+		err = r.findBaseRows(s, span)
 	}
 	if err == nil {
 		err = r.readOverlay(s, span, readTS, patches)
+	}
+	if err == nil {
+		err = r.overridePatchedRows(patches)
 	}
 	if err != nil {
 		s.table.dropFailedSegment(s, err)
@@ -90,17 +92,19 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	return true
 }
 
-func (r *Reader) findBaseRows(s *Segment, span keys.Span, patches []mvcc.Patch) (err error) {
+func (r *Reader) findBaseRows(s *Segment, span keys.Span) (err error) {
 	if r.startRow = 0; !bytes.Equal(span.Start, s.span.Start) {
 		if r.startRow, _, err = r.finder.findRow(span.Start); err != nil {
 			return err
 		}
 	}
 	if r.endRow = s.rowCount; !bytes.Equal(span.End, s.span.End) {
-		if r.endRow, _, err = r.finder.findRow(span.End); err != nil {
-			return err
-		}
+		r.endRow, _, err = r.finder.findRow(span.End)
 	}
+	return err
+}
+
+func (r *Reader) overridePatchedRows(patches []mvcc.Patch) error {
 	r.patchPositions = r.patchPositions[:0]
 	for _, patch := range patches {
 		row, isFound, err := r.finder.findRow(patch.Key)
@@ -127,7 +131,7 @@ func (r *Reader) overrideRow(row int) {
 
 func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timestamp, patches []mvcc.Patch) error {
 	r.overlayRows.Reset()
-	r.liveEntries = r.liveEntries[:0]
+	r.liveRows = r.liveRows[:0]
 	o, versions := &s.overlay, s.log.getVersions()
 	if len(versions) == 0 {
 		return nil
@@ -137,47 +141,37 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 	if err := o.catchUp(versions, &r.finder); err != nil {
 		return err
 	}
-	r.markPatchedEntries(o, readTS, patches)
-	r.rows = r.rows[:0]
-	isWholeSegment := span.Equal(s.span)
-	for i := range o.entries {
-		entry := &o.entries[i]
-		baseRow := int(entry.baseRow)
-		if baseRow < r.startRow || baseRow > r.endRow || entry.commitTS > readTS {
-			continue
+	r.overridden, r.live = o.selectRows(readTS, r.overridden, r.live)
+	for _, patch := range patches {
+		if index := o.findLiveEntry(patch.Key, readTS); index != noIndex {
+			r.live.Remove(int(o.entries[index].decodedRow))
 		}
-		if entry.isInBase {
-			r.overrideRow(baseRow)
-		}
-		// Only a key next to the first or last base row can lie outside the span.
-		isInterior := isWholeSegment || (baseRow > r.startRow && baseRow < r.endRow)
-		if entry.isLiveAt(readTS) && (len(r.isPatched) == 0 || !r.isPatched[i]) &&
-			(isInterior || span.ContainsKey(o.versions[i].Key)) {
-			r.rows, r.liveEntries = append(r.rows, uint32(entry.decodedRow)), append(r.liveEntries, uint32(i))
-		}
+	}
+	if r.liveRows = r.live.ListRows(r.liveRows); !span.Equal(s.span) {
+		r.keepLiveRowsIn(o, span)
+	}
+	if r.overlayRows.RowCount = len(r.liveRows); len(r.liveRows) == 0 {
+		return nil
 	}
 	for i, ordinal := range r.ordinals {
 		output := r.overlayRows.Columns[i]
-		if o.gatherColumn(ordinal, r.rows, output); output.Dictionary != nil && len(r.rows) > 0 {
+		if o.gatherColumn(ordinal, r.liveRows, output); output.Dictionary != nil {
 			_, maxCode := kernel.FindCodeBounds(output.Codes)
 			output.Dictionary = r.dictionaries[i].getValues(r.columns[i].dictionary, int64(maxCode))
 		}
 	}
-	r.overlayRows.RowCount = len(r.rows)
 	return nil
 }
 
-func (r *Reader) markPatchedEntries(o *overlay, readTS protocol.Timestamp, patches []mvcc.Patch) {
-	if r.isPatched = r.isPatched[:0]; len(patches) == 0 {
-		return
-	}
-	r.isPatched = vector.ResizeSlice(r.isPatched, len(o.entries))
-	clear(r.isPatched)
-	for _, patch := range patches {
-		if index := o.findLiveEntry(patch.Key, readTS); index != noIndex {
-			r.isPatched[index] = true
+func (r *Reader) keepLiveRowsIn(o *overlay, span keys.Span) {
+	r.liveRows = slices.DeleteFunc(r.liveRows, func(row uint32) bool {
+		decoded := o.decodedRows[row]
+		// Only a key next to the first or last base row needs a comparison.
+		if baseRow := int(decoded.baseRow); baseRow != r.startRow && baseRow != r.endRow {
+			return baseRow < r.startRow || baseRow > r.endRow
 		}
-	}
+		return !span.ContainsKey(o.versions[decoded.entry].Key)
+	})
 }
 
 // GetOverlayRows returns the visible rows that are not in the base, unfiltered and
