@@ -1,0 +1,71 @@
+"""The scan and heavy queries of the ledger workload."""
+
+import argparse
+import concurrent.futures
+import pathlib
+import random
+import re
+import time
+
+import duckdb
+
+from .measurement import Cluster, Query
+
+LEDGER_DIRECTORY = pathlib.Path(__file__).parents[2] / "internal/workload/ledger"
+KEY_LENGTHS = {"merchants": 1, "accounts": 1, "transfers": 3, "entries": 3}
+PARAMETER_SET_COUNT = 8
+HISTORY_DAYS = 30
+# The parameters of each query, as ranges. "since" is in hours before the newest transfer.
+SINCE = ("since", 0, HISTORY_DAYS * 24)
+RISK_SCORE = ("integer", 0, 100)
+PARAMETERS: dict[str, list[tuple[str, int, int]]] = {
+    "total_balance": [],
+    "trial_balance": [SINCE],
+    "risk_by_channel": [RISK_SCORE, ("integer", 0, 10_000)],
+    "largest_risky_transfers": [RISK_SCORE, SINCE],
+    "fees_by_category": [SINCE, ("integer", 1, 6)],
+    "card_velocity": [SINCE, ("integer", 2, 21)],
+    "full_reconciliation": [],
+}
+HEAVY_QUERIES = ["card_velocity", "full_reconciliation"]
+
+
+def load_tables(cluster: Cluster, database: duckdb.DuckDBPyConnection, directory: pathlib.Path, _: argparse.Namespace) -> None:
+    """Copies Tessel's rows to DuckDB."""
+    database.execute((LEDGER_DIRECTORY / "schema.sql").read_text())
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        list(pool.map(lambda table: cluster.run_sql([f"\\copy {table} TO '{directory}/{table}.csv' csv"]), KEY_LENGTHS))
+    for table, key_length in KEY_LENGTHS.items():
+        # A copy without the primary key, in key order, is DuckDB's best case for scans.
+        database.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table}")
+        database.execute(f"COPY {table} FROM '{directory}/{table}.csv' (HEADER false)")
+        (directory / f"{table}.csv").unlink()
+        order = ", ".join(str(position + 1) for position in range(key_length))
+        database.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table} ORDER BY {order}")
+
+
+def list_statements(name: str, end_time: str) -> list[str]:
+    """Returns the query with parameters that cover their ranges evenly."""
+    match = re.search(rf'name: "{name}".*?`(.*?)`', (LEDGER_DIRECTORY / "queries.go").read_text(), re.DOTALL)
+    if match is None:
+        raise SystemExit(f"queries.go has no query called {name}")
+    statements = [match.group(1)] * (PARAMETER_SET_COUNT if PARAMETERS[name] else 1)
+    for position, (kind, low, high) in enumerate(PARAMETERS[name], 1):
+        values = [int(low + (high - low) * (i + 0.5) / PARAMETER_SET_COUNT) for i in range(PARAMETER_SET_COUNT)]
+        random.Random(position).shuffle(values)
+        literals = [f"timestamptz '{end_time}' - interval '{value} hours'" if kind == "since" else str(value) for value in values]
+        statements = [statement.replace(f"${position}", f"({literal})") for statement, literal in zip(statements, literals)]
+    return statements
+
+
+def list_queries(cluster: Cluster) -> list[Query]:
+    end_time = cluster.run_sql(["SELECT max(created_at) FROM transfers"]).strip()
+    return [Query(name, "heavy" if name in HEAVY_QUERIES else "scan", list_statements(name, end_time)) for name in PARAMETERS]
+
+
+def list_write_commands(cluster: Cluster, options: argparse.Namespace) -> list[list[str]]:
+    commands = [
+        ["ledger", "run", "--write-rate", str(options.write_rate), "--query-rate", "0", "--seed", str(int(time.time()))],
+        ["churn", "--rate", "20"],
+    ]
+    return [[options.tessel, "workload", *command, "--url", cluster.url, "--duration", "1h"] for command in commands]
