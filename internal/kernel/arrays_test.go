@@ -111,3 +111,18 @@ func TestGroupKernels(t *testing.T) {
 		}
 	})
 }
+
+func TestByteKernels(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		base, plane := int64(in.random.Uint64()), make([]byte, len(in.ints))
+		sums := slices.Repeat([]int64{base}, len(in.ints))
+		for shift := uint8(0); shift < 64; shift += 8 {
+			ExtractBytes(plane, in.ints, base, shift)
+			for i, value := range in.ints {
+				require.Equal(t, byte((value-base)>>shift), plane[i])
+			}
+			AddShiftedBytes(sums, plane, shift)
+		}
+		require.Equal(t, in.ints, sums)
+	})
+}

@@ -93,4 +93,13 @@ func sum4GroupsAVX2(groups []uint32, values []int64, totals *[9]int64) int
 func count4GroupsAVX2(groups []uint32, totals *[8]uint32) int
 
 //go:noescape
+func extractBytesAVX512(output []byte, values []int64, base int64, shift uint64) int
+
+//go:noescape
+func addShiftedBytesAVX512(sums []int64, values []byte, shift uint64) int
+
+//go:noescape
+func addShiftedBytesAVX2(sums []int64, values []byte, shift uint64) int
+
+//go:noescape
 func prefetchAMD64(data []byte)

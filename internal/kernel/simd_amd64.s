@@ -2809,6 +2809,85 @@ done:
 	VZEROUPPER
 	RET
 
+// func extractBytesAVX512(output []byte, values []int64, base int64, shift uint64) int
+// Requires: AVX, AVX512F
+TEXT ·extractBytesAVX512(SB), NOSPLIT, $0-72
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         values_base+24(FP), DX
+	VPBROADCASTQ base+48(FP), Z0
+	MOVQ         shift+56(FP), BX
+	VMOVQ        BX, X1
+	MOVQ         values_len+32(FP), BX
+	SUBQ         $0x08, BX
+	JL           done
+
+loop:
+	VMOVDQU32 (DX)(AX*8), Z2
+	VPSUBQ    Z0, Z2, Z2
+	VPSRLQ    X1, Z2, Z2
+	VPMOVQB   Z2, (CX)(AX*1)
+	ADDQ      $0x08, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ AX, ret+64(FP)
+	VZEROUPPER
+	RET
+
+// func addShiftedBytesAVX512(sums []int64, values []byte, shift uint64) int
+// Requires: AVX, AVX512F
+TEXT ·addShiftedBytesAVX512(SB), NOSPLIT, $0-64
+	XORQ  AX, AX
+	MOVQ  sums_base+0(FP), CX
+	MOVQ  values_base+24(FP), DX
+	MOVQ  shift+48(FP), BX
+	VMOVQ BX, X0
+	MOVQ  values_len+32(FP), BX
+	SUBQ  $0x08, BX
+	JL    done
+
+loop:
+	VPMOVZXBQ (DX)(AX*1), Z1
+	VPSLLQ    X0, Z1, Z1
+	VPADDQ    (CX)(AX*8), Z1, Z1
+	VMOVUPD   Z1, (CX)(AX*8)
+	ADDQ      $0x08, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func addShiftedBytesAVX2(sums []int64, values []byte, shift uint64) int
+// Requires: AVX, AVX2
+TEXT ·addShiftedBytesAVX2(SB), NOSPLIT, $0-64
+	XORQ  AX, AX
+	MOVQ  sums_base+0(FP), CX
+	MOVQ  values_base+24(FP), DX
+	MOVQ  shift+48(FP), BX
+	VMOVQ BX, X0
+	MOVQ  values_len+32(FP), BX
+	SUBQ  $0x04, BX
+	JL    done
+
+loop:
+	VPMOVZXBQ (DX)(AX*1), Y1
+	VPSLLQ    X0, Y1, Y1
+	VPADDQ    (CX)(AX*8), Y1, Y1
+	VMOVUPD   Y1, (CX)(AX*8)
+	ADDQ      $0x04, AX
+	CMPQ      AX, BX
+	JLE       loop
+
+done:
+	MOVQ AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
 // func prefetchAMD64(data []byte)
 // Requires: MMX+
 TEXT ·prefetchAMD64(SB), NOSPLIT, $0-24

@@ -242,7 +242,7 @@ func TestCorruptFileIsBypassedAndRebuilt(t *testing.T) {
 		require.Len(t, names, 1)
 		file, err := c.config.FS.OpenReadWrite(c.config.FS.PathJoin(segmentDirectory, names[0]), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("damage"), 20000)
+		_, err = file.WriteAt([]byte("damage"), int64(c.getMetric("file_bytes"))-6)
 		require.NoError(t, errors.Join(err, file.Close()))
 		checkScan(Statistics{RowStoreRowCount: counterRowCount})
 		require.EqualValues(t, 1, c.getMetric("failures_total"))

@@ -108,7 +108,7 @@ func (s *Segment) loadColumns(columns []loadedColumn, ordinals []int, buffers []
 	fits := store.getFreeBytes() >= missingBytes
 	err := s.readColumns(columns, func(i int) []byte {
 		// Decoded strings reference the column's data, and outlive the call.
-		if c := columns[i]; fits || buffers == nil || c.encoding == encodingString || c.encoding == encodingDatum {
+		if fits || buffers == nil || columns[i].hasBytes() {
 			return nil
 		}
 		buffers[i] = vector.ResizeSlice(buffers[i], columns[i].size)

@@ -91,6 +91,15 @@ func (c loadedColumn) getBytes(b *block, row int) []byte {
 // viewString returns data, which must never change, as a string without copying.
 func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
 
+// hasBytes reports whether the packed integers are offsets into bytes, rather than values.
+func (c *column) hasBytes() bool { return c.encoding == encodingString || c.encoding == encodingDatum }
+
+// getInteger returns the packed integer of one row of the segment.
+func (c loadedColumn) getInteger(segmentRow int) int64 {
+	b := &c.blocks[uint(segmentRow)/blockSize]
+	return b.minimum + int64(c.getPacked(b).Get(int(uint(segmentRow)%blockSize)))
+}
+
 // getDatum returns the value of one row of the segment.
 func (c loadedColumn) getDatum(segmentRow int) types.Datum {
 	b, row := &c.blocks[segmentRow/blockSize], segmentRow%blockSize
@@ -102,7 +111,7 @@ func (c loadedColumn) getDatum(segmentRow int) types.Datum {
 	case c.encoding == encodingDatum:
 		return decodeDatum(c.getBytes(b, row))
 	}
-	value := b.minimum + int64(c.getPacked(b).Get(row))
+	value := c.getInteger(segmentRow)
 	switch {
 	case c.encoding == encodingDictionary:
 		return c.dictionary.getValues().Get(int(value))

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -28,8 +28,6 @@ type fileExtent struct {
 	offset         int64
 	size, checksum uint32
 }
-
-var fileBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func computeChecksum(data []byte) uint32 {
 	return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli))
@@ -56,16 +54,20 @@ func (s *Store) listFiles() (fileNumbers []uint64, err error) {
 
 // writeFile writes the columns of a new segment.
 func (s *Segment) writeFile() error {
-	store, buffer := s.table.store, fileBufferPool.Get().(*[]byte)
-	defer fileBufferPool.Put(buffer)
-	data := (*buffer)[:0]
-	for i := range s.columns {
-		c, _ := s.columns[i].getResident()
+	store, z := s.table.store, compressorPool.Get().(*compressor)
+	defer compressorPool.Put(z)
+	columns, err := s.loadAllColumns()
+	data := z.fileData[:0]
+	for i := 0; i < len(columns) && err == nil; i++ {
 		start := len(data)
-		data = append(data, c.data...)
-		c.file = fileExtent{offset: int64(start), size: uint32(len(data) - start), checksum: computeChecksum(data[start:])}
+		if data, err = z.appendColumn(data, columns[:i+1], s.rowCount); err == nil {
+			columns[i].file = fileExtent{offset: int64(start), size: uint32(len(data) - start), checksum: computeChecksum(data[start:])}
+		}
 	}
-	*buffer, s.fileNumber, s.fileSize = data, store.lastFileNumber.Add(1), int64(len(data))
+	if err != nil {
+		return err
+	}
+	z.fileData, s.fileNumber, s.fileSize = data, store.lastFileNumber.Add(1), int64(len(data))
 	file, err := store.config.FS.Create(store.getPath(s.fileNumber), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -108,20 +110,50 @@ func (s *Segment) readColumns(columns []loadedColumn, allocate func(index int) [
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
-	for i := range columns {
-		c := &columns[i]
-		if c.data != nil {
-			continue
+	for i := 0; i < len(columns) && err == nil; i++ {
+		if c := &columns[i]; c.data == nil {
+			c.data = vector.ResizeSlice(allocate(i), c.size)
+			err = s.readColumn(file, *c, columns[:i])
 		}
-		c.data = vector.ResizeSlice(allocate(i), c.size)
-		if _, err := file.ReadAt(c.data, c.file.offset); err != nil {
-			return fmt.Errorf("read offset %d of %s: %w", c.file.offset, path, err)
-		}
-		if actual := computeChecksum(c.data); actual != c.file.checksum {
-			return fmt.Errorf("the column at offset %d of %s has checksum %#x, expected %#x", c.file.offset, path, actual, c.file.checksum)
-		}
-		store.metrics.loadedBytes.Add(float64(c.file.size))
 	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// readColumn fills the data of c. It reads the reference of c too, unless that is among loaded or in memory.
+func (s *Segment) readColumn(file vfs.File, c loadedColumn, loaded []loadedColumn) error {
+	if int(c.file.size) == c.size {
+		return s.readExtent(file, c.file, c.data)
+	}
+	z := compressorPool.Get().(*compressor)
+	defer compressorPool.Put(z)
+	z.fileData = vector.ResizeSlice(z.fileData, int(c.file.size))
+	if err := s.readExtent(file, c.file, z.fileData); err != nil {
+		return err
+	}
+	return z.decodeColumn(c, z.fileData, s.rowCount, func(ordinal int) (loadedColumn, error) {
+		reference, isResident := s.columns[ordinal].getResident()
+		if i := slices.IndexFunc(loaded, func(other loadedColumn) bool { return other.column == reference.column }); i >= 0 {
+			return loaded[i], nil
+		} else if isResident {
+			return reference, nil
+		}
+		z.referenceData = vector.ResizeSlice(z.referenceData, reference.size)
+		reference.data = z.referenceData
+		return reference, s.readColumn(file, reference, loaded)
+	})
+}
+
+func (s *Segment) readExtent(file vfs.File, extent fileExtent, data []byte) error {
+	if _, err := file.ReadAt(data, extent.offset); err != nil {
+		return err
+	}
+	if actual := computeChecksum(data); actual != extent.checksum {
+		return fmt.Errorf("the column at offset %d has checksum %#x, expected %#x", extent.offset, actual, extent.checksum)
+	}
+	s.table.store.metrics.loadedBytes.Add(float64(len(data)))
 	return nil
 }
 

@@ -25,7 +25,7 @@ import (
 // Numbers are big-endian. The prefix ends with formatVersion, which also covers the files.
 const (
 	recordOwnerTag = 's'
-	formatVersion  = 1
+	formatVersion  = 2
 
 	tableTag, journalTag      = 't', 'u'
 	dictionaryTag, segmentTag = 'd', 's'

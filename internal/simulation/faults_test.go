@@ -95,7 +95,7 @@ func (s *simulation) drawSubset() []string {
 func (s *simulation) crashAndRestart(names ...string) {
 	s.logf("crash %v", names)
 	for _, name := range names {
-		s.CrashPartially(name, vfs.CrashCloneCfg{UnsyncedDataPercent: drawItem(s.random, 0, 50), RNG: rand.New(rand.NewPCG(s.random.Uint64(), 0))})
+		s.CrashPartially(name, vfs.CrashCloneCfg{UnsyncedDataPercent: drawItem(s.random, 0, 50, 100), RNG: rand.New(rand.NewPCG(s.random.Uint64(), 0))})
 	}
 	s.waitDuringFault()
 	s.logf("restart %v", names)

@@ -32,6 +32,7 @@ func main() {
 	tables := declareCompressTables()
 	generatePackedKernelsAVX2(tables)
 	generateArrayKernelsAVX2(tables)
+	generateByteKernels()
 	generatePrefetch()
 	build.Generate()
 }
