@@ -46,7 +46,7 @@ type Config struct {
 
 // Serve answers SQL on listener until ctx ends. It closes listener, and returns once all its goroutines have ended.
 func Serve(ctx context.Context, config Config, listener net.Listener) error {
-	transactions := txn.NewClient(config.Meta, config.Router, config.Logger)
+	transactions := txn.NewClient(config.Meta, config.Router, config.Logger, config.Registerer)
 	defer transactions.Close()
 
 	var background sync.WaitGroup

@@ -97,7 +97,7 @@ func SumDeltas(encodedDeltas ...[]byte) ([]byte, error) {
 	return rowcodec.EncodeDeltas(nil, append(sum.positive, sum.negative...)), nil
 }
 
-// writeIncrements turns the increments that the current command has resolved into versions.
+// writeIncrements turns the resolved increments into versions.
 func (m *machine) writeIncrements() (err error) {
 	increments := m.increments
 	if m.increments = nil; len(increments) == 0 {

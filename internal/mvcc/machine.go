@@ -48,7 +48,8 @@ type machine struct {
 	// batch and index belong to the command that is being applied.
 	batch *replication.ApplyBatch
 	index uint64
-	// increments were resolved by that command; applyResolve writes them before it returns.
+	// increments are resolved but not written. Consecutive resolutions of an entry collect them, so that
+	// they rewrite the newer versions of a hot row once.
 	increments []committedLock
 
 	// The effects of the current batch, for Publish.
@@ -69,8 +70,16 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 	if err := command.UnmarshalVT(entry.Data); err != nil {
 		return nil, fmt.Errorf("decode the command at index %d of region %d: %w", entry.Index, m.region.RegionID, err)
 	}
+	if command.GetResolve() == nil {
+		if err := m.writeIncrements(); err != nil {
+			return nil, err
+		}
+	}
 	result, err := m.applyCommand(&command, entry.MinCommitTimestamp)
-	if err == nil {
+	if err == nil && !entry.HasSuccessor {
+		err = m.writeIncrements()
+	}
+	if err == nil && !entry.HasSuccessor {
 		err = m.prepareChanges()
 	}
 	return result, err

@@ -35,7 +35,7 @@ type Report struct {
 // Observer follows the changes of an Engine. Its methods are called concurrently for different
 // regions, delay the apply loop, and must not retain their arguments.
 type Observer interface {
-	// PrepareChanges is called after each command that has added changes to report. Records that it
+	// PrepareChanges is called after each log entry that has added changes to report. Records that it
 	// writes to batch become durable together with them. ObserveChanges follows for the same report.
 	PrepareChanges(batch *pebble.Batch, report *Report, added Changes) error
 	// ObserveChanges is called after the batch is in Pebble, and before the locks of its versions
@@ -65,7 +65,7 @@ func (m *machine) getChanges() *Changes {
 	return &m.report.Changes
 }
 
-// prepareChanges passes the changes of the current command to the observer.
+// prepareChanges passes the changes of the current entry to the observer.
 func (m *machine) prepareChanges() error {
 	r := m.report
 	if r == nil || r.versionCount == len(r.Versions) && r.spanCount == len(r.InvalidSpans) {

@@ -89,14 +89,6 @@ func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error
 }
 
 func (m *machine) applyResolve(resolutions []*protocol.Resolution) (Result, error) {
-	result, err := m.resolveGroups(resolutions)
-	if err == nil {
-		err = m.writeIncrements()
-	}
-	return result, err
-}
-
-func (m *machine) resolveGroups(resolutions []*protocol.Resolution) (Result, error) {
 	resolvedBytes := 0
 	for _, resolution := range resolutions {
 		groups := m.region.locks.groups[protocol.Timestamp(resolution.GetStartTs())]

@@ -76,16 +76,16 @@ func (s *testStore) runBatch(region *testRegion, fill func(*replication.ApplyBat
 	region.machine.Publish()
 }
 
-// applyAll applies the commands in one batch of the region that contains key.
+// applyAll applies the commands as one entry of the region that contains key.
 func (s *testStore) applyAll(key keys.Key, commands ...*protocol.Command) []mvcc.Result {
 	var results []mvcc.Result
 	region := s.findRegion(key)
 	s.runBatch(region, func(batch *replication.ApplyBatch) {
-		for _, command := range commands {
+		s.index++
+		for i, command := range commands {
 			data, err := command.MarshalVT()
 			require.NoError(s.t, err)
-			s.index++
-			result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: s.index})
+			result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: s.index, HasSuccessor: i < len(commands)-1})
 			require.NoError(s.t, err)
 			results = append(results, result.(mvcc.Result))
 		}

@@ -92,6 +92,7 @@ func (a *applier) applyCommands(entry *raftpb.Entry) (count int) {
 			command.MinCommitTimestamp = minCommitTS
 		}
 		command.Data = input.readBytes()
+		command.HasSuccessor = len(input.input) > 0
 		mustSucceed(input.err, "decode a command")
 		result := Result{Err: rejection}
 		if rejection == nil {

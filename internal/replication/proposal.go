@@ -43,6 +43,7 @@ type Proposal struct {
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
 	// IsDeferrable lets the command wait up to 20 ms to share a log entry, a frame or an fsync with others.
+	// The deferrable commands of an entry come first, so that the state machine can apply them together.
 	IsDeferrable bool
 }
 
@@ -173,7 +174,11 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 	if len(q.queued) == 0 || q.isDeferred {
 		q.queuedSince, q.isDeferred = time.Now(), proposal.IsDeferrable
 	}
-	q.queued = append(q.queued, proposal)
+	index := len(q.queued)
+	for proposal.IsDeferrable && index > 0 && !q.queued[index-1].IsDeferrable {
+		index--
+	}
+	q.queued = slices.Insert(q.queued, index, proposal)
 	q.queuedSize += len(proposal.Data)
 	r.wakeLocked()
 	return !q.isDeferred && !r.isAccumulatingLocked(r.commitIndex), nil

@@ -57,6 +57,8 @@ type Command struct {
 	// MinCommitTimestamp is the region's max_read_ts + 1 at the moment when the command got its log
 	// position. It is 0 unless Proposal.NeedsCommitTimestamp was set.
 	MinCommitTimestamp protocol.Timestamp
+	// HasSuccessor is true if the next call of Apply is for a command of the same entry, in the same batch.
+	HasSuccessor bool
 }
 
 // Attributes is replicated state of a region that belongs to no key. It survives restarts and travels

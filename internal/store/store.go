@@ -95,7 +95,7 @@ func Open(config Config) (*Store, error) {
 		host:         host,
 		rows:         rows,
 		meta:         config.Meta,
-		transactions: txn.NewClient(config.Meta, config.Router, config.Logger),
+		transactions: txn.NewClient(config.Meta, config.Router, config.Logger, nil),
 		logger:       config.Logger,
 		metrics:      newMetrics(config.Registerer),
 		cancel:       cancel,

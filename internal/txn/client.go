@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
@@ -17,9 +19,10 @@ const toLeader = protocol.ReplicaRead_REPLICA_READ_LEADER
 
 // Client starts transactions and resolves locks. It is safe for concurrent use.
 type Client struct {
-	meta   *metaclient.Client
-	router *routing.Router
-	logger *slog.Logger
+	meta    *metaclient.Client
+	router  *routing.Router
+	logger  *slog.Logger
+	metrics metrics
 
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
@@ -33,12 +36,13 @@ type Client struct {
 	goroutines sync.WaitGroup
 }
 
-// NewClient returns a client, which must be closed before meta and router.
-func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger) *Client {
+// NewClient returns a client, which must be closed before meta and router. registerer may be nil.
+func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Client {
 	client := &Client{
 		meta:        meta,
 		router:      router,
 		logger:      logger,
+		metrics:     newMetrics(registerer),
 		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
 		deferred:    newDeferredResolutions(),
 		groupQueue:  make(chan *groupMember, maxQueuedItemCount),
@@ -51,7 +55,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		queue:    client.groupQueue,
 		getSize:  func(member *groupMember) int { return member.sizeBytes },
 		fullSize: fullGroupBytes,
-		runBatch: func(members []*groupMember) { client.newCommitGroup(members).run(client.ctx) },
+		runBatch: client.commitBatch,
 	}
 	probes := batcher[*probe]{
 		queue:    client.probeQueue,

@@ -37,7 +37,7 @@ func (s commandSender[Item]) send(ctx context.Context, client *Client, items []I
 	}
 	return routing.DispatchKeys(ctx, client.router, toLeader, items, s.getKey, func(ctx context.Context, batch routing.KeyBatch[Item]) ([]Item, error) {
 		client.deferred.sendTo(batch.Store)
-		rejected, err := s.sendBatch(ctx, client.router, batch)
+		rejected, err := s.sendBatch(ctx, client, batch)
 		if s.rejectionDeadline.IsZero() || time.Now().Before(s.rejectionDeadline) {
 			return rejected, err
 		}
@@ -53,7 +53,7 @@ func (s commandSender[Item]) send(ctx context.Context, client *Client, items []I
 	})
 }
 
-func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Router, batch routing.KeyBatch[Item]) ([]Item, error) {
+func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batch routing.KeyBatch[Item]) ([]Item, error) {
 	groups := batch.Regions
 	if s.isOnePerItem {
 		groups = nil
@@ -72,7 +72,9 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Rout
 			Command:  s.build(group.Region, group.Items),
 		}
 	}
+	start := time.Now()
 	response, err := routing.Call(ctx, batch.Store, s.method, request)
+	observeSince(client.metrics.storeRequestSeconds, start)
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +85,8 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, router *routing.Rout
 	for i, result := range response.GetResults() {
 		switch {
 		case result.GetRegionError() != nil:
-			router.UpdateRoutes(result.GetRegionError().GetRoutes())
+			client.metrics.rejectedCommands.Inc()
+			client.router.UpdateRoutes(result.GetRegionError().GetRoutes())
 			rejected = append(rejected, groups[i].Items...)
 		case result.GetStatus() == mvcc.StatusInvalid:
 			return nil, fmt.Errorf("region %d refused a command as invalid", groups[i].Region.ID)

@@ -114,9 +114,10 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 		return 0, err
 	}
 	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
+	start := time.Now()
 	outcome, resolvedSpan, commitErr := c.client.sendToPrimary(ctx, c.Transaction,
 		&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
-	if commitErr != nil {
+	if observeSince(c.client.metrics.outcomeSeconds, start); commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
 		if outcome, err = c.rollBack(ctx); err != nil {
 			return 0, &UnknownOutcomeError{Cause: commitErr}
@@ -140,6 +141,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 // prepare locks all keys and then takes a commit timestamp. In the other order, a reader above that
 // timestamp could pass a key whose lock is still on its way.
 func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	start := time.Now()
 	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
 	if err := c.prewrite(ctx, c.chunks[0]); err != nil {
 		return 0, err
@@ -156,6 +158,7 @@ func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (pro
 			return 0, err
 		}
 	}
+	defer observeSince(c.client.metrics.timestampSeconds, observeSince(c.client.metrics.prewriteSeconds, start))
 	oracleCommitTS, err := c.client.meta.GetTimestamp(ctx)
 	if err == nil && beforeCommit != nil {
 		err = beforeCommit(ctx, oracleCommitTS)

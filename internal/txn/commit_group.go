@@ -37,6 +37,8 @@ type commitGroup struct {
 	client  *Client
 	members []*groupMember
 	attempt attempt
+	// isBusy is set if the members came in a batch of several.
+	isBusy bool
 	// isStartTSUsed is set if attempt.startTS may have a rollback record.
 	isStartTSUsed bool
 	// isStalled is set if all members write to a region that was unavailable.
@@ -71,6 +73,7 @@ func (g commitGroup) run(ctx context.Context) {
 			}
 			return
 		}
+		g.client.metrics.groupRetries.Inc()
 		for _, member := range g.members {
 			member.isClaimed.Store(false)
 		}
@@ -144,7 +147,7 @@ func (g *commitGroup) commit(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, err
 	}
 	committer := g.client.newCommitter(g.attempt, mutations)
-	committer.isBusy = len(g.members) > 1
+	committer.isBusy = g.isBusy
 	if g.hasRejectionTimeout() {
 		committer.rejectionDeadline = time.Now().Add(groupRejectionTimeout)
 	}

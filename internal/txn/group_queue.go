@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -29,6 +30,7 @@ type groupMember struct {
 	mutations    []mvcc.Mutation
 	sizeBytes    int
 	beforeCommit BeforeCommit
+	queueTime    time.Time
 	// vetoErr is what beforeCommit returned. It belongs to the member's group.
 	vetoErr error
 	// isClaimed is set by the group while its commit may be in flight, or by the member after ctx has ended.
@@ -54,7 +56,7 @@ func (t *Transaction) commitWriteOnly(
 ) (protocol.Timestamp, error) {
 	member := &groupMember{
 		ctx: ctx, attempt: t.attempt, mutations: mutations, sizeBytes: t.buffer.sizeBytes, beforeCommit: beforeCommit,
-		done: make(chan struct{}),
+		queueTime: time.Now(), done: make(chan struct{}),
 	}
 	if member.sizeBytes > maxGroupMemberBytes {
 		t.client.newCommitGroup([]*groupMember{member}).run(ctx)
@@ -96,6 +98,23 @@ func (c *Client) waitForGroup(member *groupMember) error {
 		return nil
 	case <-timer.C:
 		return &UnknownOutcomeError{Cause: err}
+	}
+}
+
+// commitBatch commits members in one or more concurrent groups.
+func (c *Client) commitBatch(members []*groupMember) {
+	observeSince(c.metrics.queueSeconds, members[0].queueTime)
+	var running sync.WaitGroup
+	defer running.Wait()
+	partition := partitionMembers(c.router.Snapshot(), members)
+	for i, part := range partition {
+		c.metrics.groupSize.Observe(float64(len(part)))
+		group := c.newCommitGroup(part)
+		if group.isBusy = len(members) > 1; i == len(partition)-1 {
+			group.run(c.ctx)
+		} else {
+			running.Go(func() { group.run(c.ctx) })
+		}
 	}
 }
 
