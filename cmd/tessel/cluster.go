@@ -44,6 +44,7 @@ func newClusterStartCommand() *cobra.Command {
 	})
 	addDataDirFlag(command, &directory, clusterDirectoryDescription)
 	addStorageFlags(command, &options.RegionSize, &options.Retention)
+	addCommitFaultsFlag(command, &options.AllowsCommitFaults)
 	flags := command.Flags()
 	flags.IntVar(&options.StoreCount, "stores", options.StoreCount, "number of stores")
 	flags.IntVar(&options.GatewayCount, "gateways", options.GatewayCount, "number of gateways")

@@ -52,3 +52,7 @@ func addStorageFlags(command *cobra.Command, regionSize *int64, retention *time.
 	command.Flags().Var((*byteSize)(regionSize), "region-size", "size above which a region splits, at least 16KiB")
 	command.Flags().DurationVar(retention, "retention", server.DefaultRetention, "how long old row versions stay readable")
 }
+
+func addCommitFaultsFlag(command *cobra.Command, isAllowed *bool) {
+	command.Flags().BoolVar(isAllowed, "allow-commit-faults", false, "let every session pause and abandon its commits, for the storm workload")
+}

@@ -61,6 +61,7 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.Float64Var(&options.WriteRate, "write-rate", 1000, "transfers per second")
 	flags.Float64Var(&options.QueryRate, "query-rate", 67, "queries per second")
 	flags.Float64Var(&options.DeleteRate, "delete-rate", 0, "loaded transfers per second that retention deletes, oldest first")
+	flags.IntVar(&options.StormLockCount, "storm-locks", 0, "locks of live and crashed transfers to keep on the 10 hottest accounts and their entries")
 	flags.Int64Var(&startUnixTime, "start-at", 0, "Unix time at which the load starts (default: at once)")
 	flags.BoolVar(&options.SkipsVerification, "no-verify", false, "leave the exact check at the end to the verify command")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of the transfers and query parameters")

@@ -68,6 +68,7 @@ func newGatewayCommand() *cobra.Command {
 	config := &server.Config{}
 	command := newNodeCommand("gateway", "Run a gateway: the PostgreSQL protocol, planning and coordination", config, server.RunGateway)
 	command.Flags().StringVar(&config.DataDir, "data-dir", "", "directory for temporary files; a gateway has no lasting state")
+	addCommitFaultsFlag(command, &config.AllowsCommitFaults)
 	command.Flags().IntVar(&config.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through coordinating stores")
 	command.Flags().StringVar(&config.SQLListen, "listen", server.DefaultSQLListen, "host:port on which to serve the PostgreSQL protocol")
 	return command

@@ -38,6 +38,8 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
 	case HasType[*txn.TooLargeError](err):
 		return sqlerror.Wrap(sqlerror.ProgramLimitExceeded, err)
+	case errors.Is(err, txn.ErrAbandoned):
+		return sqlerror.Wrap(sqlerror.TransactionRollback, err)
 	case errors.Is(err, txn.ErrReadOnly):
 		return sqlerror.Wrap(sqlerror.ReadOnlySQLTransaction, err)
 	case HasType[*metaclient.ChangeError](err):

@@ -37,6 +37,8 @@ type Config struct {
 	MemoryLimit int64
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
+	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
+	AllowsCommitFaults bool
 	// Credentials is nil if clients need neither TLS nor a password.
 	Credentials *credentials.Node
 	Logger      *slog.Logger
@@ -58,14 +60,15 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 
 	engine := session.NewEngine(session.Config{
-		Cluster:          cluster,
-		Router:           config.Router,
-		QueryMemory:      &exec.MemoryPool{Limit: config.MemoryLimit / 100 * allQueriesMemoryPercent},
-		SpillDirectory:   config.SpillDirectory,
-		QueryMemoryLimit: config.MemoryLimit / 100 * queryMemoryPercent,
-		WriteMemoryLimit: config.MemoryLimit / 100 * writeMemoryPercent,
-		Logger:           config.Logger,
-		Registerer:       config.Registerer,
+		Cluster:            cluster,
+		Router:             config.Router,
+		QueryMemory:        &exec.MemoryPool{Limit: config.MemoryLimit / 100 * allQueriesMemoryPercent},
+		AllowsCommitFaults: config.AllowsCommitFaults,
+		SpillDirectory:     config.SpillDirectory,
+		QueryMemoryLimit:   config.MemoryLimit / 100 * queryMemoryPercent,
+		WriteMemoryLimit:   config.MemoryLimit / 100 * writeMemoryPercent,
+		Logger:             config.Logger,
+		Registerer:         config.Registerer,
 	})
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener)
 }

@@ -33,6 +33,8 @@ type Options struct {
 	MemoryLimit int64 `json:"memory_limit_bytes"`
 	// IsInsecure turns off authentication and TLS.
 	IsInsecure bool `json:"insecure,omitempty"`
+	// AllowsCommitFaults is passed to the gateways.
+	AllowsCommitFaults bool `json:"allow_commit_faults,omitempty"`
 	// HasFaultFiles makes each node follow the file at Node.GetFaultPath.
 	HasFaultFiles bool `json:"fault_files,omitempty"`
 }
@@ -125,6 +127,9 @@ func (c *Cluster) getArguments(node *Node) []string {
 	}
 	if !c.Options.IsInsecure {
 		arguments = append(arguments, "--credentials-dir", c.getCredentialsDirectory().GetNodePath())
+	}
+	if node.Role == RoleGateway && c.Options.AllowsCommitFaults {
+		arguments = append(arguments, "--allow-commit-faults")
 	}
 	if c.Options.HasFaultFiles {
 		arguments = append(arguments, "--fault-file", node.GetFaultPath())

@@ -163,13 +163,33 @@ func newOutcome(commitTS protocol.Timestamp) Result {
 // ReadOutcome returns the outcome that this store has recorded for the transaction, whose primary key
 // lies in the region, or StatusPending. A decided outcome is final on any replica at any time.
 func (e *Engine) ReadOutcome(regionID protocol.RegionID, transaction Transaction) (Result, error) {
-	if primary := e.getRegion(regionID); primary != nil {
-		primary.mutex.RLock()
-		isLocked := primary.locks.findPrimaryGroup(transaction) != nil
-		primary.mutex.RUnlock()
-		if isLocked && !primary.isRetired.Load() {
-			return Result{Status: StatusPending}, nil
-		}
+	if e.findPrimaryGroup(regionID, transaction) != nil {
+		return Result{Status: StatusPending}, nil
 	}
 	return readOutcome(e.db, transaction)
+}
+
+// CheckRollback reports whether a rollback needs a log entry. If not, the transaction has an outcome or
+// a primary lock that has not expired, and result is what the command would return.
+func (e *Engine) CheckRollback(regionID protocol.RegionID, rollback *protocol.Rollback) (result Result, isNeeded bool, err error) {
+	transaction := NewTransaction(rollback.GetTransaction())
+	if primary := e.findPrimaryGroup(regionID, transaction); primary != nil {
+		return Result{Status: StatusPending}, !primary.outlasts(rollback), nil
+	}
+	result, err = readOutcome(e.db, transaction)
+	return result, result.Status == StatusPending, err
+}
+
+// findPrimaryGroup returns the unresolved group that locks the transaction's primary key in the region, or nil.
+func (e *Engine) findPrimaryGroup(regionID protocol.RegionID, transaction Transaction) *lockGroup {
+	owner := e.getRegion(regionID)
+	if owner == nil {
+		return nil
+	}
+	owner.mutex.RLock()
+	defer owner.mutex.RUnlock()
+	if primary := owner.locks.findPrimaryGroup(transaction); !owner.isRetired.Load() {
+		return primary
+	}
+	return nil
 }

@@ -29,11 +29,16 @@ func (m *machine) applyCommit(transaction Transaction, commitTS protocol.Timesta
 
 func (m *machine) applyRollback(rollback *protocol.Rollback) (Result, error) {
 	return m.decideOutcome(NewTransaction(rollback.GetTransaction()), func(primary *lockGroup) Result {
-		if primary != nil && rollback.GetCurrentTs() != 0 && primary.expiryTS.Load() > rollback.GetCurrentTs() {
+		if primary != nil && primary.outlasts(rollback) {
 			return Result{Status: StatusPending}
 		}
 		return newOutcome(0)
 	})
+}
+
+// outlasts reports whether the rollback is conditional on an expiry that the primary lock has not reached.
+func (g *lockGroup) outlasts(rollback *protocol.Rollback) bool {
+	return rollback.GetCurrentTs() != 0 && g.expiryTS.Load() > rollback.GetCurrentTs()
 }
 
 // decideOutcome returns the transaction's recorded outcome. If there is none, it records the one that

@@ -64,6 +64,8 @@ type Config struct {
 	SQLListen string
 	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
+	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, for tests.
+	AllowsCommitFaults bool
 	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served.
 	HTTPListen string
 

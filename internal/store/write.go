@@ -85,12 +85,12 @@ func (s *Store) prepareProposals(
 			}
 		}
 		if rollback := command.GetCommand().GetRollback(); rollback != nil {
-			// Each store with a lock of an orphaned transaction asks; only the first needs the log.
-			outcome, err := s.rows.ReadOutcome(protocol.RegionID(command.GetRegionId()), mvcc.NewTransaction(rollback.GetTransaction()))
+			// Each store with an expired lock of the transaction asks at every sweep. Only the decision needs the log.
+			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback)
 			if err != nil {
 				return nil, nil, err
 			}
-			if outcome.Status != mvcc.StatusPending {
+			if !isNeeded {
 				results[index] = &protocol.CommandResult{Status: outcome.Status, CommitTs: uint64(outcome.CommitTS)}
 				continue
 			}

@@ -44,11 +44,12 @@ type Options struct {
 	MetaCount, StoreCount int
 	GatewayCount          int
 	// ZoneCount, if not 0, assigns the stores to that many zones in turn.
-	ZoneCount     int
-	RegionSize    int64
-	Retention     time.Duration
-	StoreDownTime time.Duration
-	MaxFanOut     int
+	ZoneCount          int
+	RegionSize         int64
+	Retention          time.Duration
+	StoreDownTime      time.Duration
+	MaxFanOut          int
+	AllowsCommitFaults bool
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
@@ -138,7 +139,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
 		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount,
-		Logger: c.logger.With("node", name), IsInsecure: true,
+		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults,
 	}}
 	if c.options.ZoneCount > 0 {
 		added.config.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1)

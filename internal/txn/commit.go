@@ -66,6 +66,7 @@ type committer struct {
 	client    *Client
 	priority  protocol.Timestamp
 	startTime time.Time
+	fault     CommitFault
 	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
 	rejectionDeadline time.Time
 	// isBusy predicts that more prewrites will soon follow, which can carry this one's resolutions.
@@ -86,6 +87,7 @@ func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *commi
 		client:      c,
 		priority:    current.priority,
 		startTime:   current.startTime,
+		fault:       current.CommitFault,
 		mutations:   mutations,
 		chunks:      chunks,
 	}
@@ -113,6 +115,9 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 		c.releaseLocks(ctx, 0, keys.Span{})
 		return 0, err
 	}
+	if c.fault.Abandonment == AbandonBeforePrimary {
+		return 0, ErrAbandoned
+	}
 	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
 	start := time.Now()
 	outcome, resolvedSpan, commitErr := c.client.sendToPrimary(ctx, c.Transaction,
@@ -127,7 +132,9 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	if !outcome.IsDecided() {
 		return 0, &UnknownOutcomeError{Cause: &SnapshotTooOldError{Timestamp: c.StartTS}}
 	}
-	c.releaseLocks(ctx, outcome.CommitTS, resolvedSpan)
+	if c.fault.Abandonment != AbandonAfterPrimary {
+		c.releaseLocks(ctx, outcome.CommitTS, resolvedSpan)
+	}
 	switch {
 	case outcome.Status == mvcc.StatusCommitted:
 		return outcome.CommitTS, nil
@@ -160,6 +167,9 @@ func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (pro
 	}
 	defer observeSince(c.client.metrics.timestampSeconds, observeSince(c.client.metrics.prewriteSeconds, start))
 	oracleCommitTS, err := c.client.meta.GetTimestamp(ctx)
+	if c.fault.Pause > 0 && !timeutil.Sleep(ctx, c.fault.Pause) {
+		return 0, ctx.Err()
+	}
 	if err == nil && beforeCommit != nil {
 		err = beforeCommit(ctx, oracleCommitTS)
 	}

@@ -58,7 +58,7 @@ func (t *Transaction) commitWriteOnly(
 		ctx: ctx, attempt: t.attempt, mutations: mutations, sizeBytes: t.buffer.sizeBytes, beforeCommit: beforeCommit,
 		queueTime: time.Now(), done: make(chan struct{}),
 	}
-	if member.sizeBytes > maxGroupMemberBytes {
+	if member.sizeBytes > maxGroupMemberBytes || t.CommitFault.IsSet() {
 		t.client.newCommitGroup([]*groupMember{member}).run(ctx)
 	} else if err := t.client.waitForGroup(member); err != nil {
 		return 0, err

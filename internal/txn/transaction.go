@@ -26,13 +26,14 @@ type Transaction struct {
 	isFinished bool
 }
 
-// attempt is the timestamps of one attempt to commit.
+// attempt describes one attempt to commit.
 type attempt struct {
 	startTS protocol.Timestamp
 	// priority is the start_ts of the first attempt, or 0 if the transaction is read-only.
 	priority protocol.Timestamp
 	// startTime is when startTS arrived from the oracle, on this node's monotonic clock.
-	startTime time.Time
+	startTime   time.Time
+	CommitFault CommitFault
 }
 
 // Row is a key and its value.

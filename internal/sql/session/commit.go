@@ -15,6 +15,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
 
@@ -99,6 +100,10 @@ func observeDuration(histogram prometheus.Observer, startTime time.Time) {
 
 func (s *Session) commitWrites(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
+	if err := s.checkCommitFault(s.settings); err != nil {
+		return err
+	}
+	t.buffer.Transaction.CommitFault = s.settings.CommitFault
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, writtenTables, isProvisional := t.snapshot, t.writtenTables, t.isProvisional
 	if t.snapshot.HasUncommittedChanges() {
@@ -122,6 +127,15 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	}
 	if t.snapshot.HasUncommittedChanges() {
 		definitions.FinishCommit(ctx, t.snapshot)
+	}
+	return nil
+}
+
+// checkCommitFault refuses the settings that leave locks behind, unless the gateway's operator has allowed them.
+func (s *Session) checkCommitFault(values *settings.Values) error {
+	if values.CommitFault.IsSet() && !s.engine.config.AllowsCommitFaults {
+		return sqlerror.New(sqlerror.InsufficientPrivilege,
+			"tessel.commit_fault and tessel.commit_pause need a gateway that was started with --allow-commit-faults")
 	}
 	return nil
 }

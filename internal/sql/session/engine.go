@@ -27,7 +27,9 @@ type Config struct {
 	SpillDirectory *spill.Directory
 	// WriteMemoryLimit bounds the buffered writes of all sessions together, in bytes.
 	WriteMemoryLimit int64
-	Logger           *slog.Logger
+	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
+	AllowsCommitFaults bool
+	Logger             *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }

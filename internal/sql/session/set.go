@@ -79,6 +79,9 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 // checkSettingsChange refuses settings that contradict the snapshot that the transaction already reads.
 func (x *execution) checkSettingsChange(changed *settings.Values) error {
 	s, t := x.session, &x.session.transaction
+	if err := s.checkCommitFault(changed); err != nil {
+		return err
+	}
 	if t.snapshot != nil && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
 		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query")
 	}

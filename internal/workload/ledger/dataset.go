@@ -165,6 +165,8 @@ const (
 	streamTransferArrivals randomStream = iota
 	streamQueries
 	streamVerification
+	// streamStorm is the first of one stream for each of stormKinds.
+	streamStorm
 )
 
 // forkStream returns a generator that is independent of those of other seeds and other streams.

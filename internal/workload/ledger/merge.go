@@ -29,6 +29,7 @@ func MergeReports(reports []Report) (*Report, error) {
 		merged.DurationSeconds = max(merged.DurationSeconds, r.StartTime.Sub(merged.StartTime).Seconds()+r.DurationSeconds)
 		merged.LongestAnswerGap = max(merged.LongestAnswerGap, r.LongestAnswerGap)
 		merged.LongestCommitGap = max(merged.LongestCommitGap, r.LongestCommitGap)
+		merged.Storm = cmp.Or(merged.Storm, r.Storm)
 		merged.TransferRetryCount += r.TransferRetryCount
 		merged.WrongAnswerCount += r.WrongAnswerCount
 		merged.DeletedTransferCount += r.DeletedTransferCount

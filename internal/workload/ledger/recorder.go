@@ -62,7 +62,7 @@ func (r *recorder) recordTransfer(latency time.Duration, retryCount int, err err
 	r.recordErrorLocked(transferSeries, err)
 }
 
-func (r *recorder) recordQuery(q *query, latency time.Duration, err error) {
+func (r *recorder) recordQuery(q *query, isLocked bool, latency time.Duration, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if errors.Is(err, ErrWrongAnswer) {
@@ -73,6 +73,9 @@ func (r *recorder) recordQuery(q *query, latency time.Duration, err error) {
 	r.answerGaps.record(err)
 	r.recordLatencyLocked(latency, err, string(q.class), q.name, allQueriesSeries)
 	r.recordErrorLocked(q.name, err)
+	if isLocked {
+		r.total.getSeries(getLockedSeriesName(q.class)).record(latency, err)
+	}
 }
 
 func (r *recorder) recordRetention(deletedCount int64, err error) {
@@ -82,6 +85,12 @@ func (r *recorder) recordRetention(deletedCount int64, err error) {
 		r.report.DeletedTransferCount += deletedCount
 	}
 	r.recordErrorLocked("retention", err)
+}
+
+func (r *recorder) recordError(operation string, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.recordErrorLocked(operation, err)
 }
 
 // recordLatencyLocked records an operation in the named series. The time series has only the first.

@@ -26,6 +26,8 @@ type Report struct {
 	VerifiedAnswerCount int `json:"verified_answer_count"`
 	// Cluster is nil for PostgreSQL.
 	Cluster *ClusterReport `json:"cluster,omitempty"`
+	// Storm is nil if the run had none. A merged report has that of one run.
+	Storm *StormReport `json:"storm,omitempty"`
 	// DeletedTransferCount counts the transfers that retention deleted during the run.
 	DeletedTransferCount int64         `json:"deleted_transfer_count"`
 	TransferLogs         []TransferLog `json:"transfer_logs"`
@@ -83,6 +85,11 @@ func (r *Report) String() string {
 			fmt.Fprintf(&text, "%-8s %3d nodes, %6.2f cores, %7d MiB\n",
 				role.Role, role.NodeCount, role.CPUSeconds/r.DurationSeconds, role.MemoryBytes>>20)
 		}
+	}
+	if s := r.Storm; s != nil && len(s.LockCounts) > 0 {
+		sorted := slices.Sorted(slices.Values(s.LockCounts))
+		fmt.Fprintf(&text, "storm: %d locks at the median, %d at most; transfers by commit fault: %v\n",
+			sorted[len(sorted)/2], sorted[len(sorted)-1], s.TransferCounts)
 	}
 	if r.DeletedTransferCount > 0 {
 		fmt.Fprintf(&text, "retention deleted %d transfers and their entries\n", r.DeletedTransferCount)

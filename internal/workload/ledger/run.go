@@ -39,6 +39,8 @@ type RunOptions struct {
 	// DeleteRate is the number of loaded transfers per second that retention deletes, oldest first.
 	DeleteRate float64
 	Seed       int64
+	// StormLockCount is the number of locks of live and crashed transfers to keep on the hottest accounts and their entries.
+	StormLockCount int
 	// StartTime delays the load, so that several runs start together.
 	StartTime time.Time
 	// SkipsVerification leaves the exact check to a later Verify.
@@ -59,6 +61,8 @@ type runner struct {
 	generator *generator
 	history   *history
 	recorder  *recorder
+	// storm is nil if the run has none.
+	storm *storm
 }
 
 // Run sends transfers and queries open-loop and checks the answers. If the load has run, it returns a
@@ -67,6 +71,9 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	if !(min(options.WriteRate, options.QueryRate, options.DeleteRate) >= 0) || options.Duration < 0 {
 		return nil, fmt.Errorf("the write rate %g, query rate %g, delete rate %g and duration %s must not be negative",
 			options.WriteRate, options.QueryRate, options.DeleteRate, options.Duration)
+	}
+	if options.StormLockCount < 0 || options.StormLockCount > maxStormLockCount {
+		return nil, fmt.Errorf("the storm's lock count is %d, but must be from 0 to %d", options.StormLockCount, maxStormLockCount)
 	}
 	mix, err := selectQueries(options.QueryNames)
 	if err != nil {
@@ -97,6 +104,12 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 		return nil, err
 	}
 	defer r.queryPool.Close()
+	if options.StormLockCount > 0 {
+		if r.storm, err = r.newStorm(ctx, isTessel); err != nil {
+			return nil, err
+		}
+		defer r.storm.pool.Close()
+	}
 	select {
 	case <-time.After(time.Until(options.StartTime)):
 	case <-options.Stop:
@@ -159,7 +172,10 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	loops.Go(func() {
 		client.RunOpenLoop(arrivalCtx, r.options.WriteRate, r.generator.forkStream(r.options.Seed, streamTransferArrivals).random, func(arrivalTime time.Time) func() {
 			t := source.startTransfer()
-			return func() { r.runTransfer(ctx, source, t, arrivalTime) }
+			return func() {
+				retryCount, err := r.sendTransfer(ctx, r.writePool, "", source, t)
+				r.recorder.recordTransfer(time.Since(arrivalTime), retryCount, err)
+			}
 		})
 	})
 	loops.Go(func() {
@@ -171,6 +187,10 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	})
 	if r.options.DeleteRate > 0 {
 		background.Go(func() { r.runRetention(ctx, arrivalCtx.Done(), controlPool) })
+	}
+
+	if r.storm != nil {
+		background.Go(func() { r.storm.run(ctx, arrivalCtx) })
 	}
 
 	var timeout <-chan time.Time
@@ -196,6 +216,9 @@ func (r *runner) sendLoad(ctx context.Context, mix []*query, controlPool *client
 	background.Wait()
 	report := r.recorder.buildReport()
 	report.TransferLogs = []TransferLog{source.finishLog()}
+	if r.storm != nil {
+		report.Storm, report.TransferLogs = &r.storm.report, append(report.TransferLogs, r.storm.logs...)
+	}
 	return report
 }
 
@@ -213,9 +236,15 @@ func withConnection(ctx context.Context, pool *client.Pool, use func(context.Con
 	return use(ctx, conn)
 }
 
-func (r *runner) runTransfer(ctx context.Context, source *transferSource, t transfer, arrivalTime time.Time) {
-	result, retryCount := outcomeFailed, 0
-	err := withConnection(ctx, r.writePool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
+// sendTransfer commits a transfer, after settingsSQL unless that is empty, and records its outcome.
+func (r *runner) sendTransfer(ctx context.Context, pool *client.Pool, settingsSQL string, source *transferSource, t transfer) (retryCount int, err error) {
+	result := outcomeFailed
+	err = withConnection(ctx, pool, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
+		if settingsSQL != "" {
+			if _, err := conn.Exec(ctx, settingsSQL); err != nil {
+				return err
+			}
+		}
 		retryCount, err = commitTransfer(ctx, conn.Conn(), t)
 		result = classifyOutcome(err)
 		return err
@@ -224,7 +253,7 @@ func (r *runner) runTransfer(ctx context.Context, source *transferSource, t tran
 	if result == outcomeCommitted {
 		r.history.recordCommit(t)
 	}
-	r.recorder.recordTransfer(time.Since(arrivalTime), retryCount, err)
+	return retryCount, err
 }
 
 func (r *runner) runQuery(ctx context.Context, q *query, p parameters, arrivalTime time.Time) {
@@ -239,7 +268,7 @@ func (r *runner) runQuery(ctx context.Context, q *query, p parameters, arrivalTi
 	if err == nil {
 		err = r.checkAnswer(ctx, q, rows, p, before)
 	}
-	r.recorder.recordQuery(q, latency, err)
+	r.recorder.recordQuery(q, r.storm != nil && q.readsLockedAccount(p), latency, err)
 }
 
 // checkAnswer checks an answer. Any run may have deleted transfers since this one last read their

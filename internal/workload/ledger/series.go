@@ -91,6 +91,9 @@ func (set *seriesSet) fillReport(report *Report) {
 	}
 	for _, class := range queryClasses {
 		report.Classes = append(report.Classes, set.summarize(string(class)))
+		if name := getLockedSeriesName(class); set.byName[name] != nil {
+			report.Classes = append(report.Classes, set.summarize(name))
+		}
 	}
 }
 

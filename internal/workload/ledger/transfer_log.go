@@ -28,6 +28,8 @@ type TransferLog struct {
 	StartTime     int64   `json:"start_time"`
 	RatePerSecond float64 `json:"rate_per_second"`
 	Count         int64   `json:"count"`
+	// HotMerchantCount, if not 0, makes the transfers credit that many of the hottest merchants in turn.
+	HotMerchantCount int64 `json:"hot_merchant_count,omitempty"`
 	// The index lists are sorted. All other transfers were acknowledged.
 	FailedIndexes  []int64 `json:"failed_indexes"`
 	UnknownIndexes []int64 `json:"unknown_indexes"`
@@ -39,6 +41,10 @@ func getTransferIndex(transferID int64) int64 { return transferID & (1<<logIDShi
 
 func (l *TransferLog) generateTransfer(g *generator, index int64) transfer {
 	t := g.generateTransfer(l.Seed, index)
+	if l.HotMerchantCount > 0 {
+		t.MerchantID = index%min(l.HotMerchantCount, g.MerchantCount) + 1
+		t.DebitAccountID, t.Currency = g.drawCustomerID(t.MerchantID), getCurrency(t.MerchantID)
+	}
 	t.ID, t.CreatedAt = l.getTransferID(index), l.StartTime+int64(float64(index)*1e6/l.RatePerSecond)
 	return t
 }

@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
@@ -79,6 +80,10 @@ var definitions = []definition{
 	{"statement_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
 		"Cancels a statement that runs for this long. 0 disables it.", false},
 	{"synchronous_commit", "on", applyEnum(nil, "on", "off", "local", "remote_write", "remote_apply"), "Has no effect: every commit is durable.", false},
+	{"tessel.commit_fault", "none", applyEnum(setAbandonment, abandonmentNames...),
+		"For tests: the point at which commits stop as if the gateway had died.", false},
+	{"tessel.commit_pause", "0", applyDuration(func(v *Values) *time.Duration { return &v.CommitFault.Pause }),
+		"For tests: how long commits hold their locks.", false},
 	{"tessel.max_staleness", "0", applyDuration(func(v *Values) *time.Duration { return &v.MaxStaleness }),
 		"How old the snapshot of a read-only transaction may be. 0 reads fresh.", false},
 	{queryMemoryLimitName, "1GB", applyQueryMemoryLimit, "Memory budget of one query on each node.", false},
@@ -167,6 +172,13 @@ func applyQueryMemoryLimit(values *Values, text string) (string, error) {
 
 func setReplicaRead(values *Values, text string) {
 	values.ReplicaRead = protocol.ReplicaRead(protocol.ReplicaRead_value["REPLICA_READ_"+strings.ToUpper(text)])
+}
+
+// abandonmentNames is indexed by txn.Abandonment.
+var abandonmentNames = []string{"none", "abandon_before_primary", "abandon_after_primary"}
+
+func setAbandonment(values *Values, text string) {
+	values.CommitFault.Abandonment = txn.Abandonment(slices.Index(abandonmentNames, text))
 }
 
 func applyTimeZone(values *Values, text string) (string, error) {

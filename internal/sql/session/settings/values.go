@@ -14,6 +14,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 )
 
 // Isolation is a transaction isolation level, by its SQL name.
@@ -41,6 +42,7 @@ type Values struct {
 	ReplicaRead      protocol.ReplicaRead
 	QueryMemoryLimit int64
 	UsesSegments     bool
+	CommitFault      txn.CommitFault
 	// Isolation and IsReadOnly describe the current transaction.
 	Isolation  Isolation
 	IsReadOnly bool

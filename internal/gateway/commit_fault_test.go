@@ -1,0 +1,72 @@
+package gateway_test
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+	"tessel/internal/txn"
+)
+
+const transferSQL = "UPDATE accounts SET balance = balance - 1 WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 3"
+
+func TestCommitFaultsNeedTheOperatorsConsent(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		_, err := f.first.Exec(t.Context(), "SET tessel.commit_pause = '1s'")
+		require.Equal(t, sqlerror.InsufficientPrivilege, getCode(err))
+
+		config := f.NewConnConfig("gateway-1")
+		config.RuntimeParams["tessel.commit_fault"] = "abandon_before_primary"
+		connection, err := pgx.ConnectConfig(t.Context(), config)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, connection.Close(t.Context())) }()
+		_, err = connection.Exec(t.Context(), transferSQL)
+		require.Equal(t, sqlerror.InsufficientPrivilege, getCode(err))
+		f.second.requireResult("SELECT count(*) FROM tessel.locks", "0")
+	})
+}
+
+func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1, AllowsCommitFaults: true})
+		writer, reader := client{cluster.Connect("gateway-1"), t}, client{cluster.Connect("gateway-1"), t}
+		reader.run(accountsSchema)
+		reader.run("CALL tessel.split_at('accounts', 2)")
+		requireState := func(expectedLockCount, expectedBalances string) {
+			t.Helper()
+			reader.requireResult("SELECT count(*) FROM tessel.locks", expectedLockCount)
+			reader.requireResult("SELECT balance FROM accounts WHERE id <> 2 ORDER BY id", expectedBalances)
+		}
+
+		writer.run("SET tessel.commit_fault = abandon_before_primary")
+		_, err := writer.Exec(t.Context(), transferSQL)
+		require.Equal(t, sqlerror.TransactionRollback, getCode(err))
+		requireState("2", "100\n100")
+		writer.run("SET tessel.commit_fault = abandon_after_primary")
+		writer.run(transferSQL)
+		time.Sleep(txn.LockTTL / 2)
+		requireState("3", "99\n101")
+		time.Sleep(txn.LockTTL)
+		requireState("0", "99\n101")
+
+		writer.run("SET tessel.commit_fault = none; SET tessel.commit_pause = '8s'")
+		var commit sync.WaitGroup
+		commit.Go(func() {
+			_, err := writer.Exec(t.Context(), transferSQL)
+			assert.NoError(t, err)
+		})
+		time.Sleep(3 * txn.LockTTL)
+		requireState("2", "99\n101")
+		commit.Wait()
+		time.Sleep(time.Second)
+		requireState("0", "98\n102")
+	})
+}
