@@ -28,14 +28,17 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 	if err != nil {
 		return err
 	}
-	table, arrays := relation.Table, arguments[1:]
+	table, arrays := relation.Table, make([][]types.Datum, len(arguments)-1)
+	for i := range arrays {
+		arrays[i] = arguments[i+1].Elements()
+	}
 	if len(arrays) > len(table.PrimaryKey) {
 		return sqlerror.New(sqlerror.InvalidParameterValue, "%d key values are given, but the primary key of %q has %d columns",
 			len(arrays), table.Name, len(table.PrimaryKey))
 	}
-	keyCount := len(arrays[0].Elements())
-	if keyCount > maxPresplitRegionCount || slices.ContainsFunc(arrays, func(array types.Datum) bool {
-		return len(array.Elements()) != keyCount || slices.ContainsFunc(array.Elements(), types.Datum.IsNull)
+	keyCount := len(arrays[0])
+	if keyCount > maxPresplitRegionCount || slices.ContainsFunc(arrays, func(array []types.Datum) bool {
+		return len(array) != keyCount || slices.ContainsFunc(array, types.Datum.IsNull)
 	}) {
 		return sqlerror.New(sqlerror.InvalidParameterValue,
 			"the arrays of key values must have the same length, of at most %d, and no NULL", maxPresplitRegionCount)
@@ -44,7 +47,7 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 	for keyIndex := range splitKeys {
 		for i, array := range arrays {
 			columnType := table.Columns[table.PrimaryKey[i]].Type
-			if keyValues[i], err = types.ParseText(columnType, array.Elements()[keyIndex].Text(), state.Settings().TimeZone); err != nil {
+			if keyValues[i], err = types.ParseText(columnType, array[keyIndex].Text(), state.Settings().TimeZone); err != nil {
 				return err
 			}
 		}
