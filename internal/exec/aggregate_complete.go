@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -13,7 +12,8 @@ import (
 )
 
 const (
-	// maxResidentGroupCount is the number of groups from which further keys are partitioned.
+	// maxResidentGroupCount is the number of groups from which further keys are partitioned
+	// to use more cores. Within a partition, only the lack of memory is a reason.
 	maxResidentGroupCount = 1 << 13
 	// residentFilterBitCount makes about 1% of the further keys resident by accident.
 	residentFilterBitCount = 1 << 20
@@ -46,26 +46,22 @@ type completeAggregation struct {
 	memory   reservation
 	// filter is nil until partitioning starts, and then immutable.
 	filter     atomic.Pointer[residentFilter]
-	partitions *PartitionSet
+	partitions partitionedRows
 	routers    []*rowRouter
 }
 
 func (x *execution) runAggregate(node *plan.Node, out consumer) error {
-	if node.Aggregate.PartitionKeyCount > 0 && node.Inputs[0].Kind == plan.KindGather {
-		return x.runFinalAggregate(node, out)
-	}
-	if node.Inputs[0].Kind == plan.KindExchange {
-		return x.aggregatePartitions(node, x.exchanged, out)
-	}
-	isSerializable := node.IsSerializable()
+	isSerializable, keys := node.IsSerializable(), node.Aggregate.GroupBy
 	a := &completeAggregation{
-		execution: x, node: node,
-		canPartition: isSerializable && !slices.ContainsFunc(node.Aggregate.GroupBy, (*expr.Expr).IsVolatile),
-		resident:     aggregate.NewTable(node.Aggregate, x.environment), memory: x.budget.newReservation("aggregate"),
-		partitions: x.newPartitionSet(),
+		execution: x, node: node, canPartition: isSerializable && plan.CanPartitionBy(keys) && x.partitionLevel <= maxPartitionLevel,
+		resident: reuseOperator(x, node, func() *aggregate.Table { return aggregate.NewTable(node.Aggregate, x.environment) }),
+		memory:   x.budget.newReservation("aggregate"), partitions: x.newSpilledInput(node, 0, keys),
 	}
 	defer a.memory.release()
-	defer a.partitions.release()
+	defer a.partitions.rows.Release()
+	if x.partition != nil {
+		a.resident.Reset()
+	}
 	if err := x.run(node.Inputs[0], consumer{newSink: a.newSink, isConcurrent: isSerializable}); err != nil {
 		return err
 	}
@@ -75,18 +71,21 @@ func (x *execution) runAggregate(node *plan.Node, out consumer) error {
 	a.resident = nil
 	a.memory.release()
 	for _, router := range a.routers {
+		if router.writer == nil {
+			continue
+		}
 		if err := router.writer.close(); err != nil {
 			return err
 		}
 	}
-	return x.aggregatePartitions(node, a.partitions, out)
+	return x.runOnSpilledInputs(node, out, a.partitions)
 }
 
 // rowRouter sends the rows of one sink to the resident table or to the partitions.
 type rowRouter struct {
 	aggregation *completeAggregation
 	// The remaining fields are set once partitioning has started.
-	writer                        *partitionWriter
+	writer                        *chunkWriter
 	keys                          expr.Evaluators
 	hashes                        []uint64
 	residentRows, partitionedRows []uint32
@@ -107,8 +106,7 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 		}
 	}
 	if r.writer == nil {
-		inputTypes := a.node.Inputs[0].Types
-		r.writer, r.gathered = a.partitions.newWriter(inputTypes), vector.NewBatch(inputTypes)
+		r.writer, r.gathered = a.partitions.newWriter(), vector.NewBatch(a.node.Inputs[0].Types)
 		r.keys = expr.CompileAll(a.node.Aggregate.GroupBy, a.execution.environment)
 	}
 	keys, err := r.keys.Evaluate(batch)
@@ -118,8 +116,7 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 	r.hashes = vector.ResizeSlice(r.hashes, batch.RowCount)
 	keytable.HashKeys(r.hashes, keys)
 	r.selectRows(a.filter.Load())
-	err = emitSelected(batch, r.partitionedRows, r.gathered, func(batch *vector.Batch) error { return r.writer.add(batch, r.hashes) })
-	if err != nil {
+	if err := emitSelected(batch, r.partitionedRows, r.gathered, r.writer.add); err != nil {
 		return err
 	}
 	return emitSelected(batch, r.residentRows, r.gathered, func(batch *vector.Batch) error {
@@ -129,14 +126,12 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 	})
 }
 
-// selectRows divides the rows, and reduces hashes to those of partitionedRows.
 func (r *rowRouter) selectRows(filter *residentFilter) {
 	resident, partitioned := r.residentRows[:0], r.partitionedRows[:0]
 	for row, hash := range r.hashes {
 		if filter.contains(hash) {
 			resident = append(resident, uint32(row))
 		} else {
-			r.hashes[len(partitioned)] = hash
 			partitioned = append(partitioned, uint32(row))
 		}
 	}
@@ -155,7 +150,8 @@ func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	// A single group is never partitioned, however large it is.
-	isLarge := a.resident.GroupCount() >= maxResidentGroupCount || a.resident.GroupCount() > 1 && a.memory.size > a.memory.budget.limit/8
+	groupCount, isInPartition := a.resident.GroupCount(), a.execution.partition != nil
+	isLarge := groupCount >= maxResidentGroupCount && !isInPartition || groupCount > 1 && a.memory.size > a.memory.budget.limit/8
 	if a.filter.Load() == nil && a.canPartition && isLarge {
 		a.filter.Store(a.buildFilter())
 	}

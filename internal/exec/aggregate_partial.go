@@ -39,21 +39,21 @@ type partialAggregation struct {
 // and outputs one row per run of equal keys.
 type partialAggregator struct {
 	shared *partialAggregation
-	output *fragmentOutput
+	output sink
 	// table is nil until it has a row.
 	table  *aggregate.Table
 	memory reservation
 	// isTableStable is true if the latest batch added no group to table.
 	isTableStable bool
+	// hasEmitted is set once the result is known to be large.
+	hasEmitted bool
 
 	// The remaining fields are nil until table has had minSampledGroupCount groups.
 	runTable   *aggregate.Table
 	recurrence *recurrenceSample
-	// writer is nil until the result is known to be large.
-	writer *partitionWriter
 }
 
-func (a *partialAggregation) newAggregator(output *fragmentOutput) *partialAggregator {
+func (a *partialAggregation) newAggregator(output sink) *partialAggregator {
 	return &partialAggregator{shared: a, memory: a.execution.budget.newReservation("partial aggregate"), output: output}
 }
 
@@ -76,7 +76,7 @@ func (a *partialAggregator) add(batch *vector.Batch) error {
 	if err != nil {
 		return err
 	}
-	return a.emitPartitioned(results)
+	return a.emit(results)
 }
 
 func (a *partialAggregator) addToTable(batch *vector.Batch) error {
@@ -97,36 +97,29 @@ func (a *partialAggregator) addToTable(batch *vector.Batch) error {
 	if isOverBudget := a.memory.resize(size) != nil; isOverBudget || size > maxPartialTableSize {
 		a.table = nil
 		a.memory.release()
-		return table.Emit(a.emitPartitioned)
+		return table.Emit(a.emit)
 	}
 	if table.GroupCount() < maxPartialGroupCount {
 		return nil
 	}
 	defer table.Reset()
-	return table.Emit(a.emitPartitioned)
+	return table.Emit(a.emit)
 }
 
-func (a *partialAggregator) emitPartitioned(batch *vector.Batch) error {
-	definition := a.shared.aggregate
-	if definition.PartitionKeyCount == 0 {
-		return a.output.add(batch)
-	}
-	if a.writer == nil {
-		a.writer = newPartitionWriter(definition.ListTypes(), a.output.addChunks)
-	}
-	return a.writer.addPartialResults(batch, definition)
+func (a *partialAggregator) emit(batch *vector.Batch) error {
+	a.hasEmitted = true
+	return a.output(batch)
 }
 
-func (a *partialAggregator) finish() (err error) {
+func (a *partialAggregator) finish() error {
 	defer a.memory.release()
 	switch {
 	case a.table == nil:
-	case a.writer != nil || a.table.GroupCount() > maxMergedGroupCount:
-		err = a.table.Emit(a.emitPartitioned)
-	default:
-		err = a.shared.merge(a.table)
+		return nil
+	case a.hasEmitted || a.table.GroupCount() > maxMergedGroupCount:
+		return a.table.Emit(a.output)
 	}
-	return getFirstError(err, a.writer.close())
+	return a.shared.merge(a.table)
 }
 
 func (a *partialAggregation) merge(table *aggregate.Table) error {

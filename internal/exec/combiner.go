@@ -13,7 +13,6 @@ import (
 // After the last AddPage, the methods that finish a Fragment apply. It is not safe for concurrent use.
 type Combiner struct {
 	*Fragment
-	output *fragmentOutput
 	// mergeBatches is nil if the root merges nothing.
 	mergeBatches func(batches []byte) error
 }
@@ -25,7 +24,7 @@ func NewCombiner(ctx context.Context, encoded []byte, budget *Budget) (c *Combin
 	if err != nil {
 		return nil, err
 	}
-	c = &Combiner{Fragment: f, output: f.newOutput()}
+	c = &Combiner{Fragment: f}
 	x, root := f.execution, f.nodes[0]
 	switch root.Kind {
 	case plan.KindAggregate:
@@ -43,20 +42,20 @@ func NewCombiner(ctx context.Context, encoded []byte, budget *Budget) (c *Combin
 // AddPage adds a result of Fragment.Finish, and retains it.
 func (c *Combiner) AddPage(page []byte) (err error) {
 	defer recoverAsError(&err)
-	rowCounts, chunks, err := splitPage(page)
+	counters, chunks, err := splitPage(page)
 	if err != nil {
 		return err
 	}
 	// The root's count is that of the rows that the combiner merges and emits itself.
-	for i := range min(len(c.rowCounts), len(rowCounts)/wireIntSize) {
+	for i := range min(len(c.counters), len(counters)/wireIntSize) {
 		if i > 0 || c.mergeBatches == nil {
-			c.rowCounts[i].Add(int64(binary.LittleEndian.Uint64(rowCounts[i*wireIntSize:])))
+			c.counters[i].Add(int64(binary.LittleEndian.Uint64(counters[i*wireIntSize:])))
 		}
 	}
 	return visitChunks(chunks, func(part chunk) error {
 		hasManyGroups := c.aggregation != nil && c.aggregation.merged.GroupCount() > maxMergedGroupCount
 		if c.mergeBatches == nil || part.partition != notPartitioned || hasManyGroups {
-			return c.output.addChunks(part.encoded, 0)
+			return c.addChunks(part.encoded)
 		}
 		return c.mergeBatches(part.batches)
 	})

@@ -23,8 +23,6 @@ type consumer struct {
 	// isConcurrent lets several sinks run at once, which gives up the row order.
 	// Otherwise they run one at a time.
 	isConcurrent bool
-	// pushdown is nil, or describes operators in front of which stores may deliver their output.
-	pushdown *pushdown
 }
 
 func newSerialConsumer(receive sink) consumer {
@@ -41,12 +39,7 @@ type stage func(next sink) sink
 
 // prepend returns the consumer that applies the stage of node before c.
 func (c consumer) prepend(node *plan.Node, newInstance stage) consumer {
-	isSerializable := node.IsSerializable()
-	extended := consumer{newSink: func() sink { return newInstance(c.newSink()) }, isConcurrent: c.isConcurrent && isSerializable}
-	if isSerializable && node.Kind != plan.KindJoin {
-		extended.pushdown = c.pushdown.extend(node, c)
-	}
-	return extended
+	return consumer{newSink: func() sink { return newInstance(c.newSink()) }, isConcurrent: c.isConcurrent && node.IsSerializable()}
 }
 
 // execution is the scope in which a subtree runs. An operator that sets parameters
@@ -56,13 +49,19 @@ type execution struct {
 	environment   *expr.Environment
 	budget        *Budget
 	tables        TableReader
+	exchanger     Exchanger
 	virtualTables VirtualTableReader
 	statistics    *Statistics
 	workTables    map[int]*vector.Batch
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
-	// exchanged holds the rows of the Exchange node of a reduction.
-	exchanged *PartitionSet
+	// broadcastTables holds the hash table of each join with a Broadcast in a stage.
+	broadcastTables map[*plan.Node]*joinTable
+	// partition is nil outside runPartitions, and partitionLevel is the number of nested calls.
+	partition      *partitionScope
+	partitionLevel int
+	// schedule is nil, or is the argument of Task.Run.
+	schedule func(run func() error) error
 }
 
 // run passes the whole output of node to out.
@@ -70,11 +69,20 @@ func (x *execution) run(node *plan.Node, out consumer) error {
 	if err := x.checkCanceled(); err != nil {
 		return err
 	}
-	out, stopTimer := x.statistics.observe(node, out)
-	defer stopTimer()
+	if x.partition != nil {
+		out = x.statistics.countOutput(node, out)
+	} else {
+		var stopTimer func()
+		out, stopTimer = x.statistics.observe(node, out)
+		defer stopTimer()
+	}
 	switch node.Kind {
 	case plan.KindGet, plan.KindGather:
 		return x.runTableRead(node, out)
+	case plan.KindStage:
+		return x.runStage(node, out)
+	case plan.KindExchange:
+		return x.runExchange(node, out.newSink())
 	case plan.KindBroadcast:
 		return x.newChunkReader(node, out.newSink())(x.broadcasts[node.Index])
 	case plan.KindWorkTable:

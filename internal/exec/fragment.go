@@ -1,10 +1,9 @@
 package exec
 
 import (
-	"bytes"
 	"context"
+	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"tessel/internal/expr"
@@ -22,8 +21,8 @@ import (
 //
 //	page, err := fragment.Finish()   // after every worker has finished
 //
-// The page is the result for exactly the rows that were pushed. It holds the output
-// of the workers in the order of their creation, so one worker retains key order.
+// The page is the result for exactly the rows that were pushed. A single worker retains
+// their order. A fragment must be closed.
 type Fragment struct {
 	execution *execution
 	// nodes holds the root and its first inputs. The last is the scan.
@@ -31,18 +30,19 @@ type Fragment struct {
 	// stages has the streaming operator of each node, or nil for the scan and for a
 	// root that collects its input.
 	stages []stage
-	// rowCounts is nil, or has the output rows of each node.
-	rowCounts []atomic.Int64
+	// counters is nil, or has those of the page. The first belong to nodes.
+	counters []atomic.Int64
 
 	// At most one of aggregation, topN and limit is set, as the root requires.
 	aggregation *partialAggregation
 	topN        *topN
 	limit       *sharedLimit
 
+	// destination is the Exchange node that receives the output. It has no keys if there is none.
+	destination *plan.Node
+	// output is nil once it is retained.
+	output     *PartitionSet
 	outputSize atomic.Int64
-	mutex      sync.Mutex
-	// outputs is guarded by mutex.
-	outputs []*fragmentOutput
 }
 
 // decodeFragment returns a fragment whose operators are not prepared.
@@ -57,14 +57,19 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 	}
 	f := &Fragment{
 		execution: &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
-		nodes:     []*plan.Node{root},
+		nodes:     []*plan.Node{root}, destination: &plan.Node{Types: root.Types}, output: newPartitionSet(budget),
+	}
+	if message.Destination != nil {
+		if f.destination, err = plan.DecodeFragment(message.Destination); err != nil {
+			return nil, err
+		}
 	}
 	f.execution.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
 		f.nodes = append(f.nodes, node.Inputs[0])
 	}
 	if message.CountsRows {
-		f.rowCounts = make([]atomic.Int64, len(f.nodes))
+		f.counters = make([]atomic.Int64, len(root.ListNodes())+1)
 	}
 	return f, nil
 }
@@ -188,49 +193,30 @@ func (l *sharedLimit) newStage(next sink) sink {
 	}
 }
 
-// fragmentOutput holds the chunks that one goroutine contributes to the page.
-type fragmentOutput struct {
-	fragment *Fragment
-	memory   reservation
-	chunks   [][]byte
-	scratch  []byte
+// newOutput returns the writer of one goroutine's output, and its sink.
+func (f *Fragment) newOutput() (*chunkWriter, sink) {
+	writer := f.execution.newChunkWriter(f.destination.Types, f.destination.Expressions, f.addChunks)
+	return writer, f.countRows(0, writer.add)
 }
 
-func (f *Fragment) newOutput() *fragmentOutput {
-	output := &fragmentOutput{fragment: f, memory: f.execution.budget.newReservation("fragment result")}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.outputs = append(f.outputs, output)
-	return output
-}
-
-// add is a sink for the output of the root.
-func (o *fragmentOutput) add(batch *vector.Batch) error {
-	o.scratch = appendChunk(o.scratch[:0], notPartitioned, batch)
-	return o.addChunks(bytes.Clone(o.scratch), batch.RowCount)
-}
-
-// addChunks retains chunks, which encode rowCount rows.
-func (o *fragmentOutput) addChunks(chunks []byte, rowCount int) error {
-	o.chunks = append(o.chunks, chunks)
-	o.fragment.outputSize.Add(int64(len(chunks)))
-	if o.fragment.rowCounts != nil {
-		o.fragment.rowCounts[0].Add(int64(rowCount))
-	}
-	return o.memory.grow(int64(len(chunks)))
+// addChunks retains chunks of the output. It is safe for concurrent use.
+func (f *Fragment) addChunks(chunks []byte) error {
+	f.outputSize.Add(int64(len(chunks)))
+	return f.output.Add(chunks)
 }
 
 func (f *Fragment) countRows(nodeIndex int, next sink) sink {
-	if f.rowCounts == nil {
+	if f.counters == nil {
 		return next
 	}
-	return countRows(&f.rowCounts[nodeIndex], next)
+	return countRows(&f.counters[nodeIndex], next)
 }
 
 // Worker runs a fragment on one goroutine.
 type Worker struct {
 	execution *execution
 	first     sink
+	output    *chunkWriter
 	// aggregator is nil unless the root is an aggregate.
 	aggregator *partialAggregator
 }
@@ -239,14 +225,13 @@ type Worker struct {
 // safe for concurrent use.
 func (f *Fragment) NewWorker() *Worker {
 	worker := &Worker{execution: f.execution}
+	worker.output, worker.first = f.newOutput()
 	switch {
 	case f.aggregation != nil:
-		worker.aggregator = f.aggregation.newAggregator(f.newOutput())
+		worker.aggregator = f.aggregation.newAggregator(worker.first)
 		worker.first = worker.aggregator.add
 	case f.topN != nil:
 		worker.first = f.topN.newSink()
-	default:
-		worker.first = f.newOutput().add
 	}
 	for i, newInstance := range f.stages {
 		if i > 0 {
@@ -271,40 +256,63 @@ func (w *Worker) Push(batch *vector.Batch) (err error) {
 // Finish ends the worker's input.
 func (w *Worker) Finish() (err error) {
 	defer recoverAsError(&err)
-	if w.aggregator == nil {
-		return nil
+	if w.aggregator != nil {
+		err = w.aggregator.finish()
 	}
-	return w.aggregator.finish()
+	return getFirstError(err, w.output.close())
 }
 
 // Finish returns the page for TableReader.Gather to deliver.
 func (f *Fragment) Finish() (page []byte, err error) {
+	page, _, err = f.FinishOrRetain(math.MaxInt64)
+	return page, err
+}
+
+// FinishOrRetain is Finish, except that rows of at least minRetainedSize bytes are returned apart
+// from the page, for the caller to release. If they feed a stage, they are all partitioned.
+func (f *Fragment) FinishOrRetain(minRetainedSize int64) (page []byte, rows *PartitionSet, err error) {
 	defer recoverAsError(&err)
 	if err := f.emitRoot(); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return f.joinPage(), nil
+	if f.output.Size() < minRetainedSize {
+		page, err = f.output.AppendChunks(f.newPageHeader(), AllPartitions())
+		return page, nil, err
+	}
+	if len(f.destination.Expressions) > 0 {
+		if err := (partitionedRows{execution: f.execution, leaf: f.destination, rows: f.output}).partitionAll(); err != nil {
+			return nil, nil, err
+		}
+	}
+	rows, f.output = f.output, nil
+	return f.newPageHeader(), rows, nil
 }
 
 // emitRoot outputs the rows of a root that collects its input.
-func (f *Fragment) emitRoot() error {
+func (f *Fragment) emitRoot() (err error) {
+	writer, add := f.newOutput()
 	switch {
 	case f.aggregation != nil:
-		return f.aggregation.emit(f.newOutput().add)
+		err = f.aggregation.emit(add)
 	case f.topN != nil:
-		return f.topN.emit(f.newOutput().add)
+		err = f.topN.emit(add)
 	}
-	return nil
+	return getFirstError(err, writer.close())
 }
 
-func (f *Fragment) joinPage() []byte {
-	rowCounts := make([]int64, len(f.rowCounts))
-	for i := range rowCounts {
-		rowCounts[i] = f.rowCounts[i].Load()
+func (f *Fragment) newPageHeader() []byte {
+	if f.counters != nil {
+		f.counters[len(f.counters)-1].Add(f.execution.budget.spilledSize.Load())
 	}
-	parts := [][]byte{appendPageHeader(nil, rowCounts)}
-	for _, output := range f.outputs {
-		parts = append(parts, output.chunks...)
+	return appendPageHeader(nil, f.counters)
+}
+
+// Close frees the fragment's temporary files.
+func (f *Fragment) Close() {
+	if f.output != nil {
+		f.output.Release()
 	}
-	return bytes.Join(parts, nil)
+	if f.topN != nil {
+		f.topN.release()
+	}
 }

@@ -15,6 +15,10 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	if node.Join.LookupKeyCount > 0 {
 		return x.runLookupJoin(node, out.newSink())
 	}
+	runLeft := func(probers consumer) error { return x.run(node.Inputs[0], probers) }
+	if table := x.broadcastTables[node]; table != nil {
+		return table.probeAll(out, runLeft)
+	}
 	table := x.newJoinTable(node)
 	defer table.release()
 	right := &spillableJoinInput{table: table}
@@ -22,20 +26,24 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	if err := x.run(node.Inputs[1], newConcurrentConsumer(right.add)); err != nil {
 		return err
 	}
-	if right.partitioned != nil {
-		return x.runPartitionedJoin(node, right.partitioned, out)
+	if right.writer != nil {
+		return x.runPartitionedJoin(node, right, out)
 	}
 	if err := table.build(); err != nil {
 		return err
 	}
-	return table.probeAll(out, func(probers consumer) error { return x.run(node.Inputs[0], probers) })
+	return table.probeAll(out, runLeft)
+}
+
+// needsRightRows reports whether a join has no output if its right input has none.
+func needsRightRows(kind plan.JoinKind) bool {
+	return kind == plan.InnerJoin || kind == plan.SemiJoin || kind == plan.RightJoin
 }
 
 // probeAll passes to out the join with the left rows, which runLeft passes to its consumer.
 func (t *joinTable) probeAll(out consumer, runLeft func(consumer) error) error {
 	node := t.node
-	kind := node.Join.Kind
-	if t.rowCount == 0 && (kind == plan.InnerJoin || kind == plan.SemiJoin || kind == plan.RightJoin) {
+	if t.rowCount == 0 && needsRightRows(node.Join.Kind) {
 		return nil
 	}
 	probers := out.prepend(node, t.newProbeStage)

@@ -32,8 +32,10 @@ type Budget struct {
 	used  atomic.Int64
 	// pool is nil, or includes used.
 	pool *MemoryPool
-	// spillDirectory is nil if nothing may be written to disk.
-	spillDirectory *spill.Directory
+	// SpillDirectory is nil if nothing may be written to disk. It is set before the first use.
+	SpillDirectory *spill.Directory
+	// spilledSize is the number of bytes that have been written there.
+	spilledSize atomic.Int64
 }
 
 // NewBudget returns a budget of limit bytes, where 0 means DefaultMemoryLimit. If pool
@@ -101,12 +103,13 @@ func (r *reservation) resize(size int64) error {
 	return nil
 }
 
-// shouldSpill reports whether the data structure should move to disk: the query has used
-// a third of what it can get, and the structure is a significant part of that. The rest
-// is for sorting or indexing what is in memory.
-func (r *reservation) shouldSpill() bool {
+// shouldSpill reports whether the data structure should move to disk: its latest growth has
+// failed with growthErr, or the query has used a third of what it can get and the structure is
+// a significant part of that. The rest is for sorting or indexing what is in memory.
+func (r *reservation) shouldSpill(growthErr error) bool {
 	used := r.budget.used.Load()
-	return r.budget.spillDirectory != nil && 2*used > r.budget.getAvailable() && r.size > max(used/8, r.budget.limit/minSpillsPerBudget)
+	isLarge := 2*used > r.budget.getAvailable() && r.size > max(used/8, r.budget.limit/minSpillsPerBudget)
+	return r.budget.SpillDirectory != nil && (isLarge || growthErr != nil)
 }
 
 func (r *reservation) grow(size int64) error { return r.resize(r.size + size) }
@@ -118,10 +121,11 @@ type spillFile struct{ *spill.File }
 
 func (f *spillFile) write(b *Budget, data []byte) (extent spill.Extent, err error) {
 	if f.File == nil {
-		if f.File, err = b.spillDirectory.Create(); err != nil {
+		if f.File, err = b.SpillDirectory.Create(); err != nil {
 			return extent, err
 		}
 	}
+	b.spilledSize.Add(int64(len(data)))
 	return f.Append(data)
 }
 

@@ -5,31 +5,35 @@ import (
 	"sync"
 
 	"tessel/internal/exec/keytable"
-	"tessel/internal/plan"
+	"tessel/internal/expr"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
 const (
-	// PartitionCount is the number of hash partitions of a large aggregate.
+	// PartitionCount is the number of hash partitions of an exchange.
 	PartitionCount    = 1 << partitionBitCount
 	partitionBitCount = 8
-	// keyBlockBitCount is the number of low bits of an integer key that do not affect its partition.
-	keyBlockBitCount = 8
-	// maxBufferedRowCount and maxBufferedSize bound the rows that a writer sorts by
+	// maxPartitionLevel is the last level at which an operator may partition its input. Each
+	// level takes the next bits of the hash, from the highest down.
+	maxPartitionLevel = 2
+	// maxBufferedRowCount and maxBufferedSize bound the rows that a partitioner sorts by
 	// partition at once. They keep the buffer in the cache and the chunks long.
 	maxBufferedRowCount = 1 << 15
 	maxBufferedSize     = 4 << 20
 )
 
-// partitionWriter encodes the rows of one goroutine as partitioned chunks. It retains
-// their order within each partition. The partition of a row is the high bits of its hash.
-type partitionWriter struct {
-	// emit retains chunks, which encode rowCount rows.
-	emit func(chunks []byte, rowCount int) error
+// partitioner encodes the rows of one goroutine as partitioned chunks. It retains
+// their order within each partition.
+type partitioner struct {
+	keys expr.Evaluators
+	// shift moves the bits of the partition to the low byte of a hash.
+	shift uint
+	// emit retains chunks.
+	emit func(chunks []byte) error
 	*partitionBuffers
-	// bufferedSize estimates the bytes of buffered.
-	bufferedSize int64
+	// bufferedSize estimates the bytes of buffered, which is flushed at maxSize.
+	bufferedSize, maxSize int64
 }
 
 // partitionBuffers is pooled, because first touching its memory costs more than filling it.
@@ -39,7 +43,6 @@ type partitionBuffers struct {
 	partitions []uint8
 
 	gathered   vector.Batch
-	keyBlocks  vector.Vector
 	hashes     []uint64
 	sortedRows []uint32
 	encoded    []byte
@@ -47,72 +50,60 @@ type partitionBuffers struct {
 
 var partitionBufferPool = sync.Pool{New: func() any { return new(partitionBuffers) }}
 
-func newPartitionWriter(columnTypes []types.Type, emit func(chunks []byte, rowCount int) error) *partitionWriter {
+func (x *execution) newPartitioner(columnTypes []types.Type, keys []*expr.Expr, emit func(chunks []byte) error) *partitioner {
 	buffers, _ := partitionBufferPool.Get().(*partitionBuffers)
 	buffers.buffered.ResetTypes(columnTypes)
 	buffers.gathered.ResetTypes(columnTypes)
 	buffers.partitions = buffers.partitions[:0]
-	return &partitionWriter{emit: emit, partitionBuffers: buffers}
+	return &partitioner{
+		keys: expr.CompileAll(keys, x.environment), shift: uint(64 - partitionBitCount*(x.partitionLevel+1)), emit: emit,
+		partitionBuffers: buffers, maxSize: min(maxBufferedSize, x.budget.limit/4),
+	}
 }
 
-// addPartialResults buffers every row of batch, which is output of the partial aggregate.
-func (w *partitionWriter) addPartialResults(batch *vector.Batch, partial *plan.Aggregate) error {
-	w.hashes = vector.ResizeSlice(w.hashes, batch.RowCount)
-	if key := batch.Columns[0]; len(partial.GroupBy) == 1 && key.Type.Class() == types.ClassInt {
-		// Neighboring keys stay together, so that keys in order keep their memory locality
-		// in the writer and in a later join. Each key has few rows, so no partition is large.
-		w.keyBlocks.Reset(key.Type)
-		w.keyBlocks.Append(key)
-		for row := range w.keyBlocks.Ints {
-			w.keyBlocks.Ints[row] >>= keyBlockBitCount
-		}
-		keytable.HashKeys(w.hashes, []*vector.Vector{&w.keyBlocks})
-	} else {
-		keytable.HashKeys(w.hashes, batch.Columns[:partial.PartitionKeyCount])
+// add buffers every row of batch.
+func (p *partitioner) add(batch *vector.Batch) error {
+	keys, err := p.keys.Evaluate(batch)
+	if err != nil {
+		return err
 	}
-	return w.add(batch, w.hashes)
-}
-
-// add buffers every row of batch, given its hash.
-func (w *partitionWriter) add(batch *vector.Batch, hashes []uint64) error {
-	start := w.buffered.RowCount
-	w.buffered.Append(batch)
-	w.partitions = vector.ResizeSlice(w.partitions, w.buffered.RowCount)
-	for row, partitions := 0, w.partitions[start:]; row < len(partitions); row++ {
-		partitions[row] = uint8(hashes[row] >> (64 - partitionBitCount))
+	p.hashes = vector.ResizeSlice(p.hashes, batch.RowCount)
+	keytable.HashKeys(p.hashes, keys)
+	start := p.buffered.RowCount
+	p.buffered.Append(batch)
+	p.partitions = vector.ResizeSlice(p.partitions, p.buffered.RowCount)
+	partitions, shift := p.partitions[start:][:len(p.hashes)], p.shift&63
+	for row, hash := range p.hashes {
+		partitions[row] = uint8(hash >> shift)
 	}
-	if w.bufferedSize += batch.MemorySize(); w.buffered.RowCount < maxBufferedRowCount && w.bufferedSize < maxBufferedSize {
+	if p.bufferedSize += batch.MemorySize(); p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
 		return nil
 	}
-	return w.flush()
+	return p.flush()
 }
 
-func (w *partitionWriter) flush() error {
-	rowCount := w.buffered.RowCount
-	if rowCount == 0 {
+func (p *partitioner) flush() error {
+	if p.buffered.RowCount == 0 {
 		return nil
 	}
 	var offsets [PartitionCount + 1]uint32
-	w.sortedRows, w.encoded = sortByBucket(w.sortedRows, offsets[:], w.partitions), w.encoded[:0]
+	p.sortedRows, p.encoded = sortByBucket(p.sortedRows, offsets[:], p.partitions), p.encoded[:0]
 	for partition := range PartitionCount {
-		if rows := w.sortedRows[offsets[partition]:offsets[partition+1]]; len(rows) > 0 {
-			w.gathered.Gather(&w.buffered, rows)
-			w.encoded = appendChunk(w.encoded, partition, &w.gathered)
+		if rows := p.sortedRows[offsets[partition]:offsets[partition+1]]; len(rows) > 0 {
+			p.gathered.Gather(&p.buffered, rows)
+			p.encoded = appendChunk(p.encoded, partition, &p.gathered)
 		}
 	}
-	w.buffered.Reset()
-	w.partitions, w.bufferedSize = w.partitions[:0], 0
-	return w.emit(slices.Clone(w.encoded), rowCount)
+	p.buffered.Reset()
+	p.partitions, p.bufferedSize = p.partitions[:0], 0
+	return p.emit(slices.Clone(p.encoded))
 }
 
-// close flushes the buffered rows and ends the use of w, which may be nil.
-func (w *partitionWriter) close() error {
-	if w == nil {
-		return nil
-	}
-	err := w.flush()
-	partitionBufferPool.Put(w.partitionBuffers)
-	w.partitionBuffers = nil
+// close flushes the buffered rows and ends the use of p.
+func (p *partitioner) close() error {
+	err := p.flush()
+	partitionBufferPool.Put(p.partitionBuffers)
+	p.partitionBuffers = nil
 	return err
 }
 

@@ -6,50 +6,108 @@ import (
 	"sync"
 
 	"tessel/internal/exec/spill"
-	"tessel/internal/types"
 )
 
-// PartitionSet holds encoded rows by hash partition, in memory or on disk. Once it is
-// filled, its exported methods are safe for concurrent use.
+// maxExtentSize bounds the bytes that a set writes, and later reads, at once.
+const maxExtentSize = 1 << 20
+
+// PartitionRange is the partitions [Start, End).
+type PartitionRange struct{ Start, End int }
+
+// AllPartitions includes the rows that are not partitioned.
+func AllPartitions() PartitionRange { return PartitionRange{0, notPartitioned + 1} }
+
+// Validate fails unless r is within AllPartitions.
+func (r PartitionRange) Validate() error {
+	if all := AllPartitions(); r.Start < 0 || r.Start > r.End || r.End > all.End {
+		return fmt.Errorf("partitions [%d, %d) are not within [0, %d)", r.Start, r.End, all.End)
+	}
+	return nil
+}
+
+// PartitionSet holds chunks by partition, in memory or on disk. It must be released. Chunks may
+// be added concurrently, and read concurrently once they are all added.
 type PartitionSet struct {
 	mutex sync.Mutex
-	// All fields are guarded by mutex. partitions is nil while the set is empty.
-	partitions *[PartitionCount]partition
-	size       int64
-	memory     reservation
-	file       spillFile
+	// All fields are guarded by mutex. partitions is nil until a chunk is partitioned.
+	partitions    *[PartitionCount]partition
+	unpartitioned partition
+	size          int64
+	memory        reservation
+	file          spillFile
 }
 
 // partition has the chunks in extents, and then those in chunks.
 type partition struct {
 	extents []spill.Extent
 	chunks  [][]byte
+	// size is the bytes of both.
+	size int64
 }
 
-// newPartitionSet returns a set that must be released.
-func (x *execution) newPartitionSet() *PartitionSet {
-	return &PartitionSet{memory: x.budget.newReservation("set of partitioned rows")}
+func newPartitionSet(budget *Budget) *PartitionSet {
+	return &PartitionSet{memory: budget.newReservation("set of partitioned rows")}
 }
 
-func (s *PartitionSet) release() {
+// Release frees the memory and the disk space of s.
+func (s *PartitionSet) Release() {
 	s.memory.release()
 	s.file.Close()
+	s.file = spillFile{}
 }
 
-// Size returns the bytes of all partitions.
+// Size returns the bytes of all chunks.
 func (s *PartitionSet) Size() int64 { return s.size }
 
-// add retains a partitioned chunk.
-func (s *PartitionSet) add(c chunk) error {
+// GetRangeSize returns the bytes of the chunks in a valid range.
+func (s *PartitionSet) GetRangeSize(partitions PartitionRange) (size int64) {
+	for index := partitions.Start; index < partitions.End; index++ {
+		if p := s.findPartition(index); p != nil {
+			size += p.size
+		}
+	}
+	return size
+}
+
+// findPartition may return nil for an empty partition.
+func (s *PartitionSet) findPartition(index int) *partition {
+	switch {
+	case index == notPartitioned:
+		return &s.unpartitioned
+	case s.partitions == nil:
+		return nil
+	}
+	return &s.partitions[index]
+}
+
+// Add retains a sequence of chunks.
+func (s *PartitionSet) Add(chunks []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.partitions == nil {
-		s.partitions = new([PartitionCount]partition)
+	err := visitChunks(chunks, func(c chunk) error {
+		if s.partitions == nil && c.partition != notPartitioned {
+			s.partitions = new([PartitionCount]partition)
+		}
+		p := s.findPartition(c.partition)
+		p.chunks, p.size = append(p.chunks, c.encoded), p.size+int64(len(c.encoded))
+		return nil
+	})
+	if err != nil {
+		return err
 	}
-	p := &s.partitions[c.partition]
-	p.chunks = append(p.chunks, c.encoded)
-	s.size += int64(len(c.encoded))
-	if err := s.memory.grow(int64(len(c.encoded))); !s.memory.shouldSpill() {
+	s.size += int64(len(chunks))
+	if err := s.memory.grow(int64(len(chunks))); !s.memory.shouldSpill(err) {
+		return err
+	}
+	return s.spill()
+}
+
+// MoveTo charges s to another budget, and spills it if that has no room.
+func (s *PartitionSet) MoveTo(budget *Budget) error {
+	size := s.memory.size
+	s.memory.release()
+	s.memory.budget = budget
+	if err := s.memory.resize(size); err == nil || budget.SpillDirectory == nil {
 		return err
 	}
 	return s.spill()
@@ -57,68 +115,78 @@ func (s *PartitionSet) add(c chunk) error {
 
 // spill moves every chunk to disk.
 func (s *PartitionSet) spill() error {
-	for i := range s.partitions {
-		if p := &s.partitions[i]; len(p.chunks) > 0 {
-			extent, err := s.file.write(s.memory.budget, bytes.Join(p.chunks, nil))
+	var buffer []byte
+	for index := range AllPartitions().End {
+		for p := s.findPartition(index); p != nil && len(p.chunks) > 0; {
+			for buffer = buffer[:0]; len(p.chunks) > 0 && len(buffer) < maxExtentSize; p.chunks = p.chunks[1:] {
+				buffer, p.chunks[0] = append(buffer, p.chunks[0]...), nil
+			}
+			extent, err := s.file.write(s.memory.budget, buffer)
 			if err != nil {
 				return err
 			}
-			p.extents, p.chunks = append(p.extents, extent), nil
+			p.extents = append(p.extents, extent)
 		}
 	}
 	s.memory.release()
 	return nil
 }
 
-func (s *PartitionSet) newWriter(columnTypes []types.Type) *partitionWriter {
-	return newPartitionWriter(columnTypes, func(chunks []byte, _ int) error { return visitChunks(chunks, s.add) })
-}
-
-func (s *PartitionSet) hasRows(index int) bool {
-	return s.partitions != nil && len(s.partitions[index].extents)+len(s.partitions[index].chunks) > 0
-}
-
-// visit passes the chunks of one partition to read, in the order of their addition.
-func (s *PartitionSet) visit(index int, read func(chunk) error) error {
-	if s.partitions == nil {
-		return nil
+// Visit passes the chunks in a valid range to read, by partition and in the order of their
+// addition, as sequences of whole chunks. It omits the first skippedSize bytes, which must be
+// sequences of an earlier call.
+func (s *PartitionSet) Visit(partitions PartitionRange, skippedSize int64, read func(chunks []byte) error) error {
+	for index := partitions.Start; index < partitions.End; index++ {
+		if p := s.findPartition(index); p != nil {
+			if err := s.visitPartition(p, skippedSize, read); err != nil {
+				return err
+			}
+			skippedSize -= p.size
+		}
 	}
-	for _, extent := range s.partitions[index].extents {
+	return nil
+}
+
+func (s *PartitionSet) visitPartition(p *partition, skippedSize int64, read func(chunks []byte) error) error {
+	for _, extent := range p.extents {
+		if skippedSize -= int64(extent.Length()); skippedSize >= 0 {
+			continue
+		}
 		chunks, err := s.file.Read(extent)
 		if err != nil {
 			return err
 		}
-		if err := visitChunks(chunks, read); err != nil {
+		if err := read(chunks); err != nil {
 			return err
 		}
 	}
-	for _, chunks := range s.partitions[index].chunks {
-		if err := visitChunks(chunks, read); err != nil {
+	for _, chunks := range p.chunks {
+		if skippedSize -= int64(len(chunks)); skippedSize >= 0 {
+			continue
+		}
+		if err := read(chunks); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// visitBatches is visit for a reader of encoded batches.
-func (s *PartitionSet) visitBatches(index int, read func(batches []byte) error) error {
-	return s.visit(index, func(c chunk) error { return read(c.batches) })
+// AppendChunks appends the chunks in a valid range to buffer.
+func (s *PartitionSet) AppendChunks(buffer []byte, partitions PartitionRange) ([]byte, error) {
+	parts := [][]byte{buffer}
+	err := s.Visit(partitions, 0, func(chunks []byte) error {
+		parts = append(parts, chunks)
+		return nil
+	})
+	return bytes.Join(parts, nil), err
 }
 
-// Read returns the chunks of the partitions [start, end), as an input of Reduce.
-func (s *PartitionSet) Read(start, end int) ([]byte, error) {
-	if start < 0 || end > PartitionCount {
-		return nil, fmt.Errorf("partitions [%d, %d) are not within [0, %d)", start, end, PartitionCount)
+// drainUnpartitioned removes the rows that are not partitioned, and passes them to read, which may add to s.
+func (s *PartitionSet) drainUnpartitioned(read func(chunks []byte) error) error {
+	drained := s.unpartitioned
+	s.unpartitioned, s.size = partition{}, s.size-drained.size
+	for _, chunks := range drained.chunks {
+		_ = s.memory.grow(-int64(len(chunks))) // Only growth fails.
 	}
-	var parts [][]byte
-	for index := start; index < end; index++ {
-		err := s.visit(index, func(c chunk) error {
-			parts = append(parts, c.encoded)
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return bytes.Join(parts, nil), nil
+	return s.visitPartition(&drained, 0, read)
 }

@@ -3,7 +3,6 @@ package exec
 import (
 	"context"
 	"runtime"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -58,40 +57,6 @@ func (p *workerPool[T]) runWorker(runTask func(T) error) (err error) {
 func (p *workerPool[T]) wait() error {
 	close(p.tasks)
 	return p.group.Wait()
-}
-
-const (
-	// minPartitionsPerWorker lets a worker amortize the allocation of its hash table.
-	minPartitionsPerWorker = 4
-	// The memory of a hash table is estimated from the size of its encoded rows.
-	minTableSize             = 256 << 10
-	tableBytesPerEncodedByte = 32
-)
-
-// runPerPartition runs one task for each partition with rows in one of sets, and passes
-// their output to out. As many tasks run in parallel as the budget has memory for.
-// newWorker returns the function that runs the tasks of one goroutine.
-func (x *execution) runPerPartition(sets []*PartitionSet, out consumer, newWorker func(next sink) func(partition int) error) error {
-	if !out.isConcurrent {
-		return x.serializeOutput(out.newSink(), func(scope *execution, out consumer) error {
-			return scope.runPerPartition(sets, out, newWorker)
-		})
-	}
-	var partitions []int
-	for index := range PartitionCount {
-		if slices.ContainsFunc(sets, func(set *PartitionSet) bool { return set.hasRows(index) }) {
-			partitions = append(partitions, index)
-		}
-	}
-	tableSize := tableBytesPerEncodedByte*sets[0].Size()/int64(len(partitions)+1) + minTableSize
-	affordableCount := int(x.budget.getAvailable() / 2 / tableSize)
-	pool := newWorkerPool(x.ctx, len(partitions), func() func(int) error { return newWorker(out.newSink()) })
-	pool.maxWorkerCount = max(min(pool.maxWorkerCount, len(partitions)/minPartitionsPerWorker, affordableCount), 1)
-	var err error
-	for i := 0; i < len(partitions) && err == nil; i++ {
-		err = pool.submit(partitions[i])
-	}
-	return getFirstError(pool.wait(), err)
 }
 
 // serializeOutput runs produce in the background with a concurrent consumer, and

@@ -36,8 +36,8 @@ type GatherRequest struct {
 	IsOrdered, IsReverse bool
 	// RowLimit, if positive, is the number of rows after which the query stops reading.
 	RowLimit int64
-	// Reduction is not nil if stores may retain their results and finish the aggregate.
-	Reduction Reduction
+	// IsRepeatable is the counterpart of StageRequest.IsRepeatable, for Exchange.Scatter.
+	IsRepeatable bool
 	// Annotate adds a line to the node in EXPLAIN ANALYZE, and is nil otherwise.
 	Annotate func(line string)
 }
@@ -54,6 +54,8 @@ type Options struct {
 	Environment   *expr.Environment
 	Tables        TableReader
 	VirtualTables VirtualTableReader
+	// Exchanger is nil if every stage runs at the gateway.
+	Exchanger Exchanger
 	// MemoryLimit is the budget in bytes. 0 means DefaultMemoryLimit.
 	MemoryLimit int64
 	// MemoryPool is nil, or is shared with the other queries of the node.
@@ -86,11 +88,14 @@ func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer
 	defer recoverAsError(&err)
 	x := &execution{
 		ctx: ctx, environment: new(*options.Environment), budget: NewBudget(options.MemoryLimit, options.MemoryPool),
-		tables: options.Tables, virtualTables: options.VirtualTables, statistics: options.Statistics,
+		tables: options.Tables, exchanger: options.Exchanger, virtualTables: options.VirtualTables, statistics: options.Statistics,
 	}
 	defer x.budget.Close()
-	x.budget.spillDirectory = options.SpillDirectory
+	x.budget.SpillDirectory = options.SpillDirectory
 	x.startMonitor() // Closing the budget releases the results.
+	if x.statistics != nil {
+		defer func() { x.statistics.getNode(root).spilledSize.Add(x.budget.spilledSize.Load()) }()
+	}
 	return x.run(root, out)
 }
 

@@ -70,12 +70,7 @@ func (x *execution) runSort(node *plan.Node, out consumer) error {
 		return err
 	}
 	defer t.release()
-	input := t.asConsumer()
-	if input.isConcurrent && t.selected.end != noLimit {
-		// The top-N of the stores' top-N rows is the result.
-		input.pushdown = &pushdown{root: node, last: node, out: input}
-	}
-	if err := x.run(node.Inputs[0], input); err != nil {
+	if err := x.run(node.Inputs[0], t.asConsumer()); err != nil {
 		return err
 	}
 	return t.emit(out.newSink())
@@ -190,7 +185,7 @@ func (t *topN) add(batch *vector.Batch) error {
 	}
 	// The memory that sorting will take is reserved together with the rows.
 	err := getFirstError(t.buffer.add(batch), t.buffer.grow(sortEntrySize*int64(batch.RowCount)))
-	if t.buffer.shouldSpill() {
+	if t.buffer.shouldSpill(err) {
 		return t.spillRun()
 	}
 	if err != nil {

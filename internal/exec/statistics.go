@@ -22,6 +22,9 @@ type Statistics struct {
 
 type nodeStatistics struct {
 	rowCount atomic.Int64
+	// spilledSize is the bytes of the temporary files of the stores, at the root of their
+	// fragment, or of the gateway, at the root of the plan.
+	spilledSize atomic.Int64
 	// runCount is 0 for a node of a fragment, which has only rowCount.
 	runCount int
 	// duration is the time from the start of a run to its end, without the time
@@ -65,7 +68,15 @@ func (s *Statistics) observe(node *plan.Node, out consumer) (observed consumer, 
 	return observed, func() { statistics.duration += time.Since(start) }
 }
 
-// observeGather measures one run of a Gather whose rows are not decoded, so that
+// countOutput is observe for a node that runs on several goroutines at once. s may be nil.
+func (s *Statistics) countOutput(node *plan.Node, out consumer) consumer {
+	if s == nil {
+		return out
+	}
+	return consumer{newSink: func() sink { return countRows(&s.getNode(node).rowCount, out.newSink()) }, isConcurrent: out.isConcurrent}
+}
+
+// observeGather measures one run of a Gather or a Stage whose rows are not decoded, so that
 // their count is that of its fragment. s may be nil.
 func (s *Statistics) observeGather(node *plan.Node) (stopTimer func()) {
 	if s == nil {
@@ -98,6 +109,14 @@ func (s *Statistics) addNote(node *plan.Node, line string) {
 	}
 }
 
+// newAnnotator returns the function that adds a line to node, or nil if s is nil.
+func (s *Statistics) newAnnotator(node *plan.Node) func(line string) {
+	if s == nil {
+		return nil
+	}
+	return func(line string) { s.addNote(node, line) }
+}
+
 // Annotate returns the lines of node for plan.Explain, after the execution has ended.
 func (s *Statistics) Annotate(node *plan.Node) []string {
 	statistics := s.nodes[node]
@@ -111,5 +130,9 @@ func (s *Statistics) Annotate(node *plan.Node) []string {
 	if statistics.runCount > 1 {
 		line += fmt.Sprintf(" loops=%d", statistics.runCount)
 	}
-	return append([]string{line}, statistics.notes...)
+	lines := append([]string{line}, statistics.notes...)
+	if size := statistics.spilledSize.Load(); size > 0 {
+		lines = append(lines, fmt.Sprintf("Spilled: %d bytes", size))
+	}
+	return lines
 }

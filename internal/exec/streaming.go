@@ -22,22 +22,30 @@ func emitSelected(batch *vector.Batch, rows []uint32, scratch *vector.Batch, nex
 	return next(scratch)
 }
 
+// filterOperator is the state of a filter on one goroutine.
+type filterOperator struct {
+	predicate *expr.Evaluator
+	output    *vector.Batch
+}
+
 func (x *execution) newFilterStage(node *plan.Node) stage {
 	return func(next sink) sink {
-		predicate, output := expr.Compile(node.Filter, x.environment), vector.NewBatch(node.Types)
+		filter := reuseOperator(x, node, func() filterOperator {
+			return filterOperator{predicate: expr.Compile(node.Filter, x.environment), output: vector.NewBatch(node.Types)}
+		})
 		return func(batch *vector.Batch) error {
-			rows, err := predicate.Select(batch, nil)
+			rows, err := filter.predicate.Select(batch, nil)
 			if err != nil {
 				return err
 			}
-			return emitSelected(batch, rows, output, next)
+			return emitSelected(batch, rows, filter.output, next)
 		}
 	}
 }
 
 func (x *execution) newProjectStage(node *plan.Node) stage {
 	return func(next sink) sink {
-		evaluators := expr.CompileAll(node.Expressions, x.environment)
+		evaluators := reuseOperator(x, node, func() expr.Evaluators { return expr.CompileAll(node.Expressions, x.environment) })
 		var output vector.Batch
 		return func(batch *vector.Batch) (err error) {
 			if output.Columns, err = evaluators.Evaluate(batch); err != nil {

@@ -92,7 +92,7 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 	canRunInParallel := out.isConcurrent && !scan.IsOrdered && !scan.IsReverse
 	var pool *workerPool[[]byte]
 	byteCount := 0
-	err := x.gatherChunks(node, spans, nil, func(chunks []byte) error {
+	err := x.gatherChunks(node, spans, func(chunks []byte) error {
 		if byteCount += len(chunks); pool == nil && byteCount >= bytesPerWorker && canRunInParallel {
 			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
 			readChunk = pool.submit
@@ -109,17 +109,13 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 }
 
 // gatherChunks runs the fragment of node over spans, and passes the chunks of each page to receive.
-func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, reduction Reduction, receive func(chunks []byte) error) error {
-	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
-		return nil
-	}
+func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive func(chunks []byte) error) error {
 	memory := x.budget.newReservation("broadcast input")
 	defer memory.release()
-	request, err := x.newGatherRequest(node, &memory)
-	if err != nil {
+	request, err := x.newGatherRequest(node, spans, nil, &memory)
+	if err != nil || request == nil {
 		return err
 	}
-	request.Spans, request.Reduction = spans, reduction
 	return x.tables.Gather(x.ctx, request, func(page []byte) error { return x.readPage(node.Inputs[0], page, receive) })
 }
 
@@ -136,10 +132,24 @@ func (x *execution) newChunkReader(node *plan.Node, next sink) func(chunk []byte
 	}
 }
 
-// newGatherRequest runs the broadcast inputs of node, and returns a request without spans.
-func (x *execution) newGatherRequest(node *plan.Node, memory *reservation) (*GatherRequest, error) {
+// newChunksReader is newChunkReader for a sequence of whole chunks.
+func (x *execution) newChunksReader(node *plan.Node, next sink) func(chunks []byte) error {
+	readBatches := x.newChunkReader(node, next)
+	readChunk := func(c chunk) error { return readBatches(c.batches) }
+	return func(chunks []byte) error { return visitChunks(chunks, readChunk) }
+}
+
+// newGatherRequest runs the broadcast inputs of node. It returns nil if spans has no key.
+// destination is nil, or is the Exchange node that receives the rows.
+func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, destination *plan.Node, memory *reservation) (request *GatherRequest, err error) {
+	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
+		return nil, nil
+	}
 	scan, root := node.FindScan(), node.Inputs[0]
-	request := &GatherRequest{Table: scan.Table, IsOrdered: scan.IsOrdered || scan.IsReverse, IsReverse: scan.IsReverse}
+	request = &GatherRequest{
+		Table: scan.Table, Spans: spans, IsOrdered: scan.IsOrdered || scan.IsReverse, IsReverse: scan.IsReverse,
+		Annotate: x.statistics.newAnnotator(node),
+	}
 	if root.Kind == plan.KindLimit {
 		selected, err := x.evaluateLimit(root.Limit)
 		if err != nil {
@@ -149,26 +159,23 @@ func (x *execution) newGatherRequest(node *plan.Node, memory *reservation) (*Gat
 			request.RowLimit = selected.end
 		}
 	}
-	if x.statistics != nil {
-		request.Annotate = func(line string) { x.statistics.addNote(node, line) }
-	}
-	message := x.newFragmentMessage()
-	for _, input := range node.Inputs[1:] {
-		var encoded []byte
-		err := x.run(input, newSerialConsumer(func(batch *vector.Batch) error {
-			oldLength := len(encoded)
-			encoded = batch.AppendEncoded(encoded)
-			// The message holds a second copy.
-			return memory.grow(2 * int64(len(encoded)-oldLength))
-		}))
-		if err != nil {
+	broadcasts := make([][]byte, len(node.Inputs)-1)
+	for i, input := range node.Inputs[1:] {
+		if broadcasts[i], err = x.encodeBroadcast(input, memory); err != nil {
 			return nil, err
 		}
-		message.Broadcasts = append(message.Broadcasts, encoded)
 	}
-	var err error
-	if message.Plan, err = node.EncodeFragment(); err == nil {
-		request.Fragment, err = message.encode()
-	}
+	request.Fragment, err = x.encodeFragment(node, broadcasts, destination)
 	return request, err
+}
+
+// encodeBroadcast returns the encoded batches of the output of node.
+func (x *execution) encodeBroadcast(node *plan.Node, memory *reservation) (encoded []byte, err error) {
+	err = x.run(node, newSerialConsumer(func(batch *vector.Batch) error {
+		oldLength := len(encoded)
+		encoded = batch.AppendEncoded(encoded)
+		// The message holds a second copy.
+		return memory.grow(2 * int64(len(encoded)-oldLength))
+	}))
+	return encoded, err
 }

@@ -3,6 +3,7 @@ package exec
 import (
 	"encoding/binary"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -24,13 +25,21 @@ type fragmentMessage struct {
 	Broadcasts [][]byte `cbor:"4,keyasint,omitempty"`
 	// CountsRows requests the row counts of EXPLAIN ANALYZE.
 	CountsRows bool `cbor:"5,keyasint,omitempty"`
+	// Destination is nil, or is the serialized Exchange node by whose keys the output is partitioned.
+	Destination []byte `cbor:"6,keyasint,omitempty"`
 }
 
-func (x *execution) newFragmentMessage() fragmentMessage {
-	return fragmentMessage{Version: wireVersion, Environment: x.environment, CountsRows: x.statistics != nil}
+// encodeFragment returns the message for a Gather or a Stage node. destination may be nil.
+func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, destination *plan.Node) (encoded []byte, err error) {
+	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil}
+	if message.Plan, err = node.EncodeFragment(); err == nil && destination != nil {
+		message.Destination, err = cbor.Marshal(destination)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return cbor.Marshal(&message)
 }
-
-func (m *fragmentMessage) encode() ([]byte, error) { return cbor.Marshal(m) }
 
 func (m *fragmentMessage) decode(data []byte) error {
 	if err := cbor.Unmarshal(data, m); err != nil {
@@ -45,10 +54,10 @@ func (m *fragmentMessage) decode(data []byte) error {
 // A page is the result of a fragment. Integers are little endian, with 16 bits for a
 // partition and otherwise 64:
 //
-//	page  = versionByte nodeCount rowCount* chunk*
+//	page  = versionByte counterCount counter* chunk*
 //	chunk = byteLength partition encodedBatch*
 //
-// The row counts belong to the fragment's nodes from its root along first inputs.
+// The counters, if requested, are the output rows of each of plan.Node.ListNodes, and then the spilled bytes.
 // Chunks let the gateway distribute a page over goroutines without decoding it.
 const (
 	wireIntSize       = 8
@@ -65,10 +74,10 @@ type chunk struct {
 // notPartitioned is the partition of a chunk with arbitrary rows.
 const notPartitioned = PartitionCount
 
-func appendPageHeader(page []byte, rowCounts []int64) []byte {
-	page = binary.LittleEndian.AppendUint64(append(page, wireVersion), uint64(len(rowCounts)))
-	for _, rowCount := range rowCounts {
-		page = binary.LittleEndian.AppendUint64(page, uint64(rowCount))
+func appendPageHeader(page []byte, counters []atomic.Int64) []byte {
+	page = binary.LittleEndian.AppendUint64(append(page, wireVersion), uint64(len(counters)))
+	for i := range counters {
+		page = binary.LittleEndian.AppendUint64(page, uint64(counters[i].Load()))
 	}
 	return page
 }
@@ -91,7 +100,7 @@ func cutField(data []byte, elementSize int) (field, rest []byte, err error) {
 	return nil, nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page is truncated, %d bytes remain", len(data))
 }
 
-func splitPage(page []byte) (rowCounts, chunks []byte, err error) {
+func splitPage(page []byte) (counters, chunks []byte, err error) {
 	if len(page) == 0 || page[0] != wireVersion {
 		return nil, nil, sqlerror.New(sqlerror.DataCorrupted, "fragment page does not start with version %d", wireVersion)
 	}
@@ -101,15 +110,18 @@ func splitPage(page []byte) (rowCounts, chunks []byte, err error) {
 // readPage records the row counts of a page of fragment, and passes its chunks to receive.
 func (x *execution) readPage(fragment *plan.Node, page []byte, receive func(chunks []byte) error) (err error) {
 	defer recoverAsError(&err)
-	rowCounts, chunks, err := splitPage(page)
+	counters, chunks, err := splitPage(page)
 	if err != nil {
 		return err
 	}
-	for node := fragment; len(rowCounts) > 0 && x.statistics != nil; node = node.Inputs[0] {
-		x.statistics.getNode(node).rowCount.Add(int64(binary.LittleEndian.Uint64(rowCounts)))
-		if rowCounts = rowCounts[wireIntSize:]; len(node.Inputs) == 0 {
-			break
+	if x.statistics != nil && len(counters) > 0 {
+		nodes := fragment.ListNodes()
+		for i, node := range nodes {
+			if node.Kind != plan.KindBroadcast { // The gateway has counted its input.
+				x.statistics.getNode(node).rowCount.Add(int64(binary.LittleEndian.Uint64(counters[i*wireIntSize:])))
+			}
 		}
+		x.statistics.getNode(fragment).spilledSize.Add(int64(binary.LittleEndian.Uint64(counters[len(nodes)*wireIntSize:])))
 	}
 	return receive(chunks)
 }

@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -46,30 +47,77 @@ func TestStoresFinishALargeAggregate(t *testing.T) {
 func TestH38ExchangeSurvivesTheLossOfAStore(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		loadEvents(f)
-		query := fmt.Sprintf(`EXPLAIN ANALYZE SELECT count(*) FROM events GROUP BY label
-			HAVING count(*) = 4 AND sum(id) = 4 * min(id) + 6 * %d`, exchangeKeyCount)
-		f.Network.SetDelay(func(string, string) time.Duration { return 5 * time.Millisecond })
-		stores, recoveryCount := f.ListNames("store"), 0
-		for step := range 20 {
-			faultTarget, isRepaired := stores[step%len(stores)], make(chan struct{})
-			time.AfterFunc(time.Duration(step/2)*8*time.Millisecond, func() {
-				defer close(isRepaired)
-				if step%2 == 0 {
-					f.Crash(faultTarget)
-					f.Restart(faultTarget)
-					return
-				}
-				f.Isolate(faultTarget)
-				time.Sleep(8 * time.Second)
-				f.Network.Heal()
-			})
-			explained := f.first.run(query)
-			_, rootStatistics, _ := strings.Cut(explained, "Actual: ")
-			require.True(t, strings.HasPrefix(rootStatistics, fmt.Sprintf("rows=%d ", exchangeKeyCount)), "step %d:\n%s", step, explained)
-			recoveryCount += strings.Count(explained, "Exchange recovery")
-			<-isRepaired
-			time.Sleep(5 * time.Second)
+		query := fmt.Sprintf("SELECT count(*) FROM events GROUP BY label HAVING count(*) = 4 AND sum(id) = 4 * min(id) + 6 * %d", exchangeKeyCount)
+		require.Contains(t, sweepFaults(t, f, query), "key ranges read again")
+	})
+}
+
+func TestH38ChainOfStagesSurvivesTheLossOfAStore(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		loadEvents(f)
+		f.first.run("ANALYZE events")
+		f.first.run("SET tessel.exchange_threshold = '4kB'")
+		recoveries := sweepFaults(t, f, stagedQuery)
+		require.Contains(t, recoveries, "key ranges read again")
+		require.Contains(t, recoveries, "tasks run again")
+	})
+}
+
+var recoveryPattern = regexp.MustCompile("Exchange recovery: .*")
+
+// sweepFaults crashes or isolates a store at times that cover the run of query, which
+// must return exchangeKeyCount rows. It returns the lines of EXPLAIN ANALYZE about recovery.
+func sweepFaults(t *testing.T, f fixture, query string) string {
+	f.Network.SetDelay(func(string, string) time.Duration { return 5 * time.Millisecond })
+	start := time.Now()
+	f.first.run(query)
+	interval := time.Since(start) / 10
+	stores, recoveries := f.ListNames("store"), ""
+	for step := range 20 {
+		faultTarget, isRepaired := stores[step%len(stores)], make(chan struct{})
+		time.AfterFunc(time.Duration(step/2)*interval, func() {
+			defer close(isRepaired)
+			if step%2 == 0 {
+				f.Crash(faultTarget)
+				f.Restart(faultTarget)
+				return
+			}
+			f.Isolate(faultTarget)
+			time.Sleep(8 * time.Second)
+			f.Network.Heal()
+		})
+		explained := f.first.run("EXPLAIN ANALYZE " + query)
+		_, rootStatistics, _ := strings.Cut(explained, "Actual: ")
+		require.True(t, strings.HasPrefix(rootStatistics, fmt.Sprintf("rows=%d ", exchangeKeyCount)), "step %d:\n%s", step, explained)
+		recoveries += strings.Join(recoveryPattern.FindAllString(explained, -1), "\n")
+		<-isRepaired
+		time.Sleep(5 * time.Second)
+	}
+	return recoveries
+}
+
+// stagedQuery has three stages: a join, a grouping by another key, and a join of those groups. A row passes
+// the last condition only if each row of each input was counted once.
+var stagedQuery = fmt.Sprintf(`SELECT first.id FROM events first JOIN (
+	SELECT min(b.id) AS id, count(*) AS pair_count, sum(a.id) AS total
+	FROM events a FULL JOIN events b ON a.label = b.label GROUP BY b.label || 'x') pairs ON pairs.id = first.id + 0
+	WHERE pair_count = 16 AND total = 4 * (4 * first.id + 6 * %d)`, exchangeKeyCount)
+
+func TestStoresJoinLargeTablesWithinTheirBudgets(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		loadEvents(f)
+		f.first.run("ANALYZE events")
+		const pairsQuery = "SELECT a.id, b.label FROM events a JOIN events b ON a.label = b.label WHERE a.id % 2 = 0 ORDER BY 1, 2"
+		f.first.run("SET tessel.exchange_threshold = '1GB'")
+		expectedPairs := f.first.run(pairsQuery)
+		require.NotContains(t, f.first.run("EXPLAIN ANALYZE "+pairsQuery), "Exchange:")
+		for _, settings := range []string{"exchange_threshold = '16kB'", "query_memory_limit = '1MB'", "exchange_threshold = 1"} {
+			f.first.run("SET tessel." + settings)
+			require.True(t, expectedPairs == f.first.run(pairsQuery), settings)
+			f.first.requireResult("SELECT count(*) FROM ("+stagedQuery+") passed", fmt.Sprint(exchangeKeyCount))
+			explained := f.first.run("EXPLAIN ANALYZE " + stagedQuery)
+			require.Contains(t, explained, "Exchange:")
+			require.Equal(t, !strings.Contains(settings, "16kB"), strings.Contains(explained, "Spilled:"), explained)
 		}
-		require.Positive(t, recoveryCount)
 	})
 }

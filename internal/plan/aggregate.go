@@ -17,7 +17,7 @@ type AggregateCall struct {
 	Filter     *expr.Expr `cbor:"4,keyasint,omitempty"`
 	IsDistinct bool       `cbor:"5,keyasint,omitempty"`
 	// OrderBy is the call's ORDER BY or WITHIN GROUP clause.
-	OrderBy []SortKey `cbor:"-"`
+	OrderBy []SortKey `cbor:"6,keyasint,omitempty"`
 }
 
 // Aggregate groups rows. The output is the GroupBy values followed by the results
@@ -27,10 +27,6 @@ type Aggregate struct {
 	Calls   []AggregateCall `cbor:"2,keyasint,omitempty"`
 	// IsPartial allows several output rows per group, which a later aggregate merges.
 	IsPartial bool `cbor:"3,keyasint,omitempty"`
-	// PartitionKeyCount is positive in a partial aggregate with that many leading keys
-	// that are the keys of its final aggregate, and equal in that final aggregate. The
-	// stores then partition a large partial result by those keys.
-	PartitionKeyCount int `cbor:"4,keyasint,omitempty"`
 }
 
 // ListTypes returns the output types.
@@ -50,12 +46,18 @@ func NewAggregate(input *Node, aggregate Aggregate) *Node {
 // NewDistributedAggregate equals NewAggregate(NewGather(fragment), aggregate), but
 // aggregates partially on the stores if it can.
 func NewDistributedAggregate(fragment *Node, aggregate Aggregate) *Node {
+	return splitAggregate(fragment, aggregate, NewGather)
+}
+
+// splitAggregate aggregates the output of fragment. collect is NewGather or NewStage.
+func splitAggregate(fragment *Node, aggregate Aggregate, collect func(*Node) *Node) *Node {
 	partial, final, canSplit := aggregate.Split()
 	if !canSplit || !NewAggregate(fragment, partial).IsSerializable() {
-		return NewAggregate(NewGather(fragment), aggregate)
+		return NewAggregate(collect(fragment), aggregate)
 	}
+	partialResults := collect(NewAggregate(fragment, partial))
 	if !final.hasOneDistinctArgument(len(partial.GroupBy)) {
-		return mergePartial(fragment, partial, final)
+		return NewAggregate(partialResults, final)
 	}
 	// A single group is serial work, so the duplicates are removed by a grouping of their own.
 	_, deduplicate, _ := partial.Split()
@@ -63,12 +65,7 @@ func NewDistributedAggregate(fragment *Node, aggregate Aggregate) *Node {
 	for i := range final.Calls {
 		final.Calls[i].IsDistinct = false
 	}
-	return NewAggregate(mergePartial(fragment, partial, deduplicate), final)
-}
-
-func mergePartial(fragment *Node, partial, final Aggregate) *Node {
-	partial.PartitionKeyCount, final.PartitionKeyCount = len(final.GroupBy), len(final.GroupBy)
-	return NewAggregate(NewGather(NewAggregate(fragment, partial)), final)
+	return NewAggregate(NewAggregate(partialResults, deduplicate), final)
 }
 
 // hasOneDistinctArgument reports whether the final aggregate a has one group, and its

@@ -22,4 +22,14 @@
 // The stores see disjoint parts of the table, cut at arbitrary keys. So a fragment
 // holds only operators whose result over a union of parts can be derived from the
 // results over the parts.
+//
+// Operators that need all rows of a key together run in a Stage, whose fragment has
+// Exchange nodes as its leaves. Distribute adds the stages to a finished plan:
+//
+//	Stage
+//	  Join                      stores, once per partition
+//	    Exchange                the rows of the Stage's third input
+//	    Exchange                the rows of its second input
+//	  Gather                    the stores retain the rows
+//	  Gather
 package plan

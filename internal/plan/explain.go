@@ -17,8 +17,8 @@ func Explain(root *Node, annotate func(*Node) []string) []string {
 
 type explainer struct {
 	annotate func(*Node) []string
-	// broadcasts holds the later inputs of the enclosing Gather.
-	broadcasts []*Node
+	// leafInputs holds the later inputs of the enclosing Gather or Stage.
+	leafInputs []*Node
 }
 
 // description is the text of a subtree and the names of its output columns.
@@ -37,14 +37,14 @@ func (d *description) addProperty(name string, values ...string) {
 	}
 }
 
-// explain prints a broadcast input below its Broadcast node, where its rows are used.
+// explain prints the input of a Broadcast or an Exchange below that node, where its rows are used.
 func (e explainer) explain(node *Node) description {
 	inputNodes := node.Inputs
 	switch node.Kind {
-	case KindGather:
-		inputNodes, e.broadcasts = node.Inputs[:1], node.Inputs[1:]
-	case KindBroadcast:
-		inputNodes = e.broadcasts[node.Index : node.Index+1]
+	case KindGather, KindStage:
+		inputNodes, e.leafInputs = node.Inputs[:1], node.Inputs[1:]
+	case KindBroadcast, KindExchange:
+		inputNodes = e.leafInputs[node.Index : node.Index+1]
 	}
 	var inputLines []string
 	inputs := make([]columnNames, len(inputNodes))
@@ -130,7 +130,7 @@ func (d *description) describeOperator(node *Node, inputs []columnNames) {
 	case KindProject:
 		d.columns = input.formatAll(node.Expressions)
 		d.addProperty("Output", d.columns...)
-	case KindDistinct:
+	case KindDistinct, KindExchange:
 		d.addProperty("Key", input.formatAll(node.Expressions)...)
 	case KindAggregate:
 		d.columns = input.formatAll(node.Aggregate.GroupBy)
@@ -184,6 +184,7 @@ var (
 		KindGather: "Gather", KindBroadcast: "Broadcast", KindFilter: "Filter", KindProject: "Project",
 		KindAggregate: "Aggregate", KindDistinct: "Distinct", KindJoin: "Join", KindApply: "Apply", KindSort: "Sort",
 		KindLimit: "Limit", KindUnionAll: "Union All", KindWindow: "Window", KindRecursiveUnion: "Recursive Union",
+		KindExchange: "Exchange", KindStage: "Gather Partitions",
 	}
 	joinKindNames = [...]string{
 		InnerJoin: "Inner", LeftJoin: "Left", RightJoin: "Right", FullJoin: "Full",
@@ -200,7 +201,7 @@ func getTitle(node *Node) string {
 			words = append(words, word)
 		}
 	}
-	addWord(node.Aggregate != nil && node.Aggregate.IsPartial || node.Limit != nil && node.Limit.IsPartial, "Partial")
+	addWord(node.IsPartial(), "Partial")
 	addWord(node.Kind == KindSort && node.Limit != nil, "Top-N")
 	if join := node.Join; join != nil {
 		addWord(join.LookupKeyCount > 0, "Lookup")

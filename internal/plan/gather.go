@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -51,7 +52,7 @@ type encodedFragment struct {
 	err  error
 }
 
-// EncodeFragment returns the serialized fragment of the Gather n, without its key ranges.
+// EncodeFragment returns the serialized fragment of the Gather or Stage n, without its key ranges.
 func (n *Node) EncodeFragment() ([]byte, error) {
 	n.fragment.once.Do(func() { n.fragment.data, n.fragment.err = cbor.Marshal(n.Inputs[0]) })
 	return n.fragment.data, n.fragment.err
@@ -68,10 +69,18 @@ func DecodeFragment(data []byte) (*Node, error) {
 	if err := mode.Unmarshal(data, &fragment); err != nil {
 		return nil, fmt.Errorf("decoding a plan fragment: %w", err)
 	}
-	for node := &fragment; node.Scan == nil && node.Kind != KindExchange; node = node.Inputs[0] {
-		if len(node.Inputs) == 0 || node.Inputs[0] == nil {
-			return nil, fmt.Errorf("plan fragment ends at a node of kind %d, expected a scan or an exchange", node.Kind)
+	return &fragment, fragment.checkLeaves()
+}
+
+// checkLeaves fails unless every path from n ends at a source of a fragment.
+func (n *Node) checkLeaves() error {
+	if n == nil || len(n.Inputs) == 0 && n.Scan == nil && n.Kind != KindExchange && n.Kind != KindBroadcast {
+		return errors.New("plan fragment has a leaf that is not a scan, an exchange or a broadcast")
+	}
+	for _, input := range n.Inputs {
+		if err := input.checkLeaves(); err != nil {
+			return err
 		}
 	}
-	return &fragment, nil
+	return nil
 }

@@ -54,6 +54,9 @@ type Join struct {
 	IsNullAware bool `cbor:"6,keyasint,omitempty"`
 	// LookupKeyCount is positive for a lookup join; see NewLookupJoin.
 	LookupKeyCount int `cbor:"-"`
+	// HasSmallRightInput is the estimate that a broadcast of the right input costs less than
+	// partitioning both. It implies Kind.CanBroadcast.
+	HasSmallRightInput bool `cbor:"-"`
 }
 
 func (j *Join) newNode(kind Kind, left, right *Node) *Node {

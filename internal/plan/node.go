@@ -33,9 +33,8 @@ const (
 	KindWindow
 	KindRecursiveUnion
 	KindWorkTable
-	// KindExchange is the leaf of a fragment that runs on hash partitions of partial
-	// results. Only package exec creates it.
 	KindExchange
+	KindStage
 )
 
 // Node is one operator. Only the fields that its constructor sets are used.
@@ -52,20 +51,20 @@ type Node struct {
 	Join        *Join        `cbor:"8,keyasint,omitempty"`
 	SortKeys    []SortKey    `cbor:"9,keyasint,omitempty"`
 	Limit       *Limit       `cbor:"10,keyasint,omitempty"`
-	// Index is the number of a broadcast input, a parameter or a work table.
-	Index int `cbor:"11,keyasint,omitempty"`
+	// Index is the number of a broadcast or exchanged input, a parameter or a work table.
+	Index        int          `cbor:"11,keyasint,omitempty"`
+	SetOperation SetOperation `cbor:"12,keyasint,omitempty"`
+	// IsAll retains duplicates in a set operation or a recursive union.
+	IsAll  bool    `cbor:"13,keyasint,omitempty"`
+	Window *Window `cbor:"14,keyasint,omitempty"`
 
 	// The remaining fields belong to operators that run only at the gateway.
 	Rows          [][]*expr.Expr `cbor:"-"`
 	VirtualScan   *VirtualScan   `cbor:"-"`
 	TableFunction TableFunction  `cbor:"-"`
 	InitPlanKind  InitPlanKind   `cbor:"-"`
-	SetOperation  SetOperation   `cbor:"-"`
-	// IsAll retains duplicates in a set operation or a recursive union.
-	IsAll  bool    `cbor:"-"`
-	Window *Window `cbor:"-"`
 
-	// fragment caches the serialized first input of a Gather.
+	// fragment caches the serialized first input of a Gather or a Stage.
 	fragment *encodedFragment
 }
 
@@ -229,10 +228,16 @@ func (n *Node) IsSerializable() bool {
 func (n *Node) ListExpressions() []*expr.Expr {
 	expressions := append(slices.Concat(n.Expressions, ListSortExpressions(n.SortKeys)), n.Filter)
 	if n.Join != nil {
-		expressions = slices.Concat(expressions, n.Join.LeftKeys, []*expr.Expr{n.Join.Condition, n.Join.MarkCondition})
+		expressions = slices.Concat(expressions, n.Join.LeftKeys, n.Join.RightKeys, []*expr.Expr{n.Join.Condition, n.Join.MarkCondition})
 	}
 	if n.Aggregate != nil {
 		expressions = append(expressions, n.Aggregate.ListExpressions()...)
+	}
+	if n.Window != nil {
+		expressions = slices.Concat(expressions, n.Window.PartitionBy, ListSortExpressions(n.Window.OrderBy))
+		for _, call := range n.Window.Calls {
+			expressions = append(append(expressions, call.Arguments...), call.Filter, call.Frame.Start.Offset, call.Frame.End.Offset)
+		}
 	}
 	return expressions
 }

@@ -35,8 +35,9 @@ type FragmentRequest struct {
 	MemoryLimit int64       `protobuf:"varint,6,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
 	// Makes the store read only the row store.
 	BypassesSegments bool `protobuf:"varint,7,opt,name=bypasses_segments,json=bypassesSegments,proto3" json:"bypasses_segments,omitempty"`
-	// If not 0, the store may retain the rows of a large page for this exchange.
-	ExchangeId uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	// If not 0, the store retains the rows of a page of at least min_retained_size bytes for this exchange.
+	ExchangeId      uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	MinRetainedSize int64  `protobuf:"varint,12,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
 	// Lets the store decline large spans for which it has no column segments.
 	MayDecline bool `protobuf:"varint,9,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	// The size of the output, in bytes, at which the page ends.
@@ -129,6 +130,13 @@ func (x *FragmentRequest) GetBypassesSegments() bool {
 func (x *FragmentRequest) GetExchangeId() uint64 {
 	if x != nil {
 		return x.ExchangeId
+	}
+	return 0
+}
+
+func (x *FragmentRequest) GetMinRetainedSize() int64 {
+	if x != nil {
+		return x.MinRetainedSize
 	}
 	return 0
 }
@@ -592,402 +600,11 @@ func (x *FragmentStatistics) GetRowStoreRowCount() int64 {
 	return 0
 }
 
-// ReduceRequest finishes an aggregate on a range of hash partitions of its partial results.
-type ReduceRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The plan with its parameters, as package exec encodes it.
-	Fragment    []byte `protobuf:"bytes,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	MemoryLimit int64  `protobuf:"varint,2,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
-	// The partitions are [start_partition, end_partition).
-	StartPartition uint32 `protobuf:"varint,3,opt,name=start_partition,json=startPartition,proto3" json:"start_partition,omitempty"`
-	EndPartition   uint32 `protobuf:"varint,4,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
-	// The rows of those partitions that the gateway has.
-	Chunks []byte `protobuf:"bytes,5,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	// The other rows.
-	Sources       []*RetainedOutputs `protobuf:"bytes,6,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReduceRequest) Reset() {
-	*x = ReduceRequest{}
-	mi := &file_fragment_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReduceRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReduceRequest) ProtoMessage() {}
-
-func (x *ReduceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReduceRequest.ProtoReflect.Descriptor instead.
-func (*ReduceRequest) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ReduceRequest) GetFragment() []byte {
-	if x != nil {
-		return x.Fragment
-	}
-	return nil
-}
-
-func (x *ReduceRequest) GetMemoryLimit() int64 {
-	if x != nil {
-		return x.MemoryLimit
-	}
-	return 0
-}
-
-func (x *ReduceRequest) GetStartPartition() uint32 {
-	if x != nil {
-		return x.StartPartition
-	}
-	return 0
-}
-
-func (x *ReduceRequest) GetEndPartition() uint32 {
-	if x != nil {
-		return x.EndPartition
-	}
-	return 0
-}
-
-func (x *ReduceRequest) GetChunks() []byte {
-	if x != nil {
-		return x.Chunks
-	}
-	return nil
-}
-
-func (x *ReduceRequest) GetSources() []*RetainedOutputs {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
-}
-
-// RetainedOutputs names partial results that one store holds for an exchange.
-type RetainedOutputs struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	OutputIds     []uint64               `protobuf:"varint,2,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RetainedOutputs) Reset() {
-	*x = RetainedOutputs{}
-	mi := &file_fragment_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RetainedOutputs) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RetainedOutputs) ProtoMessage() {}
-
-func (x *RetainedOutputs) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RetainedOutputs.ProtoReflect.Descriptor instead.
-func (*RetainedOutputs) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *RetainedOutputs) GetStoreId() uint64 {
-	if x != nil {
-		return x.StoreId
-	}
-	return 0
-}
-
-func (x *RetainedOutputs) GetOutputIds() []uint64 {
-	if x != nil {
-		return x.OutputIds
-	}
-	return nil
-}
-
-// ReduceResponse has exactly one of its fields.
-type ReduceResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Page  []byte                 `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
-	Error *QueryError            `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	// The sources that were unreachable or no longer had an output.
-	LostStoreIds  []uint64 `protobuf:"varint,3,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReduceResponse) Reset() {
-	*x = ReduceResponse{}
-	mi := &file_fragment_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReduceResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReduceResponse) ProtoMessage() {}
-
-func (x *ReduceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReduceResponse.ProtoReflect.Descriptor instead.
-func (*ReduceResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *ReduceResponse) GetPage() []byte {
-	if x != nil {
-		return x.Page
-	}
-	return nil
-}
-
-func (x *ReduceResponse) GetError() *QueryError {
-	if x != nil {
-		return x.Error
-	}
-	return nil
-}
-
-func (x *ReduceResponse) GetLostStoreIds() []uint64 {
-	if x != nil {
-		return x.LostStoreIds
-	}
-	return nil
-}
-
-// FetchPartitionsRequest reads the partitions [start_partition, end_partition) of retained outputs.
-type FetchPartitionsRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	OutputIds      []uint64               `protobuf:"varint,1,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
-	StartPartition uint32                 `protobuf:"varint,2,opt,name=start_partition,json=startPartition,proto3" json:"start_partition,omitempty"`
-	EndPartition   uint32                 `protobuf:"varint,3,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *FetchPartitionsRequest) Reset() {
-	*x = FetchPartitionsRequest{}
-	mi := &file_fragment_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchPartitionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchPartitionsRequest) ProtoMessage() {}
-
-func (x *FetchPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchPartitionsRequest.ProtoReflect.Descriptor instead.
-func (*FetchPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *FetchPartitionsRequest) GetOutputIds() []uint64 {
-	if x != nil {
-		return x.OutputIds
-	}
-	return nil
-}
-
-func (x *FetchPartitionsRequest) GetStartPartition() uint32 {
-	if x != nil {
-		return x.StartPartition
-	}
-	return 0
-}
-
-func (x *FetchPartitionsRequest) GetEndPartition() uint32 {
-	if x != nil {
-		return x.EndPartition
-	}
-	return 0
-}
-
-type FetchPartitionsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One element per output, in order. The call fails if an output is absent.
-	Chunks        [][]byte `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchPartitionsResponse) Reset() {
-	*x = FetchPartitionsResponse{}
-	mi := &file_fragment_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchPartitionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchPartitionsResponse) ProtoMessage() {}
-
-func (x *FetchPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchPartitionsResponse.ProtoReflect.Descriptor instead.
-func (*FetchPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *FetchPartitionsResponse) GetChunks() [][]byte {
-	if x != nil {
-		return x.Chunks
-	}
-	return nil
-}
-
-// ReleaseOutputsRequest drops the outputs that a store has retained for an exchange.
-type ReleaseOutputsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ExchangeId    uint64                 `protobuf:"varint,1,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseOutputsRequest) Reset() {
-	*x = ReleaseOutputsRequest{}
-	mi := &file_fragment_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseOutputsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseOutputsRequest) ProtoMessage() {}
-
-func (x *ReleaseOutputsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseOutputsRequest.ProtoReflect.Descriptor instead.
-func (*ReleaseOutputsRequest) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *ReleaseOutputsRequest) GetExchangeId() uint64 {
-	if x != nil {
-		return x.ExchangeId
-	}
-	return 0
-}
-
-type ReleaseOutputsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReleaseOutputsResponse) Reset() {
-	*x = ReleaseOutputsResponse{}
-	mi := &file_fragment_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReleaseOutputsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReleaseOutputsResponse) ProtoMessage() {}
-
-func (x *ReleaseOutputsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fragment_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReleaseOutputsResponse.ProtoReflect.Descriptor instead.
-func (*ReleaseOutputsResponse) Descriptor() ([]byte, []int) {
-	return file_fragment_proto_rawDescGZIP(), []int{13}
-}
-
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xa5\x03\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xd1\x03\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -997,7 +614,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\fmemory_limit\x18\x06 \x01(\x03R\vmemoryLimit\x12+\n" +
 	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\x12\x1f\n" +
 	"\vexchange_id\x18\b \x01(\x04R\n" +
-	"exchangeId\x12\x1f\n" +
+	"exchangeId\x12*\n" +
+	"\x11min_retained_size\x18\f \x01(\x03R\x0fminRetainedSize\x12\x1f\n" +
 	"\vmay_decline\x18\t \x01(\bR\n" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
@@ -1042,33 +660,7 @@ const file_fragment_proto_rawDesc = "" +
 	"lock_count\x18\x02 \x01(\x03R\tlockCount\x128\n" +
 	"\x18barrier_wait_nanoseconds\x18\x03 \x01(\x03R\x16barrierWaitNanoseconds\x12*\n" +
 	"\x11segment_row_count\x18\x04 \x01(\x03R\x0fsegmentRowCount\x12-\n" +
-	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCount\"\xe7\x01\n" +
-	"\rReduceRequest\x12\x1a\n" +
-	"\bfragment\x18\x01 \x01(\fR\bfragment\x12!\n" +
-	"\fmemory_limit\x18\x02 \x01(\x03R\vmemoryLimit\x12'\n" +
-	"\x0fstart_partition\x18\x03 \x01(\rR\x0estartPartition\x12#\n" +
-	"\rend_partition\x18\x04 \x01(\rR\fendPartition\x12\x16\n" +
-	"\x06chunks\x18\x05 \x01(\fR\x06chunks\x121\n" +
-	"\asources\x18\x06 \x03(\v2\x17.tessel.RetainedOutputsR\asources\"K\n" +
-	"\x0fRetainedOutputs\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
-	"\n" +
-	"output_ids\x18\x02 \x03(\x04R\toutputIds\"t\n" +
-	"\x0eReduceResponse\x12\x12\n" +
-	"\x04page\x18\x01 \x01(\fR\x04page\x12(\n" +
-	"\x05error\x18\x02 \x01(\v2\x12.tessel.QueryErrorR\x05error\x12$\n" +
-	"\x0elost_store_ids\x18\x03 \x03(\x04R\flostStoreIds\"\x85\x01\n" +
-	"\x16FetchPartitionsRequest\x12\x1d\n" +
-	"\n" +
-	"output_ids\x18\x01 \x03(\x04R\toutputIds\x12'\n" +
-	"\x0fstart_partition\x18\x02 \x01(\rR\x0estartPartition\x12#\n" +
-	"\rend_partition\x18\x03 \x01(\rR\fendPartition\"1\n" +
-	"\x17FetchPartitionsResponse\x12\x16\n" +
-	"\x06chunks\x18\x01 \x03(\fR\x06chunks\"8\n" +
-	"\x15ReleaseOutputsRequest\x12\x1f\n" +
-	"\vexchange_id\x18\x01 \x01(\x04R\n" +
-	"exchangeId\"\x18\n" +
-	"\x16ReleaseOutputsResponseB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCountB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_fragment_proto_rawDescOnce sync.Once
@@ -1082,40 +674,31 @@ func file_fragment_proto_rawDescGZIP() []byte {
 	return file_fragment_proto_rawDescData
 }
 
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fragment_proto_goTypes = []any{
-	(*FragmentRequest)(nil),         // 0: tessel.FragmentRequest
-	(*Assignment)(nil),              // 1: tessel.Assignment
-	(*Remainder)(nil),               // 2: tessel.Remainder
-	(*RowPatch)(nil),                // 3: tessel.RowPatch
-	(*FragmentResponse)(nil),        // 4: tessel.FragmentResponse
-	(*QueryError)(nil),              // 5: tessel.QueryError
-	(*FragmentStatistics)(nil),      // 6: tessel.FragmentStatistics
-	(*ReduceRequest)(nil),           // 7: tessel.ReduceRequest
-	(*RetainedOutputs)(nil),         // 8: tessel.RetainedOutputs
-	(*ReduceResponse)(nil),          // 9: tessel.ReduceResponse
-	(*FetchPartitionsRequest)(nil),  // 10: tessel.FetchPartitionsRequest
-	(*FetchPartitionsResponse)(nil), // 11: tessel.FetchPartitionsResponse
-	(*ReleaseOutputsRequest)(nil),   // 12: tessel.ReleaseOutputsRequest
-	(*ReleaseOutputsResponse)(nil),  // 13: tessel.ReleaseOutputsResponse
-	(ReplicaRead)(0),                // 14: tessel.ReplicaRead
-	(*ReadRejection)(nil),           // 15: tessel.ReadRejection
+	(*FragmentRequest)(nil),    // 0: tessel.FragmentRequest
+	(*Assignment)(nil),         // 1: tessel.Assignment
+	(*Remainder)(nil),          // 2: tessel.Remainder
+	(*RowPatch)(nil),           // 3: tessel.RowPatch
+	(*FragmentResponse)(nil),   // 4: tessel.FragmentResponse
+	(*QueryError)(nil),         // 5: tessel.QueryError
+	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
+	(ReplicaRead)(0),           // 7: tessel.ReplicaRead
+	(*ReadRejection)(nil),      // 8: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	14, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	15, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
-	2,  // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
-	5,  // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	6,  // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	8,  // 7: tessel.ReduceRequest.sources:type_name -> tessel.RetainedOutputs
-	5,  // 8: tessel.ReduceResponse.error:type_name -> tessel.QueryError
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	3, // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	1, // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
+	8, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	2, // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
+	5, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	6, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -1131,7 +714,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,7 +11,7 @@ import (
 	"tessel/internal/routing"
 )
 
-// spillLimit bounds the bytes of the temporary files of a gateway.
+// spillLimit bounds the bytes of the temporary files of a gateway or a store.
 const spillLimit = 64 << 30
 
 // RunGateway runs a gateway until ctx ends or the node fails. Connections wait until it has joined the cluster.

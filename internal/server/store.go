@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"tessel/internal/exec/spill"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -76,6 +77,7 @@ func startStore(ctx context.Context, node *node) error {
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
 		QueryMemoryLimit:  config.MemoryLimit / 100 * queryPercent,
 		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
+		SpillDirectory:    &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit},
 	})
 	storeAgent, err := agent.Start(agent.Config{
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,

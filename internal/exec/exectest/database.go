@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"tessel/internal/exec"
+	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -24,7 +25,7 @@ import (
 
 const maxWorkerCount = 3
 
-// Database implements exec.TableReader and exec.VirtualTableReader. It is not safe
+// Database implements exec.TableReader, exec.Exchanger and exec.VirtualTableReader. It is not safe
 // for concurrent use.
 type Database struct {
 	// VirtualTables holds rows by "schema.table".
@@ -32,6 +33,9 @@ type Database struct {
 
 	rows   btree.Map[string, []byte]
 	random *rand.Rand
+	// memoryLimit and spillDirectory are those of the latest Query, and apply to its fragments too.
+	memoryLimit    int64
+	spillDirectory *spill.Directory
 }
 
 // NewDatabase returns an empty database.
@@ -59,7 +63,8 @@ func (d *Database) Delete(table *schema.Table, row []types.Datum) {
 
 // Query runs a plan with the readers of d, and returns its rows. options.Environment may be nil.
 func (d *Database) Query(ctx context.Context, root *plan.Node, options exec.Options) (rows [][]types.Datum, err error) {
-	options.Tables, options.VirtualTables = d, d
+	options.Tables, options.VirtualTables, options.Exchanger = d, d, d
+	d.memoryLimit, d.spillDirectory = options.MemoryLimit, options.SpillDirectory
 	if options.Environment == nil {
 		options.Environment = &expr.Environment{}
 	}
@@ -94,6 +99,19 @@ type storedRow struct{ key, value []byte }
 
 // Gather implements exec.TableReader.
 func (d *Database) Gather(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) error {
+	return d.gather(ctx, request, (*exec.Fragment).Finish, deliver)
+}
+
+// finishFunc returns the page of a fragment whose workers have finished.
+type finishFunc func(*exec.Fragment) (page []byte, err error)
+
+func (d *Database) newStoreBudget() *exec.Budget {
+	budget := exec.NewBudget(d.memoryLimit, nil)
+	budget.SpillDirectory = d.spillDirectory
+	return budget
+}
+
+func (d *Database) gather(ctx context.Context, request *exec.GatherRequest, finish finishFunc, deliver func(page []byte) error) error {
 	var rows []storedRow
 	for _, span := range request.Spans {
 		d.rows.Ascend(string(span.Start), func(key string, value []byte) bool {
@@ -108,7 +126,7 @@ func (d *Database) Gather(ctx context.Context, request *exec.GatherRequest, deli
 		slices.Reverse(rows)
 	}
 	for _, pageRows := range d.splitRows(rows, len(rows), request.IsOrdered) {
-		page, err := d.runFragment(ctx, request, pageRows)
+		page, err := d.runFragment(ctx, request, pageRows, finish)
 		if err != nil {
 			return err
 		}
@@ -131,11 +149,12 @@ func (d *Database) splitRows(rows []storedRow, maxLength int, isOrdered bool) (p
 	return parts
 }
 
-func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest, rows []storedRow) ([]byte, error) {
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, exec.NewBudget(0, nil))
+func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest, rows []storedRow, finish finishFunc) ([]byte, error) {
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, d.newStoreBudget())
 	if err != nil {
 		return nil, err
 	}
+	defer fragment.Close()
 	workers := []*exec.Worker{fragment.NewWorker()}
 	for !request.IsOrdered && len(workers) < maxWorkerCount && d.random.IntN(2) == 0 {
 		workers = append(workers, fragment.NewWorker())
@@ -160,7 +179,7 @@ func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest,
 			return nil, err
 		}
 	}
-	return fragment.Finish()
+	return finish(fragment)
 }
 
 // applyBound returns batch without any of the rows that a scan may omit.

@@ -42,6 +42,9 @@ type Extent struct {
 	checksum uint32
 }
 
+// Length returns the number of bytes at e.
+func (e Extent) Length() int { return e.length }
+
 func wrapError(err error) error {
 	return sqlerror.Wrap(sqlerror.IOError, fmt.Errorf("temporary file of a query: %w", err))
 }

@@ -2,7 +2,6 @@ package distributor
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -17,204 +16,211 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
+	"tessel/internal/timeutil"
+	"tessel/internal/transport"
 )
 
 const (
-	// maxTaskSize is the input, in bytes, that one reduce request aims to stay below.
-	maxTaskSize = 32 << 20
-	// maxRoundCount bounds how often an exchange recovers from the loss of stores.
-	maxRoundCount = 5
-	// releaseTimeout bounds the wait for a store to drop its outputs, which also expire.
-	releaseTimeout = time.Second
+	// DefaultExchangeThreshold is the size of a page, in bytes, from which retaining it is worth more round trips.
+	DefaultExchangeThreshold = 256 << 10
+	// After maxRetainedLossCount losses, rows go to the gateway. That also works between stores
+	// that cannot reach each other.
+	maxRetainedLossCount = 2
+	// outputsCallTimeout bounds the wait for a store to renew or drop its outputs.
+	outputsCallTimeout = time.Second
+	// maxConcurrentCallCount bounds the stores that renew or drop their outputs at once.
+	maxConcurrentCallCount = 256
 )
 
-// exchange finishes an aggregate on the stores; see exec.Reduction.
-//
-// Invariant between rounds: the outputs of participants and the delivered pages cover the request's
-// spans exactly once. A reduce task names those outputs, so an output whose response was lost or
-// dropped is never read. Replacing an output by new pages for its spans leaves the rows of every
-// partition unchanged, because all pages are read at one timestamp. So partitions that are
-// already reduced stay valid.
+// exchange implements exec.Exchange.
 type exchange struct {
-	*gather
-	deliver func(page []byte) error
-	// participants holds the stores that have returned a page and have not failed since.
-	participants map[protocol.NodeID]*participant
-	// tasks holds the partitions that are not reduced. It is nil before the first round.
-	tasks []partitionRange
+	*Reader
+	id uint64
+	// threshold is positive; see Reader.ExchangeThreshold.
+	threshold int64
+	// lossCount is the number of times that outputs were produced again.
+	lossCount int
+
+	// stopRenewal is nil until a store retains an output. It returns once renewal has ended.
+	stopRenewal func()
+	mutex       sync.Mutex
+	// holders is guarded by mutex. It has every store that has retained an output.
+	holders map[*routing.Store]struct{}
 }
 
-// participant is a store, and the outputs that it retains.
-type participant struct {
+// OpenExchange implements exec.Exchanger.
+func (r *Reader) OpenExchange() exec.Exchange {
+	e := &exchange{Reader: r, id: rand.Uint64() | 1, threshold: DefaultExchangeThreshold}
+	if r.ExchangeThreshold > 0 {
+		e.threshold = r.ExchangeThreshold
+	}
+	return e
+}
+
+// getMinRetainedSize returns the size from which a store retains an input of a stage.
+func (e *exchange) getMinRetainedSize() int64 {
+	if e.lossCount > maxRetainedLossCount {
+		return maxResponseSize
+	}
+	return e.threshold
+}
+
+// outputs implements exec.Outputs.
+//
+// Invariant between calls: the shares and the delivered pages cover the producer's key spans or
+// tasks exactly once. A task names the outputs that it reads, so an output whose response was
+// lost or dropped is never read. Producing a share again leaves the rows of every partition
+// unchanged, because all rows are read at one timestamp. So finished tasks stay valid.
+type outputs struct {
+	exchange *exchange
+	// shares has the stores that have answered and have not failed since.
+	shares map[protocol.NodeID]*share
+	// reproduce adds new shares or delivers pages for the work of lost. It is nil if that could change the rows.
+	reproduce func(ctx context.Context, lost *share) error
+}
+
+// share is the outputs that one store retains, and the work that they stand for.
+type share struct {
 	store     *routing.Store
 	outputIDs []uint64
-	covered   []keys.Span
 	size      int64
+	spans     []keys.Span
+	tasks     []task
 }
 
-// partitionRange is the hash partitions [start, end).
-type partitionRange struct{ start, end int }
-
-// taskResult is the response to a task, or the error of its call.
-type taskResult struct {
-	task     partitionRange
-	store    *routing.Store
-	response *protocol.ReduceResponse
-	err      error
+func (e *exchange) newOutputs() *outputs {
+	return &outputs{exchange: e, shares: map[protocol.NodeID]*share{}}
 }
 
-func (g *gather) runExchange(ctx context.Context, deliver func(page []byte) error) error {
-	e := &exchange{gather: g, deliver: deliver, participants: map[protocol.NodeID]*participant{}}
-	g.exchangeID = rand.Uint64() | 1
-	defer e.releaseOutputs(ctx, g.exchangeID)
-	if err := g.cover(ctx, g.request.Spans, e.acceptPage); err != nil || len(e.listSources()) == 0 {
-		return err
+func (o *outputs) Size() (size int64) {
+	for _, s := range o.shares {
+		size += s.size
 	}
-	// Pages that replace lost ones go to the gateway, where no further failure affects them.
-	g.exchangeID = 0
-	for round := 0; round < maxRoundCount && len(e.participants) > 0; round++ {
-		lostStores, err := e.runRound(ctx)
-		if err != nil || len(e.tasks) == 0 {
-			return err
-		}
-		var lostSpans []keys.Span
-		for _, id := range lostStores {
-			if lost := e.participants[id]; lost != nil {
-				lostSpans = append(lostSpans, lost.covered...)
-				delete(e.participants, id)
-			}
-		}
-		e.annotate("Exchange recovery: %d key ranges read again", len(lostSpans))
-		if err := g.cover(ctx, keys.NewSpanSet(lostSpans...).Spans(), e.acceptPage); err != nil {
-			return err
-		}
-	}
-	return sqlerror.New(sqlerror.ConnectionFailure, "stores failed repeatedly, and %d tasks of an aggregate remain", len(e.tasks))
+	return size
 }
 
-func (e *exchange) acceptPage(accepted page) error {
-	p := e.participants[accepted.store.ID]
-	if p == nil {
-		p = &participant{store: accepted.store}
-		e.participants[accepted.store.ID] = p
+// add records a response. It returns the share to which the caller adds its work, or nil if outputID is 0.
+func (o *outputs) add(ctx context.Context, store *routing.Store, outputID uint64, size int64) *share {
+	s := o.shares[store.ID]
+	if s == nil {
+		s = &share{store: store}
+		o.shares[store.ID] = s
 	}
-	if response := accepted.response; response.OutputId != 0 {
-		p.outputIDs, p.covered = append(p.outputIDs, response.OutputId), append(p.covered, accepted.covered...)
-		p.size += response.OutputSize
+	if outputID == 0 {
+		return nil
 	}
-	return e.deliver(accepted.response.Page)
+	o.exchange.addHolder(ctx, store)
+	s.outputIDs, s.size = append(s.outputIDs, outputID), s.size+size
+	return s
 }
 
-func (e *exchange) listSources() (sources []*protocol.RetainedOutputs) {
-	for id, p := range e.participants {
-		if len(p.outputIDs) > 0 {
-			sources = append(sources, &protocol.RetainedOutputs{StoreId: uint64(id), OutputIds: p.outputIDs})
+func (o *outputs) appendSources(sources []*protocol.RetainedOutputs) []*protocol.RetainedOutputs {
+	for id, s := range o.shares {
+		if len(s.outputIDs) > 0 {
+			sources = append(sources, &protocol.RetainedOutputs{StoreId: uint64(id), OutputIds: s.outputIDs})
 		}
 	}
 	return sources
 }
 
-// createTasks divides the partitions into at least one task per participant.
-func (e *exchange) createTasks(deliveredSize int64) {
-	size, taskSize := deliveredSize, int64(maxTaskSize)
-	for _, p := range e.participants {
-		size += p.size
+// replaceShares produces the shares of the given stores again.
+func (o *outputs) replaceShares(ctx context.Context, lostStores []protocol.NodeID) error {
+	var lost share
+	for _, id := range lostStores {
+		if s := o.shares[id]; s != nil {
+			lost.spans, lost.tasks = append(lost.spans, s.spans...), append(lost.tasks, s.tasks...)
+			delete(o.shares, id)
+		}
 	}
-	if e.MemoryLimit > 0 {
-		taskSize = min(taskSize, e.MemoryLimit/16+1)
+	switch {
+	case len(lost.spans)+len(lost.tasks) == 0:
+		return nil
+	case o.reproduce == nil:
+		return sqlerror.New(sqlerror.ConnectionFailure, "a store has lost intermediate rows that could differ if they were computed again").
+			WithHint("Run the statement again.")
 	}
-	count := min(max(len(e.participants), int(size/taskSize)+1), exec.PartitionCount)
-	for i := range count {
-		e.tasks = append(e.tasks, partitionRange{i * exec.PartitionCount / count, (i + 1) * exec.PartitionCount / count})
-	}
-	e.annotate("Exchange: %d bytes between %d stores in %d tasks", size, len(e.participants), count)
+	o.exchange.lossCount++
+	return o.reproduce(ctx, &lost)
 }
 
-func (e *exchange) annotate(format string, arguments ...any) {
-	if e.request.Annotate != nil {
-		e.request.Annotate(fmt.Sprintf(format, arguments...))
-	}
-}
-
-// runRound runs tasks until all are done or one reports lost stores, which it returns.
-func (e *exchange) runRound(ctx context.Context) (lostStores []protocol.NodeID, err error) {
-	fragment, delivered, err := e.request.Reduction.Prepare()
+func (e *exchange) Scatter(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) (exec.Outputs, error) {
+	g, err := e.newGather(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	if e.tasks == nil {
-		e.createTasks(delivered.Size())
+	defer g.annotate()
+	g.exchangeID = e.id
+	result := e.newOutputs()
+	cover := func(ctx context.Context, spans []keys.Span) error {
+		g.minRetainedSize = e.getMinRetainedSize()
+		return g.cover(ctx, spans, func(accepted page) error {
+			if s := result.add(ctx, accepted.store, accepted.response.OutputId, accepted.response.OutputSize); s != nil {
+				s.spans = append(s.spans, accepted.covered...)
+			}
+			return deliver(accepted.response.Page)
+		})
 	}
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	// Each store runs one task at a time, so a slow client holds at most one page per store.
-	results, sources := make(chan taskResult, len(e.participants)), e.listSources()
-	idle := slices.Collect(maps.Values(e.participants))
-	for runningCount := 0; runningCount > 0 || len(e.tasks) > 0 && lostStores == nil; {
-		if len(idle) > 0 && len(e.tasks) > 0 && lostStores == nil {
-			request := &protocol.ReduceRequest{Fragment: fragment, MemoryLimit: e.MemoryLimit, Sources: sources}
-			task, store := e.tasks[0], idle[0].store
-			e.tasks, idle, runningCount = e.tasks[1:], idle[1:], runningCount+1
-			calls.Go(func() { results <- runTask(ctx, store, task, request, delivered) })
-			continue
+	if request.IsRepeatable {
+		result.reproduce = func(ctx context.Context, lost *share) error {
+			annotate(request.Annotate, "Exchange recovery: %d key ranges read again", len(lost.spans))
+			return cover(ctx, keys.NewSpanSet(lost.spans...).Spans())
 		}
-		result := <-results
-		lost, err := e.acceptResult(result)
-		if err != nil {
-			return nil, err
+	}
+	return result, cover(ctx, request.Spans)
+}
+
+// addHolder keeps the outputs of store from expiring until Close.
+func (e *exchange) addHolder(ctx context.Context, store *routing.Store) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.holders == nil {
+		e.holders = map[*routing.Store]struct{}{}
+		e.startRenewal(ctx)
+	}
+	e.holders[store] = struct{}{}
+}
+
+func (e *exchange) startRenewal(ctx context.Context) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for timeutil.Sleep(ctx, protocol.OutputLifetime/4) {
+			e.callHolders(ctx, protocol.StoreRenewOutputs)
 		}
-		lostStores, idle, runningCount = append(lostStores, lost...), append(idle, e.participants[result.store.ID]), runningCount-1
+	})
+	e.stopRenewal = func() {
+		cancel()
+		renewal.Wait()
 	}
-	return lostStores, nil
 }
 
-func runTask(ctx context.Context, store *routing.Store, task partitionRange, request *protocol.ReduceRequest, delivered *exec.PartitionSet) taskResult {
-	result := taskResult{task: task, store: store}
-	request.StartPartition, request.EndPartition = uint32(task.start), uint32(task.end)
-	if request.Chunks, result.err = delivered.Read(task.start, task.end); result.err == nil {
-		result.response, result.err = routing.Call(ctx, store, protocol.StoreReduce, request)
+func (e *exchange) Close(ctx context.Context) {
+	if e.stopRenewal != nil {
+		e.stopRenewal()
+		e.callHolders(context.WithoutCancel(ctx), protocol.StoreReleaseOutputs)
 	}
-	return result
 }
 
-// acceptResult delivers the page of a task, or queues the task again and returns the stores to blame.
-func (e *exchange) acceptResult(result taskResult) (lostStores []protocol.NodeID, err error) {
-	if _, isStoreError := errors.AsType[*routing.StoreError](result.err); isStoreError {
-		lostStores = append(lostStores, result.store.ID)
-	} else if result.err != nil {
-		return nil, result.err
-	}
-	for _, id := range result.response.GetLostStoreIds() {
-		lostStores = append(lostStores, protocol.NodeID(id))
-	}
-	switch {
-	case lostStores != nil:
-		e.tasks = append(e.tasks, result.task)
-		e.statistics.record(routing.SpanGroup{Store: result.store}, nil, true)
-		return lostStores, nil
-	case result.response.Error != nil:
-		return nil, convertQueryError(result.response.Error)
-	}
-	return nil, e.request.Reduction.Deliver(result.response.Page)
-}
-
-// releaseOutputs also runs after ctx has ended.
-func (e *exchange) releaseOutputs(ctx context.Context, exchangeID uint64) {
-	sources := e.listSources()
-	if len(sources) == 0 {
-		return
-	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
+func (e *exchange) callHolders(ctx context.Context, method transport.Method[protocol.OutputsRequest, protocol.OutputsResponse]) {
+	e.mutex.Lock()
+	holders := slices.Collect(maps.Keys(e.holders))
+	e.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, outputsCallTimeout)
 	defer cancel()
 	var calls errgroup.Group
-	for _, source := range sources {
+	calls.SetLimit(maxConcurrentCallCount)
+	for _, store := range holders {
 		calls.Go(func() error {
-			store := e.Router.GetStore(protocol.NodeID(source.StoreId))
-			_, err := routing.Call(ctx, store, protocol.StoreReleaseOutputs, &protocol.ReleaseOutputsRequest{ExchangeId: exchangeID})
+			_, err := routing.Call(ctx, store, method, &protocol.OutputsRequest{ExchangeId: e.id})
 			return err
 		})
 	}
-	_ = calls.Wait() // An output that is not released expires.
+	_ = calls.Wait() // An output that is not released expires, and one that is not renewed is produced again.
+}
+
+// annotate adds a line to EXPLAIN ANALYZE, unless addLine is nil.
+func annotate(addLine func(string), format string, arguments ...any) {
+	if addLine != nil {
+		addLine(fmt.Sprintf(format, arguments...))
+	}
 }

@@ -21,9 +21,10 @@ type gather struct {
 	request    *exec.GatherRequest
 	patches    []mvcc.Patch
 	statistics statistics
-	// exchangeID is 0 unless stores may retain their results.
-	exchangeID uint64
-	relay      *txn.OutcomeRelay
+	// exchangeID is 0 unless stores retain their results of at least minRetainedSize bytes.
+	exchangeID      uint64
+	minRetainedSize int64
+	relay           *txn.OutcomeRelay
 
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page
@@ -49,6 +50,8 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	if g.pages = make(chan page); g.request.IsOrdered {
 		g.pending = newPendingSpans(spans)
 	}
+	g.relay = g.Transaction.NewOutcomeRelay(ctx)
+	defer g.relay.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var err error
 	go func() {
@@ -56,7 +59,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 		if g.request.IsOrdered {
 			err = g.runOrdered(ctx, spans)
 		} else {
-			err = g.runUnordered(ctx, spans, g.Transaction.ReplicaRead)
+			err = g.runUnordered(ctx, spans, g.Transaction.ReplicaRead, true)
 		}
 	}()
 	defer func() {
@@ -82,8 +85,8 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 
 // runUnordered reads spans from the replicas that replicaRead selects. A transaction's own writes
 // do not go through coordinators, which would have to copy them to each of their stores.
-func (g *gather) runUnordered(ctx context.Context, spans []keys.Span, replicaRead protocol.ReplicaRead) error {
-	return g.Router.DispatchSpanGroups(ctx, replicaRead, spans, len(g.patches) == 0,
+func (g *gather) runUnordered(ctx context.Context, spans []keys.Span, replicaRead protocol.ReplicaRead, mayDelegate bool) error {
+	return g.Router.DispatchSpanGroups(ctx, replicaRead, spans, mayDelegate && len(g.patches) == 0,
 		func(ctx context.Context, group routing.SpanGroup) ([]keys.Span, error) {
 			return g.readPages(ctx, group, replicaRead == protocol.ReplicaRead_REPLICA_READ_ANY)
 		})
@@ -104,7 +107,10 @@ func (g *gather) readPages(ctx context.Context, group routing.SpanGroup, mayDecl
 			remaining = append(remaining, result.rejected...)
 		}
 		if len(answers) == 1 && len(remaining) == 0 && len(answers[0].unread) > 0 {
-			group = answers[0].getUnreadGroup()
+			if group = answers[0].getUnreadGroup(); group.IsDelegated() && answers[0].response.OutputId != 0 {
+				// The stores of a large exchange retain their own rows, which spreads it over all of them.
+				return nil, g.runUnordered(ctx, keys.NewSpanSet(group.ListSpans()...).Spans(), g.Transaction.ReplicaRead, false)
+			}
 			continue
 		}
 		for _, result := range answers {
@@ -120,7 +126,7 @@ func (g *gather) acceptAnswer(ctx context.Context, result *answer) error {
 	if err := g.submitPage(ctx, result); err != nil || len(result.declined) == 0 {
 		return err
 	}
-	return g.runUnordered(ctx, keys.NewSpanSet(result.declined...).Spans(), protocol.ReplicaRead_REPLICA_READ_FOLLOWER)
+	return g.runUnordered(ctx, keys.NewSpanSet(result.declined...).Spans(), protocol.ReplicaRead_REPLICA_READ_FOLLOWER, true)
 }
 
 // submitPage passes the page of source to the consumer.

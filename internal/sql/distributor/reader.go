@@ -10,7 +10,7 @@ import (
 	"tessel/internal/txn"
 )
 
-// Reader reads tables for one statement of a transaction. It implements exec.TableReader.
+// Reader reads tables for one statement of a transaction. It implements exec.TableReader and exec.Exchanger.
 type Reader struct {
 	Router      *routing.Router
 	Transaction *txn.Transaction
@@ -18,6 +18,9 @@ type Reader struct {
 	MemoryLimit int64
 	// BypassesSegments makes fragments read only the row store.
 	BypassesSegments bool
+	// ExchangeThreshold is the size of a result, in bytes, from which a store retains it for an
+	// exchange. With 0, DefaultExchangeThreshold applies.
+	ExchangeThreshold int64
 }
 
 // Get returns the row of each key, or nil where there is none.
@@ -31,21 +34,27 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 	if len(request.Spans) == 0 {
 		return nil
 	}
-	g := &gather{Reader: r, request: request}
-	var err error
-	if g.patches, err = r.Transaction.GetPatches(ctx, getBounds(request.Spans)); err != nil {
+	g, err := r.newGather(ctx, request)
+	if err != nil {
 		return err
 	}
-	g.relay = r.Transaction.NewOutcomeRelay(ctx)
-	defer g.relay.Close()
+	defer g.annotate()
+	return g.cover(ctx, request.Spans, func(accepted page) error { return deliver(accepted.response.Page) })
+}
+
+func (r *Reader) newGather(ctx context.Context, request *exec.GatherRequest) (*gather, error) {
+	patches, err := r.Transaction.GetPatches(ctx, getBounds(request.Spans))
+	g := &gather{Reader: r, request: request, patches: patches}
 	if request.Annotate != nil {
 		g.statistics.stores = map[protocol.NodeID]struct{}{}
-		defer g.statistics.annotate(request.Annotate)
 	}
-	if request.Reduction != nil {
-		return g.runExchange(ctx, deliver)
+	return g, err
+}
+
+func (g *gather) annotate() {
+	if g.request.Annotate != nil {
+		g.statistics.annotate(g.request.Annotate)
 	}
-	return g.cover(ctx, request.Spans, func(accepted page) error { return deliver(accepted.response.Page) })
 }
 
 // getBounds returns the smallest span that contains the sorted spans.

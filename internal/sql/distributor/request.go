@@ -13,8 +13,12 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-// pageSize is the size of the output, in bytes, at which a store's page ends.
-const pageSize = 4 << 20
+const (
+	// pageSize is the size of the output, in bytes, at which a store's page ends.
+	pageSize = 4 << 20
+	// retainedPageSize replaces pageSize for a page that stays on its store.
+	retainedPageSize = 64 << 20
+)
 
 // answer is a checked response to the request for a group.
 type answer struct {
@@ -53,6 +57,7 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.
 		MemoryLimit:      g.MemoryLimit,
 		BypassesSegments: g.BypassesSegments,
 		ExchangeId:       g.exchangeID,
+		MinRetainedSize:  g.minRetainedSize,
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
 	}
@@ -61,6 +66,9 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.
 			request.Assignments = append(request.Assignments, &protocol.Assignment{StoreId: uint64(batch.Store.ID), Spans: keys.PackSpans(batch.Spans)})
 		}
 		return request
+	}
+	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
+		request.PageSize = retainedPageSize
 	}
 	spans := group.Batches[0].Spans
 	request.Spans = keys.PackSpans(spans)

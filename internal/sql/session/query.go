@@ -59,13 +59,14 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 // see its own writes, and a cursor does not see those of later statements.
 func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
-		Router:           x.session.engine.config.Router,
-		Transaction:      x.session.transaction.buffer.Transaction.Freeze(),
-		MemoryLimit:      x.settings.QueryMemoryLimit,
-		BypassesSegments: !x.settings.UsesSegments,
+		Router:            x.session.engine.config.Router,
+		Transaction:       x.session.transaction.buffer.Transaction.Freeze(),
+		MemoryLimit:       x.settings.QueryMemoryLimit,
+		BypassesSegments:  !x.settings.UsesSegments,
+		ExchangeThreshold: x.settings.ExchangeThreshold,
 	}
 	return exec.Options{
-		Environment: &x.environment, Tables: reader, VirtualTables: x, Statistics: statistics,
+		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,
 		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.QueryMemory, SpillDirectory: x.session.engine.config.SpillDirectory,
 	}
 }

@@ -27,6 +27,7 @@ func startCluster(t *testing.T) cluster {
 	c := cluster{Cluster: testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1})}
 	c.withSegments, c.withoutSegments = connectionEngine{c.Connect("gateway-1").PgConn()}, connectionEngine{c.Connect("gateway-1").PgConn()}
 	mustExecute(t, c.withoutSegments, "SET tessel.use_segments = off")
+	mustExecute(t, c.withoutSegments, "SET tessel.exchange_threshold = 1")
 	return c
 }
 

@@ -57,7 +57,7 @@ func TestMutatedQueriesFailCleanly(t *testing.T) {
 		if r.err == nil {
 			successCount++
 		} else if r.err.Code == sqlerror.InternalError {
-			t.Errorf("%s: %v", s.sql, r.err)
+			t.Errorf("%s: %v\n%s", s.sql, r.err, r.err.Detail)
 		}
 	}
 	require.Greater(t, uint64(successCount), *queryCount/10)

@@ -63,12 +63,13 @@ func newChildRequest(request *protocol.FragmentRequest, assignment *protocol.Ass
 }
 
 func (s *Service) combineResults(ctx context.Context, request *protocol.FragmentRequest, results <-chan childResult) (*protocol.FragmentResponse, error) {
-	budget := exec.NewBudget(request.MemoryLimit, s.memory)
+	budget := s.newBudget(request.MemoryLimit)
 	defer budget.Close()
 	combiner, err := exec.NewCombiner(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err
 	}
+	defer combiner.Close()
 	combined := &protocol.FragmentResponse{Statistics: &protocol.FragmentStatistics{}}
 	for range request.Assignments {
 		result := <-results

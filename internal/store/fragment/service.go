@@ -6,8 +6,8 @@
 //
 // A request with assignments makes the store a coordinator in the fan-out tree of a large cluster.
 //
-// In an exchange, the store retains the rows of a large page in memory instead of returning them,
-// and stores fetch hash partitions of them from each other. Losing them only repeats the scan.
+// In an exchange, the store retains the rows of a large page instead of returning them,
+// and stores fetch hash partitions of them from each other. Losing them only repeats their work.
 package fragment
 
 import (
@@ -19,6 +19,7 @@ import (
 
 	"tessel/internal/clustererror"
 	"tessel/internal/exec"
+	"tessel/internal/exec/spill"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -40,6 +41,8 @@ type Config struct {
 	// QueryMemoryLimit bounds the bytes of all running fragments, and OutputMemoryLimit
 	// those that the store retains for exchanges.
 	QueryMemoryLimit, OutputMemoryLimit int64
+	// SpillDirectory holds what exceeds those limits.
+	SpillDirectory *spill.Directory
 }
 
 // Service serves protocol.StoreRunFragment and the methods of an exchange.
@@ -64,12 +67,21 @@ func Register(config Config) {
 		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
 		slots:   make(chan struct{}, coreCount-coreCount/4),
 		memory:  &exec.MemoryPool{Limit: config.QueryMemoryLimit},
-		outputs: outputRegistry{limit: config.OutputMemoryLimit, byID: map[uint64]*retainedOutput{}},
+		outputs: outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}},
 	}
+	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
-	protocol.StoreReduce.Handle(config.Server, service.handleReduce)
-	protocol.StoreFetchPartitions.Handle(config.Server, service.outputs.fetch)
-	protocol.StoreReleaseOutputs.Handle(config.Server, service.outputs.release)
+	protocol.StoreRunTask.Handle(config.Server, service.handleTask)
+	protocol.StoreFetchPartitions.Handle(config.Server, service.outputs.handleFetch)
+	protocol.StoreRenewOutputs.Handle(config.Server, service.outputs.handleRenewal)
+	protocol.StoreReleaseOutputs.Handle(config.Server, service.outputs.handleRelease)
+}
+
+// newBudget returns the budget of one request, which must be closed.
+func (s *Service) newBudget(limit int64) *exec.Budget {
+	budget := exec.NewBudget(limit, s.memory)
+	budget.SpillDirectory = s.outputs.budget.SpillDirectory
+	return budget
 }
 
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
@@ -95,12 +107,13 @@ func newQueryError(err error) *protocol.QueryError {
 
 func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
 	defer recoverError(&err)
-	budget := exec.NewBudget(request.MemoryLimit, s.memory)
+	budget := s.newBudget(request.MemoryLimit)
 	defer budget.Close()
 	fragment, err := exec.PrepareFragment(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err
 	}
+	defer fragment.Close()
 	spans, err := keys.UnpackSpans(request.Spans)
 	if err != nil {
 		return nil, err
@@ -163,10 +176,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 
 // finishPage sets the page of response, whose rows the store may retain for an exchange.
 func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
-	if request.ExchangeId != 0 && fragment.OutputSize() >= minRetainedSize && s.outputs.hasCapacity(fragment.OutputSize()) {
-		return s.retainOutput(request.ExchangeId, fragment, response)
-	}
-	response.Page, err = fragment.Finish()
+	response.Page, response.OutputId, response.OutputSize, err = s.outputs.finishFragment(fragment, request.ExchangeId, request.MinRetainedSize)
 	return err
 }
 

@@ -171,10 +171,10 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	left := l.lower(j.left, r)
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
 	buildCount := j.right.EstimateBuildCount(j.left, j.join.LeftKeys)
-	isBroadcast := j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
+	j.join.HasSmallRightInput = j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		buildCount <= maxBroadcastRowCount && buildCount*minBroadcastRatio <= j.left.RowCount
-	if !isBroadcast {
-		left = left.gatherFor(r)
+	if !j.join.HasSmallRightInput {
+		left = left.prune(r.columns).gatherFor(r)
 	}
 	join, layout := l.compileJoin(j, left, right)
 	left.node, left.layout = plan.NewJoin(left.node, right.node, join), layout

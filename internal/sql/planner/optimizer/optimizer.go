@@ -10,6 +10,7 @@
 //  4. reorderJoins orders inner joins greedily by estimated size.
 //  5. A lowering pass prunes columns, derives key ranges, selects join methods, and
 //     keeps each operator on the stores for as long as it can run there.
+//  6. plan.Distribute moves the operators that need an exchange to the stores.
 //
 // Estimates affect only speed, never the result.
 package optimizer
@@ -41,7 +42,7 @@ func Optimize(query logical.Query) *plan.Node {
 		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
 		used = used.Union(subquery.Outer)
 	}
-	return result
+	return plan.Distribute(result)
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

@@ -84,9 +84,12 @@ var definitions = []definition{
 		"For tests: the point at which commits stop as if the gateway had died.", false},
 	{"tessel.commit_pause", "0", applyDuration(func(v *Values) *time.Duration { return &v.CommitFault.Pause }),
 		"For tests: how long commits hold their locks.", false},
+	{"tessel.exchange_threshold", "256kB", applySize(1, func(v *Values) *int64 { return &v.ExchangeThreshold }),
+		"Size of an intermediate result from which it stays on the stores. The answer is the same.", false},
 	{"tessel.max_staleness", "0", applyDuration(func(v *Values) *time.Duration { return &v.MaxStaleness }),
 		"How old the snapshot of a read-only transaction may be. 0 reads fresh.", false},
-	{queryMemoryLimitName, "1GB", applyQueryMemoryLimit, "Memory budget of one query on each node.", false},
+	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
+		"Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
 	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
@@ -160,14 +163,16 @@ func applyDuration(getField func(*Values) *time.Duration) applyFunc {
 	}
 }
 
-func applyQueryMemoryLimit(values *Values, text string) (string, error) {
-	const minBytes, maxBytes = 64 << 10, 1 << 50
-	size, err := parseQuantity(text, byteUnits, maxBytes)
-	if err == nil && size < minBytes {
-		err = errors.New("expected at least " + formatQuantity(minBytes, byteUnits))
+func applySize(minBytes int64, getField func(*Values) *int64) applyFunc {
+	const maxBytes = 1 << 50
+	return func(values *Values, text string) (string, error) {
+		size, err := parseQuantity(text, byteUnits, maxBytes)
+		if err == nil && size < minBytes {
+			err = errors.New("expected at least " + formatQuantity(minBytes, byteUnits))
+		}
+		*getField(values) = size
+		return formatQuantity(size, byteUnits), err
 	}
-	values.QueryMemoryLimit = size
-	return formatQuantity(size, byteUnits), err
 }
 
 func setReplicaRead(values *Values, text string) {

@@ -38,11 +38,12 @@ type Values struct {
 	// MaxStaleness is 0 for fresh reads.
 	MaxStaleness time.Duration
 	// ReadTimestamp is 0 unless the session reads at a fixed time.
-	ReadTimestamp    protocol.Timestamp
-	ReplicaRead      protocol.ReplicaRead
-	QueryMemoryLimit int64
-	UsesSegments     bool
-	CommitFault      txn.CommitFault
+	ReadTimestamp     protocol.Timestamp
+	ReplicaRead       protocol.ReplicaRead
+	QueryMemoryLimit  int64
+	ExchangeThreshold int64
+	UsesSegments      bool
+	CommitFault       txn.CommitFault
 	// Isolation and IsReadOnly describe the current transaction.
 	Isolation  Isolation
 	IsReadOnly bool

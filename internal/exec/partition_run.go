@@ -1,0 +1,165 @@
+package exec
+
+import (
+	"runtime"
+
+	"tessel/internal/plan"
+	"tessel/internal/vector"
+)
+
+const (
+	// minRunSize is the bytes of input up to which adjacent partitions run together.
+	minRunSize = 32 << 10
+	// minRunsPerWorker lets a worker amortize the allocation of its operators.
+	minRunsPerWorker = 4
+	// The memory of the operators of a run is estimated from the size of its encoded rows.
+	minRunMemory              = 256 << 10
+	memoryBytesPerEncodedByte = 32
+)
+
+// partitionScope is the state of one goroutine that runs a fragment on one range of partitions
+// after another. Everything below it runs on that goroutine.
+type partitionScope struct {
+	inputs     []partitionedRows
+	partitions PartitionRange
+	// operators holds the buffers and compiled expressions of each node between runs.
+	operators map[*plan.Node]any
+}
+
+// reuseOperator returns the result of create, or within a partitionScope its first result for node.
+func reuseOperator[T any](x *execution, node *plan.Node, create func() T) T {
+	if x.partition == nil {
+		return create()
+	}
+	operator, isPresent := x.partition.operators[node].(T)
+	if !isPresent {
+		operator = create()
+		x.partition.operators[node] = operator
+	}
+	return operator
+}
+
+// listRuns divides the partitions that have rows into ranges, and returns the bytes of the largest.
+func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, maxSize int64) {
+	targetSize := min(minRunSize, budget.limit/memoryBytesPerEncodedByte/8)
+	var start int
+	var size int64
+	for index := range AllPartitions().End {
+		for _, input := range inputs {
+			size += input.rows.GetRangeSize(PartitionRange{index, index + 1})
+		}
+		if size > 0 && (size >= targetSize || index == notPartitioned) {
+			runs, maxSize = append(runs, PartitionRange{start, index + 1}), max(maxSize, size)
+			start, size = index+1, 0
+		}
+	}
+	return runs, maxSize
+}
+
+// runPartitions runs root on each partition of inputs, which are the rows of its Exchange
+// leaves, on as many goroutines as the budget has memory for.
+func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out consumer) error {
+	runs, maxSize := listRuns(inputs, x.budget)
+	affordableCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
+	workerCount := min(runtime.GOMAXPROCS(0), len(runs)/minRunsPerWorker, affordableCount)
+	if workerCount <= 1 || x.partition != nil {
+		runRange := x.newPartitionRunner(root, inputs, out.newSink())
+		for _, partitions := range runs {
+			if err := runRange(partitions); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	runInParallel := func(scope *execution, out consumer) (err error) {
+		pool := newWorkerPool(scope.ctx, len(runs), func() func(PartitionRange) error {
+			return scope.newPartitionRunner(root, inputs, out.newSink())
+		})
+		pool.maxWorkerCount = workerCount
+		for i := 0; i < len(runs) && err == nil; i++ {
+			err = pool.submit(runs[i])
+		}
+		return getFirstError(pool.wait(), err)
+	}
+	if out.isConcurrent {
+		return runInParallel(x, out)
+	}
+	return x.serializeOutput(out.newSink(), runInParallel)
+}
+
+// newPartitionRunner returns the function with which one goroutine runs root on a range of partitions.
+func (x *execution) newPartitionRunner(root *plan.Node, inputs []partitionedRows, next sink) func(PartitionRange) error {
+	scope := *x
+	scope.partition = &partitionScope{inputs: inputs, operators: map[*plan.Node]any{}}
+	scope.partitionLevel++
+	run := func() error { return scope.run(root, newSerialConsumer(next)) }
+	return func(partitions PartitionRange) error {
+		scope.partition.partitions = partitions
+		if x.schedule == nil || x.partition != nil {
+			return run()
+		}
+		return x.schedule(run)
+	}
+}
+
+// exchangeReader decodes chunks and joins short ones, because operators are faster on full batches.
+type exchangeReader struct {
+	coalesced  *vector.Batch
+	readChunks func(chunks []byte) error
+	next       sink
+}
+
+func (x *execution) runExchange(node *plan.Node, next sink) error {
+	r := reuseOperator(x, node, func() *exchangeReader {
+		reader := &exchangeReader{coalesced: vector.NewBatch(node.Types)}
+		reader.readChunks = x.newChunksReader(node, reader.add)
+		return reader
+	})
+	r.next = next
+	r.coalesced.Reset()
+	for _, input := range x.partition.inputs {
+		if input.leaf != node {
+			continue
+		}
+		if err := input.rows.Visit(x.partition.partitions, 0, r.readChunks); err != nil {
+			return err
+		}
+	}
+	return r.flush()
+}
+
+func (r *exchangeReader) add(batch *vector.Batch) error {
+	if r.coalesced.RowCount == 0 && batch.RowCount >= vector.BatchSize/2 {
+		return r.next(batch)
+	}
+	if r.coalesced.Append(batch); r.coalesced.RowCount < vector.BatchSize/2 {
+		return nil
+	}
+	return r.flush()
+}
+
+func (r *exchangeReader) flush() error {
+	if r.coalesced.RowCount == 0 {
+		return nil
+	}
+	defer r.coalesced.Reset()
+	return r.next(r.coalesced)
+}
+
+// loadBroadcastTables builds, once for all partitions, the hash table of each join
+// in the fragment root whose right input is a Broadcast. It modifies x.
+func (x *execution) loadBroadcastTables(root *plan.Node) (release func(), err error) {
+	tables := map[*plan.Node]*joinTable{}
+	x.broadcastTables = tables
+	for _, node := range root.ListNodes() {
+		if err == nil && node.Kind == plan.KindJoin && node.Inputs[1].Kind == plan.KindBroadcast {
+			tables[node] = x.newJoinTable(node)
+			err = tables[node].load(func(out consumer) error { return x.run(node.Inputs[1], out) })
+		}
+	}
+	return func() {
+		for _, table := range tables {
+			table.release()
+		}
+	}, err
+}

@@ -1,0 +1,120 @@
+package plan
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/types"
+)
+
+// NewExchange returns a leaf of a stage: the rows of input, which is any gateway plan,
+// partitioned by keys. Equal keys, with NULL equal to NULL, are in one partition.
+func NewExchange(input *Node, keys []*expr.Expr) *Node {
+	return &Node{Kind: KindExchange, Types: input.Types, Inputs: []*Node{input}, Expressions: keys}
+}
+
+// newBroadcast returns a leaf of a stage that has all rows of input in every partition.
+func newBroadcast(input *Node) *Node {
+	return &Node{Kind: KindBroadcast, Types: input.Types, Inputs: []*Node{input}}
+}
+
+// NewStage runs fragment on each partition of its Exchange leaves, and returns the union of
+// the results. That must not depend on which keys share a partition, except through a
+// partial Aggregate, TopN or Limit at the root. The keys of all leaves correspond by position.
+//
+// NewStage moves the inputs of the leaves to the later inputs of the stage, in the order in
+// which they run: the right input of a join before the left.
+func NewStage(fragment *Node) *Node {
+	stage := &Node{Kind: KindStage, Types: fragment.Types, Inputs: []*Node{nil}, fragment: &encodedFragment{}}
+	root := stage.extractLeafInputs(fragment)
+	stage.Inputs[0] = root
+	return stage
+}
+
+func (n *Node) extractLeafInputs(node *Node) *Node {
+	copied := *node
+	if node.Kind == KindExchange || node.Kind == KindBroadcast {
+		copied.Index, copied.Inputs = len(n.Inputs)-1, nil
+		n.Inputs = append(n.Inputs, node.Inputs[0])
+		return &copied
+	}
+	copied.Inputs = make([]*Node, len(node.Inputs))
+	for i, input := range slices.Backward(node.Inputs) {
+		copied.Inputs[i] = n.extractLeafInputs(input)
+	}
+	return &copied
+}
+
+// ListNodes returns the nodes of the fragment n, each before its inputs.
+func (n *Node) ListNodes() []*Node {
+	var nodes []*Node
+	for stack := []*Node{n}; len(stack) > 0; {
+		node := stack[len(stack)-1]
+		nodes, stack = append(nodes, node), stack[:len(stack)-1]
+		for _, input := range slices.Backward(node.Inputs) {
+			stack = append(stack, input)
+		}
+	}
+	return nodes
+}
+
+// ListLeaves returns the Exchange and Broadcast nodes of a stage's fragment n, by Index.
+func (n *Node) ListLeaves() []*Node {
+	leaves := slices.DeleteFunc(n.ListNodes(), func(node *Node) bool { return len(node.Inputs) > 0 })
+	slices.Reverse(leaves)
+	return leaves
+}
+
+// IsPartial reports whether a later operator merges the outputs of n.
+func (n *Node) IsPartial() bool {
+	return n.Aggregate != nil && n.Aggregate.IsPartial || n.Limit != nil && n.Limit.IsPartial
+}
+
+// IsRepeatable reports whether a second run of the fragment n on the same rows, in any order,
+// may replace the first in some partitions of its output and not in others.
+func (n *Node) IsRepeatable() bool {
+	return !slices.ContainsFunc(n.ListNodes(), func(node *Node) bool {
+		expressions := node.ListExpressions()
+		if node.Scan != nil {
+			expressions = append(expressions, node.Scan.Filter)
+		}
+		return slices.ContainsFunc(expressions, (*expr.Expr).IsVolatile) || node.dependsOnRowOrder()
+	})
+}
+
+func (n *Node) dependsOnRowOrder() bool {
+	if n.Aggregate == nil {
+		return n.Kind == KindWindow || n.Kind == KindDistinct
+	}
+	// The states of a partial aggregate are not partitioning keys, and any version of them is valid.
+	return !n.Aggregate.IsPartial && slices.ContainsFunc(n.Aggregate.Calls, func(call AggregateCall) bool {
+		return call.Type.Class() == types.ClassFloat || call.Function == StringAgg || call.Function == ArrayAgg
+	})
+}
+
+// IsUnordered reports whether no plan can depend on the order of the rows of n.
+func (n *Node) IsUnordered() bool {
+	switch n.Kind {
+	case KindAggregate, KindStage, KindExchange, KindSetOperation:
+		return true
+	case KindGather:
+		return !n.FindScan().IsOrdered && !n.FindScan().IsReverse
+	case KindUnionAll:
+		return !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.IsUnordered() })
+	case KindFilter, KindProject, KindJoin, KindApply, KindInitPlan, KindDistinct:
+		return n.Inputs[0].IsUnordered()
+	default:
+		return false
+	}
+}
+
+// CanPartitionJoin reports whether the Join n is the union of the joins of the partitions of its inputs.
+func (n *Node) CanPartitionJoin() bool {
+	return n.Join.LookupKeyCount == 0 && !n.Join.IsNullAware && n.IsSerializable() && n.Inputs[0].IsUnordered() &&
+		CanPartitionBy(n.Join.LeftKeys) && CanPartitionBy(n.Join.RightKeys)
+}
+
+// CanPartitionBy reports whether there are keys, and each has the same value wherever it is evaluated.
+func CanPartitionBy(keys []*expr.Expr) bool {
+	return len(keys) > 0 && !slices.ContainsFunc(keys, func(key *expr.Expr) bool { return key.IsVolatile() || !key.IsSerializable() })
+}

@@ -1,0 +1,150 @@
+package fragment
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tessel/internal/exec"
+	"tessel/internal/protocol"
+)
+
+// maxFetchSize is the size, in bytes, at which a response with partitions ends.
+const maxFetchSize = 8 << 20
+
+var errFetchIsFull = errors.New("response has reached maxFetchSize")
+
+// outputRegistry holds the results that the store retains for exchanges.
+type outputRegistry struct {
+	// budget is charged for the outputs. Those for which it has no room are on disk.
+	budget *exec.Budget
+
+	mutex sync.Mutex
+	// byID is guarded by mutex. IDs are random, so none survives a restart.
+	byID map[uint64]*retainedOutput
+}
+
+type retainedOutput struct {
+	exchangeID uint64
+	rows       *exec.PartitionSet
+	// expiry removes the output protocol.OutputLifetime after its last renewal.
+	expiry *time.Timer
+	// referenceCount is guarded by the registry's mutex. It counts byID and the running reads.
+	referenceCount int
+}
+
+// finishFragment returns the page of fragment. If exchangeID is not 0 and the rows have at least
+// minRetainedSize bytes, they are not in the page but in the output id, which is otherwise 0.
+func (r *outputRegistry) finishFragment(fragment *exec.Fragment, exchangeID uint64, minRetainedSize int64) (page []byte, id uint64, size int64, err error) {
+	if exchangeID == 0 {
+		minRetainedSize = math.MaxInt64
+	}
+	page, rows, err := fragment.FinishOrRetain(minRetainedSize)
+	if rows == nil {
+		return page, 0, 0, err
+	}
+	if err := rows.MoveTo(r.budget); err != nil {
+		rows.Release()
+		return nil, 0, 0, err
+	}
+	id = rand.Uint64() | 1
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.byID[id] = &retainedOutput{exchangeID: exchangeID, rows: rows, referenceCount: 1, expiry: time.AfterFunc(protocol.OutputLifetime, func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.removeLocked(id)
+	})}
+	return page, id, rows.Size(), nil
+}
+
+func (r *outputRegistry) removeLocked(id uint64) {
+	if output := r.byID[id]; output != nil {
+		output.expiry.Stop()
+		delete(r.byID, id)
+		output.dropReferenceLocked()
+	}
+}
+
+func (o *retainedOutput) dropReferenceLocked() {
+	if o.referenceCount--; o.referenceCount == 0 {
+		o.rows.Release()
+	}
+}
+
+// errOutputIsLost means that the gateway must have an output produced again.
+var errOutputIsLost = errors.New("output has expired or was lost in a restart")
+
+// withOutput calls read with the rows of an output, which are not released meanwhile.
+func (r *outputRegistry) withOutput(id uint64, read func(*exec.PartitionSet) error) error {
+	r.mutex.Lock()
+	output := r.byID[id]
+	if output == nil {
+		r.mutex.Unlock()
+		return fmt.Errorf("reading output %d: %w", id, errOutputIsLost)
+	}
+	output.referenceCount++
+	r.mutex.Unlock()
+	defer func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		output.dropReferenceLocked()
+	}()
+	return read(output.rows)
+}
+
+// visitChunks passes the chunks that request names to read.
+func (r *outputRegistry) visitChunks(request *protocol.FetchPartitionsRequest, read func(chunks []byte) error) error {
+	partitions, offset := exec.PartitionRange{Start: int(request.StartPartition), End: int(request.EndPartition)}, request.Offset
+	err := partitions.Validate()
+	for i := 0; i < len(request.OutputIds) && err == nil; i++ {
+		err = r.withOutput(request.OutputIds[i], func(rows *exec.PartitionSet) error {
+			skippedSize := offset
+			offset -= rows.GetRangeSize(partitions)
+			return rows.Visit(partitions, skippedSize, read)
+		})
+	}
+	return err
+}
+
+func (r *outputRegistry) handleFetch(_ context.Context, request *protocol.FetchPartitionsRequest) (*protocol.FetchPartitionsResponse, error) {
+	var parts [][]byte
+	size := 0
+	err := r.visitChunks(request, func(chunks []byte) error {
+		if size >= maxFetchSize {
+			return errFetchIsFull
+		}
+		parts, size = append(parts, chunks), size+len(chunks)
+		return nil
+	})
+	if err != nil && !errors.Is(err, errFetchIsFull) {
+		return nil, err
+	}
+	return &protocol.FetchPartitionsResponse{Chunks: bytes.Join(parts, nil), HasMore: err != nil}, nil
+}
+
+func (r *outputRegistry) handleRenewal(_ context.Context, request *protocol.OutputsRequest) (*protocol.OutputsResponse, error) {
+	r.forExchange(request.ExchangeId, func(id uint64) { r.byID[id].expiry.Reset(protocol.OutputLifetime) })
+	return &protocol.OutputsResponse{}, nil
+}
+
+func (r *outputRegistry) handleRelease(_ context.Context, request *protocol.OutputsRequest) (*protocol.OutputsResponse, error) {
+	r.forExchange(request.ExchangeId, r.removeLocked)
+	return &protocol.OutputsResponse{}, nil
+}
+
+// forExchange calls visitLocked with each output of an exchange.
+func (r *outputRegistry) forExchange(exchangeID uint64, visitLocked func(id uint64)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for id, output := range r.byID {
+		if output.exchangeID == exchangeID {
+			visitLocked(id)
+		}
+	}
+}
