@@ -39,6 +39,8 @@ var argumentSamples = map[string]string{
 	"~~/1": "like", "~~*/1": "like", "!~~/1": "like", "!~~*/1": "like", "like_escape/0": "like", "like_escape/1": "escape",
 	"~/1": "regexp", "~*/1": "regexp", "!~/1": "regexp", "!~*/1": "regexp", "substring/1 text": "regexp",
 	"regexp_like/1": "regexp", "regexp_like/2": "flags", "regexp_match/1": "regexp", "regexp_match/2": "flags", "regexp_count/1": "regexp",
+	"regexp_substr/1": "regexp", "regexp_instr/1": "regexp", "convert_to/1": "character_set", "convert_from/1": "character_set",
+	"to_number/0": "formatted_number", "to_number/1": "number_template",
 	"regexp_split_to_array/1": "regexp", "regexp_split_to_array/2": "flags",
 	"regexp_replace/1": "regexp", "regexp_replace/2": "replacement", "regexp_replace/3": "replacement_flags",
 	"similar_to_escape/0": "similar", "similar_to_escape/1": "escape",
@@ -67,7 +69,8 @@ func formatParameter(index int) string { return fmt.Sprintf("$%d", index+1) }
 // formatForReference prints e with its columns as parameters, and without the
 // function names that are keywords in PostgreSQL's grammar.
 func formatForReference(e *Expr) string {
-	return strings.NewReplacer("extract(", "pg_catalog.extract(", "position(", "pg_catalog.position(", "array_position(", "array_position(").
+	return strings.NewReplacer("extract(", "pg_catalog.extract(", "position(", "pg_catalog.position(", "array_position(", "array_position(",
+		"overlaps(", "pg_catalog.overlaps(").
 		Replace(e.Format(formatParameter))
 }
 
@@ -103,7 +106,7 @@ var approximateFunctions = strings.Fields("sin cos tan asin acos atan atan2 exp 
 func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome) bool {
 	if actual.Code == sqlerror.FeatureNotSupported {
 		// Infinity is not a numeric, so to_char cannot format it either.
-		return strings.Contains(expected.Text, "Infinity") || expected.Code != "" ||
+		return strings.Contains(expected.Text, "Infinity") || expected.Code != "" || (e.Kind == KindCall && e.Function.Name == "to_number") ||
 			(e.Kind == KindCall && e.Function.Name == "to_char" && math.IsInf(row[0].Float(), 0))
 	}
 	if e.Kind != KindCall {

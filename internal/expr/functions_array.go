@@ -23,8 +23,10 @@ func isSameAs(value datum) func(datum) bool {
 // countCommonElements counts the elements of candidates that equal an element of array.
 func countCommonElements(array, candidates datum) int {
 	elements, count := array.Elements(), 0
+	slices.SortFunc(elements, types.Compare)
 	for _, candidate := range candidates.Elements() {
-		count += int(toInt(!candidate.IsNull() && slices.ContainsFunc(elements, isSameAs(candidate))))
+		_, isFound := slices.BinarySearchFunc(elements, candidate, types.Compare)
+		count += int(toInt(!candidate.IsNull() && isFound))
 	}
 	return count
 }
@@ -62,6 +64,8 @@ func (r *registry) defineArrays() {
 		}
 		return types.Null, nil
 	}, acceptingNull)
+	r.define("array_positions(anyarray, anyelement) _int4", listPositions, acceptingNull)
+	r.define("array_replace(anyarray, anyelement, anyelement) anyarray", replaceElements, acceptingNull)
 	r.define("array_remove(anyarray, anyelement) anyarray", func(_ *Call, arguments []datum) (datum, error) {
 		if arguments[0].IsNull() {
 			return types.Null, nil
@@ -81,6 +85,35 @@ func (r *registry) defineArrays() {
 	})
 	r.define("array_to_string(anyarray, text, text?) text", joinArray, acceptingNull)
 	r.define("string_to_array(text, text, text?) _text", splitString, acceptingNull)
+}
+
+func listPositions(_ *Call, arguments []datum) (datum, error) {
+	if arguments[0].IsNull() {
+		return types.Null, nil
+	}
+	var positions []datum
+	for index, element := range arguments[0].Elements() {
+		if types.Compare(element, arguments[1]) == 0 {
+			positions = append(positions, types.NewInt(int64(index+1)))
+		}
+	}
+	return types.NewArray(positions), nil
+}
+
+func replaceElements(_ *Call, arguments []datum) (datum, error) {
+	if arguments[0].IsNull() {
+		return types.Null, nil
+	}
+	elements, size := arguments[0].Elements(), 0
+	for index, element := range elements {
+		if types.Compare(element, arguments[1]) == 0 {
+			elements[index], size = arguments[2], size+len(arguments[2].Text())
+		}
+	}
+	if err := checkStringLength(size); err != nil {
+		return types.Null, err
+	}
+	return types.NewArray(elements), nil
 }
 
 func concatenateArrays(call *Call, arguments []datum) (datum, error) {

@@ -11,6 +11,13 @@ func (r *registry) defineConditional() {
 	}, acceptingNull)
 	r.define("greatest(anyelement, anyelement...) anyelement", selectExtreme(Greater), acceptingNull)
 	r.define("least(anyelement, anyelement...) anyelement", selectExtreme(Less), acceptingNull)
+	r.define("num_nulls num_nonnulls(any, any...) int4", func(call *Call, arguments []datum) (datum, error) {
+		var count int64
+		for _, argument := range arguments {
+			count += toInt(argument.IsNull() == (call.Expr.Function.Name == "num_nulls"))
+		}
+		return types.NewInt(count), nil
+	}, acceptingNull)
 	r.define("array(anyelement...) anyarray", func(_ *Call, arguments []datum) (datum, error) {
 		return types.NewArray(arguments), nil
 	}, acceptingNull)

@@ -1,7 +1,11 @@
 package expr
 
 import (
+	"math"
+	"slices"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"tessel/internal/rowcodec"
 	"tessel/internal/sqlerror"
@@ -20,6 +24,15 @@ const (
 	RowJSON = "row_json"
 	// RowKey returns a bytea that is equal for rows whose fields are not distinct.
 	RowKey = "row_key"
+	// CheckedRowCount returns the row count of FETCH ... WITH TIES, which must not be negative. NULL means no limit.
+	CheckedRowCount = "checked_row_count"
+	// HashFraction maps a bytea to a float8 in [0, 1), and SampleFraction converts the percentage of TABLESAMPLE.
+	HashFraction   = "hash_fraction"
+	SampleFraction = "sample_fraction"
+	// MemberKey, MemberValue and MemberText take an element of the array form of json[b]_each, an object with one member.
+	MemberKey   = "member_key"
+	MemberValue = "member_value"
+	MemberText  = "member_text"
 )
 
 func (r *registry) defineInternal() {
@@ -28,6 +41,16 @@ func (r *registry) defineInternal() {
 		r.define(forTypes("$_object_agg(any, any) $", jsonTypes), aggregateJSONObject)
 		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements)
 		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys)
+		r.define(forTypes("$_each $_each_text($) _$", jsonTypes), splitJSONObject)
+		r.define(forTypes(MemberKey+" "+MemberText+"($) text;"+MemberValue+"($) $", jsonTypes), getJSONMemberPart)
+		r.define(forTypes("$_to_record $_to_recordset($) _$", jsonTypes), listJSONRecords)
+		r.define("regexp_matches(text, text, text?) _text", listMatches)
+		r.define(HashFraction+"(bytea) float8", func(_ *Call, arguments []datum) (datum, error) {
+			return types.NewFloat(float64(xxhash.Sum64String(arguments[0].Text())>>11) / (1 << 53)), nil
+		})
+		r.define(SampleFraction+"(float8) float8", convertSamplePercentage, acceptingNull)
+		r.define(CheckedRowCount+"(int8) int8", checkRowCount, acceptingNull)
+		r.defineRegression()
 		r.define(ScalarSubquery+"(anyarray) anyelement", getOnlyElement)
 		r.define(RowJSON+"(any...) json", encodeRowJSON, acceptingNull)
 		r.define(RowKey+"(any...) bytea", encodeRowKey, acceptingNull)
@@ -114,4 +137,49 @@ func listJSONElements(call *Call, arguments []datum) (datum, error) {
 
 func listJSONKeys(call *Call, arguments []datum) (datum, error) {
 	return listJSONMembers(call, arguments[0].Text(), "object", func(key, _ string) datum { return types.NewString(decodeJSONString(key)) })
+}
+
+func splitJSONObject(call *Call, arguments []datum) (datum, error) {
+	return listJSONMembers(call, arguments[0].Text(), "object", func(key, value string) datum {
+		return types.NewString("{" + key + ": " + value + "}")
+	})
+}
+
+func getJSONMemberPart(call *Call, arguments []datum) (part datum, _ error) {
+	for key, value := range iterateJSONMembers(arguments[0].Text()) {
+		if call.Expr.Function.Name == MemberKey {
+			value = key
+		}
+		part = convertJSONMember(value, call.Expr.Type)
+	}
+	return part, nil
+}
+
+// listJSONRecords returns the objects that json[b]_to_record[set] converts.
+func listJSONRecords(call *Call, arguments []datum) (records datum, err error) {
+	if records = types.NewArray(arguments); strings.HasSuffix(call.Expr.Function.Name, "set") {
+		records, err = listJSONElements(call, arguments)
+	}
+	if err == nil && slices.ContainsFunc(records.Elements(), func(record datum) bool { return getJSONType(record.Text()) != "object" }) {
+		err = sqlerror.New(sqlerror.InvalidParameterValue, "%s converts only JSON objects", call.Expr.Function.Name)
+	}
+	return records, err
+}
+
+func convertSamplePercentage(_ *Call, arguments []datum) (datum, error) {
+	if percentage := arguments[0].Float(); !arguments[0].IsNull() && percentage >= 0 && percentage <= 100 {
+		return types.NewFloat(percentage / 100), nil
+	}
+	return types.Null, sqlerror.New(sqlerror.InvalidTablesampleArgument, "the sample percentage must be between 0 and 100")
+}
+
+func checkRowCount(_ *Call, arguments []datum) (datum, error) {
+	switch {
+	case arguments[0].IsNull():
+		return types.NewInt(math.MaxInt64), nil
+	case arguments[0].Int() < 0:
+		return types.Null, sqlerror.New(sqlerror.InvalidRowCountInLimitClause, "LIMIT must not be negative")
+	default:
+		return arguments[0], nil
+	}
 }

@@ -24,7 +24,7 @@ func (r *registry) defineJSON() {
 		}
 		return types.NewInt(int64(countJSONMembers(arguments[0].Text()))), nil
 	})
-	r.define(forTypes("to_$(any) $", jsonTypes), func(call *Call, arguments []datum) (datum, error) {
+	r.define(forTypes("to_$(any) $", jsonTypes)+"; array_to_json(anyarray) json", func(call *Call, arguments []datum) (datum, error) {
 		return types.ParseText(call.Expr.Type, encodeJSON(call, call.Expr.Arguments[0].Type, arguments[0]), nil)
 	})
 	r.define(forTypes("$_build_array(any...) $", jsonTypes), buildJSONArray, acceptingNull)

@@ -11,7 +11,7 @@ import (
 )
 
 // matcher reports whether a string matches a compiled pattern.
-type matcher func(text string) bool
+type matcher func(environment *Environment, text string) (bool, error)
 
 // defineMatching registers a pattern operator, its case-insensitive variant (*)
 // and their negations (!).
@@ -21,14 +21,22 @@ func (r *registry) defineMatching(operator string, compile func(pattern string, 
 		build := func(pattern string) (matcher, error) { return compile(pattern, strings.HasSuffix(name, "*")) }
 		r.define(name+"(text, text) bool", func(call *Call, arguments []datum) (datum, error) {
 			matches, err := getCached(call, arguments[1].Text(), build)
-			return types.NewBool(err == nil && matches(arguments[0].Text()) != isNegated), err
+			if err != nil {
+				return types.Null, err
+			}
+			isMatch, err := matches(call.Environment, arguments[0].Text())
+			return types.NewBool(isMatch != isNegated), err
 		}, withKernel(func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 			matches, err := getCached(call, arguments[1].Strings[0], build)
 			if err != nil || arguments[0].IsConstant || !arguments[1].IsConstant {
 				return false
 			}
 			for i, text := range arguments[0].Strings {
-				result.Ints[i] = toInt(matches(text) != isNegated)
+				isMatch, err := matches(call.Environment, text)
+				if err != nil {
+					return false
+				}
+				result.Ints[i] = toInt(isMatch != isNegated)
 			}
 			return true
 		}))
@@ -44,7 +52,7 @@ func (r *registry) defineLike() {
 func compileLike(pattern string, ignoresCase bool) (matcher, error) {
 	if ignoresCase {
 		matches, err := compileLike(toLower(pattern), false)
-		return func(text string) bool { return matches(toLower(text)) }, err
+		return func(environment *Environment, text string) (bool, error) { return matches(environment, toLower(text)) }, err
 	}
 	// Text has no zero bytes and is valid UTF-8, so these bytes can mark wildcards.
 	const anySequence, anyCharacter = "\x00", "\xFF"
@@ -74,14 +82,14 @@ func compileLike(pattern string, ignoresCase bool) (matcher, error) {
 func newSegmentMatcher(segments []string) matcher {
 	prefix, suffix := segments[0], segments[len(segments)-1]
 	if len(segments) == 1 {
-		return func(text string) bool { return text == prefix }
+		return func(_ *Environment, text string) (bool, error) { return text == prefix, nil }
 	}
-	return func(text string) bool {
+	return func(_ *Environment, text string) (bool, error) {
 		rest, isMatch := strings.CutPrefix(text, prefix)
 		for i := 1; isMatch && i < len(segments)-1; i++ {
 			_, rest, isMatch = strings.Cut(rest, segments[i])
 		}
-		return isMatch && strings.HasSuffix(rest, suffix)
+		return isMatch && strings.HasSuffix(rest, suffix), nil
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -29,6 +30,7 @@ type numberTemplate struct {
 
 func (r *registry) defineNumberFormatting() {
 	r.define(forTypes("to_char($, text) text", "int4 int8 float4 float8 numeric"), formatNumber)
+	r.define("to_number(text, text) numeric", parseNumber)
 }
 
 func parseNumberTemplate(text string) (*numberTemplate, error) {
@@ -166,4 +168,46 @@ func (t *numberTemplate) format(value types.Numeric) string {
 		}
 	}
 	return result.String()
+}
+
+// parseNumber implements to_number for input that matches its template. Each token consumes at most its own
+// length. PostgreSQL also accepts other input, and drops digits or the sign from it.
+func parseNumber(call *Call, arguments []datum) (datum, error) {
+	template, err := getCached(call, arguments[1].Text(), parseNumberTemplate)
+	if err != nil || len(template.tokens) == 0 {
+		return types.Null, err
+	}
+	input, sign, digits := arguments[0].Text(), "", ""
+	take := func(characters string) (taken string) {
+		if input != "" && strings.Contains(characters, input[:1]) {
+			taken, input = input[:1], input[1:]
+		}
+		return taken
+	}
+	for _, token := range template.tokens {
+		switch token.keyword {
+		case "9", "0", ".", "D":
+			if digits == "" && sign == "" {
+				take(" ")
+				sign = take("+-")
+			}
+			digits += take("0123456789.")
+		case ",", "G":
+			take(",")
+		case "S", "MI", "SG":
+			sign += take("+-")
+		case "L":
+			take("$ ")
+		case "":
+			_, input = types.SplitAtCharacter(input, utf8.RuneCountInString(token.text))
+		}
+	}
+	integer, fraction, hasPoint := strings.Cut(digits, ".")
+	if input != "" || len(integer) > template.integerDigits || len(fraction) > template.fractionDigits || (hasPoint && !template.hasPoint) {
+		return types.Null, sqlerror.Unsupported("to_number of %q, which does not match the template %q,", arguments[0].Text(), arguments[1].Text())
+	}
+	if template.isCompact && hasPoint {
+		return types.Null, sqlerror.Unsupported("FM with a fraction in to_number")
+	}
+	return types.ParseText(types.NumericType, sign+digits, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"regexp/syntax"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -27,6 +28,18 @@ func (r *registry) defineRegexp() {
 			return types.NewArray(groups)
 		}
 		return types.Null
+	}))
+	r.define("regexp_substr(text, text) text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		if bounds := pattern.FindStringIndex(text); bounds != nil {
+			return types.NewString(text[bounds[0]:bounds[1]])
+		}
+		return types.Null
+	}))
+	r.define("regexp_instr(text, text) int4", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		if bounds := pattern.FindStringIndex(text); bounds != nil {
+			return types.NewInt(int64(utf8.RuneCountInString(text[:bounds[0]]) + 1))
+		}
+		return types.NewInt(0)
 	}))
 	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern))
 	r.define("regexp_replace(text, text, text, text?) text", replaceMatches)
@@ -93,17 +106,75 @@ func compileRegexpMatcher(pattern string, ignoresCase bool) (matcher, error) {
 	if err != nil {
 		return nil, err
 	}
-	return compiled.MatchString, nil
+	return func(environment *Environment, text string) (bool, error) {
+		if len(text)*len(pattern) <= stepsPerReport {
+			return compiled.MatchString(text), nil
+		}
+		reader := &monitoredReader{text: strings.NewReader(text), environment: environment, stepsPerRune: len(pattern)}
+		isMatch := compiled.MatchReader(reader)
+		return isMatch, reader.err
+	}, nil
 }
 
-func getRegexp(call *Call, pattern, flags string) (*regexp.Regexp, error) {
+// stepsPerReport bounds the product of text and pattern bytes that is matched after a cancellation.
+const stepsPerReport = 1 << 16
+
+// monitoredReader ends its text early once the Monitor reports an error.
+type monitoredReader struct {
+	text                    *strings.Reader
+	environment             *Environment
+	stepsPerRune, stepCount int
+	err                     error
+}
+
+func (r *monitoredReader) ReadRune() (character rune, size int, err error) {
+	if r.stepCount += r.stepsPerRune; r.stepCount > stepsPerReport && r.err == nil {
+		r.stepCount, r.err = 0, r.environment.report(0)
+	}
+	if r.err != nil {
+		return 0, 0, r.err
+	}
+	return r.text.ReadRune()
+}
+
+// getRegexp returns the compiled pattern for a search of text, which cannot be canceled.
+func getRegexp(call *Call, text, pattern, flags string) (*regexp.Regexp, error) {
+	const maxSearchCost = 1 << 30
+	if len(text)*len(pattern) > maxSearchCost {
+		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "a text of %d bytes is too long for a pattern of %d bytes in %s",
+			len(text), len(pattern), call.Expr.Function.Name)
+	}
 	return getCached(call, flags+"\x00"+pattern, func(string) (*regexp.Regexp, error) { return compileRegexp(pattern, flags) })
+}
+
+// findMatches returns the bounds of the groups of the first match, or with the flag g of all matches.
+func findMatches(call *Call, text, pattern, flags string) (*regexp.Regexp, [][]int, error) {
+	compiled, err := getRegexp(call, text, pattern, strings.ReplaceAll(flags, "g", ""))
+	if err != nil {
+		return nil, nil, err
+	}
+	matchLimit := 1
+	if strings.Contains(flags, "g") {
+		matchLimit = -1
+	}
+	return compiled, compiled.FindAllStringSubmatchIndex(text, matchLimit), nil
+}
+
+// listMatches returns the groups of each match as the literal of an array, because arrays do not nest.
+func listMatches(call *Call, arguments []datum) (datum, error) {
+	text := arguments[0].Text()
+	_, matches, err := findMatches(call, text, arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
+	literals := make([]string, len(matches))
+	for i, bounds := range matches {
+		literals[i] = types.FormatText(types.Text.Array(), types.NewArray(listGroups(text, bounds)), nil)
+	}
+	return newTextArray(literals), err
 }
 
 // liftRegexp lifts a function of (text, pattern [, flags]).
 func liftRegexp(compute func(pattern *regexp.Regexp, text string) datum) implementation {
 	return func(call *Call, arguments []datum) (datum, error) {
-		pattern, err := getRegexp(call, arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
+		pattern, err := getRegexp(call, arguments[0].Text(), arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
 		if err != nil {
 			return types.Null, err
 		}
@@ -114,7 +185,10 @@ func liftRegexp(compute func(pattern *regexp.Regexp, text string) datum) impleme
 // findGroups returns the groups of the first match, or the whole match if the
 // pattern has no groups. It returns nil if there is no match.
 func findGroups(pattern *regexp.Regexp, text string) []datum {
-	bounds := pattern.FindStringSubmatchIndex(text)
+	return listGroups(text, pattern.FindStringSubmatchIndex(text))
+}
+
+func listGroups(text string, bounds []int) []datum {
 	if len(bounds) > 2 {
 		bounds = bounds[2:]
 	}
@@ -131,7 +205,7 @@ func findGroups(pattern *regexp.Regexp, text string) []datum {
 
 func replaceMatches(call *Call, arguments []datum) (datum, error) {
 	text, flags := arguments[0].Text(), getOptional(arguments, 3, types.Null).Text()
-	pattern, err := getRegexp(call, arguments[1].Text(), strings.ReplaceAll(flags, "g", ""))
+	pattern, matches, err := findMatches(call, text, arguments[1].Text(), flags)
 	if err != nil {
 		return types.Null, err
 	}
@@ -146,13 +220,9 @@ func replaceMatches(call *Call, arguments []datum) (datum, error) {
 		}
 		return strings.ReplaceAll(character, "$", "$$")
 	})
-	matchLimit := 1
-	if strings.Contains(flags, "g") {
-		matchLimit = -1
-	}
 	var result []byte
 	end := 0
-	for _, match := range pattern.FindAllStringSubmatchIndex(text, matchLimit) {
+	for _, match := range matches {
 		if err := checkStringLength(len(result) + len(template) + strings.Count(template, "${")*(match[1]-match[0])); err != nil {
 			return types.Null, err
 		}

@@ -1,11 +1,14 @@
 package expr
 
 import (
+	"cmp"
 	"crypto/md5"
 	"crypto/rand"
 	"crypto/sha256"
+	"crypto/sha512"
 	"encoding/base64"
 	"encoding/hex"
+	"hash"
 	"slices"
 	"strconv"
 	"strings"
@@ -37,10 +40,29 @@ func liftStringMeasure(measure func(string) int) implementation {
 	}
 }
 
-func liftTrim(trim func(text, characters string) string) implementation {
-	return func(_ *Call, arguments []datum) (datum, error) {
-		return types.NewString(trim(arguments[0].Text(), getOptional(arguments, 1, types.NewString(" ")).Text())), nil
+func liftTrim(trim func(text string, isTrimmed func(rune) bool) string) implementation {
+	return func(call *Call, arguments []datum) (datum, error) {
+		findIndex := getCharacterFinder(call, getOptional(arguments, 1, types.NewString(" ")).Text())
+		return types.NewString(trim(arguments[0].Text(), func(character rune) bool { return findIndex(character) >= 0 })), nil
 	}
+}
+
+// getCharacterFinder returns a function that gives the first index of a character in
+// characters, or -1. Its time does not grow with their number.
+func getCharacterFinder(call *Call, characters string) func(rune) int {
+	const maxSearchedCount = 32
+	findIndex, _ := getCached(call, characters, func(characters string) (func(rune) int, error) {
+		list := []rune(characters)
+		if len(list) <= maxSearchedCount {
+			return func(character rune) int { return slices.Index(list, character) }, nil
+		}
+		positions := map[rune]int{}
+		for index, character := range slices.Backward(list) {
+			positions[character] = index + 1
+		}
+		return func(character rune) int { return positions[character] - 1 }, nil
+	})
+	return findIndex
 }
 
 // Case conversion affects only ASCII letters, as in the locale C.
@@ -75,6 +97,7 @@ func capitalizeWords(text string) string {
 func (r *registry) defineStrings() {
 	r.define("length char_length character_length(text) int4", liftStringMeasure(utf8.RuneCountInString))
 	r.define("octet_length(text) int4; length octet_length(bytea) int4", liftStringMeasure(func(text string) int { return len(text) }))
+	r.define("bit_length(text) int4; bit_length(bytea) int4", liftStringMeasure(func(text string) int { return 8 * len(text) }))
 	r.define("ascii(text) int4", liftStringMeasure(func(text string) int {
 		first, _ := utf8.DecodeRuneInString(text + "\x00")
 		return int(first)
@@ -96,9 +119,9 @@ func (r *registry) defineStrings() {
 		slices.Reverse(characters)
 		return string(characters)
 	}))
-	r.define("btrim(text, text?) text", liftTrim(strings.Trim))
-	r.define("ltrim(text, text?) text", liftTrim(strings.TrimLeft))
-	r.define("rtrim(text, text?) text", liftTrim(strings.TrimRight))
+	r.define("btrim(text, text?) text", liftTrim(strings.TrimFunc))
+	r.define("ltrim(text, text?) text", liftTrim(strings.TrimLeftFunc))
+	r.define("rtrim(text, text?) text", liftTrim(strings.TrimRightFunc))
 	r.define("^@ starts_with(text, text) bool", func(_ *Call, arguments []datum) (datum, error) {
 		return types.NewBool(strings.HasPrefix(arguments[0].Text(), arguments[1].Text())), nil
 	})
@@ -107,6 +130,7 @@ func (r *registry) defineStrings() {
 		return types.NewInt(toInt(isFound) * int64(utf8.RuneCountInString(before)+1)), nil
 	})
 	r.define("substr substring(text, int4, int4?) text", takeSubstring)
+	r.define("overlay(text, text, int4, int4?) text", overlayString)
 	r.define("left right(text, int4) text", takeEnd)
 	r.define("lpad rpad(text, int4, text?) text", padString)
 	r.define("split_part(text, text, int4) text", splitPart)
@@ -142,6 +166,18 @@ func takeSubstring(_ *Call, arguments []datum) (datum, error) {
 		text, _ = types.SplitAtCharacter(text, int(arguments[2].Int())+min(start-1, 0))
 	}
 	return types.NewString(text), nil
+}
+
+func overlayString(_ *Call, arguments []datum) (datum, error) {
+	text, inserted, start := arguments[0].Text(), arguments[1].Text(), arguments[2].Int()
+	if start < 1 {
+		return types.Null, sqlerror.New(sqlerror.SubstringError, "the start of overlay must be positive, not %d", start)
+	}
+	length := getOptional(arguments, 3, types.NewInt(int64(utf8.RuneCountInString(inserted)))).Int()
+	end, err := checkInt(types.Int4, start+length, true)
+	before, _ := types.SplitAtCharacter(text, int(start-1))
+	_, after := types.SplitAtCharacter(text, int(end.Int()-1))
+	return types.NewString(before + inserted + after), cmp.Or(err, checkStringLength(len(before)+len(inserted)+len(after)))
 }
 
 // takeEnd implements left and right. A negative count omits characters from the other end.
@@ -204,10 +240,10 @@ func replaceAll(_ *Call, arguments []datum) (datum, error) {
 	return types.NewString(strings.ReplaceAll(text, target, replacement)), nil
 }
 
-func translateCharacters(_ *Call, arguments []datum) (datum, error) {
-	sources, targets := []rune(arguments[1].Text()), []rune(arguments[2].Text())
+func translateCharacters(call *Call, arguments []datum) (datum, error) {
+	findIndex, targets := getCharacterFinder(call, arguments[1].Text()), []rune(arguments[2].Text())
 	return types.NewString(strings.Map(func(character rune) rune {
-		switch index := slices.Index(sources, character); {
+		switch index := findIndex(character); {
 		case index < 0:
 			return character
 		case index < len(targets):
@@ -252,10 +288,22 @@ func (r *registry) defineEncodings() {
 		digest := md5.Sum([]byte(text))
 		return hex.EncodeToString(digest[:])
 	}))
-	r.define("sha256(bytea) bytea", liftString(func(text string) string {
-		digest := sha256.Sum256([]byte(text))
-		return string(digest[:])
-	}))
+	for name, newHash := range map[string]func() hash.Hash{"sha224": sha256.New224, "sha256": sha256.New, "sha384": sha512.New384, "sha512": sha512.New} {
+		r.define(name+"(bytea) bytea", liftString(func(text string) string {
+			digest := newHash()
+			digest.Write([]byte(text))
+			return string(digest.Sum(nil))
+		}))
+	}
+	r.define("convert_to(text, name) bytea; convert_from(bytea, name) text", func(call *Call, arguments []datum) (datum, error) {
+		if name := arguments[1].Text(); strings.ReplaceAll(toLower(name), "-", "") != "utf8" {
+			return types.Null, sqlerror.Unsupported("the encoding %q in %s", name, call.Expr.Function.Name)
+		}
+		if text := arguments[0].Text(); !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+			return types.Null, sqlerror.New(sqlerror.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+		}
+		return arguments[0], nil
+	})
 	r.define("to_hex(int4) text; to_hex(int8) text", func(call *Call, arguments []datum) (datum, error) {
 		unusedBits := 64 - 8*call.Expr.Function.Arguments[0].Size()
 		return types.NewString(strconv.FormatUint(uint64(arguments[0].Int())<<unusedBits>>unusedBits, 16)), nil

@@ -34,6 +34,8 @@ func newRegistry() *registry {
 	r.defineRegexp()
 	r.defineArrays()
 	r.defineJSON()
+	r.defineJSONEditing()
+	r.defineOverlaps()
 	return r
 }
 

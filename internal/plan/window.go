@@ -79,11 +79,23 @@ type FrameBound struct {
 	Offset *expr.Expr
 }
 
+// FrameExclusion tells which rows EXCLUDE removes from a frame.
+type FrameExclusion uint8
+
+// The exclusions. A group is the current row and its ties.
+const (
+	ExcludeNoOthers FrameExclusion = iota
+	ExcludeCurrentRow
+	ExcludeGroup
+	ExcludeTies
+)
+
 // Frame selects the rows of a partition that a call sees. SQL's default is
 // Frame{End: FrameBound{Kind: BoundCurrentRow}}.
 type Frame struct {
 	Unit       FrameUnit
 	Start, End FrameBound
+	Exclusion  FrameExclusion
 }
 
 // WindowCall is a function call with an OVER clause. Create it with ResolveWindowCall.

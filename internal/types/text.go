@@ -215,7 +215,7 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 	}
 	switch t.Kind {
 	case KindBool:
-		return append(buffer, "ft"[d.bits])
+		return append(buffer, "ft"[NewBool(d.Bool()).bits])
 	case KindRegType:
 		if named, ok := LookupOID(uint32(d.bits)); ok {
 			return append(buffer, named.String()...)

@@ -1,6 +1,10 @@
 package aggregate
 
 import (
+	"cmp"
+	"math"
+	"slices"
+
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/types"
@@ -8,7 +12,8 @@ import (
 )
 
 // FrameAggregator computes one aggregate over many ranges of the same rows, as a window
-// function does. It reuses its state while the start stays and the end does not retreat.
+// function does. It reuses its state while the start stays and the end does not retreat. An exact
+// sum also reuses it when the start advances, by adding the negations of the rows that leave.
 type FrameAggregator struct {
 	call call
 	// call.values has the rows that the call accumulates. positions[i] counts those before row i.
@@ -17,6 +22,10 @@ type FrameAggregator struct {
 	// negative if it holds nothing valid.
 	start, end int
 	result     types.Datum
+
+	// negations holds the negated call.values[0] if canSubtract is set.
+	negations   vector.Vector
+	canSubtract bool
 
 	rows, zeroGroups []uint32
 	views            []vector.Vector
@@ -51,32 +60,82 @@ func (a *FrameAggregator) Load(batch *vector.Batch) error {
 		a.positions[row+1] += a.positions[row]
 	}
 	a.zeroGroups = vector.ResizeSlice(a.zeroGroups, batch.RowCount)
+	a.negateValues()
 	return nil
 }
 
-// Compute returns the aggregate of the rows [startRow, endRow).
-func (a *FrameAggregator) Compute(startRow, endRow int) (result types.Datum, err error) {
-	start, end, accumulator := int(a.positions[startRow]), int(a.positions[endRow]), a.call.accumulator
+// negateValues prepares the subtraction of rows, if the call is an exact sum or average of 64-bit coefficients.
+func (a *FrameAggregator) negateValues() {
+	sums := a.call.accumulator
+	if mean, isAverage := sums.(*average); isAverage {
+		sums = mean.sums
+	}
+	if _, a.canSubtract = sums.(*exactSum); !a.canSubtract || len(a.call.groups) == 0 {
+		return
+	}
+	values, buffer := a.call.values[0], a.negations.Ints[:0]
+	if a.canSubtract = values.Storage() == vector.StorageInts && !slices.Contains(values.Ints, math.MinInt64); a.canSubtract {
+		a.negations = values.Slice(0, len(a.call.groups))
+		for _, value := range a.negations.Ints {
+			buffer = append(buffer, -value)
+		}
+		a.negations.Ints = buffer
+	}
+}
+
+// RowRange is the rows [Start, End).
+type RowRange struct{ Start, End int }
+
+// Compute returns the aggregate of the rows of ranges, which are ascending and disjoint.
+func (a *FrameAggregator) Compute(ranges []RowRange) (result types.Datum, err error) {
+	rowCount := 0
+	for _, rows := range ranges {
+		rowCount += int(a.positions[rows.End] - a.positions[rows.Start])
+	}
+	start, end := int(a.positions[ranges[0].Start]), int(a.positions[ranges[0].End])
 	switch {
-	case accumulator == nil:
-		return types.NewInt(int64(end - start)), nil
-	case start == end:
+	case a.call.accumulator == nil:
+		return types.NewInt(int64(rowCount)), nil
+	case rowCount == 0:
 		return types.Null, nil
-	case start == a.start && end == a.end:
+	case len(ranges) == 1 && start == a.start && end == a.end:
 		return a.result, nil
-	case start != a.start || end < a.end:
-		accumulator.resize(0)
-		accumulator.resize(1)
-		a.start, a.end = start, start
 	}
-	for i, values := range a.call.values {
-		a.views[i] = values.Slice(a.end, end)
+	err = a.moveFrame(start, end)
+	for _, rows := range ranges[1:] {
+		err = cmp.Or(err, a.accumulate(a.call.values, int(a.positions[rows.Start]), int(a.positions[rows.End])))
+		a.start = -1
 	}
-	a.counts[0] = int64(a.end - start)
-	if err := accumulator.add(a.zeroGroups[:end-a.end], a.inputs, a.counts[:]); err != nil {
-		return types.Null, err
+	if err == nil {
+		a.result, err = a.call.accumulator.getResult(0, int64(rowCount))
 	}
-	a.end = end
-	a.result, err = accumulator.getResult(0, int64(end-start))
 	return a.result, err
+}
+
+// moveFrame makes the accumulator hold call.values from start to end.
+func (a *FrameAggregator) moveFrame(start, end int) (err error) {
+	switch isAdvancing := a.start >= 0 && start >= a.start && end >= a.end; {
+	case isAdvancing && start == a.start:
+	case isAdvancing && start < a.end && a.canSubtract:
+		err = a.accumulate([]*vector.Vector{&a.negations}, a.start, start)
+	default:
+		a.call.accumulator.resize(0)
+		a.call.accumulator.resize(1)
+		a.end, a.counts[0] = start, 0
+	}
+	err = cmp.Or(err, a.accumulate(a.call.values, a.end, end))
+	a.start, a.end = start, end
+	return err
+}
+
+func (a *FrameAggregator) accumulate(inputs []*vector.Vector, start, end int) error {
+	if start == end {
+		return nil
+	}
+	for i, values := range inputs {
+		a.views[i] = values.Slice(start, end)
+	}
+	err := a.call.accumulator.add(a.zeroGroups[:end-start], a.inputs, a.counts[:])
+	a.counts[0] += int64(end - start)
+	return err
 }

@@ -1,8 +1,8 @@
 // Package window computes window functions over one sorted partition at a time.
 //
 // An aggregate reuses its state while the frame's start stays and its end does not
-// retreat, so running totals take linear time. Any other frame is aggregated anew,
-// in time proportional to its length.
+// retreat, so running totals take linear time. So do counts and exact sums over a
+// sliding frame. Any other frame is aggregated anew, in time proportional to its length.
 package window
 
 import (
@@ -41,6 +41,8 @@ type call struct {
 	values     []*vector.Vector
 	// aggregator is nil for a window function.
 	aggregator *aggregate.FrameAggregator
+	// ranges is the buffer of listFrameRanges.
+	ranges []aggregate.RowRange
 }
 
 // NewEvaluator fails if the offset of a frame is invalid.
@@ -141,11 +143,11 @@ func (c *call) compute(p *partition, row, group int) (types.Datum, error) {
 		return c.getNeighbor(row, 1), nil
 	}
 	start := c.start.locate(p, row, group)
-	end := max(start, c.end.locate(p, row, group))
+	ranges := c.listFrameRanges(p, aggregate.RowRange{Start: start, End: max(start, c.end.locate(p, row, group))}, row, group)
 	if c.aggregator != nil {
-		return c.aggregator.Compute(start, end)
+		return c.aggregator.Compute(ranges)
 	}
-	return c.getFrameValue(row, start, end)
+	return c.getFrameValue(row, ranges)
 }
 
 // computeTile divides the rows into buckets whose sizes differ by at most one, the larger first.
@@ -179,21 +181,27 @@ func (c *call) getNeighbor(row, direction int) types.Datum {
 	return types.Null
 }
 
-// getFrameValue computes first_value, last_value and nth_value over the rows [start, end).
-func (c *call) getFrameValue(row, start, end int) (types.Datum, error) {
-	index := start
+// getFrameValue computes first_value, last_value and nth_value over the rows of ranges.
+func (c *call) getFrameValue(row int, ranges []aggregate.RowRange) (types.Datum, error) {
+	index := 0
 	switch c.WindowFunction {
 	case plan.LastValue:
-		index = end - 1
+		index = -1
+		for _, rows := range ranges {
+			index += rows.End - rows.Start
+		}
 	case plan.NthValue:
 		position := c.values[1].Get(row)
 		if !position.IsNull() && position.Int() <= 0 {
 			return types.Null, sqlerror.New(sqlerror.InvalidArgumentForNthValue, "argument of nth_value must be greater than zero")
 		}
-		index = start + int(position.Int()) - 1
+		index = int(position.Int()) - 1
 	}
-	if index < start || index >= end {
-		return types.Null, nil
+	for _, rows := range ranges {
+		if index >= 0 && index < rows.End-rows.Start {
+			return c.values[0].Get(rows.Start + index), nil
+		}
+		index -= rows.End - rows.Start
 	}
-	return c.values[0].Get(index), nil
+	return types.Null, nil
 }

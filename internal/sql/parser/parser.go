@@ -45,9 +45,23 @@ func Parse(sql string) ([]Statement, error) {
 		if raw.StmtLen > 0 {
 			text = text[:raw.StmtLen]
 		}
-		statements[i] = Statement{Node: raw.Stmt, Text: strings.TrimSpace(text), Source: sql}
+		statements[i] = Statement{Node: convertSelectInto(raw.Stmt), Text: strings.TrimSpace(text), Source: sql}
 	}
 	return statements, nil
+}
+
+// convertSelectInto returns the CREATE TABLE AS that a SELECT INTO stands for, or any other node unchanged.
+func convertSelectInto(node *pg.Node) *pg.Node {
+	first := node.GetSelectStmt()
+	for first.GetLarg() != nil {
+		first = first.Larg
+	}
+	if first.GetIntoClause() == nil {
+		return node
+	}
+	create := &pg.CreateTableAsStmt{Query: node, Into: first.IntoClause, Objtype: pg.ObjectType_OBJECT_TABLE}
+	first.IntoClause = nil
+	return &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}}
 }
 
 // ParseExpression parses one scalar expression, such as a stored DEFAULT or CHECK.

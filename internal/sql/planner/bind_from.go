@@ -65,7 +65,7 @@ func (b *binder) bindFromItem(outer *scope, preceding namespace, item *pg.Node) 
 	case *pg.Node_RangeFunction:
 		bound = b.bindRangeFunction(lateral.enterClause("functions in FROM", subqueries), n.RangeFunction)
 	case *pg.Node_RangeTableSample:
-		panic(newUnsupported("TABLESAMPLE"))
+		bound = b.bindTableSample(outer, n.RangeTableSample)
 	default:
 		panic(newUnsupportedNode(item))
 	}
@@ -170,40 +170,6 @@ func (b *binder) bindCopy(outer *scope, statement *pg.SelectStmt) relation {
 	query := b.bindSelect(outer, statement)
 	b.chargeExpansion(query.node.Size + b.columns.CountColumns() - columnCount)
 	return query
-}
-
-func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
-	rejectIf(item.IsRowsfrom, "ROWS FROM")
-	rejectIf(len(item.Coldeflist) > 0, "a column definition list")
-	node := item.Functions[0].GetList().Items[0]
-	name, _ := deriveName(node)
-	if call := node.GetFuncCall(); call != nil && name == "pg_get_keywords" && len(call.Args) == 0 && !item.Ordinality {
-		// The function returns several columns, which only a relation can.
-		return b.bindRangeVar(s, &pg.RangeVar{Schemaname: "pg_catalog", Relname: name, Inh: true, Alias: item.Alias})
-	}
-	var query relation
-	if call := node.GetFuncCall(); call != nil && isSetFunction(getBuiltinName(call.Funcname)) {
-		query.node = b.bindTableFunction(s, call, item.Ordinality)
-		query.columns = mapSlice(query.node.Defined, func(column *expr.Expr) namedValue { return namedValue{value: column} })
-		if arguments := b.attachDeferred(logical.NewSingleRow(), query.node.Used); arguments.Size > 1 {
-			query.node = logical.NewJoin(plan.InnerJoin, arguments, query.node)
-		}
-	} else {
-		query = relation{node: logical.NewSingleRow(), columns: []namedValue{{value: b.bindTyped(s, node)}}}
-		if item.Ordinality {
-			query.columns = append(query.columns, namedValue{value: newBigint(1)})
-		}
-	}
-	query.columns[0].name = name
-	if returnsJSONElements(name) {
-		query.columns[0].name = "value"
-	} else if item.Alias != nil {
-		query.columns[0].name = item.Alias.Aliasname
-	}
-	if item.Ordinality {
-		query.columns[1].name = "ordinality"
-	}
-	return b.newSource(query, rangeEntry{name: name}, item.Alias)
 }
 
 func newBigint(value int64) *expr.Expr { return expr.NewConstant(types.NewInt(value), types.Int8) }

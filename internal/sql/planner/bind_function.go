@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	_ "embed"
 	"slices"
 	"strings"
@@ -40,6 +41,13 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	if s = s.allowRowArgument(name, call); name == "row_to_json" && s.findWholeRow(s.jsonRow.GetColumnRef()) != nil {
 		name = "to_json"
 	}
+	switch {
+	case isRegressionAggregate(name):
+		return b.bindRegression(s, name, call)
+	case name == "pg_typeof" && len(call.Args) == 1:
+		requireScalarSyntax(name, call)
+		return expr.NewConstant(types.NewString(b.bindExpression(s, call.Args[0]).Type.WithoutModifier().String()), types.Text)
+	}
 	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
 		fail(sqlerror.UndefinedFunction, "function %s() does not exist", name)
@@ -58,11 +66,31 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		rejectIf(call.AggWithinGroup, "the hypothetical-set aggregate "+name)
 		fail(sqlerror.WrongObjectType, "window function %s requires an OVER clause", name)
 	case isSetFunction(name):
-		return b.bindSetFunction(s, call).Defined[0]
+		return b.convertSetElement(name, b.bindSetFunction(s, call).Defined[0])
 	}
-	result := b.callFunction(name, b.bindExpressions(s, call.Args))
+	result := b.callFunction(name, b.bindExpressions(s, orderNamedArguments(name, call.Args)))
 	requireScalarSyntax(name, call)
 	return result
+}
+
+// orderNamedArguments returns the arguments of make_interval by position. No other function takes named ones.
+func orderNamedArguments(name string, arguments []*pg.Node) []*pg.Node {
+	firstNamedIndex := slices.IndexFunc(arguments, func(argument *pg.Node) bool { return argument.GetNamedArgExpr() != nil })
+	if name != "make_interval" || firstNamedIndex < 0 {
+		return arguments
+	}
+	parameterNames := []string{"years", "months", "weeks", "days", "hours", "mins", "secs"}
+	ordered := make([]*pg.Node, len(parameterNames))
+	copy(ordered, arguments[:firstNamedIndex])
+	for _, argument := range arguments[firstNamedIndex:] {
+		named := argument.GetNamedArgExpr()
+		index := slices.Index(parameterNames, named.GetName())
+		if index < 0 || ordered[index] != nil {
+			fail(sqlerror.UndefinedFunction, "the named arguments of make_interval must come last, and be distinct ones of %v", parameterNames)
+		}
+		ordered[index] = named.Arg
+	}
+	return mapSlice(ordered, func(argument *pg.Node) *pg.Node { return cmp.Or(argument, pg.MakeAConstIntNode(0, -1)) })
 }
 
 // callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
@@ -133,21 +161,23 @@ func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *e
 
 // isSetFunction reports whether name is a set-returning function, of the executor or with an array form.
 func isSetFunction(name string) bool {
-	return plan.IsTableFunction(name) || returnsJSONElements(name) ||
-		slices.Contains([]string{"json_object_keys", "jsonb_object_keys", "string_to_table", "regexp_split_to_table"}, name)
+	return plan.IsTableFunction(name) || isJSONFunction(name, "array_elements", "array_elements_text", "object_keys") ||
+		slices.Contains([]string{"string_to_table", "regexp_split_to_table", "regexp_matches"}, name)
 }
 
-// returnsJSONElements reports whether name is json[b]_array_elements[_text], whose column is called value.
-func returnsJSONElements(name string) bool {
-	name = strings.TrimSuffix(name, "_text")
-	return name == "json_array_elements" || name == "jsonb_array_elements"
+// convertSetElement returns the result of a set-returning function, given an element of its array form.
+func (b *binder) convertSetElement(name string, element *expr.Expr) *expr.Expr {
+	if name == "regexp_matches" {
+		return must(b.resolver.Coerce(element, types.Text.Array(), expr.Explicit))
+	}
+	return element
 }
 
 // bindTableFunction binds a call of a set-returning function to a node without inputs.
 func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bool) *logical.Node {
 	name := getBuiltinName(call.Funcname)
 	rejectIf(call.FuncVariadic, "VARIADIC")
-	rejectIf(name == string(plan.Unnest) && len(call.Args) > 1, "unnest with several arguments")
+	rejectIf(name == string(plan.Unnest) && len(call.Args) > 1, "unnest with several arguments outside FROM")
 	requireScalarSyntax(name, call)
 	arguments := b.bindExpressions(s, call.Args)
 	if name == string(plan.GenerateSubscripts) && len(arguments) == 2 && arguments[0].Type == types.Int2Vector {

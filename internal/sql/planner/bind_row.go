@@ -48,6 +48,9 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 	if entry == nil {
 		return s.resolveColumn(node.GetColumnRef())
 	}
+	if node == s.countedRow {
+		return b.bindCountedRow(entry)
+	}
 	rejectIf(node != s.jsonRow, "a whole-row reference")
 	rejectIf(entry.isNullable, "a whole-row reference to the nullable side of an outer join")
 	var arguments []*expr.Expr
@@ -60,7 +63,25 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 // bindRowValue binds node, a row constructor outside a comparison.
 func (b *binder) bindRowValue(s *scope, node *pg.Node) *expr.Expr {
 	rejectIf(node != s.countedRow, "a row value outside a comparison")
-	fields := mapSlice(b.bindRow(s, node), b.resolveUnknown)
+	return b.encodeRowKey(mapSlice(b.bindRow(s, node), b.resolveUnknown))
+}
+
+func (b *binder) encodeRowKey(fields []*expr.Expr) *expr.Expr {
 	requireComparable(fields...)
 	return must(b.resolver.CallInternal(expr.RowKey, mapSlice(fields, expr.NewComparisonKey)...))
+}
+
+// bindCountedRow returns a value that is equal for equal rows of entry, and NULL where an outer join has no row.
+func (b *binder) bindCountedRow(entry *rangeEntry) *expr.Expr {
+	if entry.table == nil {
+		rejectIf(entry.isNullable, "a whole-row reference to a subquery on the nullable side of an outer join")
+		return b.encodeRowKey(listValues(entry.columns))
+	}
+	firstKey := entry.columns[entry.table.PrimaryKey[0]]
+	if len(entry.table.PrimaryKey) == 1 && !firstKey.isHidden {
+		return firstKey.value
+	}
+	isOmitted := func(column namedValue) bool { return column.isHidden }
+	rowKey := b.encodeRowKey(listValues(slices.DeleteFunc(slices.Clone(entry.columns), isOmitted)))
+	return &expr.Expr{Kind: expr.KindCase, Type: rowKey.Type, Arguments: []*expr.Expr{expr.NewIsNull(firstKey.value), newNull(rowKey.Type), rowKey}}
 }

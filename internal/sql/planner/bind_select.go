@@ -66,7 +66,7 @@ func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
 // bindQuery binds any form of SELECT. state is nil for VALUES and set operations.
 func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
 	b.countRelation()
-	rejectIf(statement.IntoClause != nil, "SELECT INTO")
+	rejectIf(statement.IntoClause != nil, "SELECT INTO inside another statement")
 	outer := b.bindWith(enclosing, statement)
 	var result selection
 	switch {
@@ -130,7 +130,7 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 		result.node = b.addNode(window.operator, window.columns, result.node)
 	}
 	if len(state.setFunctions) > 0 {
-		functions := zipSetFunctions(state.setFunctions)
+		functions, _ := zipSetFunctions(state.setFunctions)
 		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, functions.Outer), functions)
 	}
 	result.positions = mapSlice(state.setFunctions, func(function *logical.Node) *expr.Expr { return function.Defined[1] })
@@ -262,6 +262,7 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 		s.relation = b.projectRelation(s.relation)
 		s.node = removeDuplicates(s.node, listValues(s.columns))
 	}
+	tieKeys := s.sortKeys
 	if len(s.sortKeys) > 0 {
 		for _, position := range s.positions {
 			if !s.isDistinct {
@@ -273,12 +274,11 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 	if len(s.distinctOn) > 0 {
 		s.node = logical.New(logical.Distinct{Keys: s.distinctOn}, nil, s.node)
 	}
-	s.node = b.addLimit(outer, s.node, statement)
+	s.node = b.addLimit(outer, s.node, statement, tieKeys)
 	return s.relation
 }
 
-func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.SelectStmt) *logical.Node {
-	rejectIf(statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES, "FETCH FIRST ... WITH TIES")
+func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.SelectStmt, sortKeys []plan.SortKey) *logical.Node {
 	limit := logical.Limit{
 		Offset: b.bindRowCount(&scope{parent: outer, clause: clause{"OFFSET", subqueries}}, statement.LimitOffset),
 		Count:  b.bindRowCount(&scope{parent: outer, clause: clause{"LIMIT", subqueries}}, statement.LimitCount),
@@ -295,10 +295,26 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 		counts = b.attachDeferred(counts, logical.CollectColumns(count))
 		return count
 	}).(logical.Limit)
+	if statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+		input, limit.Count = b.keepTies(input, limit, sortKeys), nil
+	}
 	if counts.Size > 1 {
 		return logical.NewJoin(plan.InnerJoin, counts, logical.New(limit, nil, input))
 	}
 	return logical.New(limit, nil, input)
+}
+
+// keepTies returns the rows of input up to the end of limit and the peers of the last one, sorted by sortKeys.
+func (b *binder) keepTies(input *logical.Node, limit logical.Limit, sortKeys []plan.SortKey) *logical.Node {
+	rank := b.columns.NewColumn(types.Int8)
+	call := must(plan.ResolveWindowCall(b.resolver, string(plan.Rank), nil))
+	ranked := b.addNode(logical.Window{OrderBy: sortKeys, Calls: []plan.WindowCall{call}}, []*expr.Expr{rank}, input)
+	if limit.Offset != nil {
+		rank = must(b.resolver.Operator("-", rank, must(b.resolver.Coalesce(limit.Offset, newBigint(0)))))
+	}
+	count := must(b.resolver.CallInternal(expr.CheckedRowCount, limit.Count))
+	kept := logical.NewFilter(ranked, expr.NewCompare(expr.Greater, count, newBigint(0)), expr.NewCompare(expr.LessOrEqual, rank, count))
+	return logical.New(logical.Sort{Keys: sortKeys}, nil, kept)
 }
 
 // bindRowCount binds the argument of LIMIT, OFFSET or a ROWS frame. It returns nil for a nil node.

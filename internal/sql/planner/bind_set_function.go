@@ -27,13 +27,13 @@ func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *logical.Node {
 }
 
 // zipSetFunctions joins the results of functions by position, and pads the shorter ones with NULL.
-func zipSetFunctions(functions []*logical.Node) *logical.Node {
-	zipped, position := functions[0], functions[0].Defined[1]
+func zipSetFunctions(functions []*logical.Node) (zipped *logical.Node, position *expr.Expr) {
+	zipped, position = functions[0], functions[0].Defined[1]
 	for _, function := range functions[1:] {
 		zipped = logical.NewJoin(plan.FullJoin, zipped, function, expr.NewCompare(expr.Equal, position, function.Defined[1]))
 		position = &expr.Expr{Kind: expr.KindCoalesce, Type: types.Int8, Arguments: []*expr.Expr{position, function.Defined[1]}}
 	}
-	return zipped
+	return zipped, position
 }
 
 // expandedElementFields names the fields of types.ExpandedElement.

@@ -15,13 +15,15 @@ import (
 // Bits of WindowDef.FrameOptions, from PostgreSQL's parsenodes.h. The bit for the
 // end of a frame is twice the bit for its start.
 const (
-	frameIsSpecified     = 0x1
-	frameRows            = 0x4
-	frameGroups          = 0x8
-	frameStartCurrentRow = 0x200
-	frameStartPreceding  = 0x800
-	frameStartFollowing  = 0x2000
-	frameExclusions      = 0x8000 | 0x10000 | 0x20000
+	frameIsSpecified       = 0x1
+	frameRows              = 0x4
+	frameGroups            = 0x8
+	frameStartCurrentRow   = 0x200
+	frameStartPreceding    = 0x800
+	frameStartFollowing    = 0x2000
+	frameExcludeCurrentRow = 0x8000
+	frameExcludeGroup      = 0x10000
+	frameExcludeTies       = 0x20000
 )
 
 // windowing collects the window calls of one SELECT.
@@ -120,7 +122,8 @@ func (w *windowing) addWindowCall(columns *logical.ColumnAllocator, operator log
 	isSameBound := func(a, b plan.FrameBound) bool { return a.Kind == b.Kind && a.Offset.Equal(b.Offset) }
 	for i, other := range shared.operator.Calls {
 		if call.WindowFunction == other.WindowFunction && isSameCall(call.AggregateCall, other.AggregateCall) &&
-			call.Frame.Unit == other.Frame.Unit && isSameBound(call.Frame.Start, other.Frame.Start) && isSameBound(call.Frame.End, other.Frame.End) {
+			call.Frame.Unit == other.Frame.Unit && call.Frame.Exclusion == other.Frame.Exclusion &&
+			isSameBound(call.Frame.Start, other.Frame.Start) && isSameBound(call.Frame.End, other.Frame.End) {
 			return shared.columns[i]
 		}
 	}
@@ -131,8 +134,15 @@ func (w *windowing) addWindowCall(columns *logical.ColumnAllocator, operator log
 // bindFrame binds the frame of definition. It may convert the type of orderBy[0].
 func (b *binder) bindFrame(s *scope, definition *pg.WindowDef, orderBy []plan.SortKey) plan.Frame {
 	options := definition.FrameOptions
-	rejectIf(options&frameExclusions != 0, "EXCLUDE in a window frame")
 	var frame plan.Frame
+	switch {
+	case options&frameExcludeCurrentRow != 0:
+		frame.Exclusion = plan.ExcludeCurrentRow
+	case options&frameExcludeGroup != 0:
+		frame.Exclusion = plan.ExcludeGroup
+	case options&frameExcludeTies != 0:
+		frame.Exclusion = plan.ExcludeTies
+	}
 	if options&frameRows != 0 {
 		frame.Unit = plan.FrameRows
 	} else if options&frameGroups != 0 {

@@ -99,6 +99,7 @@ var definitions = []definition{
 	{transactionIsolation, string(ReadCommitted), applyEnum(func(v *Values, text string) { v.Isolation = Isolation(text) }, isolationNames...),
 		"Isolation level of the current transaction.", false},
 	{transactionReadOnly, "off", applyBool(func(v *Values, isOn bool) { v.IsReadOnly = isOn }), "Whether the current transaction is read-only.", false},
+	{"work_mem", "4MB", acceptAny, "Has no effect; see tessel.query_memory_limit.", false},
 	{"xmloption", "content", applyEnum(nil, "content", "document"), "Has no effect.", false},
 }
 

@@ -15,25 +15,15 @@ SELECT ARRAY[ARRAY[1]];
 -- unsupported
 SELECT interval '1:30' hour to minute;
 -- unsupported
-SELECT make_interval(days => 1);
--- unsupported
 SELECT xmlelement(name x);
 -- unsupported
-SELECT * INTO copy FROM a;
--- unsupported
-SELECT * FROM a TABLESAMPLE SYSTEM (10);
--- unsupported
 SELECT * FROM a ORDER BY id USING <;
--- unsupported
-SELECT * FROM a ORDER BY k FETCH FIRST 2 ROWS WITH TIES;
 -- unsupported
 SELECT * FROM a FOR UPDATE SKIP LOCKED;
 -- unsupported
 SELECT * FROM (SELECT * FROM a FOR UPDATE) x;
 -- unsupported
 SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
--- unsupported
-SELECT count(*) OVER (ORDER BY id ROWS 1 PRECEDING EXCLUDE CURRENT ROW) FROM a;
 -- unsupported
 WITH x AS (DELETE FROM a RETURNING id) SELECT * FROM x;
 -- unsupported

@@ -1,0 +1,103 @@
+package planner
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// bindRangeFunction binds a function call in FROM.
+func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
+	rejectIf(item.IsRowsfrom, "ROWS FROM")
+	node := item.Functions[0].GetList().Items[0]
+	call := node.GetFuncCall()
+	name, _ := deriveName(node)
+	if call != nil && name == "pg_get_keywords" && len(call.Args) == 0 && !item.Ordinality {
+		// The function returns several columns, which only a relation can.
+		return b.bindRangeVar(s, &pg.RangeVar{Schemaname: "pg_catalog", Relname: name, Inh: true, Alias: item.Alias})
+	}
+	returnsRecords := call != nil && isJSONFunction(name, "to_record", "to_recordset")
+	if returnsRecords != (len(item.Coldeflist) > 0) {
+		fail(sqlerror.SyntaxError, "a column definition list is required for functions that return records, and not allowed for others")
+	}
+	query, position := b.bindFunctionRows(s, node, name, item.Ordinality)
+	switch value := query.columns[0].value; {
+	case returnsRecords:
+		query.columns = b.bindRecordFields(value, item.Coldeflist)
+	case call != nil && isJSONFunction(name, "each", "each_text"):
+		valueFunction := expr.MemberValue
+		if strings.HasSuffix(name, "_text") {
+			valueFunction = expr.MemberText
+		}
+		query.columns = []namedValue{
+			{name: "key", value: must(b.resolver.CallInternal(expr.MemberKey, value))},
+			{name: "value", value: must(b.resolver.CallInternal(valueFunction, value))},
+		}
+	case isJSONFunction(name, "array_elements", "array_elements_text"):
+		query.columns[0].name = "value"
+	case item.Alias != nil && len(query.columns) == 1:
+		query.columns[0].name = item.Alias.Aliasname
+	}
+	if item.Ordinality {
+		query.columns = append(query.columns, namedValue{name: "ordinality", value: position})
+	}
+	return b.newSource(query, rangeEntry{name: name}, item.Alias)
+}
+
+// bindFunctionRows returns the results of the call node, and their positions if hasOrdinality is set.
+func (b *binder) bindFunctionRows(s *scope, node *pg.Node, name string, hasOrdinality bool) (query relation, position *expr.Expr) {
+	call := node.GetFuncCall()
+	if call == nil || !(isSetFunction(getBuiltinName(call.Funcname)) || isJSONFunction(name, "each", "each_text", "to_record", "to_recordset")) {
+		return relation{logical.NewSingleRow(), []namedValue{{name: name, value: b.bindTyped(s, node)}}}, newBigint(1)
+	}
+	calls := []*pg.FuncCall{call}
+	if name == string(plan.Unnest) && len(call.Args) > 1 {
+		calls = mapSlice(call.Args, func(argument *pg.Node) *pg.FuncCall {
+			return &pg.FuncCall{Funcname: call.Funcname, Args: []*pg.Node{argument}}
+		})
+	}
+	functions := mapSlice(calls, func(call *pg.FuncCall) *logical.Node {
+		b.countRelation()
+		function := b.bindTableFunction(s, call, hasOrdinality || len(calls) > 1)
+		query.columns = append(query.columns, namedValue{name: name, value: b.convertSetElement(name, function.Defined[0])})
+		return function
+	})
+	if query.node = functions[0]; len(query.node.Defined) > 1 {
+		query.node, position = zipSetFunctions(functions)
+	}
+	if arguments := b.attachDeferred(logical.NewSingleRow(), query.node.Outer); arguments.Size > 1 {
+		query.node = logical.NewJoin(plan.InnerJoin, arguments, query.node)
+	}
+	return query, position
+}
+
+// isJSONFunction reports whether name is one of suffixes with the prefix json_ or jsonb_.
+func isJSONFunction(name string, suffixes ...string) bool {
+	prefix, suffix, _ := strings.Cut(name, "_")
+	return (prefix == "json" || prefix == "jsonb") && slices.Contains(suffixes, suffix)
+}
+
+// bindRecordFields converts the members of a JSON object to the columns of a definition list.
+func (b *binder) bindRecordFields(object *expr.Expr, definitions []*pg.Node) []namedValue {
+	return mapSlice(definitions, func(node *pg.Node) namedValue {
+		definition := node.GetColumnDef()
+		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), bindTypeName(definition.TypeName)
+		rejectIf(columnType.IsArray, "an array in a column definition list")
+		member := must(b.resolver.Operator("->>", object, key))
+		if columnType == types.JSON || columnType == types.JSONB {
+			// A JSON null is a NULL.
+			member = &expr.Expr{Kind: expr.KindCase, Type: object.Type, Arguments: []*expr.Expr{
+				expr.NewIsNull(member), newNull(object.Type), must(b.resolver.Operator("->", object, key)),
+			}}
+		}
+		converted := must(b.resolver.Coerce(member, columnType.WithoutModifier(), expr.Explicit))
+		return namedValue{name: definition.Colname, value: must(b.resolver.Coerce(converted, columnType, expr.Assignment))}
+	})
+}
