@@ -171,17 +171,57 @@ func newManyGroupsQuery() query {
 		sql: `SELECT count(*), sum(row_count)::bigint, sum(row_count * total)::bigint FROM ` +
 			`(SELECT count(*) AS row_count, sum(counter) AS total FROM history_rows GROUP BY group_id, note) AS groups`,
 		evaluate: func(m *model) []tuple {
-			type groupSums struct{ rowCount, total int64 }
-			groups := map[row]groupSums{}
+			groups := groupSums[row]{}
 			for found := range m.scan(allIDs) {
-				key := row{groupID: found.groupID, note: found.note}
-				groups[key] = groupSums{groups[key].rowCount + 1, groups[key].total + found.counter}
+				groups.add(row{groupID: found.groupID, note: found.note}, found.counter)
 			}
-			var rowCount, weightedTotal int64
-			for _, sums := range groups {
-				rowCount, weightedTotal = rowCount+sums.rowCount, weightedTotal+sums.rowCount*sums.total
+			return groups.summarize()
+		},
+	}
+}
+
+// groupSums holds the row count and the total of each group.
+type groupSums[Key comparable] map[Key]struct{ rowCount, total int64 }
+
+func (g groupSums[Key]) add(key Key, value int64) {
+	sums := g[key]
+	sums.rowCount, sums.total = sums.rowCount+1, sums.total+value
+	g[key] = sums
+}
+
+// summarize returns the number of groups, the sum of their row counts, and the sum of each row count times its total.
+func (g groupSums[Key]) summarize() []tuple {
+	var rowCount, weightedTotal int64
+	for _, sums := range g {
+		rowCount, weightedTotal = rowCount+sums.rowCount, weightedTotal+sums.rowCount*sums.total
+	}
+	return []tuple{{numbers: [4]int64{int64(len(g)), rowCount, weightedTotal}}}
+}
+
+// newStagedJoinQuery joins each row with the one idOffset after it, if that is in the lower half of the groups,
+// and then groups the pairs. The stores exchange the rows for both steps, and join by key range if idOffset is 0.
+func newStagedJoinQuery(idOffset int64) query {
+	leftKey := "a.id"
+	if idOffset != 0 {
+		leftKey += fmt.Sprintf(" + %d", idOffset)
+	}
+	return query{
+		sql: fmt.Sprintf(`SELECT count(*), sum(pair_count)::bigint, sum(pair_count * total)::bigint FROM `+
+			`(SELECT count(*) AS pair_count, sum(coalesce(a.counter, 0) + coalesce(b.counter, 0)) AS total FROM history_rows a `+
+			`FULL JOIN (SELECT * FROM history_rows WHERE group_id < %d) b ON %s = b.id GROUP BY b.note) AS groups`, groupCount/2, leftKey),
+		evaluate: func(m *model) []tuple {
+			groups := groupSums[string]{}
+			for found := range m.scan(allIDs) {
+				partner, isPresent := m.rows.Get(found.id + idOffset)
+				if !isPresent || partner.groupID >= groupCount/2 {
+					partner = row{}
+				}
+				groups.add(partner.note, found.counter+partner.counter)
+				if _, isMatched := m.rows.Get(found.id - idOffset); !isMatched && found.groupID < groupCount/2 {
+					groups.add(found.note, found.counter)
+				}
 			}
-			return []tuple{{numbers: [4]int64{int64(len(groups)), rowCount, weightedTotal}}}
+			return groups.summarize()
 		},
 	}
 }

@@ -43,6 +43,7 @@ func (s *session) listRowQueries(target row) []weightedQuery {
 		{15, newAggregateQuery(allIDs)},
 		{5, newGroupQuery(s.drawCounterChange())},
 		{3, newManyGroupsQuery()},
+		{3, newStagedJoinQuery(s.random.Int64N(2))},
 		{5, newSelfJoinQuery(around)},
 	}
 }
@@ -61,10 +62,12 @@ type readMode struct {
 	// age is the staleness bound, or with isAtTimestamp, how far the timestamp lies back.
 	age           time.Duration
 	isAtTimestamp bool
+	// forcesExchanges keeps even the smallest intermediate results on the stores.
+	forcesExchanges bool
 }
 
 func (s *session) drawReadMode() readMode {
-	mode := readMode{replica: []string{"any", "leader", "follower"}[s.random.IntN(3)]}
+	mode := readMode{replica: []string{"any", "leader", "follower"}[s.random.IntN(3)], forcesExchanges: s.random.IntN(2) == 0}
 	// An older read might precede the tables.
 	if time.Since(s.loadTime) > maxReadAge && s.random.IntN(4) == 0 {
 		mode.age, mode.isAtTimestamp = time.Duration(1+s.random.Int64N(maxReadAge.Milliseconds()))*time.Millisecond, s.random.IntN(2) == 0
@@ -77,8 +80,12 @@ func (s *session) setReadMode(ctx context.Context, mode readMode) error {
 	if mode.isAtTimestamp {
 		staleness = 0
 	}
-	return s.execute(ctx, fmt.Sprintf("RESET tessel.read_timestamp; SET tessel.replica_read = '%s'; SET tessel.max_staleness = '%dms'",
-		mode.replica, staleness.Milliseconds()))
+	threshold := "DEFAULT"
+	if mode.forcesExchanges {
+		threshold = "1"
+	}
+	return s.execute(ctx, fmt.Sprintf("RESET tessel.read_timestamp; SET tessel.replica_read = '%s'; SET tessel.max_staleness = '%dms'; "+
+		"SET tessel.exchange_threshold = %s", mode.replica, staleness.Milliseconds(), threshold))
 }
 
 func (s *session) setReadTimestamp(ctx context.Context, readTS protocol.Timestamp) error {
