@@ -61,6 +61,7 @@ func newStoreCommand() *cobra.Command {
 	command := newNodeCommand("store", "Run a store: region replicas and query fragments", config, server.RunStore)
 	addDataDirFlag(command, &config.DataDir, "directory of the node's state")
 	command.Flags().StringVar(&config.Listen, "listen", server.DefaultStoreListen, "host:port on which to serve other nodes")
+	command.Flags().IntVar(&config.QueryThreadCount, "query-threads", 0, "number of low-priority threads for large queries (default: one per core)")
 	return command
 }
 

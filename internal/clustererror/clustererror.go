@@ -4,6 +4,7 @@ package clustererror
 import (
 	"errors"
 
+	"tessel/internal/admission"
 	"tessel/internal/metaclient"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
@@ -40,6 +41,8 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.Wrap(sqlerror.ProgramLimitExceeded, err)
 	case errors.Is(err, txn.ErrAbandoned):
 		return sqlerror.Wrap(sqlerror.TransactionRollback, err)
+	case errors.Is(err, admission.ErrOverloaded):
+		return sqlerror.Wrap(sqlerror.InsufficientResources, err).WithHint("Retry later.")
 	case errors.Is(err, txn.ErrReadOnly):
 		return sqlerror.Wrap(sqlerror.ReadOnlySQLTransaction, err)
 	case HasType[*metaclient.ChangeError](err):

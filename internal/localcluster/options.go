@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -127,6 +128,10 @@ func (c *Cluster) getArguments(node *Node) []string {
 	}
 	if !c.Options.IsInsecure {
 		arguments = append(arguments, "--credentials-dir", c.getCredentialsDirectory().GetNodePath())
+	}
+	if node.Role == RoleStore {
+		threadCount := (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
+		arguments = append(arguments, "--query-threads", strconv.Itoa(threadCount))
 	}
 	if node.Role == RoleGateway && c.Options.AllowsCommitFaults {
 		arguments = append(arguments, "--allow-commit-faults")

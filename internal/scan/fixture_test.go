@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -275,7 +276,7 @@ func (f *fixture) takeTableViews(table *schema.Table, readTS protocol.Timestamp)
 	return views
 }
 
-// runScan runs every morsel of views on one scanner.
+// runScan runs every morsel of views on one scanner. Every other one is past its deadline, and is resumed after each batch.
 func runScan(options Options, views []regionView, getBound func() (plan.Bound, bool), consume Consumer) (Statistics, error) {
 	tableScan := New(options)
 	var morsels []Morsel
@@ -286,7 +287,16 @@ func runScan(options Options, views []regionView, getBound func() (plan.Bound, b
 	scanner.GetBound = getBound
 	var err error
 	for i := 0; i < len(morsels) && err == nil; i++ {
-		_, err = scanner.Run(context.Background(), &morsels[i], consume)
+		if scanner.Deadline = (time.Time{}); i%2 == 0 {
+			scanner.Deadline = time.Unix(1, 0)
+		}
+		for morsel, isCovered := morsels[i], false; !isCovered && err == nil; {
+			var covered keys.Span
+			covered, err = scanner.Run(context.Background(), &morsel, consume)
+			if isCovered = covered.Contains(morsel.Span); !isCovered && err == nil {
+				morsel = morsel.SelectRemainder(covered)
+			}
+		}
 	}
 	return scanner.Statistics, errors.Join(err, scanner.Close())
 }

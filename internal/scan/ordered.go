@@ -18,7 +18,7 @@ func (s *Scanner) runOrdered(ctx context.Context, morsel *Morsel, consume Consum
 	}
 	parts := s.scan.listOrderedParts(morsel)
 	covered = morsel.Span
-	for i := 0; i < len(parts) && !shouldStop; i++ {
+	for i := 0; i < len(parts) && !shouldStop && (i == 0 || !s.isPastDeadline()); i++ {
 		partCovered := parts[i].Span
 		if s.openSegment(ctx, &parts[i]) {
 			err = s.runOrderedBlock(&parts[i], consumeAndRecord)

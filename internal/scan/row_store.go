@@ -25,7 +25,7 @@ func (s *Scanner) runRowStore(ctx context.Context, morsel *Morsel, consume Consu
 		}
 		s.Statistics.RowStoreRowCount += int64(s.decoder.RowCount())
 		shouldStop, err := s.filterAndDeliver(s.decoder.Finish(), consume)
-		switch {
+		switch shouldStop = shouldStop || s.isPastDeadline(); {
 		case err != nil:
 			return keys.Span{}, err
 		case isExhausted:

@@ -16,6 +16,7 @@
 package scan
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
@@ -125,6 +126,14 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 		morsels = append(morsels, whole.selectPart(span, source))
 	})
 	return morsels
+}
+
+// SelectRemainder returns the part of m that Scanner.Run has not covered.
+func (m *Morsel) SelectRemainder(covered keys.Span) Morsel {
+	if bytes.Equal(covered.Start, m.Span.Start) {
+		return m.selectPart(keys.Span{Start: covered.End, End: m.Span.End}, m.segment)
+	}
+	return m.selectPart(keys.Span{Start: m.Span.Start, End: covered.Start}, m.segment)
 }
 
 func (m *Morsel) selectPart(span keys.Span, source *segment.Segment) Morsel {

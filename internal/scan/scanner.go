@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"time"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -27,6 +28,8 @@ type Scanner struct {
 	// GetBound, if not nil, is called before each block of a segment. The scanner
 	// may omit the rows that fail the bound that it returns.
 	GetBound func() (bound plan.Bound, isPresent bool)
+	// Deadline, if not zero, ends a morsel early, as if the consumer had stopped it.
+	Deadline time.Time
 
 	scan     *Scan
 	iterator mvcc.Iterator
@@ -65,6 +68,8 @@ func (s *Scanner) Run(ctx context.Context, morsel *Morsel, consume Consumer) (co
 	}
 	return s.runRowStore(ctx, morsel, consume)
 }
+
+func (s *Scanner) isPastDeadline() bool { return !s.Deadline.IsZero() && time.Now().After(s.Deadline) }
 
 // Close releases the scanner's hold on the views that it has read.
 func (s *Scanner) Close() error {

@@ -49,6 +49,8 @@ type Config struct {
 	// MemoryLimit is the memory that the node should stay within, in bytes. It sizes caches and budgets.
 	// The default is half of the machine's memory.
 	MemoryLimit int64
+	// QueryThreadCount is the number of low-priority threads on which a store runs large queries. The default is one per core.
+	QueryThreadCount int
 
 	// RegionSize is the size in bytes above which regions split. Only meta nodes use it.
 	RegionSize int64
@@ -135,6 +137,8 @@ func (c *Config) check(role protocol.NodeRole) error {
 	switch {
 	case !isGateway && c.DataDir == "":
 		return fmt.Errorf("a %s node needs a data directory", role.Label())
+	case c.QueryThreadCount < 0 || c.QueryThreadCount > maxQueryThreadCount:
+		return fmt.Errorf("the number of query threads is %d, but must be from 0 to %d", c.QueryThreadCount, maxQueryThreadCount)
 	case !isGateway && isWildcard(advertise):
 		return fmt.Errorf("other nodes cannot connect to %s: set the address to advertise", advertise)
 	case role == protocol.NodeRole_NODE_ROLE_META && !slices.Contains(c.Join, advertise):

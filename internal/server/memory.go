@@ -11,6 +11,8 @@ const (
 	fallbackMemoryLimit = 4 << 30
 	// gcPercent trades memory for CPU time. The soft limit makes collections more frequent as needed.
 	gcPercent = 300
+	// The ballast is a sixteenth of the heap's limit, and at most maxBallastBytes.
+	ballastDivisor, maxBallastBytes = 16, 256 << 20
 )
 
 // findDefaultMemoryLimit returns half of the memory of the machine or of the process's control group.
@@ -35,11 +37,17 @@ func scanFile(path, format string) (value int64, ok bool) {
 }
 
 // limitHeap configures the garbage collector of the process, except for what GOGC and GOMEMLIMIT set.
-func limitHeap(limitBytes int64) {
+//
+// A gateway's live heap is so small that it would collect several times a second, and each collection
+// delays all requests. Go has no setting for a minimum heap size, so the caller keeps the returned
+// ballast reachable. Its pages are never touched, and take no memory.
+func limitHeap(limitBytes int64) (ballast []byte) {
 	if os.Getenv("GOGC") == "" {
+		ballast = make([]byte, min(limitBytes/ballastDivisor, maxBallastBytes))
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(limitBytes)
+		debug.SetMemoryLimit(limitBytes + int64(len(ballast)))
 	}
+	return ballast
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -136,10 +137,14 @@ func (n *node) markReady() {
 	n.config.Logger.Info("node is ready", "role", n.description.Role.Label(), "node_id", n.description.NodeId, "address", n.description.Address)
 }
 
+// ownsProcess reports whether the node may change settings of the Go runtime. One on an in-memory network shares its process.
+func (n *node) ownsProcess() bool { return n.config.Network == (transport.TCP{}) }
+
 // limitHeap gives the Go heap what the memory limit leaves beside the engine's cache, which Pebble
-// allocates outside the heap. A node on an injected network shares its process, and changes nothing.
+// allocates outside the heap.
 func (n *node) limitHeap(cacheBytes int64) {
-	if n.config.Network == (transport.TCP{}) {
-		limitHeap(n.config.MemoryLimit - cacheBytes)
+	if n.ownsProcess() {
+		ballast := limitHeap(n.config.MemoryLimit - cacheBytes)
+		n.addCleanup(func() { runtime.KeepAlive(ballast) })
 	}
 }

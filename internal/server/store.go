@@ -75,6 +75,7 @@ func startStore(ctx context.Context, node *node) error {
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
+		Scheduler:         node.startScheduler(),
 		QueryMemoryLimit:  config.MemoryLimit / 100 * queryPercent,
 		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit},

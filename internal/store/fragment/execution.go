@@ -8,9 +8,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -32,7 +34,7 @@ type execution struct {
 	spans []keys.Span
 	// pageSize is the size of the output, in bytes, at which the page ends.
 	pageSize  int64
-	slots     chan struct{}
+	scheduler *admission.Scheduler
 	fragment  *exec.Fragment
 	scan      *scan.Scan
 	isOrdered bool
@@ -82,13 +84,14 @@ func (e *execution) run(ctx context.Context) error {
 	if len(e.morsels) > 1 && e.fragment.HasScalarCall() {
 		cost *= scalarCallCostFactor
 	}
-	workerCount := min(cap(e.slots), len(e.morsels), int(cost/minBytesPerWorker))
+	job := e.scheduler.NewJob()
+	workerCount := min(e.scheduler.ThreadCount(), len(e.morsels), int(cost/minBytesPerWorker))
 	if e.isOrdered || workerCount <= 1 {
-		return e.runWorker(ctx)
+		return e.runWorker(ctx, job, admission.Quantum)
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for range workerCount {
-		workers.Go(func() error { return e.runWorker(ctx) })
+		workers.Go(func() error { return e.runWorker(ctx, job, 0) })
 	}
 	return workers.Wait()
 }
@@ -97,39 +100,21 @@ func (e *execution) isPageComplete() bool {
 	return e.fragment.IsSatisfied() || e.fragment.OutputSize() >= e.pageSize
 }
 
-func (e *execution) runWorker(ctx context.Context) (err error) {
+// runWorker runs morsels on the calling goroutine for directDuration, so that a look-up needs no other
+// thread, and afterwards as steps of job.
+func (e *execution) runWorker(ctx context.Context, job *admission.Job, directDuration time.Duration) (err error) {
 	defer recoverError(&err)
-	var w *worker
-	for !e.isPageComplete() && err == nil && e.nextMorselIndex.Load() < int64(len(e.morsels)) {
-		err = e.withSlot(ctx, func() error {
-			index := e.nextMorselIndex.Add(1) - 1
-			if index >= int64(len(e.morsels)) {
-				return nil
-			}
-			if w == nil {
-				w = &worker{execution: e, scanner: e.scan.NewScanner(), pipeline: e.fragment.NewWorker()}
-				w.scanner.GetBound = e.fragment.GetBound
-			}
-			return w.runMorsel(ctx, &e.morsels[index])
-		})
+	w, hasMore := &worker{execution: e}, true
+	for startTime := time.Now(); hasMore && err == nil && time.Since(startTime) < directDuration; {
+		hasMore, err = w.runStep(ctx)
 	}
-	if w != nil {
-		err = errors.Join(err, w.finish(err == nil))
+	if hasMore && err == nil {
+		err = job.Run(ctx, func() (bool, error) { return w.runStep(ctx) })
+	}
+	if w.scanner != nil {
+		err = errors.Join(err, w.close())
 	}
 	return err
-}
-
-// withSlot calls run while it holds a slot. The first morsel needs none, so that look-ups do not queue behind scans.
-func (e *execution) withSlot(ctx context.Context, run func() error) error {
-	if e.nextMorselIndex.Load() > 0 {
-		select {
-		case e.slots <- struct{}{}:
-			defer func() { <-e.slots }()
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return run()
 }
 
 // worker is the state of one goroutine of an execution.
@@ -138,28 +123,64 @@ type worker struct {
 	scanner   *scan.Scanner
 	pipeline  *exec.Worker
 	covered   []keys.Span
+	// remainder is the part of the current morsel that is not covered yet, or nil.
+	remainder *scan.Morsel
 }
 
-func (w *worker) runMorsel(ctx context.Context, morsel *scan.Morsel) error {
+// runStep runs a morsel, or about a quantum of it, and finishes the pipeline after the last one.
+func (w *worker) runStep(ctx context.Context) (hasMore bool, err error) {
+	e := w.execution
+	if !e.isPageComplete() && w.takeMorsel() {
+		err := w.runMorsel(ctx)
+		if err != nil || w.remainder != nil || e.nextMorselIndex.Load() < int64(len(e.morsels)) {
+			return true, err
+		}
+	}
+	if w.pipeline == nil {
+		return false, nil
+	}
+	return false, w.pipeline.Finish()
+}
+
+// takeMorsel sets remainder to the next morsel if it is nil, and reports whether there is work.
+func (w *worker) takeMorsel() bool {
+	if e := w.execution; w.remainder == nil {
+		if index := e.nextMorselIndex.Add(1) - 1; index < int64(len(e.morsels)) {
+			w.remainder = &e.morsels[index]
+		}
+	}
+	return w.remainder != nil
+}
+
+func (w *worker) runMorsel(ctx context.Context) error {
+	if e := w.execution; w.scanner == nil {
+		w.scanner, w.pipeline = e.scan.NewScanner(), e.fragment.NewWorker()
+		w.scanner.GetBound = e.fragment.GetBound
+	}
+	morsel := w.remainder
+	w.remainder, w.scanner.Deadline = nil, time.Now().Add(admission.Quantum)
 	covered, err := w.scanner.Run(ctx, morsel, func(batch *vector.Batch) (shouldStop bool, err error) {
 		err = w.pipeline.Push(batch)
 		return w.execution.isPageComplete(), err
 	})
-	w.covered = append(w.covered, covered)
-	return err
+	if err != nil {
+		return err
+	}
+	if w.covered = append(w.covered, covered); !covered.Contains(morsel.Span) {
+		remainder := morsel.SelectRemainder(covered)
+		w.remainder = &remainder
+	}
+	return nil
 }
 
-func (w *worker) finish(hasSucceeded bool) (err error) {
-	if hasSucceeded {
-		err = w.pipeline.Finish()
-	}
+func (w *worker) close() error {
 	e := w.execution
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.covered = append(e.covered, w.covered...)
 	e.statistics.RowStoreRowCount += w.scanner.Statistics.RowStoreRowCount
 	e.statistics.SegmentRowCount += w.scanner.Statistics.SegmentRowCount
-	return errors.Join(err, w.scanner.Close())
+	return w.scanner.Close()
 }
 
 // recoverError turns a panic into an error, so that a defect in an operator fails one query, not the store.

@@ -13,10 +13,10 @@ package fragment
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync/atomic"
 
+	"tessel/internal/admission"
 	"tessel/internal/clustererror"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
@@ -38,6 +38,8 @@ type Config struct {
 	Segments *segment.Store
 	// Router reaches the stores of an exchange, and those that this one coordinates.
 	Router *routing.Router
+	// Scheduler runs all but the smallest requests.
+	Scheduler *admission.Scheduler
 	// QueryMemoryLimit bounds the bytes of all running fragments, and OutputMemoryLimit
 	// those that the store retains for exchanges.
 	QueryMemoryLimit, OutputMemoryLimit int64
@@ -47,27 +49,24 @@ type Config struct {
 
 // Service serves protocol.StoreRunFragment and the methods of an exchange.
 type Service struct {
-	nodeID   protocol.NodeID
-	store    *store.Store
-	segments *segment.Store
-	router   *routing.Router
-	outputs  outputRegistry
-	memory   *exec.MemoryPool
-	// slots is a semaphore for running a morsel. Its queue is first in, first out, so concurrent
-	// requests share the cores, and it is smaller than the core count, so that writes find an idle core.
-	slots chan struct{}
+	nodeID    protocol.NodeID
+	store     *store.Store
+	segments  *segment.Store
+	router    *routing.Router
+	outputs   outputRegistry
+	memory    *exec.MemoryPool
+	scheduler *admission.Scheduler
 	// rowStoreScanCount is the number of unfinished requests that found a large range without segments.
 	rowStoreScanCount atomic.Int64
 }
 
 // Register serves fragments from the store's replicas.
 func Register(config Config) {
-	coreCount := runtime.GOMAXPROCS(0)
 	service := &Service{
 		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
-		slots:   make(chan struct{}, coreCount-coreCount/4),
-		memory:  &exec.MemoryPool{Limit: config.QueryMemoryLimit},
-		outputs: outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}},
+		scheduler: config.Scheduler,
+		memory:    &exec.MemoryPool{Limit: config.QueryMemoryLimit},
+		outputs:   outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}},
 	}
 	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
@@ -122,7 +121,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	if request.BypassesSegments {
 		segments = nil
 	}
-	e := &execution{spans: spans, pageSize: request.PageSize, slots: s.slots, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
+	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
 		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()), Segments: segments,
 	})}
@@ -141,7 +140,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 	} else if e.estimateRowStoreCost() >= minDeclinedBytes {
 		defer s.rowStoreScanCount.Add(-1)
 		// Several scans of the row store cost more than one build, and would starve the background builder.
-		if s.rowStoreScanCount.Add(1) > 1 && e.scan.BuildSegments(ctx, spans, cap(s.slots)) {
+		if s.rowStoreScanCount.Add(1) > 1 && e.scan.BuildSegments(ctx, spans, s.scheduler.ThreadCount()) {
 			staleResult := result
 			result, views, err = s.loadMorsels(ctx, request, e)
 			if err := errors.Join(err, staleResult.Close()); err != nil {

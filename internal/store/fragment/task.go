@@ -41,21 +41,12 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest) (r
 	if response.LostStoreIds, err = s.fetchInputs(ctx, request, task); err != nil || len(response.LostStoreIds) > 0 {
 		return response, err
 	}
-	if err := task.Run(func(run func() error) error { return s.runInSlot(ctx, run) }); err != nil {
+	job := s.scheduler.NewJob()
+	if err := task.Run(func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}
 	response.Page, response.OutputId, response.OutputSize, err = s.outputs.finishFragment(task.Fragment, request.ExchangeId, request.MinRetainedSize)
 	return response, err
-}
-
-func (s *Service) runInSlot(ctx context.Context, run func() error) error {
-	select {
-	case s.slots <- struct{}{}:
-		defer func() { <-s.slots }()
-		return run()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // fetchInputs adds the rows of the request's partitions to task, and returns the sources that have failed to supply theirs.
