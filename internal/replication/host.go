@@ -75,7 +75,7 @@ func Open(config Config) (*Host, error) {
 		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
 	}
 
-	protocol.RaftBatches.Handle(config.Server, h.handleRaftBatch)
+	protocol.RaftBatches.HandleDuplex(config.Server, config.Client, h.handleRaftBatch)
 	protocol.PeerHeartbeats.Handle(config.Server, h.handleHeartbeat)
 	protocol.ConfirmTerms.Handle(config.Server, guardHandler(h, h.handleConfirmTerms))
 	protocol.ReportLogPositions.Handle(config.Server, guardHandler(h, h.handleReportLogPositions))

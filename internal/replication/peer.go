@@ -8,10 +8,15 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
+	"tessel/internal/transport"
 )
 
-// maxOutboxSize is the size in bytes at which a peer's outbox is sent without waiting for a flush.
-const maxOutboxSize = 256 << 10
+const (
+	// maxOutboxSize is the size in bytes at which a peer's outbox is sent without waiting for a flush.
+	maxOutboxSize = 256 << 10
+	// replyPathTicks is how long after its last batch a peer's connection is assumed to work.
+	replyPathTicks = 4
+)
 
 // peer is another node. It is never removed from the table.
 type peer struct {
@@ -31,6 +36,10 @@ type peer struct {
 	// outboxMutex also keeps batches in order.
 	outboxMutex sync.Mutex
 	outbox      []byte
+	// replyPath is the connection that the node has dialed, if it has the lower ID. Batches take it
+	// until replyDeadline.
+	replyPath     *transport.ReplyPath
+	replyDeadline tick
 }
 
 type peerTable struct {
@@ -102,10 +111,12 @@ func (p *peer) getAddress() string {
 }
 
 func (p *peer) flushLocked() {
-	if address := p.getAddress(); address != "" {
-		protocol.RaftBatches.Send(p.host.config.Client, address, &protocol.RaftBatch{
-			FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox,
-		})
+	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox}
+	isReplied := p.host.getTick() < p.replyDeadline && protocol.RaftBatches.Reply(p.replyPath, batch)
+	if !isReplied {
+		if address := p.getAddress(); address != "" {
+			protocol.RaftBatches.Send(p.host.config.Client, address, batch)
+		}
 	}
 	if p.outbox = p.outbox[:0]; cap(p.outbox) > 2*maxOutboxSize {
 		p.outbox = nil
@@ -158,11 +169,16 @@ func (d *dispatcher) flush() {
 	d.peers, d.replicas, d.messageCount = d.peers[:0], d.replicas[:0], 0
 }
 
-func (h *Host) handleRaftBatch(batch *protocol.RaftBatch) {
+func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyPath) {
 	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil {
 		return
 	}
 	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
+	if path != nil && source.nodeID < h.config.NodeID {
+		source.outboxMutex.Lock()
+		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
+		source.outboxMutex.Unlock()
+	}
 	output := dispatcher{host: h}
 	defer output.flush()
 	for input := (decoder{input: batch.Envelopes}); len(input.input) > 0; {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -28,6 +29,8 @@ type Client struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// replyServer, if set, has the handlers of the stream messages that arrive on dialed connections.
+	replyServer atomic.Pointer[Server]
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*clientConnection
@@ -94,7 +97,7 @@ func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
 			return nil, errClientClosed
 		}
 		if connection = c.connections[key]; connection == nil {
-			connection = newClientConnection(c.ctx)
+			connection = newClientConnection(c)
 			c.connections[key] = connection
 			c.goroutines.Go(func() { c.runConnection(key, connection) })
 		}

@@ -16,6 +16,7 @@ type callResult struct {
 
 // clientConnection multiplexes calls and streams over one connection.
 type clientConnection struct {
+	client *Client
 	// ctx ends, with the cause, when the connection fails.
 	ctx   context.Context
 	fail  context.CancelCauseFunc
@@ -29,9 +30,9 @@ type clientConnection struct {
 	calls      map[uint64]chan callResult
 }
 
-func newClientConnection(parent context.Context) *clientConnection {
-	connection := &clientConnection{queue: newSendQueue(), calls: map[uint64]chan callResult{}}
-	connection.ctx, connection.fail = context.WithCancelCause(parent)
+func newClientConnection(client *Client) *clientConnection {
+	connection := &clientConnection{client: client, queue: newSendQueue(), calls: map[uint64]chan callResult{}}
+	connection.ctx, connection.fail = context.WithCancelCause(client.ctx)
 	return connection
 }
 
@@ -121,7 +122,11 @@ func (c *clientConnection) readResponses(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		if results := c.removeCall(header.callID); results != nil {
+		if header.kind == frameStream {
+			if err := c.client.replyServer.Load().handleStreamFrame(c.ctx, header.method, payload); err != nil {
+				return err
+			}
+		} else if results := c.removeCall(header.callID); results != nil {
 			results <- callResult{kind: header.kind, method: header.method, payload: payload}
 		}
 	}

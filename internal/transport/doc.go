@@ -12,7 +12,8 @@
 // When the caller's context ends, so does the handler's. Large results are paged with repeated
 // calls, which gives backpressure without flow control in this layer.
 //
-// A Callback lets a handler ask its caller something over the same connection.
+// A Callback lets a handler ask its caller something over the same connection, and a ReplyPath lets
+// two nodes stream to each other over one.
 //
 // A failed call may or may not have run, unless the error wraps ErrNotSent. Errors that callers
 // act on belong in the response message: a handler's error crosses the network as text.

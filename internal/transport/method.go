@@ -116,12 +116,16 @@ func (s Stream[Message]) Send(client *Client, address string, value *Message) bo
 
 // Handle registers the stream's handler. The handler runs on the connection's reader, so it must not block.
 func (s Stream[Message]) Handle(server *Server, handle func(*Message)) {
-	server.register(s.endpoint, func(_ context.Context, payload []byte) (message, error) {
+	s.register(server, func(_ context.Context, value *Message) { handle(value) })
+}
+
+func (s Stream[Message]) register(server *Server, handle func(context.Context, *Message)) {
+	server.register(s.endpoint, func(ctx context.Context, payload []byte) (message, error) {
 		value := new(Message)
 		if err := any(value).(message).UnmarshalVT(payload); err != nil {
 			return nil, err
 		}
-		handle(value)
+		handle(ctx, value)
 		return nil, nil
 	})
 }

@@ -28,7 +28,7 @@ func newServerConnection(server *Server) *serverConnection {
 	connection := &serverConnection{
 		server: server, queue: newSendQueue(), calls: map[uint64]context.CancelFunc{}, callbacks: map[uint64]chan []byte{},
 	}
-	connection.ctx, connection.fail = context.WithCancelCause(server.ctx)
+	connection.ctx, connection.fail = context.WithCancelCause(context.WithValue(server.ctx, replyPathKey{}, (*ReplyPath)(connection)))
 	return connection
 }
 
@@ -69,10 +69,8 @@ func (c *serverConnection) readRequests(conn net.Conn) error {
 		case framePing:
 			c.queue.pushEmpty(framePong, 0)
 		case frameStream:
-			if handle := c.server.findHandler(header.method); handle != nil {
-				if _, err := handle(c.ctx, payload); err != nil {
-					return err
-				}
+			if err := c.server.handleStreamFrame(c.ctx, header.method, payload); err != nil {
+				return err
 			}
 		default:
 			return fmt.Errorf("unexpected frame kind %d", header.kind)

@@ -127,6 +127,26 @@ func TestStreamKeepsOrder(t *testing.T) {
 	})
 }
 
+func TestDuplexStreamRepliesOnTheAcceptedConnection(t *testing.T) {
+	runOnMemnet(t, func(t *testing.T, network *memnet.Network, server *transport.Server, client *transport.Client) {
+		paths, replies := make(chan *transport.ReplyPath, 1), make(chan byte, 1)
+		spanStream.HandleDuplex(server, startClient(t, network.Host("server")), func(_ *protocol.Span, path *transport.ReplyPath) { paths <- path })
+		// This server does not listen, so a message can reach it only as a reply.
+		spanStream.HandleDuplex(transport.NewServer(slog.New(slog.DiscardHandler)), client, func(span *protocol.Span, path *transport.ReplyPath) {
+			assert.Nil(t, path)
+			replies <- span.Start[0]
+		})
+		require.True(t, spanStream.Send(client, serverAddress, &protocol.Span{}))
+		path := <-paths
+		require.True(t, spanStream.Reply(path, &protocol.Span{Start: []byte{7}}))
+		require.EqualValues(t, 7, <-replies)
+
+		client.Close()
+		time.Sleep(time.Second)
+		require.False(t, spanStream.Reply(path, &protocol.Span{Start: []byte{8}}))
+	})
+}
+
 func BenchmarkCall(b *testing.B) {
 	_, address := startServer(b, transport.TCP{}, "127.0.0.1:0")
 	client := startClient(b, transport.TCP{})
