@@ -51,15 +51,14 @@ func TestDeferrableProposalSharesEntryOrIsReleased(t *testing.T) {
 				RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsDeferrable: true,
 			}, func(Result) {})
 		}
-		time.Sleep(deferralInterval - time.Duration(time.Now().UnixNano())%deferralInterval + networkDelay)
 		firstIndex := getAppliedIndex(c, 0)
 		submitDeferrable()
-		time.Sleep(deferralInterval / 4)
+		time.Sleep(deferralInterval / 2)
 		require.Equal(t, first.count+2, c.increment(key).count)
 		require.Equal(t, firstIndex+1, getAppliedIndex(c, 0))
 
 		submitDeferrable()
-		time.Sleep(deferralInterval + settleTime)
+		time.Sleep(2*deferralInterval + settleTime)
 		require.Equal(t, firstIndex+2, getAppliedIndex(c, 0))
 	})
 }

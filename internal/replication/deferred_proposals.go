@@ -6,7 +6,7 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// deferralInterval is the longest wait of a deferrable proposal for another proposal of its region.
+// A deferrable proposal waits for another proposal of its region for one to two deferralIntervals.
 const deferralInterval = 20 * time.Millisecond
 
 // runDeferredProposals releases the deferrable proposals of all regions at multiples of deferralInterval
@@ -18,13 +18,20 @@ func (h *Host) runDeferredProposals() {
 			return
 		}
 		for _, r := range h.deferred.takeAll() {
-			r.mutex.Lock()
-			if r.proposals.isDeferred {
-				r.proposals.isDeferred = false
-				output.schedule(r)
-			}
-			r.mutex.Unlock()
+			r.releaseDeferredProposals(&output)
 		}
 		output.flush()
+	}
+}
+
+func (r *Replica) releaseDeferredProposals(output *dispatcher) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	q := &r.proposals
+	if q.isListed = q.isDeferred && time.Since(q.queuedSince) < deferralInterval; q.isListed {
+		r.host.deferred.push(r)
+	} else if q.isDeferred {
+		q.isDeferred, q.queuedSince = false, time.Now()
+		output.schedule(r)
 	}
 }

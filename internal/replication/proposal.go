@@ -42,7 +42,7 @@ type Proposal struct {
 	Data     []byte
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
-	// IsDeferrable lets the command wait up to 20 ms to share a log entry, a frame or an fsync with others.
+	// IsDeferrable lets the command wait up to 40 ms to share a log entry, a frame or an fsync with others.
 	// The deferrable commands of an entry come first, so that the state machine can apply them together.
 	IsDeferrable bool
 }
@@ -77,8 +77,10 @@ type proposalQueue struct {
 	queuedSize int
 	// queuedSince is when queued last became non-empty, or stopped being deferred.
 	queuedSince time.Time
-	// isDeferred is set while queued holds only deferrable proposals, and the replica is in Host.deferred.
+	// isDeferred is set while queued holds only deferrable proposals that are not due. Then so is isListed.
 	isDeferred bool
+	// isListed is set while the replica is in Host.deferred or in the hands of its consumer.
+	isListed bool
 	// appended is in order of proposal.
 	appended []appendedEntry
 }
@@ -167,12 +169,12 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 	}
 	proposal.deadline = r.host.getTick() + proposalTimeoutTicks
 	q := &r.proposals
-	if len(q.queued) == 0 && proposal.IsDeferrable {
-		q.isDeferred = true
-		r.host.deferred.push(r)
-	}
-	if len(q.queued) == 0 || q.isDeferred {
+	if len(q.queued) == 0 || q.isDeferred && !proposal.IsDeferrable {
 		q.queuedSince, q.isDeferred = time.Now(), proposal.IsDeferrable
+	}
+	if q.isDeferred && !q.isListed {
+		q.isListed = true
+		r.host.deferred.push(r)
 	}
 	index := len(q.queued)
 	for proposal.IsDeferrable && index > 0 && !q.queued[index-1].IsDeferrable {

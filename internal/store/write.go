@@ -69,21 +69,18 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 func (s *Store) prepareProposals(
 	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult,
 ) (proposedIndexes []int, proposals []replication.Proposal, err error) {
+	failure, err := s.admitPrewrites(ctx, commands, indexes)
+	if err != nil {
+		return nil, nil, err
+	} else if failure != nil {
+		for _, index := range indexes {
+			results[index] = &protocol.CommandResult{RegionError: &protocol.RegionError{}}
+		}
+		results[failure.index] = &protocol.CommandResult{Status: failure.result.Status, Key: failure.result.Key}
+		return nil, nil, nil
+	}
 	for _, index := range indexes {
 		command := commands[index]
-		if command.GetCommand().GetPrewrite() != nil {
-			failure, err := s.admitPrewrite(ctx, command)
-			if err != nil {
-				return nil, nil, err
-			}
-			if failure.Status != mvcc.StatusOK {
-				for _, other := range indexes {
-					results[other] = &protocol.CommandResult{RegionError: &protocol.RegionError{}}
-				}
-				results[index] = &protocol.CommandResult{Status: failure.Status, Key: failure.Key}
-				return nil, nil, nil
-			}
-		}
 		if rollback := command.GetCommand().GetRollback(); rollback != nil {
 			// Each store with an expired lock of the transaction asks at every sweep. Only the decision needs the log.
 			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback)
