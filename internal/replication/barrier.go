@@ -28,7 +28,9 @@ const (
 	// barrierTimeout bounds a barrier. stragglerTimeout replaces it if some of its reads have passed.
 	barrierTimeout   = time.Second
 	stragglerTimeout = 250 * time.Millisecond
-	maxRetryDelay    = 32 * time.Millisecond
+	// refusalTimeout replaces it if rounds fail. The replica may be cut off from a leader that others reach.
+	refusalTimeout = 100 * time.Millisecond
+	maxRetryDelay  = 32 * time.Millisecond
 	// A first round of at least minSingleProbeCount reads asks only one other member of each region, and the
 	// rest after backupProbeDelay. Fewer reads share their messages so little that speed matters more.
 	minSingleProbeCount = 4
@@ -142,7 +144,7 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 	} else if options.IsDataOnly {
 		kind = dataBarrier
 	}
-	start := time.Now()
+	start, firstFailure := time.Now(), time.Time{}
 	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		asksOneMember := retryDelay == time.Millisecond && len(pending) >= minSingleProbeCount
 		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
@@ -156,13 +158,16 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		}
 		for !round.wait(ctx, stragglerTimeout/2) && !isExpired() {
 		}
+		if firstFailure.IsZero() {
+			firstFailure = time.Now()
+		}
 		remaining := pending[:0]
 		for i, read := range pending {
 			if read.Err == nil && waits[i].outcome.Load() != waitPassed {
 				remaining = append(remaining, read)
 			}
 		}
-		if pending = remaining; len(pending) == 0 || isExpired() {
+		if pending = remaining; len(pending) == 0 || isExpired() || time.Since(firstFailure) >= refusalTimeout {
 			break
 		}
 		time.Sleep(retryDelay)
@@ -217,9 +222,6 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 			w.finish(waitFailed)
 		} else if r.hasPassedLocked(readTS, kind) {
 			w.finish(waitPassed)
-		} else if r.isCutOffLocked() {
-			read.Err = newUnavailableError(r.regionID, "the replica reaches no leader")
-			w.finish(waitFailed)
 		} else {
 			r.startWaitLocked(w, kind)
 		}

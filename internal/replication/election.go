@@ -63,12 +63,6 @@ func (r *Replica) isOutpacedLocked(p *peer) bool {
 	return r.voters.isQuorum(responsive)
 }
 
-// isCutOffLocked reports whether the replica has no leader and should not expect one soon. The others
-// may still have theirs, so a request had better go to them.
-func (r *Replica) isCutOffLocked() bool {
-	return r.election.attemptCount > 1 && !r.hasLiveLeaderLocked() || r.leader != nil && !r.leader.peer.isLive() && !r.hasLiveQuorumLocked()
-}
-
 func (r *Replica) forgetLeaderLocked() {
 	if !r.isLeader() {
 		_ = r.raft.ForgetLeader() // It fails only with leader leases.

@@ -167,17 +167,14 @@ func TestRetriesReachEveryVoter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		router, _ := startRouter(t, nil)
 		region := routing.NewRegion(newLedRoute(1, 1, newSpan(0, 9), 1))
-		for replicaRead, expected := range map[protocol.ReplicaRead][]protocol.NodeID{
-			anyReplica:                                 {1, 2, 3},
-			protocol.ReplicaRead_REPLICA_READ_LEADER:   {1, 2, 3},
-			protocol.ReplicaRead_REPLICA_READ_FOLLOWER: {2, 3},
-		} {
+		for _, replicaRead := range []protocol.ReplicaRead{anyReplica, protocol.ReplicaRead_REPLICA_READ_LEADER, protocol.ReplicaRead_REPLICA_READ_FOLLOWER} {
 			var chosen []protocol.NodeID
 			for attempt := range 6 {
 				chosen = append(chosen, router.ChooseStore(region, replicaRead, attempt).ID)
 			}
+			require.Equal(t, replicaRead == protocol.ReplicaRead_REPLICA_READ_FOLLOWER, !slices.Contains(chosen[:2], region.Leader))
 			slices.Sort(chosen)
-			require.Equal(t, expected, slices.Compact(chosen))
+			require.Equal(t, []protocol.NodeID{1, 2, 3}, slices.Compact(chosen))
 		}
 	})
 }

@@ -59,6 +59,9 @@ func (r *Router) ServeRelay(server *transport.Server) {
 		if store.isSuspected() || !store.isReachable() {
 			return &protocol.RelayResponse{}, nil
 		}
+		if protocol.RelayOutcomes.IsOffered(ctx) {
+			ctx = protocol.RelayOutcomes.Offer(ctx, protocol.RelayOutcomes.Call)
+		}
 		response, err := callDirectly(ctx, store, transport.NewOpaqueMethod(request.MethodId), new(transport.Payload(request.Request)))
 		if _, isStoreError := errors.AsType[*StoreError](err); isStoreError {
 			return &protocol.RelayResponse{}, nil

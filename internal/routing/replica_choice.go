@@ -16,12 +16,12 @@ const leaderHintAttemptCount = 2
 // While stores are healthy the choice is stable, which keeps their caches warm. REPLICA_READ_ANY
 // starts at the leader, whose read barrier takes one round trip fewer. If the leader is unknown or
 // has failed and has no relay, REPLICA_READ_LEADER yields a follower, whose rejection names the leader.
-// REPLICA_READ_FOLLOWER yields the leader only if no follower is usable.
+// REPLICA_READ_FOLLOWER yields the leader if no follower is usable, and on every third attempt.
 func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, attempt int) *Store {
 	prefersFollower := replicaRead == protocol.ReplicaRead_REPLICA_READ_FOLLOWER
 	rotation := attempt / (leaderHintAttemptCount + 1)
 	followsHint := attempt%(leaderHintAttemptCount+1) < leaderHintAttemptCount
-	if !prefersFollower && followsHint && region.Leader != 0 {
+	if prefersFollower != followsHint && region.Leader != 0 {
 		// Meta's suspicion alone does not rule out a leader, which may only be cut off from meta.
 		leader := r.GetStore(region.Leader)
 		if leader.isHealthy() || attempt > 0 && leader.isReachable() ||

@@ -13,6 +13,7 @@ import (
 
 var (
 	errNoAddress    = fmt.Errorf("%w: the store's address is unknown", transport.ErrNotSent)
+	errSuspected    = fmt.Errorf("%w: the store has stopped sending heartbeats", transport.ErrNotSent)
 	errUnresponsive = errors.New("the store does not respond")
 )
 
@@ -86,6 +87,9 @@ func callDirectly[Request, Response any](
 	address, ok := store.router.meta.ResolveStore(store.ID)
 	if !ok {
 		return nil, &StoreError{NodeID: store.ID, Cause: errNoAddress}
+	}
+	if store.hasFailed.Load() && store.isSuspected() {
+		return nil, &StoreError{NodeID: store.ID, Cause: errSuspected}
 	}
 	callCtx, cancel := context.WithCancel(ctx)
 	defer cancel()

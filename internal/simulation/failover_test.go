@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/testcluster"
+	"tessel/internal/workload/history"
+)
+
+const (
+	failoverCount = 4
+	// failoverHoldTime exceeds the bounds, so that a client that waits for the healing fails the test.
+	failoverHoldTime = 3500 * time.Millisecond
+	// failoverSettleTime lets the waits that began during a fault end before the next one.
+	failoverSettleTime = time.Second
+	zoneCount          = 3
+
+	nodeFailoverBound = 1500 * time.Millisecond
+	zoneFailoverBound = 3 * time.Second
+)
+
+// failover is a fault that leaves every region a majority.
+type failover struct {
+	// inject returns the function that ends the fault.
+	inject func(*simulation) (heal func())
+	// bound is the longest that a client may wait for an answer.
+	bound time.Duration
+}
+
+func newFailovers() map[string]failover {
+	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, zoneFailoverBound}}
+	targets := map[string]func(*simulation) string{
+		"store":       func(s *simulation) string { return drawItem(s.random, s.ListNames("store")...) },
+		"meta-leader": func(s *simulation) string { return s.GetMetaLeaderName() },
+	}
+	nodeFaults := map[string]func(*simulation, string) func(){
+		"crash": func(s *simulation, name string) func() {
+			s.Crash(name)
+			return func() { s.Restart(name) }
+		},
+		"power-off": func(s *simulation, name string) func() {
+			s.Pause(name)
+			return func() { s.Crash(name); s.Network.Heal(); s.Restart(name) }
+		},
+		"pause": func(s *simulation, name string) func() {
+			s.Pause(name)
+			return func() { s.Network.Heal(); s.Resume(name) }
+		},
+		"isolate": func(s *simulation, name string) func() {
+			s.Isolate(name)
+			return s.Network.Heal
+		},
+		"stall-disk": func(s *simulation, name string) func() {
+			s.StallDisk(name)
+			return func() { s.Resume(name) }
+		},
+		"empty-disk": func(s *simulation, name string) func() {
+			s.Crash(name)
+			s.ReplaceDisk(name, nil)
+			s.Restart(name)
+			return func() {}
+		},
+		"partial-partition": (*simulation).separateFromSomeNodes,
+	}
+	for targetName, drawTarget := range targets {
+		for faultName, inject := range nodeFaults {
+			failovers[faultName+"-"+targetName] = failover{bound: nodeFailoverBound, inject: func(s *simulation) func() {
+				name := drawTarget(s)
+				s.logf("%s %s", faultName, name)
+				return inject(s, name)
+			}}
+		}
+	}
+	return failovers
+}
+
+func (s *simulation) separateFromSomeNodes(name string) (heal func()) {
+	others := slices.DeleteFunc(s.listNodes(), func(other string) bool { return other == name })
+	s.random.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	others = others[:1+s.random.IntN(len(others)/2)]
+	s.logf("partition %s from %v", name, others)
+	s.Network.Partition([]string{name}, others)
+	return s.Network.Heal
+}
+
+// isolateZone cuts off one meta node and a third of the stores.
+func (s *simulation) isolateZone() (heal func()) {
+	zone := s.random.IntN(zoneCount)
+	inside := []string{s.ListNames("meta")[zone]}
+	for stores, i := s.ListNames("store"), zone; i < len(stores); i += zoneCount {
+		inside = append(inside, stores[i])
+	}
+	s.logf("partition %v from the other nodes", inside)
+	s.Network.Partition(inside, slices.DeleteFunc(append(s.listNodes(), "client"), func(name string) bool { return slices.Contains(inside, name) }))
+	return s.Network.Heal
+}
+
+var failoverNames = flag.String("failovers", strings.Join(slices.Sorted(maps.Keys(newFailovers())), ","), "faults of TestFailover to draw from")
+
+// longestStall keeps the longest wait of any client.
+type longestStall struct {
+	mutex sync.Mutex
+	stall history.Stall
+}
+
+func (l *longestStall) add(stall history.Stall) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if stall.Duration > l.stall.Duration {
+		l.stall = stall
+	}
+}
+
+func (l *longestStall) take() (stall history.Stall) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	stall, l.stall = l.stall, history.Stall{}
+	return stall
+}
+
+// TestFailover bounds the longest wait of any client, from a fault until after its healing. The times are
+// virtual: they show timeouts and round trips, and do not depend on the machine.
+func TestFailover(t *testing.T) {
+	var mutex sync.Mutex
+	stalls := map[string][]time.Duration{}
+	runSeeds(t, *firstSeed, max(*seedCount/8, 1), func(t *testing.T, seed uint64) {
+		runFailovers(t, seed, func(name string, stall time.Duration) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			stalls[name] = append(stalls[name], stall.Round(time.Millisecond))
+		})
+	})
+	for _, name := range slices.Sorted(maps.Keys(stalls)) {
+		sorted := slices.Sorted(slices.Values(stalls[name]))
+		count := len(sorted)
+		t.Logf("%-30s count %4d, median %s, p99 %s, maximum %s", name, count, sorted[count/2], sorted[count*99/100], sorted[count-1])
+	}
+}
+
+func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall time.Duration)) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 5, 6, 9), ZoneCount: zoneCount})
+	s.setMeanDelay(drawItem(random, 200*time.Microsecond, time.Millisecond))
+	failovers := newFailovers()
+	var longest longestStall
+	report := s.runUnderLoad(longest.add, func() {
+		for range failoverCount {
+			s.waitForFullReplication()
+			time.Sleep(drawDuration(random, time.Second))
+			name := drawItem(random, strings.Split(*failoverNames, ",")...)
+			require.Contains(t, failovers, name)
+			heal := failovers[name].inject(s)
+			time.Sleep(failoverHoldTime)
+			s.logf("heal")
+			heal()
+			s.waitForFullReplication()
+			time.Sleep(failoverSettleTime)
+			stall := longest.take()
+			recordStall(name, stall.Duration)
+			assert.LessOrEqual(t, stall.Duration, failovers[name].bound, "%s stalled a client: %+v", name, stall)
+		}
+	})
+	for code := range report.ErrorCounts {
+		assert.Contains(t, []string{"40001", "23505"}, code, "a statement failed for a reason other than a conflict")
+	}
+}
