@@ -22,8 +22,9 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("tessel", "A distributed SQL engine for exact queries over a live ledger",
-		newDemoCommand(), newClusterCommand(), newWorkloadCommand(), newCredentialsCommand(),
+		newDemoCommand(), newClusterCommand(), newWorkloadCommand(), newCredentialsCommand(), newVersionCommand(),
 		newMetaCommand(), newStoreCommand(), newGatewayCommand())
+	root.Version = formatVersion()
 	root.SilenceUsage, root.SilenceErrors = true, true
 	return root
 }
