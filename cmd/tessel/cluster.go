@@ -39,7 +39,7 @@ func newClusterStartCommand() *cobra.Command {
 		if err := cluster.Start(command.Context(), executable); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%d nodes are running. Connect with:\n\n    psql '%s'\n", len(cluster.Nodes), cluster.GetSQLURLs()[0])
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%d nodes are running. Connect with:\n\n    %s\n", len(cluster.Nodes), cluster.FormatPsqlCommand())
 		return err
 	})
 	addDataDirFlag(command, &directory, clusterDirectoryDescription)

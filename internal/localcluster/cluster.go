@@ -174,15 +174,18 @@ func (c *Cluster) FindNode(name string) (*Node, error) {
 	return c.Nodes[index], nil
 }
 
-// GetSQLURLs returns the connection URL of each gateway, without a password.
+// GetSQLURLs returns the connection URL of each gateway, with the password.
 func (c *Cluster) GetSQLURLs() (urls []string) {
 	for _, node := range c.Nodes {
 		if node.Role == RoleGateway {
-			urls = append(urls, node.SQLPassfileURL)
+			urls = append(urls, node.SQLURL)
 		}
 	}
 	return urls
 }
+
+// FormatPsqlCommand returns the shell command that connects to the first gateway. It holds no password.
+func (c *Cluster) FormatPsqlCommand() string { return "psql '" + c.Nodes[0].SQLPassfileURL + "'" }
 
 func (c *Cluster) waitForSQL(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout,

@@ -1,0 +1,32 @@
+package mutation
+
+var securityMutations = []mutation{
+	{
+		"peer needs no certificate", "credentials/node.go",
+		"tls.RequireAndVerifyClientCert", "tls.RequireAnyClientCert", "credentials",
+	},
+	{
+		"any certificate of the authority is a node", "credentials/node.go",
+		"return state.PeerCertificates[0].VerifyHostname(NodeName)", "return nil", "credentials",
+	},
+	{
+		"plan runs without its privileges", "sql/session/query.go",
+		"return planned, x.requirePrivileges(planned.requirements...)", "return planned, nil", "gateway",
+	},
+	{
+		"privileges come from the transaction's snapshot", "sql/session/authorization.go",
+		"current, err = s.engine.config.Catalog.GetCurrentSnapshot(x.ctx)", "current = x.snapshot", "gateway",
+	},
+	{
+		"historical read trusts an old watermark", "sql/session/transaction.go",
+		"x.refreshPrivileges(x.settings.ReadTimestamp != 0)", "x.refreshPrivileges(false)", "gateway",
+	},
+	{
+		"idle gateway never learns of a revocation", "gateway/gateway.go",
+		"cluster.Catalog.TrackWatermark(ctx)", "", "gateway",
+	},
+	{
+		"role changes more than its own password", "sql/session/authorization.go",
+		"&& !changesMore)", "&& (changesMore || !changesMore))", "gateway",
+	},
+}
