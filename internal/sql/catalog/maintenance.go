@@ -59,6 +59,8 @@ func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestam
 		if err != nil || snapshot.version >= watermark {
 			return err
 		}
+		// If this attempt loses against another gateway's, the watermark that it has raised needs the repair.
+		watermark = transaction.ReadTS()
 		return c.PrepareCommit(ctx, transaction)
 	})
 }
