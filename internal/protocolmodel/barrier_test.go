@@ -1,0 +1,234 @@
+package protocolmodel
+
+import (
+	"math/bits"
+	"testing"
+)
+
+const (
+	ruleTimestampAfterPrewrite  rule = "the commit timestamp is requested after the prewrite is acknowledged"
+	ruleRaiseMaxReadTS          rule = "a barrier raises max_read_ts"
+	ruleFloor                   rule = "a new leader raises max_read_ts to an oracle timestamp"
+	ruleIndexCoversCommits      rule = "the barrier's index covers a commit in flight"
+	ruleIndexCoversEarlierTerms rule = "the barrier's index covers the entries of earlier terms"
+	ruleQuorumConfirms          rule = "a quorum confirms the leader's term"
+	ruleWaitForIndex            rule = "the replica applies the barrier's index"
+	ruleComparisonOnlyForRows   rule = "an outcome look-up does not pass by a comparison of logs"
+	ruleOwnLogApplied           rule = "a comparison needs the replica to have applied its whole log"
+	ruleOtherLogCovered         rule = "a comparison fails on a longer log"
+)
+
+const (
+	caseSkippedPrewrite = "a barrier's index skips a prewrite in flight"
+	casePushedCommit    = "a commit is pushed above its oracle timestamp"
+	caseComparisonOnly  = "a read passes by comparison without a leader's answer"
+	caseDeposedLeader   = "a deposed leader answers a barrier"
+)
+
+func TestBarrierModel(t *testing.T) {
+	newScenario := func(name string, maxTerm uint8, readsOutcome bool, rareCases []string, neededRules ...rule) scenario[barrierState] {
+		return scenario[barrierState]{
+			name: name, isLarge: maxTerm > 2, rareCases: rareCases, neededRules: neededRules,
+			newModel: func(removed rule) model[barrierState] { return barrierModel{maxTerm, readsOutcome, removed} },
+		}
+	}
+	checkScenarios(t, []scenario[barrierState]{
+		newScenario("rows", 2, false, []string{caseSkippedPrewrite, caseComparisonOnly, caseDeposedLeader},
+			ruleIndexCoversEarlierTerms, ruleQuorumConfirms, ruleWaitForIndex, ruleOwnLogApplied, ruleOtherLogCovered, ruleTimestampAfterPrewrite),
+		newScenario("outcome", 2, true, []string{caseSkippedPrewrite, casePushedCommit, caseDeposedLeader},
+			ruleRaiseMaxReadTS, ruleFloor, ruleIndexCoversCommits, ruleIndexCoversEarlierTerms, ruleQuorumConfirms, ruleWaitForIndex, ruleComparisonOnlyForRows),
+		newScenario("rows with two elections", 3, false, nil),
+		newScenario("outcome with two elections", 3, true, nil),
+	})
+}
+
+// barrierModel is one region that holds a transaction's primary key.
+type barrierModel struct {
+	maxTerm uint8
+	// readsOutcome tells whether the reader looks up the outcome, or only reads the rows and locks.
+	readsOutcome bool
+	removed      rule
+}
+
+type barrierState struct {
+	oracle   oracle
+	replicas [replicaCount]replica
+	writer   writer
+	reader   barrierReader
+}
+
+// writer repeats its commands at every leader that lacks them.
+type writer struct {
+	isPrewriteAcknowledged bool
+	oracleCommitTS         timestamp
+	// acknowledgedTS is the commit timestamp, once the client has it.
+	acknowledgedTS timestamp
+}
+
+type replicaSet uint8
+
+func (s replicaSet) isQuorum() bool { return 2*bits.OnesCount8(uint8(s)) > replicaCount }
+
+type barrierReader struct {
+	readTS timestamp
+	// isStale means that readTS is below a commit that was acknowledged before it was issued.
+	isStale bool
+
+	// These describe the barrier in progress. term is 0 if there is none, and index until a leader has answered.
+	replicaIndex, term, index  uint8
+	confirmations, coveredLogs replicaSet
+
+	// These are what the reader has seen after the barrier.
+	hasRead, hasSeenPrewrite, hasSeenCommit bool
+}
+
+func (barrierModel) getInitialState() (state barrierState) {
+	for i := range state.replicas {
+		state.replicas[i] = replica{term: 1, commitIndex: 1}
+		state.replicas[i].appendEntry(termStartEntry, 0)
+	}
+	state.replicas[0].isLeader, state.replicas[0].isFloorValid = true, true
+	return state
+}
+
+func (m barrierModel) visitSuccessors(state barrierState, visit func(step, barrierState)) {
+	if w := state.writer; w.oracleCommitTS == 0 && (w.isPrewriteAcknowledged || m.removed == ruleTimestampAfterPrewrite) {
+		next := state
+		next.writer.oracleCommitTS = next.oracle.issueTimestamp()
+		visit(newStep("get the commit timestamp"), next)
+	}
+	if state.reader.readTS == 0 {
+		next := state
+		next.reader.readTS = next.oracle.issueTimestamp()
+		next.reader.isStale = next.reader.readTS < state.writer.acknowledgedTS
+		visit(newStep("get the read timestamp"), next)
+	}
+	for i := range replicaCount {
+		for other := range replicaCount {
+			if other != i {
+				m.visitRaftSteps(state, i, other, visit)
+			}
+		}
+		if state.replicas[i].isLeader {
+			m.visitWriteSteps(state, i, visit)
+		}
+		if state.reader.readTS != 0 && !state.reader.hasRead {
+			m.visitReadSteps(state, i, visit)
+		}
+	}
+}
+
+func (m barrierModel) visitWriteSteps(state barrierState, index int, visit func(step, barrierState)) {
+	next := state
+	leader, w := &next.replicas[index], &next.writer
+	switch {
+	case !w.isPrewriteAcknowledged && leader.findEntry(prewriteEntry, leader.lastIndex).kind == 0:
+		leader.appendEntry(prewriteEntry, 0)
+		visit(newStep("propose the prewrite at", index), next)
+	case !w.isPrewriteAcknowledged:
+		w.isPrewriteAcknowledged = leader.findEntry(prewriteEntry, leader.commitIndex).kind != 0
+		visit(newStep("acknowledge the prewrite at", index), next)
+	case w.oracleCommitTS != 0 && leader.isFloorValid && leader.findEntry(commitEntry, leader.lastIndex).kind == 0:
+		leader.appendEntry(commitEntry, max(w.oracleCommitTS, leader.maxReadTS+1))
+		if m.removed != ruleIndexCoversCommits {
+			leader.lastOrderedIndex = leader.lastIndex
+		}
+		visit(newStep("propose the commit at", index), next)
+	case w.acknowledgedTS == 0:
+		w.acknowledgedTS = leader.findEntry(commitEntry, leader.commitIndex).commitTS
+		visit(newStep("acknowledge the commit at", index), next)
+	}
+	if next = state; !leader.isFloorValid {
+		leader.maxReadTS, leader.isFloorValid = max(leader.maxReadTS, next.oracle.issueTimestamp()), true
+		visit(newStep("raise the floor at", index), next)
+	}
+}
+
+// visitReadSteps visits the part of the replica at index in the reader's barrier.
+func (m barrierModel) visitReadSteps(state barrierState, index int, visit func(step, barrierState)) {
+	next := state
+	r, reader, bit := &next.replicas[index], &next.reader, replicaSet(1<<index)
+	if reader.term == 0 {
+		reader.replicaIndex, reader.term, reader.confirmations = uint8(index), r.term, bit
+		mayCompare := !m.readsOutcome || m.removed == ruleComparisonOnlyForRows
+		if mayCompare && (r.commitIndex == r.lastIndex || m.removed == ruleOwnLogApplied) {
+			reader.coveredLogs = bit
+		}
+		m.answerProbe(r, reader)
+		visit(newStep("begin the barrier at", index), next)
+		return
+	}
+	own := &next.replicas[reader.replicaIndex]
+	if r != own {
+		if r.term <= reader.term {
+			reader.confirmations |= bit
+		}
+		// The reader may compare the answer with a later applied index, which would only delay this step.
+		if reader.coveredLogs != 0 && (r.lastIndex <= own.commitIndex || m.removed == ruleOtherLogCovered) {
+			reader.coveredLogs |= bit
+		}
+		m.answerProbe(r, reader)
+		visit(newStep("answer the probe at", index), next)
+		return
+	}
+	isConfirmed := reader.index != 0 && own.term == reader.term && (reader.confirmations.isQuorum() || m.removed == ruleQuorumConfirms)
+	if isConfirmed && (own.commitIndex >= reader.index || m.removed == ruleWaitForIndex) || reader.coveredLogs.isQuorum() {
+		*reader = barrierReader{
+			readTS: reader.readTS, hasRead: true,
+			hasSeenPrewrite: own.findEntry(prewriteEntry, own.commitIndex).kind != 0,
+			hasSeenCommit:   own.findEntry(commitEntry, own.commitIndex).kind != 0,
+		}
+		visit(newStep("read at", index), next)
+	}
+}
+
+// answerProbe gives the reader its index if r leads in the barrier's term.
+func (m barrierModel) answerProbe(r *replica, reader *barrierReader) {
+	if r.isLeader && r.term == reader.term && reader.index == 0 {
+		if m.removed != ruleRaiseMaxReadTS {
+			r.maxReadTS = max(r.maxReadTS, reader.readTS)
+		}
+		reader.index = max(r.commitIndex, r.lastOrderedIndex)
+	}
+}
+
+// getCommitTS returns the transaction's commit timestamp if any replica has applied it, and otherwise 0.
+func (s *barrierState) getCommitTS() (commitTS timestamp) {
+	for i := range s.replicas {
+		commitTS = max(commitTS, s.replicas[i].findEntry(commitEntry, s.replicas[i].commitIndex).commitTS)
+	}
+	return commitTS
+}
+
+func (m barrierModel) findViolation(state barrierState) string {
+	reader, commitTS := state.reader, state.getCommitTS()
+	isVisible := reader.hasRead && commitTS != 0 && commitTS <= reader.readTS
+	switch {
+	case reader.isStale:
+		return "the read timestamp is below an acknowledged commit"
+	case isVisible && !reader.hasSeenPrewrite:
+		return "the reader has missed the lock of a transaction that commits at or before its timestamp"
+	case isVisible && m.readsOutcome && !reader.hasSeenCommit:
+		return "the reader has found no outcome of a transaction that commits at or before its timestamp"
+	}
+	return ""
+}
+
+func (barrierModel) visitRareCases(state barrierState, visit func(string)) {
+	reader := state.reader
+	if state.getCommitTS() > state.writer.oracleCommitTS {
+		visit(casePushedCommit)
+	}
+	if reader.coveredLogs.isQuorum() && reader.index == 0 {
+		visit(caseComparisonOnly)
+	}
+	for _, r := range state.replicas {
+		if reader.index == 0 {
+			break
+		} else if r.term > reader.term && r.commitIndex > reader.index && r.maxReadTS < reader.readTS {
+			visit(caseDeposedLeader)
+		} else if r.isLeader && r.term == reader.term && r.log[reader.index].kind == prewriteEntry {
+			visit(caseSkippedPrewrite)
+		}
+	}
+}

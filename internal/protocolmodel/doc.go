@@ -1,0 +1,19 @@
+// Package protocolmodel checks two explicit-state models of the protocol, by visiting every reachable state.
+//
+//	go test ./internal/protocolmodel -v         # the state counts, and the shortest counterexample of each removed rule
+//	go test ./internal/protocolmodel -thorough  # larger scenarios too
+//
+// The barrier model is one region on three Raft replicas, with changes of leader, one writer and one
+// reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
+// commits at or before T, and, after a full barrier, its outcome too.
+//
+// The transaction model takes that for granted: each region is one copy with a max_read_ts. It has one
+// hot row with increments, exclusive writes, commit groups, duplicate prewrites, late resolutions, a
+// sweeper and garbage collection. It shows that each read equals the committed transactions in timestamp
+// order, that no update is lost, that the row never overflows, and that a failed member has no effect.
+//
+// A model that passes may only be too weak. So each rule is also removed in turn, which must produce a
+// violation, and each scenario must reach the rare states that it is meant for.
+//
+// Splits, merges, moves, restarts and liveness are not modeled. Package simulation covers them.
+package protocolmodel
