@@ -16,6 +16,11 @@ import (
 
 // Engine holds the data regions of one store, as their replication.StateMachine. It is safe for concurrent use.
 type Engine struct {
+	// RewrittenVersionCount counts the versions that an increment with an earlier commit_ts was added to.
+	RewrittenVersionCount atomic.Uint64
+	// SimultaneousIncrementCount counts the increments that were added to a write with the same commit_ts.
+	SimultaneousIncrementCount atomic.Uint64
+
 	db       *pebble.DB
 	observer Observer
 	hashSeed maphash.Seed

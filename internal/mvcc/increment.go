@@ -178,7 +178,15 @@ func (m *machine) writeKeyIncrements(increments []committedLock, versions []stor
 			m.batch.Attributes.SizeBytes -= int64(len(versionKeyspace.appendKey(m.keyBuffer[:0], key, 0)) + len(versions[0].stored))
 			versions = versions[1:]
 		}
+		hasWrite := commitTS != 0
+		if hasWrite && commitTS != getFirstCommitTS(increments) {
+			m.engine.RewrittenVersionCount.Add(1)
+		}
 		for commitTS = cmp.Or(commitTS, getFirstCommitTS(increments)); getFirstCommitTS(increments) == commitTS; increments = increments[1:] {
+			if hasWrite {
+				m.engine.SimultaneousIncrementCount.Add(1)
+			}
+			hasWrite = true
 			starts = binary.BigEndian.AppendUint64(starts, uint64(increments[0].startTS))
 			err = errors.Join(err, sum.add(increments[0].Value))
 		}

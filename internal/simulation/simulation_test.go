@@ -52,6 +52,11 @@ var rarePathCounters = []string{
 	"tessel_store_outcome_collections_total",
 	"tessel_segment_built_rows_total",
 	"tessel_segment_restored_rows_total",
+	"tessel_store_simultaneous_increments_total",
+	"tessel_store_late_increment_versions_total",
+	"tessel_store_duplicate_prewrites_total",
+	"tessel_store_increment_overflows_total",
+	"tessel_txn_group_splits_total",
 	"reordered_messages",
 	"duplicated_messages",
 	"duplicated_requests",
@@ -202,7 +207,7 @@ func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func
 // compareCopies requires that leaders and followers, through segments and the row store, hold the same rows.
 func (s *simulation) compareCopies() {
 	conn := s.Connect(s.ListNames("gateway")[0])
-	for _, table := range []string{"history_rows", "history_markers"} {
+	for _, table := range []string{"history_rows", "history_markers", "history_quota"} {
 		var expected [][]any
 		for _, settings := range []string{"off leader", "off follower", "on leader", "on follower"} {
 			usesSegments, replicaRead, _ := strings.Cut(settings, " ")
@@ -244,7 +249,7 @@ func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	options := history.NewOptions()
 	options.Seed, options.GatewayCount, options.RowCount = int64(s.seed), len(gateways), drawItem(s.random, 200, 600)
 	options.WriterCount, options.ReaderCount, options.ThinkTime = 4, 3, 100*time.Millisecond
-	options.OnStall = onStall
+	options.BurstSize, options.OnStall = drawItem(s.random, 0, options.BurstSize), onStall
 	options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
 		return pgx.ConnectConfig(ctx, s.NewConnConfig(gateways[gatewayIndex]))

@@ -52,21 +52,41 @@ type Store struct {
 
 type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
+	duplicatePrewrites, overflows                    prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
 }
 
-func newMetrics(registerer prometheus.Registerer) metrics {
-	newCounter := func(name, help string) prometheus.Counter {
-		return promauto.With(registerer).NewCounter(prometheus.CounterOpts{Namespace: "tessel", Subsystem: "store", Name: name, Help: help})
+func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
+	newOptions := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Namespace: "tessel", Subsystem: "store", Name: name, Help: help}
 	}
+	factory := promauto.With(registerer)
+	factory.NewCounterFunc(newOptions("late_increment_versions_total", "Versions that were rewritten because an older increment was resolved after them."),
+		func() float64 { return float64(rows.RewrittenVersionCount.Load()) })
+	factory.NewCounterFunc(newOptions("simultaneous_increments_total", "Increments whose row already had a write at their commit timestamp."),
+		func() float64 { return float64(rows.SimultaneousIncrementCount.Load()) })
+	newCounter := func(name, help string) prometheus.Counter { return factory.NewCounter(newOptions(name, help)) }
 	return metrics{
 		locksMet:           newCounter("read_locks_total", "Locks that reads have met."),
 		lockWaits:          newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
 		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
+		duplicatePrewrites: newCounter("duplicate_prewrites_total", "Prewrites that have arrived after their transaction had committed."),
+		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
 		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
 		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
 		collectedRecords:   newCounter("collected_records_total", "Versions and outcome records that GC has deleted."),
+	}
+}
+
+func (m metrics) countPrewrite(status mvcc.Status) {
+	switch status {
+	case mvcc.StatusLocked, mvcc.StatusWriteConflict:
+		m.conflicts.Inc()
+	case mvcc.StatusCommitted:
+		m.duplicatePrewrites.Inc()
+	case mvcc.StatusOverflow:
+		m.overflows.Inc()
 	}
 }
 
@@ -97,7 +117,7 @@ func Open(config Config) (*Store, error) {
 		meta:         config.Meta,
 		transactions: txn.NewClient(config.Meta, config.Router, config.Logger, nil),
 		logger:       config.Logger,
-		metrics:      newMetrics(config.Registerer),
+		metrics:      newMetrics(config.Registerer, rows),
 		cancel:       cancel,
 	}
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)

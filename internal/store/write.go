@@ -56,9 +56,7 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 	for i, command := range commands {
 		if prewrite := command.GetCommand().GetPrewrite(); prewrite != nil {
 			s.reservations.release(protocol.Timestamp(prewrite.GetPriority()))
-			if status := results[i].GetStatus(); status == mvcc.StatusLocked || status == mvcc.StatusWriteConflict {
-				s.metrics.conflicts.Inc()
-			}
+			s.metrics.countPrewrite(results[i].GetStatus())
 		}
 	}
 	return results, nil

@@ -78,6 +78,7 @@ func (g commitGroup) run(ctx context.Context) {
 			member.isClaimed.Store(false)
 		}
 		if splitCount > 0 {
+			g.client.metrics.groupSplits.Inc()
 			subgroup := g
 			subgroup.members, g.members = g.members[:splitCount], g.members[splitCount:]
 			g.isStalled = false

@@ -10,7 +10,7 @@ import (
 type metrics struct {
 	groupSize, storeRequestSeconds                                  prometheus.Observer
 	queueSeconds, prewriteSeconds, timestampSeconds, outcomeSeconds prometheus.Observer
-	rejectedCommands, groupRetries                                  prometheus.Counter
+	rejectedCommands, groupRetries, groupSplits                     prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		timestampSeconds:    newDuration("timestamp", "Time to get and check a commit timestamp."),
 		outcomeSeconds:      newDuration("outcome", "Time to record a commit in the primary key's region."),
 		rejectedCommands:    newCounter("rejected_commands", "Commands that were sent again after a region error."),
+		groupSplits:         newCounter("group_splits", "Failed group commits whose suspected members continued apart from the others."),
 		groupRetries:        newCounter("group_retries", "Attempts of group commits that failed and were repeated."),
 	}
 }

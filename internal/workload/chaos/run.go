@@ -106,7 +106,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 		return nil, err
 	}
 	r := &runner{
-		options: options, stalls: newStallMonitor(options.History.WriterCount + options.History.ReaderCount),
+		options: options, stalls: newStallMonitor(options.History.WriterCount + options.History.ReaderCount + options.History.BurstSize),
 		logger:    slog.New(slog.NewTextHandler(options.Progress, nil)),
 		mayBeDown: map[*localcluster.Node]bool{}, clockOffsets: map[*localcluster.Node]time.Duration{}, logOffsets: map[*localcluster.Node]int64{},
 	}

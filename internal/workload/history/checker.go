@@ -51,6 +51,8 @@ type commitEvent struct {
 	snapshotTS protocol.Timestamp
 	commitTS   protocol.Timestamp
 	mutations  []mutation
+	// quotaChange is an increment of history_quota.
+	quotaChange int64
 	// gapStart is not 0 if garbage collection has removed the evidence of the commit's time, which is
 	// from gapStart to commitTS. The mutations then set its rows to what the server showed at commitTS.
 	gapStart protocol.Timestamp
@@ -171,7 +173,11 @@ func (c *checker) applyCommits(commits []commitEvent, isInGap bool) {
 	}
 	for _, commit := range commits {
 		c.model.markerCount, c.model.markerSum = c.model.markerCount+1, c.model.markerSum+commit.transactionID
+		c.model.quota += commit.quotaChange
 		c.recordFreshness(readEvent{description: commit.description, freshTime: commit.startTime, readTS: commit.commitTS})
+	}
+	if quota := c.model.quota; quota != int64(int16(quota)) && !isInGap {
+		c.report(newViolation(WrongOutcome, "%s committed at %d, although the quota became %d", commits[0].description, commits[0].commitTS, quota))
 	}
 }
 

@@ -20,10 +20,12 @@ const (
 	largeNoteSize = 800
 )
 
-const schemaSQL = `DROP TABLE IF EXISTS history_rows, history_markers;
+const schemaSQL = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota;
 CREATE TABLE history_rows (id bigint PRIMARY KEY, group_id bigint NOT NULL, counter bigint NOT NULL, version bigint NOT NULL, note text);
 CREATE INDEX history_rows_version ON history_rows (version);
-CREATE TABLE history_markers (id bigint PRIMARY KEY, is_committed boolean NOT NULL)`
+CREATE TABLE history_markers (id bigint PRIMARY KEY, is_committed boolean NOT NULL);
+CREATE TABLE history_quota (id bigint PRIMARY KEY, amount smallint NOT NULL);
+INSERT INTO history_quota VALUES (0, 0)`
 
 // createTables replaces the tables, loads them in one transaction, and spreads them over the stores.
 func (s *session) createTables(ctx context.Context) error {

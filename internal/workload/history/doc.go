@@ -13,6 +13,7 @@
 //   - no operation has a timestamp below that of a commit which was acknowledged before the
 //     operation began, or for a stale read, more than its bound before;
 //   - no row that a REPEATABLE READ transaction writes was committed since its snapshot;
+//   - no increment overflows its column;
 //   - no lock outlives its bound.
 //
 // Every transaction inserts a marker row. When its outcome is unknown, a resolver tries to insert

@@ -63,6 +63,8 @@ type model struct {
 	rows *btree.Map[int64, row]
 	// markerCount and markerSum cover the IDs of the committed transactions.
 	markerCount, markerSum int64
+	// quota is the amount in history_quota.
+	quota int64
 }
 
 func newModel() *model { return &model{rows: new(btree.Map[int64, row])} }

@@ -49,7 +49,8 @@ func (s *session) listRowQueries(target row) []weightedQuery {
 }
 
 func (s *session) drawQuery(target row) query {
-	choices := append(s.listRowQueries(target), weightedQuery{2, newMarkerJoinQuery(s.drawRange(maxPageSize))}, weightedQuery{5, newMarkerQuery()})
+	choices := append(s.listRowQueries(target), weightedQuery{2, newMarkerJoinQuery(s.drawRange(maxPageSize))}, weightedQuery{5, newMarkerQuery()},
+		weightedQuery{3, newQuotaQuery()})
 	if s.random.IntN(500) == 0 {
 		return newRangeQuery(allIDs)
 	}
@@ -159,7 +160,7 @@ func (s *session) readSnapshot(ctx context.Context, mode readMode, isTransaction
 func (s *session) readEverything(ctx context.Context) error {
 	defer s.close()
 	for _, mode := range []readMode{{replica: "leader"}, {replica: "follower"}} {
-		for _, sent := range []query{newRangeQuery(allIDs), newMarkerQuery()} {
+		for _, sent := range []query{newRangeQuery(allIDs), newMarkerQuery(), newQuotaQuery()} {
 			err := s.retry(ctx, func(ctx context.Context) error {
 				if err := s.setReadMode(ctx, mode); err != nil {
 					return err

@@ -33,6 +33,8 @@ type Options struct {
 	// RowCount is the number of IDs that all writers share. A large transaction writes a tenth as many rows.
 	RowCount                 int
 	WriterCount, ReaderCount int
+	// BurstSize is the number of further writers, which start together to form commit groups. It may be 0.
+	BurstSize int
 	// ThinkTime is the mean time that a client waits between operations.
 	ThinkTime time.Duration
 	// StatementTimeout is the server's statement_timeout. A client closes its connection after twice that time.
@@ -45,7 +47,7 @@ type Options struct {
 
 // NewOptions returns the default options, without gateways.
 func NewOptions() Options {
-	return Options{Seed: 1, RowCount: 20_000, WriterCount: 8, ReaderCount: 6, ThinkTime: 50 * time.Millisecond, StatementTimeout: 5 * time.Second}
+	return Options{Seed: 1, RowCount: 20_000, WriterCount: 8, ReaderCount: 6, BurstSize: 28, ThinkTime: 50 * time.Millisecond, StatementTimeout: 5 * time.Second}
 }
 
 // SetURLs sets Connect and GatewayCount.
@@ -60,6 +62,8 @@ func (o Options) validate() error {
 	switch {
 	case o.GatewayCount < 1 || o.WriterCount < 1 || o.ReaderCount < 1:
 		return fmt.Errorf("there are %d gateways, %d writers and %d readers, but each count must be positive", o.GatewayCount, o.WriterCount, o.ReaderCount)
+	case o.BurstSize < 0:
+		return fmt.Errorf("the burst size is %d, but must not be negative", o.BurstSize)
 	case o.RowCount < minRowCount || int64(o.RowCount) > allIDs.last/int64(1+o.WriterCount):
 		return fmt.Errorf("the row count is %d, but must be from %d to %d", o.RowCount, minRowCount, allIDs.last/int64(1+o.WriterCount))
 	case o.ThinkTime < 0 || o.StatementTimeout < time.Millisecond:
@@ -93,7 +97,7 @@ type Workload struct {
 	resolvers         errgroup.Group
 }
 
-// Start replaces the tables history_rows and history_markers, loads them, and starts the clients.
+// Start replaces the tables history_rows, history_markers and history_quota, loads them, and starts the clients.
 // It tolerates no fault, and ctx bounds only this call. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	if err := options.validate(); err != nil {
@@ -117,6 +121,10 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	for range options.ReaderCount {
 		reader := w.newSession()
 		w.clients.Go(func() { reader.runReader(ctx) })
+	}
+	for range options.BurstSize {
+		writer := w.newSession()
+		w.clients.Go(func() { writer.runBurstWriter(ctx) })
 	}
 	for range resolverCount {
 		resolver := w.newSession()
@@ -197,6 +205,11 @@ func (s *session) waitForTurn(changedRow *row) bool {
 		*changedRow = received
 	case <-s.loadCtx.Done():
 	}
+	return s.waitUntilAdmitted()
+}
+
+// waitUntilAdmitted waits while no operation may start, and reports whether the load continues.
+func (s *session) waitUntilAdmitted() bool {
 	for s.isBacklogFull.Load() && timeutil.Sleep(s.loadCtx, checkInterval) {
 	}
 	s.waitUntilResumed()

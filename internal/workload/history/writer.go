@@ -42,24 +42,28 @@ func (s *session) runWriter(ctx context.Context, writerIndex int) {
 	firstID := int64(s.options.RowCount) + int64(writerIndex)*blockSize
 	kinds := listWriteKinds(idRange{firstID, firstID + blockSize - 1})
 	for s.waitForTurn(nil) {
-		kind := drawWeighted(s.random, kinds, func(kind writeKind) int { return kind.weight })
-		startTime, current := time.Now(), s.beginTransaction(kind.name)
-		err := s.attempt(ctx, func(ctx context.Context) error { return current.run(ctx, kind.write) })
-		if err == nil {
-			s.recorder.recordCommit(current.commitEvent)
-			s.announceCommit(current.commitEvent)
-		}
-		if err != nil && current.mayHaveCommitted(err) {
-			select {
-			case s.unknownTransactions <- current:
-			case <-ctx.Done():
-			}
-		} else {
-			s.recorder.endOperation(current.operation)
-		}
-		s.measureStall(s.loadCtx, true, kind.isLarge, startTime, err)
+		s.runTransaction(ctx, drawWeighted(s.random, kinds, func(kind writeKind) int { return kind.weight }))
 	}
 	s.endStall(true, time.Now())
+}
+
+// runTransaction makes one attempt, and records it or passes it to a resolver.
+func (s *session) runTransaction(ctx context.Context, kind writeKind) {
+	startTime, current := time.Now(), s.beginTransaction(kind.name)
+	err := s.attempt(ctx, func(ctx context.Context) error { return current.run(ctx, kind.write) })
+	if err == nil {
+		s.recorder.recordCommit(current.commitEvent)
+		s.announceCommit(current.commitEvent)
+	}
+	if err != nil && current.mayHaveCommitted(err) {
+		select {
+		case s.unknownTransactions <- current:
+		case <-ctx.Done():
+		}
+	} else {
+		s.recorder.endOperation(current.operation)
+	}
+	s.measureStall(s.loadCtx, true, kind.isLarge, startTime, err)
 }
 
 // announceCommit sometimes wakes a waiting reader, because a read right after an acknowledgement is the hardest test of freshness.
