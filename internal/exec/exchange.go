@@ -1,6 +1,10 @@
 package exec
 
-import "context"
+import (
+	"context"
+
+	"tessel/internal/keys"
+)
 
 // Exchanger lets stores retain the inputs of stages and run the stages, so that large
 // intermediate results do not pass through the gateway.
@@ -15,6 +19,8 @@ type Exchanger interface {
 // produces them again, and calls the same deliver. So the delivered pages and the outputs always
 // hold each row exactly once.
 type Exchange interface {
+	// ListRegionStarts returns, in order, the keys inside the sorted spans at which regions are thought to start.
+	ListRegionStarts(spans []keys.Span) []keys.Key
 	// Scatter is TableReader.Gather for a fragment that partitions its output.
 	Scatter(ctx context.Context, request *GatherRequest, deliver func(page []byte) error) (Outputs, error)
 	// RunStage has each partition of the inputs processed by exactly one Task.
@@ -35,6 +41,8 @@ type StageRequest struct {
 	Fragment []byte
 	// Inputs has one element per Exchange node, in the order of Task.AddInput.
 	Inputs []StageInput
+	// IsByRange tells whether the partitions are key ranges or hashes.
+	IsByRange bool
 	// IsRepeatable is false if lost outputs must fail the query; see plan.Node.IsRepeatable.
 	IsRepeatable bool
 	// DeliverFetched is nil if the output is the input of another stage. Otherwise no rows may

@@ -38,8 +38,8 @@ type Fragment struct {
 	topN        *topN
 	limit       *sharedLimit
 
-	// destination is the Exchange node that receives the output. It has no keys if there is none.
-	destination *plan.Node
+	// partitioning has no keys unless the output feeds a stage.
+	partitioning partitioning
 	// output is nil once it is retained.
 	output     *PartitionSet
 	outputSize atomic.Int64
@@ -57,12 +57,7 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 	}
 	f := &Fragment{
 		execution: &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
-		nodes:     []*plan.Node{root}, destination: &plan.Node{Types: root.Types}, output: newPartitionSet(budget),
-	}
-	if message.Destination != nil {
-		if f.destination, err = plan.DecodeFragment(message.Destination); err != nil {
-			return nil, err
-		}
+		nodes:     []*plan.Node{root}, partitioning: message.Partitioning, output: newPartitionSet(budget),
 	}
 	f.execution.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
@@ -161,24 +156,8 @@ func (f *Fragment) GetBound() (bound plan.Bound, isPresent bool) {
 	if key.IsDescending {
 		bound.Comparison = expr.GreaterOrEqual
 	}
-	bound.Column, isPresent = findScanColumn(f.nodes[1], key.Expr)
+	bound.Column, isPresent = f.nodes[1].FindScanColumn(key.Expr)
 	return bound, isPresent && !bound.Value.IsNull()
-}
-
-// findScanColumn returns the column of the fragment's scan that e, an expression over
-// the output of node, copies.
-func findScanColumn(node *plan.Node, e *expr.Expr) (column int, isFound bool) {
-	for ; e.Kind == expr.KindColumn; node = node.Inputs[0] {
-		switch {
-		case node.Kind == plan.KindScan:
-			return e.Index, true
-		case node.Kind == plan.KindProject:
-			e = node.Expressions[e.Index]
-		case e.Index >= len(node.Inputs[0].Types): // A join has added the column.
-			return 0, false
-		}
-	}
-	return 0, false
 }
 
 // sharedLimit is a Limit over the input of all workers.
@@ -195,7 +174,7 @@ func (l *sharedLimit) newStage(next sink) sink {
 
 // newOutput returns the writer of one goroutine's output, and its sink.
 func (f *Fragment) newOutput() (*chunkWriter, sink) {
-	writer := f.execution.newChunkWriter(f.destination.Types, f.destination.Expressions, f.addChunks)
+	writer := f.execution.newChunkWriter(f.nodes[0].Types, f.partitioning, f.addChunks)
 	return writer, f.countRows(0, writer.add)
 }
 
@@ -279,8 +258,8 @@ func (f *Fragment) FinishOrRetain(minRetainedSize int64) (page []byte, rows *Par
 		page, err = f.output.AppendChunks(f.newPageHeader(), AllPartitions())
 		return page, nil, err
 	}
-	if len(f.destination.Expressions) > 0 {
-		if err := (partitionedRows{execution: f.execution, leaf: f.destination, rows: f.output}).partitionAll(); err != nil {
+	if len(f.partitioning.Keys) > 0 {
+		if err := (partitionedRows{execution: f.execution, leaf: f.nodes[0], partitioning: f.partitioning, rows: f.output}).partitionAll(); err != nil {
 			return nil, nil, err
 		}
 	}

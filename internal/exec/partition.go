@@ -16,16 +16,18 @@ const (
 	partitionBitCount = 8
 	// maxPartitionLevel is the last level at which an operator may partition its input. Each
 	// level takes the next bits of the hash, from the highest down.
-	maxPartitionLevel = 2
+	maxPartitionLevel = 3
 	// maxBufferedRowCount and maxBufferedSize bound the rows that a partitioner sorts by
 	// partition at once. They keep the buffer in the cache and the chunks long.
 	maxBufferedRowCount = 1 << 15
 	maxBufferedSize     = 4 << 20
+	// minDirectRowCount is the length from which a batch within one partition becomes a chunk at once.
+	minDirectRowCount = 64
 )
 
-// partitioner encodes the rows of one goroutine as partitioned chunks. It retains
-// their order within each partition.
+// partitioner encodes the rows of one goroutine as partitioned chunks.
 type partitioner struct {
+	partitioning
 	keys expr.Evaluators
 	// shift moves the bits of the partition to the low byte of a hash.
 	shift uint
@@ -50,13 +52,13 @@ type partitionBuffers struct {
 
 var partitionBufferPool = sync.Pool{New: func() any { return new(partitionBuffers) }}
 
-func (x *execution) newPartitioner(columnTypes []types.Type, keys []*expr.Expr, emit func(chunks []byte) error) *partitioner {
+func (x *execution) newPartitioner(columnTypes []types.Type, output partitioning, emit func(chunks []byte) error) *partitioner {
 	buffers, _ := partitionBufferPool.Get().(*partitionBuffers)
 	buffers.buffered.ResetTypes(columnTypes)
 	buffers.gathered.ResetTypes(columnTypes)
 	buffers.partitions = buffers.partitions[:0]
 	return &partitioner{
-		keys: expr.CompileAll(keys, x.environment), shift: uint(64 - partitionBitCount*(x.partitionLevel+1)), emit: emit,
+		partitioning: output, keys: expr.CompileAll(output.Keys, x.environment), shift: uint(64 - partitionBitCount*(x.partitionLevel+1)), emit: emit,
 		partitionBuffers: buffers, maxSize: min(maxBufferedSize, x.budget.limit/4),
 	}
 }
@@ -67,19 +69,32 @@ func (p *partitioner) add(batch *vector.Batch) error {
 	if err != nil {
 		return err
 	}
-	p.hashes = vector.ResizeSlice(p.hashes, batch.RowCount)
-	keytable.HashKeys(p.hashes, keys)
+	if len(p.Boundaries) > 0 && batch.RowCount >= minDirectRowCount {
+		if partition, isCommon := p.findCommonRange(keys[0]); isCommon {
+			p.encoded = appendChunk(p.encoded[:0], partition, batch)
+			return p.emit(slices.Clone(p.encoded))
+		}
+	}
 	start := p.buffered.RowCount
 	p.buffered.Append(batch)
-	p.partitions = vector.ResizeSlice(p.partitions, p.buffered.RowCount)
-	partitions, shift := p.partitions[start:][:len(p.hashes)], p.shift&63
-	for row, hash := range p.hashes {
-		partitions[row] = uint8(hash >> shift)
+	if p.partitions = vector.ResizeSlice(p.partitions, p.buffered.RowCount); len(p.Boundaries) > 0 {
+		p.assignRanges(p.partitions[start:], keys[0])
+	} else {
+		p.assignHashes(p.partitions[start:], keys)
 	}
 	if p.bufferedSize += batch.MemorySize(); p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
 		return nil
 	}
 	return p.flush()
+}
+
+func (p *partitioner) assignHashes(partitions []uint8, keys []*vector.Vector) {
+	p.hashes = vector.ResizeSlice(p.hashes, len(partitions))
+	keytable.HashKeys(p.hashes, keys)
+	shift := p.shift & 63
+	for row, hash := range p.hashes[:len(partitions)] {
+		partitions[row] = uint8(hash >> shift)
+	}
 }
 
 func (p *partitioner) flush() error {

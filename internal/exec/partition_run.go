@@ -2,6 +2,7 @@ package exec
 
 import (
 	"runtime"
+	"slices"
 
 	"tessel/internal/plan"
 	"tessel/internal/vector"
@@ -10,8 +11,8 @@ import (
 const (
 	// minRunSize is the bytes of input up to which adjacent partitions run together.
 	minRunSize = 32 << 10
-	// minRunsPerWorker lets a worker amortize the allocation of its operators.
-	minRunsPerWorker = 4
+	// minSizePerWorker lets a worker amortize the allocation of its operators.
+	minSizePerWorker = 512 << 10
 	// The memory of the operators of a run is estimated from the size of its encoded rows.
 	minRunMemory              = 256 << 10
 	memoryBytesPerEncodedByte = 32
@@ -39,15 +40,20 @@ func reuseOperator[T any](x *execution, node *plan.Node, create func() T) T {
 	return operator
 }
 
+func measureInputs(inputs []partitionedRows, partitions PartitionRange) (size int64) {
+	for _, input := range inputs {
+		size += input.rows.GetRangeSize(partitions)
+	}
+	return size
+}
+
 // listRuns divides the partitions that have rows into ranges, and returns the bytes of the largest.
 func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, maxSize int64) {
 	targetSize := min(minRunSize, budget.limit/memoryBytesPerEncodedByte/8)
 	var start int
 	var size int64
 	for index := range AllPartitions().End {
-		for _, input := range inputs {
-			size += input.rows.GetRangeSize(PartitionRange{index, index + 1})
-		}
+		size += measureInputs(inputs, PartitionRange{index, index + 1})
 		if size > 0 && (size >= targetSize || index == notPartitioned) {
 			runs, maxSize = append(runs, PartitionRange{start, index + 1}), max(maxSize, size)
 			start, size = index+1, 0
@@ -61,7 +67,7 @@ func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, 
 func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out consumer) error {
 	runs, maxSize := listRuns(inputs, x.budget)
 	affordableCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
-	workerCount := min(runtime.GOMAXPROCS(0), len(runs)/minRunsPerWorker, affordableCount)
+	workerCount := min(runtime.GOMAXPROCS(0), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), affordableCount)
 	if workerCount <= 1 || x.partition != nil {
 		runRange := x.newPartitionRunner(root, inputs, out.newSink())
 		for _, partitions := range runs {
@@ -92,7 +98,17 @@ func (x *execution) newPartitionRunner(root *plan.Node, inputs []partitionedRows
 	scope := *x
 	scope.partition = &partitionScope{inputs: inputs, operators: map[*plan.Node]any{}}
 	scope.partitionLevel++
-	run := func() error { return scope.run(root, newSerialConsumer(next)) }
+	// These operators do not spill by themselves.
+	needsSmallInput := slices.ContainsFunc(root.ListNodes(), func(node *plan.Node) bool {
+		return node.Kind == plan.KindSetOperation || node.Kind == plan.KindDistinct
+	})
+	run := func() error {
+		if needsSmallInput && scope.partitionLevel <= maxPartitionLevel &&
+			memoryBytesPerEncodedByte*measureInputs(inputs, scope.partition.partitions) > x.budget.limit/2 {
+			return scope.runSubpartitions(root, next)
+		}
+		return scope.run(root, newSerialConsumer(next))
+	}
 	return func(partitions PartitionRange) error {
 		scope.partition.partitions = partitions
 		if x.schedule == nil || x.partition != nil {
@@ -100,6 +116,26 @@ func (x *execution) newPartitionRunner(root *plan.Node, inputs []partitionedRows
 		}
 		return x.schedule(run)
 	}
+}
+
+// runSubpartitions partitions the current range again, by further bits of the hash, and runs root on the parts.
+func (x *execution) runSubpartitions(root *plan.Node, next sink) error {
+	var inputs []partitionedRows
+	defer func() {
+		for _, input := range inputs {
+			input.rows.Release()
+		}
+	}()
+	for i, whole := range x.partition.inputs {
+		inputs = append(inputs, x.newPartitionedRows(whole.leaf))
+		if err := inputs[i].addAll(func(out consumer) error { return x.runExchange(whole.leaf, out.newSink()) }); err != nil {
+			return err
+		}
+	}
+	if err := alignInputs(inputs, 0); err != nil {
+		return err
+	}
+	return x.runPartitions(root, inputs, newSerialConsumer(next))
 }
 
 // exchangeReader decodes chunks and joins short ones, because operators are faster on full batches.

@@ -17,12 +17,16 @@ type PartitionRange struct{ Start, End int }
 // AllPartitions includes the rows that are not partitioned.
 func AllPartitions() PartitionRange { return PartitionRange{0, notPartitioned + 1} }
 
-// Validate fails unless r is within AllPartitions.
-func (r PartitionRange) Validate() error {
-	if all := AllPartitions(); r.Start < 0 || r.Start > r.End || r.End > all.End {
-		return fmt.Errorf("partitions [%d, %d) are not within [0, %d)", r.Start, r.End, all.End)
+// ListPartitionRanges returns the range of each of partitions, which must be within AllPartitions.
+func ListPartitionRanges(partitions []uint32) ([]PartitionRange, error) {
+	ranges := make([]PartitionRange, len(partitions))
+	for i, partition := range partitions {
+		if partition > notPartitioned {
+			return nil, fmt.Errorf("partition %d is above the last, %d", partition, notPartitioned)
+		}
+		ranges[i] = PartitionRange{int(partition), int(partition) + 1}
 	}
-	return nil
+	return ranges, nil
 }
 
 // PartitionSet holds chunks by partition, in memory or on disk. It must be released. Chunks may
@@ -67,6 +71,15 @@ func (s *PartitionSet) GetRangeSize(partitions PartitionRange) (size int64) {
 		}
 	}
 	return size
+}
+
+// ListSizes returns the bytes of each partition, without the rows that have none.
+func (s *PartitionSet) ListSizes() []int64 {
+	sizes := make([]int64, PartitionCount)
+	for i := 0; i < len(sizes) && s.partitions != nil; i++ {
+		sizes[i] = s.partitions[i].size
+	}
+	return sizes
 }
 
 // findPartition may return nil for an empty partition.
@@ -171,13 +184,15 @@ func (s *PartitionSet) visitPartition(p *partition, skippedSize int64, read func
 	return nil
 }
 
-// AppendChunks appends the chunks in a valid range to buffer.
-func (s *PartitionSet) AppendChunks(buffer []byte, partitions PartitionRange) ([]byte, error) {
+// AppendChunks appends the chunks in valid ranges to buffer.
+func (s *PartitionSet) AppendChunks(buffer []byte, ranges ...PartitionRange) (_ []byte, err error) {
 	parts := [][]byte{buffer}
-	err := s.Visit(partitions, 0, func(chunks []byte) error {
-		parts = append(parts, chunks)
-		return nil
-	})
+	for i := 0; i < len(ranges) && err == nil; i++ {
+		err = s.Visit(ranges[i], 0, func(chunks []byte) error {
+			parts = append(parts, chunks)
+			return nil
+		})
+	}
 	return bytes.Join(parts, nil), err
 }
 

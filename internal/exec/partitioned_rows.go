@@ -12,13 +12,14 @@ import (
 
 // partitionedRows is the rows of an Exchange node. Its set must be released.
 type partitionedRows struct {
-	execution *execution
-	leaf      *plan.Node
-	rows      *PartitionSet
+	execution    *execution
+	leaf         *plan.Node
+	partitioning partitioning
+	rows         *PartitionSet
 }
 
 func (x *execution) newPartitionedRows(leaf *plan.Node) partitionedRows {
-	return partitionedRows{execution: x, leaf: leaf, rows: newPartitionSet(x.budget)}
+	return partitionedRows{execution: x, leaf: leaf, partitioning: partitioning{Keys: leaf.Expressions}, rows: newPartitionSet(x.budget)}
 }
 
 // newSpilledInput returns an empty replacement for the input of node at index, partitioned by keys.
@@ -40,7 +41,7 @@ func (x *execution) runOnSpilledInputs(node *plan.Node, out consumer, inputs ...
 }
 
 func (p partitionedRows) newWriter() *chunkWriter {
-	return p.execution.newChunkWriter(p.leaf.Types, p.leaf.Expressions, p.rows.Add)
+	return p.execution.newChunkWriter(p.leaf.Types, p.partitioning, p.rows.Add)
 }
 
 // addAll adds the rows that produce passes to its consumer.
@@ -88,9 +89,9 @@ func alignInputs(inputs []partitionedRows, maxSize int64) error {
 // chunkWriter encodes the rows of one goroutine as chunks. Given keys, it partitions all but
 // the first rows, so that a small result costs nothing extra. It must be closed.
 type chunkWriter struct {
-	execution   *execution
-	columnTypes []types.Type
-	keys        []*expr.Expr
+	execution    *execution
+	columnTypes  []types.Type
+	partitioning partitioning
 	// emit retains chunks.
 	emit     func(chunks []byte) error
 	rowCount int
@@ -99,13 +100,13 @@ type chunkWriter struct {
 	partitioner *partitioner
 }
 
-func (x *execution) newChunkWriter(columnTypes []types.Type, keys []*expr.Expr, emit func(chunks []byte) error) *chunkWriter {
-	return &chunkWriter{execution: x, columnTypes: columnTypes, keys: keys, emit: emit}
+func (x *execution) newChunkWriter(columnTypes []types.Type, output partitioning, emit func(chunks []byte) error) *chunkWriter {
+	return &chunkWriter{execution: x, columnTypes: columnTypes, partitioning: output, emit: emit}
 }
 
 func (w *chunkWriter) startPartitioning() {
-	if w.partitioner == nil && len(w.keys) > 0 {
-		w.partitioner = w.execution.newPartitioner(w.columnTypes, w.keys, w.emit)
+	if w.partitioner == nil && len(w.partitioning.Keys) > 0 {
+		w.partitioner = w.execution.newPartitioner(w.columnTypes, w.partitioning, w.emit)
 	}
 }
 

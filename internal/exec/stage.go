@@ -24,6 +24,7 @@ type preparedStage struct {
 	node       *plan.Node
 	inputs     []*exchangeInput
 	broadcasts [][]byte
+	isByRange  bool
 }
 
 // exchangeInput collects the rows of an Exchange node.
@@ -48,7 +49,7 @@ func (x *execution) runStage(node *plan.Node, out consumer) error {
 		return r.runLocally(stage, out)
 	}
 	root, readChunks := node.Inputs[0], x.newChunksReader(node, out.newSink())
-	request, err := r.newRequest(stage, nil)
+	request, err := r.newRequest(stage, partitioning{})
 	if err != nil {
 		return err
 	}
@@ -78,14 +79,21 @@ func (r *stageRun) release() {
 func (r *stageRun) prepare(node *plan.Node) (*preparedStage, error) {
 	leaves := node.Inputs[0].ListLeaves()
 	stage := &preparedStage{node: node, broadcasts: make([][]byte, len(leaves))}
+	boundaries, err := r.findBoundaries(node)
+	if err != nil {
+		return nil, err
+	}
+	stage.isByRange = boundaries != nil
 	isEmpty := make([]bool, len(leaves))
 	for i, leaf := range leaves {
-		var err error
 		if source := node.Inputs[i+1]; leaf.Kind == plan.KindBroadcast {
 			stage.broadcasts[i], err = r.encodeBroadcast(source, &r.broadcasts)
 			isEmpty[i] = len(stage.broadcasts[i]) == 0
 		} else {
 			input := &exchangeInput{partitionedRows: r.newPartitionedRows(leaf)}
+			if stage.isByRange {
+				input.partitioning = partitioning{Keys: leaf.Expressions[node.Index:][:1], Boundaries: boundaries}
+			}
 			stage.inputs, r.sets = append(stage.inputs, input), append(r.sets, input.rows)
 			err = r.fill(input, source)
 			isEmpty[i] = err == nil && input.rows.Size() == 0 && !input.isRetained()
@@ -153,7 +161,7 @@ func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node) error
 	if err != nil {
 		return err
 	}
-	request, err := r.newGatherRequest(gather, spans, input.leaf, &r.broadcasts)
+	request, err := r.newGatherRequest(gather, spans, input.partitioning, &r.broadcasts)
 	if err != nil || request == nil {
 		return err
 	}
@@ -174,7 +182,7 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 	case !stage.hasRetainedInput():
 		return input.addAll(func(out consumer) error { return r.runLocally(stage, out) })
 	}
-	request, err := r.newRequest(stage, input.leaf)
+	request, err := r.newRequest(stage, input.partitioning)
 	if err != nil {
 		return err
 	}
@@ -183,9 +191,8 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 	return err
 }
 
-// newRequest returns the request for a stage whose output feeds the Exchange node destination, which may be nil.
-func (r *stageRun) newRequest(stage *preparedStage, destination *plan.Node) (request *StageRequest, err error) {
-	request = &StageRequest{IsRepeatable: stage.node.Inputs[0].IsRepeatable(), Annotate: r.statistics.newAnnotator(stage.node)}
+func (r *stageRun) newRequest(stage *preparedStage, output partitioning) (request *StageRequest, err error) {
+	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.Inputs[0].IsRepeatable(), Annotate: r.statistics.newAnnotator(stage.node)}
 	for _, input := range stage.inputs {
 		if err := input.partitionAll(); err != nil {
 			return nil, err
@@ -193,7 +200,7 @@ func (r *stageRun) newRequest(stage *preparedStage, destination *plan.Node) (req
 		input.isFinal = true
 		request.Inputs = append(request.Inputs, StageInput{Delivered: input.rows, Outputs: input.outputs})
 	}
-	request.Fragment, err = r.encodeFragment(stage.node, stage.broadcasts, destination)
+	request.Fragment, err = r.encodeFragment(stage.node, stage.broadcasts, output)
 	return request, err
 }
 

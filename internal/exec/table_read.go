@@ -112,7 +112,7 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive func(chunks []byte) error) error {
 	memory := x.budget.newReservation("broadcast input")
 	defer memory.release()
-	request, err := x.newGatherRequest(node, spans, nil, &memory)
+	request, err := x.newGatherRequest(node, spans, partitioning{}, &memory)
 	if err != nil || request == nil {
 		return err
 	}
@@ -140,8 +140,7 @@ func (x *execution) newChunksReader(node *plan.Node, next sink) func(chunks []by
 }
 
 // newGatherRequest runs the broadcast inputs of node. It returns nil if spans has no key.
-// destination is nil, or is the Exchange node that receives the rows.
-func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, destination *plan.Node, memory *reservation) (request *GatherRequest, err error) {
+func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output partitioning, memory *reservation) (request *GatherRequest, err error) {
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
 	}
@@ -165,7 +164,7 @@ func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, destina
 			return nil, err
 		}
 	}
-	request.Fragment, err = x.encodeFragment(node, broadcasts, destination)
+	request.Fragment, err = x.encodeFragment(node, broadcasts, output)
 	return request, err
 }
 

@@ -24,25 +24,21 @@ type fragmentMessage struct {
 	// Broadcasts holds the encoded batches of each broadcast input.
 	Broadcasts [][]byte `cbor:"4,keyasint,omitempty"`
 	// CountsRows requests the row counts of EXPLAIN ANALYZE.
-	CountsRows bool `cbor:"5,keyasint,omitempty"`
-	// Destination is nil, or is the serialized Exchange node by whose keys the output is partitioned.
-	Destination []byte `cbor:"6,keyasint,omitempty"`
+	CountsRows   bool         `cbor:"5,keyasint,omitempty"`
+	Partitioning partitioning `cbor:"6,keyasint,omitzero"`
 }
 
-// encodeFragment returns the message for a Gather or a Stage node. destination may be nil.
-func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, destination *plan.Node) (encoded []byte, err error) {
-	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil}
-	if message.Plan, err = node.EncodeFragment(); err == nil && destination != nil {
-		message.Destination, err = cbor.Marshal(destination)
-	}
-	if err != nil {
+// encodeFragment returns the message for a Gather or a Stage node.
+func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output partitioning) (encoded []byte, err error) {
+	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output}
+	if message.Plan, err = node.EncodeFragment(); err != nil {
 		return nil, err
 	}
 	return cbor.Marshal(&message)
 }
 
 func (m *fragmentMessage) decode(data []byte) error {
-	if err := cbor.Unmarshal(data, m); err != nil {
+	if err := plan.DecodeDeep(data, m); err != nil {
 		return fmt.Errorf("decoding a fragment message: %w", err)
 	}
 	if m.Version != wireVersion || m.Environment == nil {

@@ -103,6 +103,22 @@ var stagedQuery = fmt.Sprintf(`SELECT first.id FROM events first JOIN (
 	FROM events a FULL JOIN events b ON a.label = b.label GROUP BY b.label || 'x') pairs ON pairs.id = first.id + 0
 	WHERE pair_count = 16 AND total = 4 * (4 * first.id + 6 * %d)`, exchangeKeyCount)
 
+func TestStoresJoinOnASharedKeyPrefixWhereTheRowsAre(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		loadEvents(f)
+		f.first.run("CREATE TABLE details (event_id integer, line integer, amount bigint, PRIMARY KEY (event_id, line))")
+		f.first.run("CALL tessel.split_at('details', 5000, 2)")
+		f.first.run("CALL tessel.scatter('details')")
+		f.first.run("INSERT INTO details SELECT id / 3, id % 3, id FROM generate_series(0, 29999) id")
+		f.first.run("ANALYZE")
+		const query = `SELECT count(*), count(id), count(total), count(*) FILTER (WHERE total = 9 * id + 3), min(length(label)) FROM events
+			FULL JOIN (SELECT event_id, sum(amount) AS total FROM details GROUP BY 1) totals ON event_id = id`
+		f.first.run("SET tessel.exchange_threshold = '16kB'")
+		f.first.requireResult(query, "24001|24000|10000|9999|100")
+		require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), "bytes by key range")
+	})
+}
+
 func TestStoresJoinLargeTablesWithinTheirBudgets(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		loadEvents(f)

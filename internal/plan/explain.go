@@ -223,6 +223,7 @@ func getTitle(node *Node) string {
 		words = append(words, operatorNames[node.Kind])
 	}
 	addWord(node.IsAll, "All")
+	addWord(node.HasSharedKey, "by Key Range")
 	return strings.Join(words, " ")
 }
 

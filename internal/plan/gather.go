@@ -6,6 +6,8 @@ import (
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"tessel/internal/expr"
 )
 
 // NewGather runs fragment on the stores and returns all of their output.
@@ -45,6 +47,24 @@ func (n *Node) FindScan() *Scan {
 	return n.Scan
 }
 
+// FindScanColumn returns the output column of the scan that e copies. n is a node of the
+// fragment of a Gather, and e is over its output.
+func (n *Node) FindScanColumn(e *expr.Expr) (column int, isFound bool) {
+	for ; e.Kind == expr.KindColumn; n = n.Inputs[0] {
+		switch {
+		case n.Kind == KindScan:
+			return e.Index, true
+		case n.Kind == KindProject:
+			e = n.Expressions[e.Index]
+		case n.Kind == KindAggregate && e.Index < len(n.Aggregate.GroupBy):
+			e = n.Aggregate.GroupBy[e.Index]
+		case n.Kind == KindAggregate || e.Index >= len(n.Inputs[0].Types): // A call or a join has added the column.
+			return 0, false
+		}
+	}
+	return 0, false
+}
+
 // encodedFragment is computed at the first execution of a plan.
 type encodedFragment struct {
 	once sync.Once
@@ -58,15 +78,20 @@ func (n *Node) EncodeFragment() ([]byte, error) {
 	return n.fragment.data, n.fragment.err
 }
 
-// DecodeFragment is the inverse of EncodeFragment.
-func DecodeFragment(data []byte) (*Node, error) {
+// DecodeDeep is cbor.Unmarshal for a value with expressions, which may be deeply nested.
+func DecodeDeep(data []byte, value any) error {
 	const maxNestedLevels = 1<<16 - 1
 	mode, err := cbor.DecOptions{MaxNestedLevels: maxNestedLevels, MaxArrayElements: max(len(data), 16)}.DecMode()
 	if err != nil {
-		return nil, err
+		return err
 	}
+	return mode.Unmarshal(data, value)
+}
+
+// DecodeFragment is the inverse of EncodeFragment.
+func DecodeFragment(data []byte) (*Node, error) {
 	var fragment Node
-	if err := mode.Unmarshal(data, &fragment); err != nil {
+	if err := DecodeDeep(data, &fragment); err != nil {
 		return nil, fmt.Errorf("decoding a plan fragment: %w", err)
 	}
 	return &fragment, fragment.checkLeaves()

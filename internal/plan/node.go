@@ -63,6 +63,9 @@ type Node struct {
 	VirtualScan   *VirtualScan   `cbor:"-"`
 	TableFunction TableFunction  `cbor:"-"`
 	InitPlanKind  InitPlanKind   `cbor:"-"`
+	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first
+	// primary key column of that table as its key at Index.
+	HasSharedKey bool `cbor:"-"`
 
 	// fragment caches the serialized first input of a Gather or a Stage.
 	fragment *encodedFragment

@@ -28,7 +28,32 @@ func NewStage(fragment *Node) *Node {
 	stage := &Node{Kind: KindStage, Types: fragment.Types, Inputs: []*Node{nil}, fragment: &encodedFragment{}}
 	root := stage.extractLeafInputs(fragment)
 	stage.Inputs[0] = root
+	stage.Index, stage.HasSharedKey = stage.findSharedKey()
 	return stage
+}
+
+func (n *Node) findSharedKey() (index int, isFound bool) {
+	exchanges := slices.DeleteFunc(n.Inputs[0].ListLeaves(), func(leaf *Node) bool { return leaf.Kind != KindExchange })
+	for index, first := range exchanges[0].Expressions {
+		if !slices.ContainsFunc(exchanges, func(leaf *Node) bool {
+			key := leaf.Expressions[index]
+			hasSameEncoding := key.Type.Kind == first.Type.Kind || key.Type.IsInteger() && first.Type.IsInteger()
+			return !hasSameEncoding || !n.Inputs[leaf.Index+1].isFirstKeyColumn(key)
+		}) {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// isFirstKeyColumn reports whether n is a Gather, and e over its output is the first key column of its table.
+func (n *Node) isFirstKeyColumn(e *expr.Expr) bool {
+	if n.Kind != KindGather {
+		return false
+	}
+	column, isFound := n.Inputs[0].FindScanColumn(e)
+	scan := n.FindScan()
+	return isFound && scan.Columns[column] == scan.Table.PrimaryKey[0]
 }
 
 func (n *Node) extractLeafInputs(node *Node) *Node {

@@ -25,15 +25,13 @@ const (
 type TaskRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The plan with its parameters and broadcast inputs, as package exec encodes it.
-	Fragment    []byte `protobuf:"bytes,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
-	MemoryLimit int64  `protobuf:"varint,2,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
-	// The partitions are [start_partition, end_partition).
-	StartPartition uint32       `protobuf:"varint,3,opt,name=start_partition,json=startPartition,proto3" json:"start_partition,omitempty"`
-	EndPartition   uint32       `protobuf:"varint,4,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
-	Inputs         []*TaskInput `protobuf:"bytes,5,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Fragment    []byte       `protobuf:"bytes,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	MemoryLimit int64        `protobuf:"varint,2,opt,name=memory_limit,json=memoryLimit,proto3" json:"memory_limit,omitempty"`
+	Partitions  []uint32     `protobuf:"varint,3,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	Inputs      []*TaskInput `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	// The store retains a result of at least min_retained_size bytes for this exchange.
-	ExchangeId      uint64 `protobuf:"varint,6,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
-	MinRetainedSize int64  `protobuf:"varint,7,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
+	ExchangeId      uint64 `protobuf:"varint,5,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
+	MinRetainedSize int64  `protobuf:"varint,6,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -82,18 +80,11 @@ func (x *TaskRequest) GetMemoryLimit() int64 {
 	return 0
 }
 
-func (x *TaskRequest) GetStartPartition() uint32 {
+func (x *TaskRequest) GetPartitions() []uint32 {
 	if x != nil {
-		return x.StartPartition
+		return x.Partitions
 	}
-	return 0
-}
-
-func (x *TaskRequest) GetEndPartition() uint32 {
-	if x != nil {
-		return x.EndPartition
-	}
-	return 0
+	return nil
 }
 
 func (x *TaskRequest) GetInputs() []*TaskInput {
@@ -121,8 +112,8 @@ func (x *TaskRequest) GetMinRetainedSize() int64 {
 type TaskInput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The rows that the gateway has.
-	Chunks        []byte             `protobuf:"bytes,1,opt,name=chunks,proto3" json:"chunks,omitempty"`
-	Sources       []*RetainedOutputs `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Chunks        []byte          `protobuf:"bytes,1,opt,name=chunks,proto3" json:"chunks,omitempty"`
+	Sources       []*OutputSource `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,15 +155,15 @@ func (x *TaskInput) GetChunks() []byte {
 	return nil
 }
 
-func (x *TaskInput) GetSources() []*RetainedOutputs {
+func (x *TaskInput) GetSources() []*OutputSource {
 	if x != nil {
 		return x.Sources
 	}
 	return nil
 }
 
-// RetainedOutputs names results that one store holds for an exchange.
-type RetainedOutputs struct {
+// OutputSource names results that one store holds for an exchange.
+type OutputSource struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	OutputIds     []uint64               `protobuf:"varint,2,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
@@ -180,20 +171,20 @@ type RetainedOutputs struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *RetainedOutputs) Reset() {
-	*x = RetainedOutputs{}
+func (x *OutputSource) Reset() {
+	*x = OutputSource{}
 	mi := &file_exchange_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *RetainedOutputs) String() string {
+func (x *OutputSource) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*RetainedOutputs) ProtoMessage() {}
+func (*OutputSource) ProtoMessage() {}
 
-func (x *RetainedOutputs) ProtoReflect() protoreflect.Message {
+func (x *OutputSource) ProtoReflect() protoreflect.Message {
 	mi := &file_exchange_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -205,19 +196,19 @@ func (x *RetainedOutputs) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use RetainedOutputs.ProtoReflect.Descriptor instead.
-func (*RetainedOutputs) Descriptor() ([]byte, []int) {
+// Deprecated: Use OutputSource.ProtoReflect.Descriptor instead.
+func (*OutputSource) Descriptor() ([]byte, []int) {
 	return file_exchange_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RetainedOutputs) GetStoreId() uint64 {
+func (x *OutputSource) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
 	}
 	return 0
 }
 
-func (x *RetainedOutputs) GetOutputIds() []uint64 {
+func (x *OutputSource) GetOutputIds() []uint64 {
 	if x != nil {
 		return x.OutputIds
 	}
@@ -231,9 +222,8 @@ type TaskResponse struct {
 	Error *QueryError            `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The sources that were unreachable or no longer had an output.
 	LostStoreIds []uint64 `protobuf:"varint,3,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
-	// If not 0, the page has no rows, and the store retains them as this output of output_size bytes.
-	OutputId      uint64 `protobuf:"varint,4,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
-	OutputSize    int64  `protobuf:"varint,5,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
+	// If set, the page has no rows, and the store retains them.
+	Output        *RetainedOutput `protobuf:"bytes,4,opt,name=output,proto3" json:"output,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -289,29 +279,21 @@ func (x *TaskResponse) GetLostStoreIds() []uint64 {
 	return nil
 }
 
-func (x *TaskResponse) GetOutputId() uint64 {
+func (x *TaskResponse) GetOutput() *RetainedOutput {
 	if x != nil {
-		return x.OutputId
+		return x.Output
 	}
-	return 0
+	return nil
 }
 
-func (x *TaskResponse) GetOutputSize() int64 {
-	if x != nil {
-		return x.OutputSize
-	}
-	return 0
-}
-
-// FetchPartitionsRequest reads the partitions [start_partition, end_partition) of retained outputs.
+// FetchPartitionsRequest reads partitions of retained outputs.
 // The call fails if an output is absent.
 type FetchPartitionsRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	OutputIds      []uint64               `protobuf:"varint,1,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
-	StartPartition uint32                 `protobuf:"varint,2,opt,name=start_partition,json=startPartition,proto3" json:"start_partition,omitempty"`
-	EndPartition   uint32                 `protobuf:"varint,3,opt,name=end_partition,json=endPartition,proto3" json:"end_partition,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	OutputIds  []uint64               `protobuf:"varint,1,rep,packed,name=output_ids,json=outputIds,proto3" json:"output_ids,omitempty"`
+	Partitions []uint32               `protobuf:"varint,2,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
 	// The bytes of the earlier responses to this request.
-	Offset        int64 `protobuf:"varint,4,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset        int64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,18 +335,11 @@ func (x *FetchPartitionsRequest) GetOutputIds() []uint64 {
 	return nil
 }
 
-func (x *FetchPartitionsRequest) GetStartPartition() uint32 {
+func (x *FetchPartitionsRequest) GetPartitions() []uint32 {
 	if x != nil {
-		return x.StartPartition
+		return x.Partitions
 	}
-	return 0
-}
-
-func (x *FetchPartitionsRequest) GetEndPartition() uint32 {
-	if x != nil {
-		return x.EndPartition
-	}
-	return 0
+	return nil
 }
 
 func (x *FetchPartitionsRequest) GetOffset() int64 {
@@ -511,36 +486,36 @@ var File_exchange_proto protoreflect.FileDescriptor
 
 const file_exchange_proto_rawDesc = "" +
 	"\n" +
-	"\x0eexchange.proto\x12\x06tessel\x1a\x0efragment.proto\"\x92\x02\n" +
+	"\x0eexchange.proto\x12\x06tessel\x1a\x0efragment.proto\"\xe4\x01\n" +
 	"\vTaskRequest\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\fR\bfragment\x12!\n" +
-	"\fmemory_limit\x18\x02 \x01(\x03R\vmemoryLimit\x12'\n" +
-	"\x0fstart_partition\x18\x03 \x01(\rR\x0estartPartition\x12#\n" +
-	"\rend_partition\x18\x04 \x01(\rR\fendPartition\x12)\n" +
-	"\x06inputs\x18\x05 \x03(\v2\x11.tessel.TaskInputR\x06inputs\x12\x1f\n" +
-	"\vexchange_id\x18\x06 \x01(\x04R\n" +
+	"\fmemory_limit\x18\x02 \x01(\x03R\vmemoryLimit\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\rR\n" +
+	"partitions\x12)\n" +
+	"\x06inputs\x18\x04 \x03(\v2\x11.tessel.TaskInputR\x06inputs\x12\x1f\n" +
+	"\vexchange_id\x18\x05 \x01(\x04R\n" +
 	"exchangeId\x12*\n" +
-	"\x11min_retained_size\x18\a \x01(\x03R\x0fminRetainedSize\"V\n" +
+	"\x11min_retained_size\x18\x06 \x01(\x03R\x0fminRetainedSize\"S\n" +
 	"\tTaskInput\x12\x16\n" +
-	"\x06chunks\x18\x01 \x01(\fR\x06chunks\x121\n" +
-	"\asources\x18\x02 \x03(\v2\x17.tessel.RetainedOutputsR\asources\"K\n" +
-	"\x0fRetainedOutputs\x12\x19\n" +
+	"\x06chunks\x18\x01 \x01(\fR\x06chunks\x12.\n" +
+	"\asources\x18\x02 \x03(\v2\x14.tessel.OutputSourceR\asources\"H\n" +
+	"\fOutputSource\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x1d\n" +
 	"\n" +
-	"output_ids\x18\x02 \x03(\x04R\toutputIds\"\xb0\x01\n" +
+	"output_ids\x18\x02 \x03(\x04R\toutputIds\"\xa2\x01\n" +
 	"\fTaskResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12(\n" +
 	"\x05error\x18\x02 \x01(\v2\x12.tessel.QueryErrorR\x05error\x12$\n" +
-	"\x0elost_store_ids\x18\x03 \x03(\x04R\flostStoreIds\x12\x1b\n" +
-	"\toutput_id\x18\x04 \x01(\x04R\boutputId\x12\x1f\n" +
-	"\voutput_size\x18\x05 \x01(\x03R\n" +
-	"outputSize\"\x9d\x01\n" +
+	"\x0elost_store_ids\x18\x03 \x03(\x04R\flostStoreIds\x12.\n" +
+	"\x06output\x18\x04 \x01(\v2\x16.tessel.RetainedOutputR\x06output\"o\n" +
 	"\x16FetchPartitionsRequest\x12\x1d\n" +
 	"\n" +
-	"output_ids\x18\x01 \x03(\x04R\toutputIds\x12'\n" +
-	"\x0fstart_partition\x18\x02 \x01(\rR\x0estartPartition\x12#\n" +
-	"\rend_partition\x18\x03 \x01(\rR\fendPartition\x12\x16\n" +
-	"\x06offset\x18\x04 \x01(\x03R\x06offset\"L\n" +
+	"output_ids\x18\x01 \x03(\x04R\toutputIds\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\rR\n" +
+	"partitions\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"L\n" +
 	"\x17FetchPartitionsResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x01(\fR\x06chunks\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"1\n" +
@@ -565,23 +540,25 @@ var file_exchange_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_exchange_proto_goTypes = []any{
 	(*TaskRequest)(nil),             // 0: tessel.TaskRequest
 	(*TaskInput)(nil),               // 1: tessel.TaskInput
-	(*RetainedOutputs)(nil),         // 2: tessel.RetainedOutputs
+	(*OutputSource)(nil),            // 2: tessel.OutputSource
 	(*TaskResponse)(nil),            // 3: tessel.TaskResponse
 	(*FetchPartitionsRequest)(nil),  // 4: tessel.FetchPartitionsRequest
 	(*FetchPartitionsResponse)(nil), // 5: tessel.FetchPartitionsResponse
 	(*OutputsRequest)(nil),          // 6: tessel.OutputsRequest
 	(*OutputsResponse)(nil),         // 7: tessel.OutputsResponse
 	(*QueryError)(nil),              // 8: tessel.QueryError
+	(*RetainedOutput)(nil),          // 9: tessel.RetainedOutput
 }
 var file_exchange_proto_depIdxs = []int32{
 	1, // 0: tessel.TaskRequest.inputs:type_name -> tessel.TaskInput
-	2, // 1: tessel.TaskInput.sources:type_name -> tessel.RetainedOutputs
+	2, // 1: tessel.TaskInput.sources:type_name -> tessel.OutputSource
 	8, // 2: tessel.TaskResponse.error:type_name -> tessel.QueryError
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	9, // 3: tessel.TaskResponse.output:type_name -> tessel.RetainedOutput
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_exchange_proto_init() }

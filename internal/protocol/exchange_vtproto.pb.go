@@ -25,14 +25,17 @@ func (m *TaskRequest) CloneVT() *TaskRequest {
 	}
 	r := new(TaskRequest)
 	r.MemoryLimit = m.MemoryLimit
-	r.StartPartition = m.StartPartition
-	r.EndPartition = m.EndPartition
 	r.ExchangeId = m.ExchangeId
 	r.MinRetainedSize = m.MinRetainedSize
 	if rhs := m.Fragment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Fragment = tmpBytes
+	}
+	if rhs := m.Partitions; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Partitions = tmpContainer
 	}
 	if rhs := m.Inputs; rhs != nil {
 		tmpContainer := make([]*TaskInput, len(rhs))
@@ -63,7 +66,7 @@ func (m *TaskInput) CloneVT() *TaskInput {
 		r.Chunks = tmpBytes
 	}
 	if rhs := m.Sources; rhs != nil {
-		tmpContainer := make([]*RetainedOutputs, len(rhs))
+		tmpContainer := make([]*OutputSource, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
@@ -80,11 +83,11 @@ func (m *TaskInput) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *RetainedOutputs) CloneVT() *RetainedOutputs {
+func (m *OutputSource) CloneVT() *OutputSource {
 	if m == nil {
-		return (*RetainedOutputs)(nil)
+		return (*OutputSource)(nil)
 	}
-	r := new(RetainedOutputs)
+	r := new(OutputSource)
 	r.StoreId = m.StoreId
 	if rhs := m.OutputIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -98,7 +101,7 @@ func (m *RetainedOutputs) CloneVT() *RetainedOutputs {
 	return r
 }
 
-func (m *RetainedOutputs) CloneMessageVT() proto.Message {
+func (m *OutputSource) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -108,8 +111,7 @@ func (m *TaskResponse) CloneVT() *TaskResponse {
 	}
 	r := new(TaskResponse)
 	r.Error = m.Error.CloneVT()
-	r.OutputId = m.OutputId
-	r.OutputSize = m.OutputSize
+	r.Output = m.Output.CloneVT()
 	if rhs := m.Page; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -136,13 +138,16 @@ func (m *FetchPartitionsRequest) CloneVT() *FetchPartitionsRequest {
 		return (*FetchPartitionsRequest)(nil)
 	}
 	r := new(FetchPartitionsRequest)
-	r.StartPartition = m.StartPartition
-	r.EndPartition = m.EndPartition
 	r.Offset = m.Offset
 	if rhs := m.OutputIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.OutputIds = tmpContainer
+	}
+	if rhs := m.Partitions; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Partitions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -243,12 +248,12 @@ func (m *TaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.MinRetainedSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetainedSize))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x30
 	}
 	if m.ExchangeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExchangeId))
 		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x28
 	}
 	if len(m.Inputs) > 0 {
 		for iNdEx := len(m.Inputs) - 1; iNdEx >= 0; iNdEx-- {
@@ -259,18 +264,28 @@ func (m *TaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x2a
+			dAtA[i] = 0x22
 		}
 	}
-	if m.EndPartition != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndPartition))
+	if len(m.Partitions) > 0 {
+		var pksize2 int
+		for _, num := range m.Partitions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Partitions {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
-		dAtA[i] = 0x20
-	}
-	if m.StartPartition != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartPartition))
-		i--
-		dAtA[i] = 0x18
+		dAtA[i] = 0x1a
 	}
 	if m.MemoryLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MemoryLimit))
@@ -339,7 +354,7 @@ func (m *TaskInput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *RetainedOutputs) MarshalVT() (dAtA []byte, err error) {
+func (m *OutputSource) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -352,12 +367,12 @@ func (m *RetainedOutputs) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *RetainedOutputs) MarshalToVT(dAtA []byte) (int, error) {
+func (m *OutputSource) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *RetainedOutputs) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *OutputSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -427,15 +442,15 @@ func (m *TaskResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OutputSize != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputSize))
+	if m.Output != nil {
+		size, err := m.Output.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x28
-	}
-	if m.OutputId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OutputId))
-		i--
-		dAtA[i] = 0x20
+		dAtA[i] = 0x22
 	}
 	if len(m.LostStoreIds) > 0 {
 		var pksize2 int
@@ -510,26 +525,16 @@ func (m *FetchPartitionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.Offset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Offset))
 		i--
-		dAtA[i] = 0x20
-	}
-	if m.EndPartition != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndPartition))
-		i--
 		dAtA[i] = 0x18
 	}
-	if m.StartPartition != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartPartition))
-		i--
-		dAtA[i] = 0x10
-	}
-	if len(m.OutputIds) > 0 {
+	if len(m.Partitions) > 0 {
 		var pksize2 int
-		for _, num := range m.OutputIds {
+		for _, num := range m.Partitions {
 			pksize2 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize2
 		j1 := i
-		for _, num := range m.OutputIds {
+		for _, num := range m.Partitions {
 			for num >= 1<<7 {
 				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -539,6 +544,26 @@ func (m *FetchPartitionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 			j1++
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
+	if len(m.OutputIds) > 0 {
+		var pksize4 int
+		for _, num := range m.OutputIds {
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize4
+		j3 := i
+		for _, num := range m.OutputIds {
+			for num >= 1<<7 {
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j3++
+			}
+			dAtA[j3] = uint8(num)
+			j3++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -679,11 +704,12 @@ func (m *TaskRequest) SizeVT() (n int) {
 	if m.MemoryLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MemoryLimit))
 	}
-	if m.StartPartition != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartPartition))
-	}
-	if m.EndPartition != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndPartition))
+	if len(m.Partitions) > 0 {
+		l = 0
+		for _, e := range m.Partitions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if len(m.Inputs) > 0 {
 		for _, e := range m.Inputs {
@@ -721,7 +747,7 @@ func (m *TaskInput) SizeVT() (n int) {
 	return n
 }
 
-func (m *RetainedOutputs) SizeVT() (n int) {
+func (m *OutputSource) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -762,11 +788,9 @@ func (m *TaskResponse) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.OutputId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputId))
-	}
-	if m.OutputSize != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.OutputSize))
+	if m.Output != nil {
+		l = m.Output.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -785,11 +809,12 @@ func (m *FetchPartitionsRequest) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.StartPartition != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartPartition))
-	}
-	if m.EndPartition != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndPartition))
+	if len(m.Partitions) > 0 {
+		l = 0
+		for _, e := range m.Partitions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	if m.Offset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Offset))
@@ -921,44 +946,82 @@ func (m *TaskRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartPartition", wireType)
-			}
-			m.StartPartition = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Partitions = append(m.Partitions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StartPartition |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.Partitions) == 0 {
+					m.Partitions = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Partitions = append(m.Partitions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partitions", wireType)
 			}
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndPartition", wireType)
-			}
-			m.EndPartition = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EndPartition |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Inputs", wireType)
 			}
@@ -992,7 +1055,7 @@ func (m *TaskRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 6:
+		case 5:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExchangeId", wireType)
 			}
@@ -1011,7 +1074,7 @@ func (m *TaskRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 7:
+		case 6:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinRetainedSize", wireType)
 			}
@@ -1144,7 +1207,7 @@ func (m *TaskInput) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Sources = append(m.Sources, &RetainedOutputs{})
+			m.Sources = append(m.Sources, &OutputSource{})
 			if err := m.Sources[len(m.Sources)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1171,7 +1234,7 @@ func (m *TaskInput) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *RetainedOutputs) UnmarshalVT(dAtA []byte) error {
+func (m *OutputSource) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1194,10 +1257,10 @@ func (m *RetainedOutputs) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: RetainedOutputs: wiretype end group for non-group")
+			return fmt.Errorf("proto: OutputSource: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: RetainedOutputs: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: OutputSource: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -1493,10 +1556,10 @@ func (m *TaskResponse) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostStoreIds", wireType)
 			}
 		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutputId", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Output", wireType)
 			}
-			m.OutputId = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1506,30 +1569,28 @@ func (m *TaskResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OutputId |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutputSize", wireType)
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
 			}
-			m.OutputSize = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.OutputSize |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
 			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Output == nil {
+				m.Output = &RetainedOutput{}
+			}
+			if err := m.Output.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1658,44 +1719,82 @@ func (m *FetchPartitionsRequest) UnmarshalVT(dAtA []byte) error {
 				return fmt.Errorf("proto: wrong wireType = %d for field OutputIds", wireType)
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartPartition", wireType)
-			}
-			m.StartPartition = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
-				if iNdEx >= l {
+				m.Partitions = append(m.Partitions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StartPartition |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
 				}
+				elementCount = count
+				if elementCount != 0 && len(m.Partitions) == 0 {
+					m.Partitions = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Partitions = append(m.Partitions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Partitions", wireType)
 			}
 		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EndPartition", wireType)
-			}
-			m.EndPartition = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EndPartition |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Offset", wireType)
 			}

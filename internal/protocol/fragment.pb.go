@@ -368,9 +368,8 @@ type FragmentResponse struct {
 	// If set, the query fails and the other fields are unset.
 	Error      *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Statistics *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
-	// If not 0, the page has no rows, and the store retains them as this output of output_size bytes.
-	OutputId      uint64 `protobuf:"varint,6,opt,name=output_id,json=outputId,proto3" json:"output_id,omitempty"`
-	OutputSize    int64  `protobuf:"varint,7,opt,name=output_size,json=outputSize,proto3" json:"output_size,omitempty"`
+	// If set, the page has no rows, and the store retains them.
+	Output        *RetainedOutput `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,18 +439,11 @@ func (x *FragmentResponse) GetStatistics() *FragmentStatistics {
 	return nil
 }
 
-func (x *FragmentResponse) GetOutputId() uint64 {
+func (x *FragmentResponse) GetOutput() *RetainedOutput {
 	if x != nil {
-		return x.OutputId
+		return x.Output
 	}
-	return 0
-}
-
-func (x *FragmentResponse) GetOutputSize() int64 {
-	if x != nil {
-		return x.OutputSize
-	}
-	return 0
+	return nil
 }
 
 // QueryError is an error with a SQLSTATE.
@@ -600,6 +592,60 @@ func (x *FragmentStatistics) GetRowStoreRowCount() int64 {
 	return 0
 }
 
+// RetainedOutput describes rows that a store holds for an exchange.
+type RetainedOutput struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The bytes of each partition.
+	PartitionSizes []int64 `protobuf:"varint,2,rep,packed,name=partition_sizes,json=partitionSizes,proto3" json:"partition_sizes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetainedOutput) Reset() {
+	*x = RetainedOutput{}
+	mi := &file_fragment_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedOutput) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedOutput) ProtoMessage() {}
+
+func (x *RetainedOutput) ProtoReflect() protoreflect.Message {
+	mi := &file_fragment_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedOutput.ProtoReflect.Descriptor instead.
+func (*RetainedOutput) Descriptor() ([]byte, []int) {
+	return file_fragment_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RetainedOutput) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RetainedOutput) GetPartitionSizes() []int64 {
+	if x != nil {
+		return x.PartitionSizes
+	}
+	return nil
+}
+
 var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
@@ -634,7 +680,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xa8\x02\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9a\x02\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12)\n" +
 	"\x10covered_checksum\x18\x02 \x01(\x06R\x0fcoveredChecksum\x121\n" +
@@ -644,10 +690,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x05error\x18\x04 \x01(\v2\x12.tessel.QueryErrorR\x05error\x12:\n" +
 	"\n" +
 	"statistics\x18\x05 \x01(\v2\x1a.tessel.FragmentStatisticsR\n" +
-	"statistics\x12\x1b\n" +
-	"\toutput_id\x18\x06 \x01(\x04R\boutputId\x12\x1f\n" +
-	"\voutput_size\x18\a \x01(\x03R\n" +
-	"outputSize\"f\n" +
+	"statistics\x12.\n" +
+	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -660,7 +704,10 @@ const file_fragment_proto_rawDesc = "" +
 	"lock_count\x18\x02 \x01(\x03R\tlockCount\x128\n" +
 	"\x18barrier_wait_nanoseconds\x18\x03 \x01(\x03R\x16barrierWaitNanoseconds\x12*\n" +
 	"\x11segment_row_count\x18\x04 \x01(\x03R\x0fsegmentRowCount\x12-\n" +
-	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCountB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x13row_store_row_count\x18\x05 \x01(\x03R\x10rowStoreRowCount\"I\n" +
+	"\x0eRetainedOutput\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
+	"\x0fpartition_sizes\x18\x02 \x03(\x03R\x0epartitionSizesB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_fragment_proto_rawDescOnce sync.Once
@@ -674,7 +721,7 @@ func file_fragment_proto_rawDescGZIP() []byte {
 	return file_fragment_proto_rawDescData
 }
 
-var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fragment_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fragment_proto_goTypes = []any{
 	(*FragmentRequest)(nil),    // 0: tessel.FragmentRequest
 	(*Assignment)(nil),         // 1: tessel.Assignment
@@ -683,22 +730,24 @@ var file_fragment_proto_goTypes = []any{
 	(*FragmentResponse)(nil),   // 4: tessel.FragmentResponse
 	(*QueryError)(nil),         // 5: tessel.QueryError
 	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
-	(ReplicaRead)(0),           // 7: tessel.ReplicaRead
-	(*ReadRejection)(nil),      // 8: tessel.ReadRejection
+	(*RetainedOutput)(nil),     // 7: tessel.RetainedOutput
+	(ReplicaRead)(0),           // 8: tessel.ReplicaRead
+	(*ReadRejection)(nil),      // 9: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	7, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	8, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
 	3, // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
 	1, // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	8, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	9, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
 	2, // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
 	5, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
 	6, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -714,7 +763,7 @@ func file_fragment_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fragment_proto_rawDesc), len(file_fragment_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

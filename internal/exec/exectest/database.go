@@ -112,16 +112,7 @@ func (d *Database) newStoreBudget() *exec.Budget {
 }
 
 func (d *Database) gather(ctx context.Context, request *exec.GatherRequest, finish finishFunc, deliver func(page []byte) error) error {
-	var rows []storedRow
-	for _, span := range request.Spans {
-		d.rows.Ascend(string(span.Start), func(key string, value []byte) bool {
-			isInSpan := bytes.Compare([]byte(key), span.End) < 0
-			if isInSpan {
-				rows = append(rows, storedRow{[]byte(key), value})
-			}
-			return isInSpan
-		})
-	}
+	rows := d.listRows(request.Spans)
 	if request.IsReverse {
 		slices.Reverse(rows)
 	}
@@ -135,6 +126,19 @@ func (d *Database) gather(ctx context.Context, request *exec.GatherRequest, fini
 		}
 	}
 	return nil
+}
+
+func (d *Database) listRows(spans []keys.Span) (rows []storedRow) {
+	for _, span := range spans {
+		d.rows.Ascend(string(span.Start), func(key string, value []byte) bool {
+			isInSpan := bytes.Compare([]byte(key), span.End) < 0
+			if isInSpan {
+				rows = append(rows, storedRow{[]byte(key), value})
+			}
+			return isInSpan
+		})
+	}
+	return rows
 }
 
 // splitRows cuts rows into at least one part of up to maxLength rows. Parts may be empty.

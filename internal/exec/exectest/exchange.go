@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tessel/internal/exec"
+	"tessel/internal/keys"
 )
 
 // exchange implements exec.Exchange. It retains a random share of the pages, and runs real tasks.
@@ -34,6 +35,17 @@ func (e *exchange) Close(context.Context) {
 	for _, set := range e.retained {
 		set.Release()
 	}
+}
+
+// ListRegionStarts returns random keys of rows.
+func (e *exchange) ListRegionStarts(spans []keys.Span) (starts []keys.Key) {
+	rows := e.listRows(spans)
+	for _, part := range e.splitRows(rows, len(rows)/(1+e.random.IntN(8))+1, true) {
+		if len(part) > 0 {
+			starts = append(starts, part[0].key)
+		}
+	}
+	return starts
 }
 
 func (e *exchange) shouldRetain() bool { return e.random.Float64() < e.retainedShare }

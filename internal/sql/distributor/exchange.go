@@ -1,6 +1,7 @@
 package distributor
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"maps"
@@ -83,9 +84,10 @@ type outputs struct {
 type share struct {
 	store     *routing.Store
 	outputIDs []uint64
-	size      int64
-	spans     []keys.Span
-	tasks     []task
+	// sizes has the bytes of each partition, or is empty without outputs.
+	sizes []int64
+	spans []keys.Span
+	tasks []task
 }
 
 func (e *exchange) newOutputs() *outputs {
@@ -94,30 +96,36 @@ func (e *exchange) newOutputs() *outputs {
 
 func (o *outputs) Size() (size int64) {
 	for _, s := range o.shares {
-		size += s.size
+		for _, partitionSize := range s.sizes {
+			size += partitionSize
+		}
 	}
 	return size
 }
 
-// add records a response. It returns the share to which the caller adds its work, or nil if outputID is 0.
-func (o *outputs) add(ctx context.Context, store *routing.Store, outputID uint64, size int64) *share {
+// add records a response. It returns the share to which the caller adds its work, or nil if output is nil.
+func (o *outputs) add(ctx context.Context, store *routing.Store, output *protocol.RetainedOutput) *share {
 	s := o.shares[store.ID]
 	if s == nil {
 		s = &share{store: store}
 		o.shares[store.ID] = s
 	}
-	if outputID == 0 {
+	if output == nil {
 		return nil
 	}
 	o.exchange.addHolder(ctx, store)
-	s.outputIDs, s.size = append(s.outputIDs, outputID), s.size+size
+	var sizes partitionSizes
+	sizes.add(s.sizes)
+	sizes.add(output.PartitionSizes)
+	s.outputIDs, s.sizes = append(s.outputIDs, output.Id), sizes[:]
 	return s
 }
 
-func (o *outputs) appendSources(sources []*protocol.RetainedOutputs) []*protocol.RetainedOutputs {
+// appendSources appends the stores that retain rows of partitions.
+func (o *outputs) appendSources(sources []*protocol.OutputSource, partitions []uint32) []*protocol.OutputSource {
 	for id, s := range o.shares {
-		if len(s.outputIDs) > 0 {
-			sources = append(sources, &protocol.RetainedOutputs{StoreId: uint64(id), OutputIds: s.outputIDs})
+		if len(s.sizes) > 0 && slices.ContainsFunc(partitions, func(partition uint32) bool { return s.sizes[partition] > 0 }) {
+			sources = append(sources, &protocol.OutputSource{StoreId: uint64(id), OutputIds: s.outputIDs})
 		}
 	}
 	return sources
@@ -143,6 +151,18 @@ func (o *outputs) replaceShares(ctx context.Context, lostStores []protocol.NodeI
 	return o.reproduce(ctx, &lost)
 }
 
+func (e *exchange) ListRegionStarts(spans []keys.Span) (starts []keys.Key) {
+	table := e.Router.Snapshot()
+	for _, span := range spans {
+		for piece := range table.Cut(span) {
+			if !bytes.Equal(piece.Start, span.Start) {
+				starts = append(starts, piece.Start)
+			}
+		}
+	}
+	return starts
+}
+
 func (e *exchange) Scatter(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) (exec.Outputs, error) {
 	g, err := e.newGather(ctx, request)
 	if err != nil {
@@ -154,7 +174,7 @@ func (e *exchange) Scatter(ctx context.Context, request *exec.GatherRequest, del
 	cover := func(ctx context.Context, spans []keys.Span) error {
 		g.minRetainedSize = e.getMinRetainedSize()
 		return g.cover(ctx, spans, func(accepted page) error {
-			if s := result.add(ctx, accepted.store, accepted.response.OutputId, accepted.response.OutputSize); s != nil {
+			if s := result.add(ctx, accepted.store, accepted.response.Output); s != nil {
 				s.spans = append(s.spans, accepted.covered...)
 			}
 			return deliver(accepted.response.Page)

@@ -107,7 +107,7 @@ func (g *gather) readPages(ctx context.Context, group routing.SpanGroup, mayDecl
 			remaining = append(remaining, result.rejected...)
 		}
 		if len(answers) == 1 && len(remaining) == 0 && len(answers[0].unread) > 0 {
-			if group = answers[0].getUnreadGroup(); group.IsDelegated() && answers[0].response.OutputId != 0 {
+			if group = answers[0].getUnreadGroup(); group.IsDelegated() && answers[0].response.Output != nil {
 				// The stores of a large exchange retain their own rows, which spreads it over all of them.
 				return nil, g.runUnordered(ctx, keys.NewSpanSet(group.ListSpans()...).Spans(), g.Transaction.ReplicaRead, false)
 			}
@@ -135,7 +135,7 @@ func (g *gather) submitPage(ctx context.Context, source *answer) error {
 		return nil
 	}
 	result := page{store: source.group.Store, response: source.response}
-	if g.request.IsOrdered || source.response.OutputId != 0 {
+	if g.request.IsOrdered || source.response.Output != nil {
 		result.covered = source.listCoveredSpans()
 	}
 	if g.request.IsOrdered {

@@ -1,10 +1,8 @@
 package distributor
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,10 +13,6 @@ import (
 )
 
 const (
-	// maxTaskSize is the input, in bytes, that one task aims to stay below.
-	maxTaskSize = 64 << 20
-	// fetchesPerThreshold sets the least average size of a fetch that justifies another receiver.
-	fetchesPerThreshold = 16
 	// maxResponseSize is the size of a final result, in bytes, from which the gateway fetches it in parts.
 	maxResponseSize = 8 << 20
 	// maxFailedRoundCount bounds the consecutive rounds in which stores fail and no task finishes.
@@ -33,11 +27,6 @@ type stage struct {
 	// inputs holds the outputs of each input of request.
 	inputs [][]*outputs
 	result *outputs
-}
-
-// task is the work of one protocol.TaskRequest.
-type task struct {
-	partitions exec.PartitionRange
 }
 
 // taskResult is the response to a task, or the error of its call.
@@ -61,44 +50,19 @@ func (e *exchange) RunStage(ctx context.Context, request *exec.StageRequest, del
 			return s.runTasks(ctx, lost.tasks)
 		}
 	}
-	return s.result, s.runTasks(ctx, s.createHashTasks())
+	return s.result, s.runTasks(ctx, s.createTasks())
 }
 
-// listExecutors returns the stores that have answered for an input, starting with those that retain most.
-func (s *stage) listExecutors() []*routing.Store {
-	sizes := map[*routing.Store]int64{}
-	for _, input := range slices.Concat(s.inputs...) {
-		for _, share := range input.shares {
-			sizes[share.store] += share.size
-		}
-	}
-	return slices.SortedFunc(maps.Keys(sizes), func(a, b *routing.Store) int { return cmp.Or(cmp.Compare(sizes[b], sizes[a]), cmp.Compare(a.ID, b.ID)) })
-}
-
-// countHashTasks returns the number of receivers for size bytes that are in sourceCount places. Each
-// fetches from all of them, so the count of messages follows the size, not the square of the store count.
-func countHashTasks(size int64, sourceCount, storeCount int, threshold, taskSize int64) int {
-	worthwhileCount := min(size/threshold, size*fetchesPerThreshold/threshold/int64(max(sourceCount, 1)), int64(storeCount))
-	return int(min(max(worthwhileCount, size/taskSize+1), exec.PartitionCount))
-}
-
-func (s *stage) createHashTasks() []task {
-	size, taskSize, sourceCount := int64(0), int64(maxTaskSize), 0
-	for i, input := range s.request.Inputs {
-		size += input.Delivered.Size()
-		for _, retained := range s.inputs[i] {
-			size, sourceCount = size+retained.Size(), sourceCount+len(retained.appendSources(nil))
-		}
-	}
+func (s *stage) createTasks() []task {
+	d, taskSize := s.getDistribution(), int64(maxTaskSize)
 	if s.MemoryLimit > 0 {
 		taskSize = min(taskSize, s.MemoryLimit/4+1)
 	}
-	storeCount := len(s.listExecutors())
-	tasks := make([]task, countHashTasks(size, sourceCount, storeCount, s.threshold, taskSize))
-	for i := range tasks {
-		tasks[i].partitions = exec.PartitionRange{Start: i * exec.PartitionCount / len(tasks), End: (i + 1) * exec.PartitionCount / len(tasks)}
+	tasks, method := d.createTasks(d.countTasks(s.threshold, taskSize)), "hash"
+	if s.request.IsByRange {
+		method = "key range"
 	}
-	annotate(s.request.Annotate, "Exchange: %d bytes by hash to %d stores in %d tasks", size, min(storeCount, len(tasks)), len(tasks))
+	annotate(s.request.Annotate, "Exchange: %d bytes by %s in %d tasks, %d already on their stores", d.total.sum(), method, len(tasks), d.countLocalBytes(tasks))
 	return tasks
 }
 
@@ -128,20 +92,19 @@ func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, l
 	defer calls.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	sources := make([][]*protocol.RetainedOutputs, len(s.inputs))
-	for i, input := range s.inputs {
-		for _, retained := range input {
-			sources[i] = retained.appendSources(sources[i])
-		}
-	}
 	// Each store runs one task at a time, so a slow client holds at most one page per store.
-	idle := s.listExecutors()
+	idle := s.getDistribution().listStores()
 	results := make(chan taskResult, len(idle))
 	for runningCount := 0; ; runningCount-- {
-		for ; len(idle) > 0 && len(tasks) > 0 && lostStores == nil; idle, tasks = idle[1:], tasks[1:] {
-			runningCount++
-			store, started := idle[0], tasks[0]
-			calls.Go(func() { results <- s.callStore(ctx, store, started, sources) })
+		for i := 0; i < len(idle) && len(tasks) > 0 && lostStores == nil; {
+			store := idle[i]
+			started, rest, isFound := takeTask(tasks, store, idle)
+			if !isFound {
+				i++
+				continue
+			}
+			idle, tasks, runningCount = slices.Delete(idle, i, i+1), rest, runningCount+1
+			calls.Go(func() { results <- s.callStore(ctx, store, started) })
 		}
 		if runningCount == 0 {
 			return slices.Concat(remaining, tasks), lostStores, nil
@@ -157,24 +120,32 @@ func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, l
 	}
 }
 
-func (s *stage) callStore(ctx context.Context, store *routing.Store, t task, sources [][]*protocol.RetainedOutputs) taskResult {
+func (s *stage) callStore(ctx context.Context, store *routing.Store, t task) taskResult {
 	request := &protocol.TaskRequest{
 		Fragment: s.request.Fragment, MemoryLimit: s.MemoryLimit, ExchangeId: s.id, MinRetainedSize: s.getMinRetainedSize(),
-		StartPartition: uint32(t.partitions.Start), EndPartition: uint32(t.partitions.End),
+		Partitions: t.partitions,
 	}
 	if s.request.DeliverFetched != nil {
 		request.MinRetainedSize = min(maxResponseSize, s.threshold*(maxResponseSize/DefaultExchangeThreshold))
 	}
 	result := taskResult{task: t, store: store}
-	for i, input := range s.request.Inputs {
-		chunks, err := input.Delivered.AppendChunks(nil, t.partitions)
-		if result.err = err; err != nil {
-			return result
-		}
-		request.Inputs = append(request.Inputs, &protocol.TaskInput{Chunks: chunks, Sources: sources[i]})
+	if request.Inputs, result.err = s.listInputs(t); result.err == nil {
+		result.response, result.err = routing.Call(ctx, store, protocol.StoreRunTask, request)
 	}
-	result.response, result.err = routing.Call(ctx, store, protocol.StoreRunTask, request)
 	return result
+}
+
+func (s *stage) listInputs(t task) (inputs []*protocol.TaskInput, err error) {
+	ranges, err := exec.ListPartitionRanges(t.partitions)
+	for i := 0; i < len(s.inputs) && err == nil; i++ {
+		input := &protocol.TaskInput{}
+		for _, retained := range s.inputs[i] {
+			input.Sources = retained.appendSources(input.Sources, t.partitions)
+		}
+		input.Chunks, err = s.request.Inputs[i].Delivered.AppendChunks(nil, ranges...)
+		inputs = append(inputs, input)
+	}
+	return inputs, err
 }
 
 // acceptResult delivers the result of a task, or else returns the stores whose failure has prevented that.
@@ -190,10 +161,10 @@ func (s *stage) acceptResult(ctx context.Context, result taskResult) (lostStores
 		return lostStores, nil
 	case response.Error != nil:
 		return nil, convertQueryError(response.Error)
-	case response.OutputId != 0 && s.request.DeliverFetched != nil:
+	case response.Output != nil && s.request.DeliverFetched != nil:
 		return s.fetchResult(ctx, result)
 	}
-	if share := s.result.add(ctx, result.store, response.OutputId, response.OutputSize); share != nil {
+	if share := s.result.add(ctx, result.store, response.Output); share != nil {
 		share.tasks = append(share.tasks, result.task)
 	}
 	return nil, s.deliver(response.Page)
@@ -210,9 +181,9 @@ func blameStore(err error) (lostStores []protocol.NodeID, _ error) {
 // fetchResult is acceptResult for a final result that was too large for its response.
 func (s *stage) fetchResult(ctx context.Context, result taskResult) (lostStores []protocol.NodeID, err error) {
 	s.addHolder(ctx, result.store)
-	all := exec.AllPartitions()
-	request := &protocol.FetchPartitionsRequest{
-		OutputIds: []uint64{result.response.OutputId}, StartPartition: uint32(all.Start), EndPartition: uint32(all.End),
+	request := &protocol.FetchPartitionsRequest{OutputIds: []uint64{result.response.Output.Id}}
+	for partition := range exec.AllPartitions().End {
+		request.Partitions = append(request.Partitions, uint32(partition))
 	}
 	// Only an error of the fetch may be retried: after it, the query has seen some of the rows.
 	err = s.request.DeliverFetched(result.response.Page, func(add func([]byte) error) error {

@@ -39,20 +39,20 @@ type retainedOutput struct {
 }
 
 // finishFragment returns the page of fragment. If exchangeID is not 0 and the rows have at least
-// minRetainedSize bytes, they are not in the page but in the output id, which is otherwise 0.
-func (r *outputRegistry) finishFragment(fragment *exec.Fragment, exchangeID uint64, minRetainedSize int64) (page []byte, id uint64, size int64, err error) {
+// minRetainedSize bytes, they are not in the page but in the output, which is otherwise nil.
+func (r *outputRegistry) finishFragment(fragment *exec.Fragment, exchangeID uint64, minRetainedSize int64) ([]byte, *protocol.RetainedOutput, error) {
 	if exchangeID == 0 {
 		minRetainedSize = math.MaxInt64
 	}
 	page, rows, err := fragment.FinishOrRetain(minRetainedSize)
 	if rows == nil {
-		return page, 0, 0, err
+		return page, nil, err
 	}
 	if err := rows.MoveTo(r.budget); err != nil {
 		rows.Release()
-		return nil, 0, 0, err
+		return nil, nil, err
 	}
-	id = rand.Uint64() | 1
+	id := rand.Uint64() | 1
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.byID[id] = &retainedOutput{exchangeID: exchangeID, rows: rows, referenceCount: 1, expiry: time.AfterFunc(protocol.OutputLifetime, func() {
@@ -60,7 +60,7 @@ func (r *outputRegistry) finishFragment(fragment *exec.Fragment, exchangeID uint
 		defer r.mutex.Unlock()
 		r.removeLocked(id)
 	})}
-	return page, id, rows.Size(), nil
+	return page, &protocol.RetainedOutput{Id: id, PartitionSizes: rows.ListSizes()}, nil
 }
 
 func (r *outputRegistry) removeLocked(id uint64) {
@@ -100,13 +100,17 @@ func (r *outputRegistry) withOutput(id uint64, read func(*exec.PartitionSet) err
 
 // visitChunks passes the chunks that request names to read.
 func (r *outputRegistry) visitChunks(request *protocol.FetchPartitionsRequest, read func(chunks []byte) error) error {
-	partitions, offset := exec.PartitionRange{Start: int(request.StartPartition), End: int(request.EndPartition)}, request.Offset
-	err := partitions.Validate()
+	ranges, err := exec.ListPartitionRanges(request.Partitions)
+	offset := request.Offset
 	for i := 0; i < len(request.OutputIds) && err == nil; i++ {
 		err = r.withOutput(request.OutputIds[i], func(rows *exec.PartitionSet) error {
-			skippedSize := offset
-			offset -= rows.GetRangeSize(partitions)
-			return rows.Visit(partitions, skippedSize, read)
+			for _, partitions := range ranges {
+				if err := rows.Visit(partitions, offset, read); err != nil {
+					return err
+				}
+				offset -= rows.GetRangeSize(partitions)
+			}
+			return nil
 		})
 	}
 	return err

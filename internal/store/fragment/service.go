@@ -175,7 +175,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 
 // finishPage sets the page of response, whose rows the store may retain for an exchange.
 func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
-	response.Page, response.OutputId, response.OutputSize, err = s.outputs.finishFragment(fragment, request.ExchangeId, request.MinRetainedSize)
+	response.Page, response.Output, err = s.outputs.finishFragment(fragment, request.ExchangeId, request.MinRetainedSize)
 	return err
 }
 

@@ -45,7 +45,7 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest) (r
 	if err := task.Run(func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}
-	response.Page, response.OutputId, response.OutputSize, err = s.outputs.finishFragment(task.Fragment, request.ExchangeId, request.MinRetainedSize)
+	response.Page, response.Output, err = s.outputs.finishFragment(task.Fragment, request.ExchangeId, request.MinRetainedSize)
 	return response, err
 }
 
@@ -75,9 +75,9 @@ func (s *Service) fetchInputs(ctx context.Context, request *protocol.TaskRequest
 }
 
 func (s *Service) fetchSource(
-	ctx context.Context, request *protocol.TaskRequest, source *protocol.RetainedOutputs, add func(chunks []byte) error,
+	ctx context.Context, request *protocol.TaskRequest, source *protocol.OutputSource, add func(chunks []byte) error,
 ) (isLost bool, err error) {
-	fetch := &protocol.FetchPartitionsRequest{OutputIds: source.OutputIds, StartPartition: request.StartPartition, EndPartition: request.EndPartition}
+	fetch := &protocol.FetchPartitionsRequest{OutputIds: source.OutputIds, Partitions: request.Partitions}
 	if id := protocol.NodeID(source.StoreId); id == s.nodeID {
 		err = s.outputs.visitChunks(fetch, add)
 	} else {
