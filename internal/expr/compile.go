@@ -225,6 +225,9 @@ type callNode struct {
 	result    vector.Vector
 	memo      *callMemo
 	meter     resultMeter
+	// argumentDatums and resultDatums hold a batch for which there is no kernel.
+	argumentDatums [][]types.Datum
+	resultDatums   []types.Datum
 }
 
 func (n *callNode) evaluate(in input) (*vector.Vector, error) {
@@ -248,21 +251,37 @@ func (n *callNode) evaluate(in input) (*vector.Vector, error) {
 			return n.evaluateMemoized(index)
 		}
 	}
-	n.meter.size = 0
-	for row := range in.length() {
-		value, err := n.evaluateRow(row)
-		if err != nil {
-			return nil, err
-		}
-		n.result.AppendDatum(value)
+	return &n.result, n.evaluateRows(in.length())
+}
+
+// evaluateRows fills the empty result. It converts whole vectors to and from datums, which dispatches on their storage once.
+func (n *callNode) evaluateRows(length int) (err error) {
+	n.argumentDatums = vector.ResizeSlice(n.argumentDatums, len(n.values))
+	for i, values := range n.values {
+		n.argumentDatums[i] = values.AppendToDatums(n.argumentDatums[i][:0])
 	}
-	return &n.result, nil
+	n.meter.size, n.resultDatums = 0, vector.ResizeSlice(n.resultDatums, length)
+	arguments := n.call.arguments
+	for row := range n.resultDatums {
+		for i, datums := range n.argumentDatums {
+			arguments[i] = datums[row]
+		}
+		if n.resultDatums[row], err = n.applyCall(); err != nil {
+			return err
+		}
+	}
+	n.result.AppendDatums(n.resultDatums)
+	return nil
 }
 
 func (n *callNode) evaluateRow(row int) (types.Datum, error) {
 	for i, values := range n.values {
 		n.call.arguments[i] = values.Get(row)
 	}
+	return n.applyCall()
+}
+
+func (n *callNode) applyCall() (types.Datum, error) {
 	value, err := n.call.apply(n.call.arguments)
 	if err != nil {
 		return types.Null, err

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	simd "tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -33,10 +34,7 @@ func (s *splitter) start(in input, resultType types.Type) {
 		}
 		s.batch = &s.dense
 	}
-	s.pending, s.order = vector.ResizeSlice(s.pending, in.length()), vector.ResizeSlice(s.order, in.length())
-	for i := range s.pending {
-		s.pending[i] = uint32(i)
-	}
+	s.pending, s.order = vector.ListRows(s.pending, in.length()), vector.ResizeSlice(s.order, in.length())
 	s.branches.Reset(resultType)
 }
 
@@ -75,6 +73,14 @@ func (s *splitter) assign(branch node, rows []uint32) (*vector.Vector, error) {
 // removePending removes the ascending rows from pending.
 func (s *splitter) removePending(rows []uint32) {
 	const removed = ^uint32(0)
+	if len(s.pending) == len(s.order) {
+		clear(s.order)
+		for _, row := range rows {
+			s.order[row] = removed
+		}
+		s.pending = simd.SelectNotEqual(s.pending, s.order, removed)
+		return
+	}
 	for _, row := range rows {
 		s.order[row] = removed
 	}
@@ -82,7 +88,6 @@ func (s *splitter) removePending(rows []uint32) {
 	for _, row := range s.pending {
 		s.pending[count] = row
 		count += int(toInt(s.order[row] != removed))
-		s.order[row] = 0
 	}
 	s.pending = s.pending[:count]
 }
@@ -142,12 +147,12 @@ func (n *coalesceNode) evaluate(in input) (*vector.Vector, error) {
 		if err != nil {
 			return nil, err
 		}
-		count := 0
+		pending, count := n.pending, 0
 		for position, isNull := range values.Flatten(&n.flattened).Nulls {
-			n.pending[count] = n.pending[position]
+			pending[count] = pending[position]
 			count += int(toInt(isNull))
 		}
-		n.pending = n.pending[:count]
+		n.pending = pending[:count]
 	}
 	return n.assemble(), nil
 }
@@ -163,7 +168,6 @@ func (n *connectiveNode) evaluate(in input) (*vector.Vector, error) {
 	n.start(in, types.Bool)
 	n.result.Reset(types.Bool)
 	n.result.Resize(in.length())
-	decisive := toInt(n.isOr)
 	for i := 0; i < len(n.operands) && len(n.pending) > 0; i++ {
 		values, err := n.operands[i].evaluate(n.restrictTo(n.pending))
 		if err != nil {
@@ -173,18 +177,24 @@ func (n *connectiveNode) evaluate(in input) (*vector.Vector, error) {
 		if values.Nulls != nil {
 			n.result.EnsureNulls()
 		}
-		count := 0
-		for position, row := range n.pending {
-			isNull := values.Nulls != nil && values.Nulls[position]
-			isUndecided := toInt(values.Ints[position] != decisive) | toInt(isNull)
-			n.result.Ints[row] = decisive ^ isUndecided
-			if n.result.Nulls != nil {
-				n.result.Nulls[row] = (toInt(n.result.Nulls[row])|toInt(isNull))&isUndecided != 0
-			}
-			n.pending[count] = row
-			count += int(isUndecided)
-		}
-		n.pending = n.pending[:count]
+		n.applyOperand(values)
 	}
 	return &n.result, nil
+}
+
+// applyOperand updates the results of the pending rows with their flat values, and removes those that are decided.
+func (n *connectiveNode) applyOperand(values *vector.Vector) {
+	pending, results, decisive, count := n.pending, n.result.Ints, toInt(n.isOr), 0
+	operands, operandNulls, resultNulls := values.Ints[:len(pending)], values.Nulls, n.result.Nulls
+	for position, row := range pending {
+		isUndecided := toInt(operands[position] != decisive)
+		if resultNulls != nil {
+			isNull := toInt(operandNulls != nil && operandNulls[position])
+			isUndecided |= isNull
+			resultNulls[row] = (toInt(resultNulls[row])|isNull)&isUndecided != 0
+		}
+		results[row], pending[count] = decisive^isUndecided, row
+		count += int(isUndecided)
+	}
+	n.pending = pending[:count]
 }

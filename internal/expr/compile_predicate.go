@@ -15,6 +15,14 @@ type predicate interface {
 }
 
 func (c compiler) compilePredicate(e *Expr) predicate {
+	if e.Kind == KindCompare && e.Arguments[0].Kind == KindColumn && e.Arguments[1].IsRowIndependent() {
+		if class := e.Arguments[0].Type.Class(); class == e.Arguments[1].Type.Class() && (class == types.ClassInt || class == types.ClassNumeric) {
+			return &comparePredicate{
+				valuePredicate: valuePredicate{values: c.compile(e)},
+				column:         columnNode{index: e.Arguments[0].Index}, comparison: e.Comparison, constant: c.compile(e.Arguments[1]),
+			}
+		}
+	}
 	if e.Kind != KindAnd {
 		return &valuePredicate{values: c.compile(e)}
 	}
@@ -57,12 +65,17 @@ func (p *valuePredicate) selectRows(in input) ([]uint32, error) {
 	} else {
 		p.findTrueValues(values.Flatten(&p.flattened))
 	}
+	return p.convertPositions(in), nil
+}
+
+// convertPositions returns the batch indexes of the input rows at positions.
+func (p *valuePredicate) convertPositions(in input) []uint32 {
 	if in.rows == nil || len(p.positions) == 0 {
-		return p.positions, nil
+		return p.positions
 	}
 	p.selected = vector.ResizeSlice(p.selected, len(p.positions))
 	simd.GatherCodes(p.selected, in.rows, p.positions, 0)
-	return p.selected, nil
+	return p.selected
 }
 
 func (p *valuePredicate) findTrueCodes(values *vector.Vector) {
@@ -77,18 +90,15 @@ func (p *valuePredicate) findTrueCodes(values *vector.Vector) {
 
 func (p *valuePredicate) findTrueValues(values *vector.Vector) {
 	positions := vector.ResizeSlice(p.positions, values.Length)
+	if values.Nulls == nil {
+		p.positions = simd.SelectInRange(positions, values.Ints, 1, 1)
+		return
+	}
 	// Every index is stored and only the count depends on the value, so no branch is mispredicted.
 	count := 0
-	if values.Nulls == nil {
-		for i, value := range values.Ints {
-			positions[count] = uint32(i)
-			count += int(value & 1)
-		}
-	} else {
-		for i, value := range values.Ints {
-			positions[count] = uint32(i)
-			count += int(value & toInt(!values.Nulls[i]))
-		}
+	for i, value := range values.Ints {
+		positions[count] = uint32(i)
+		count += int(value & toInt(!values.Nulls[i]))
 	}
 	p.positions = positions[:count]
 }

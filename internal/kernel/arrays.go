@@ -105,6 +105,21 @@ func SelectNotEqual(rows, values []uint32, excluded uint32) []uint32 {
 	return rows[:count]
 }
 
+// SelectInRange returns the indexes of the values from first to last inclusive, in rows, which must be
+// at least as long as values. If last is below first, the range wraps around.
+func SelectInRange(rows []uint32, values []int64, first, last int64) []uint32 {
+	rows, extent := rows[:len(values)], uint64(last-first)
+	done, count := 0, 0
+	if accelerated := bestInstructionSet.selectInRange; accelerated != nil {
+		done, count = accelerated(rows, values, uint64(first), extent)
+	}
+	for i := done; i < len(values); i++ {
+		rows[count] = uint32(i)
+		count += int(convertBool(uint64(values[i]-first) <= extent))
+	}
+	return rows[:count]
+}
+
 // MaxFewGroups is the greatest number of groups that SumFewGroups accepts.
 const MaxFewGroups = 8
 

@@ -126,3 +126,15 @@ func TestByteKernels(t *testing.T) {
 		require.Equal(t, in.ints, sums)
 	})
 }
+
+func TestSelectInRange(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		first, last, expected := in.ints[0], in.ints[in.random.IntN(len(in.ints))], []uint32{}
+		for i, value := range in.ints {
+			if first <= value && value <= last || last < first && (first <= value || value <= last) {
+				expected = append(expected, uint32(i))
+			}
+		}
+		require.Equal(t, expected, SelectInRange(in.codes, in.ints, first, last))
+	})
+}

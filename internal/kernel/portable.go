@@ -25,6 +25,7 @@ type instructionSet struct {
 	computeOffsets  func(output []uint32, values []int64, base int64, limit uint64) int
 	combineCodes    func(output, high, low []uint32, factor uint64) int
 	selectNotEqual  func(rows, values []uint32, excluded uint64) (done, count int)
+	selectInRange   func(rows []uint32, values []int64, first, extent uint64) (done, count int)
 	selectFalse     func(rows []uint32, values []bool) (done, count int)
 	convertBits     func(output []bool, bits []uint32) int
 	extractBytes    func(output []byte, values []int64, base int64, shift uint64) int

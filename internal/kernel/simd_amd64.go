@@ -36,6 +36,9 @@ func combineCodesAVX512(output []uint32, high []uint32, low []uint32, factor uin
 func selectNotEqualAVX512(rows []uint32, values []uint32, excluded uint64) (done int, count int)
 
 //go:noescape
+func selectInRangeAVX512(rows []uint32, values []int64, first uint64, extent uint64) (done int, count int)
+
+//go:noescape
 func selectFalseAVX512(rows []uint32, values []bool) (done int, count int)
 
 //go:noescape

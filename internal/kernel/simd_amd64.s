@@ -631,6 +631,46 @@ done:
 	VZEROUPPER
 	RET
 
+// func selectInRangeAVX512(rows []uint32, values []int64, first uint64, extent uint64) (done int, count int)
+// Requires: AVX, AVX512F, POPCNT
+TEXT ·selectInRangeAVX512(SB), NOSPLIT, $0-80
+	XORQ         AX, AX
+	MOVQ         values_base+24(FP), CX
+	VPBROADCASTQ first+48(FP), Z0
+	VPBROADCASTQ extent+56(FP), Z1
+	MOVQ         rows_base+0(FP), DX
+	XORQ         BX, BX
+	VMOVDQU32    laneNumbers<>+0(SB), Z2
+	MOVL         $0x00000010, SI
+	VPBROADCASTD SI, Z3
+	MOVQ         values_len+32(FP), SI
+	SUBQ         $0x10, SI
+	JL           done
+
+loop:
+	VMOVDQU32     (CX)(AX*8), Z4
+	VPSUBQ        Z0, Z4, Z4
+	VPCMPUQ       $0x02, Z1, Z4, K1
+	VMOVDQU32     64(CX)(AX*8), Z4
+	VPSUBQ        Z0, Z4, Z4
+	VPCMPUQ       $0x02, Z1, Z4, K2
+	KUNPCKBW      K1, K2, K1
+	VPCOMPRESSD.Z Z2, K1, Z4
+	VMOVDQU32     Z4, (DX)(BX*4)
+	KMOVW         K1, DI
+	POPCNTL       DI, DI
+	ADDQ          DI, BX
+	VPADDD        Z3, Z2, Z2
+	ADDQ          $0x10, AX
+	CMPQ          AX, SI
+	JLE           loop
+
+done:
+	MOVQ BX, count+72(FP)
+	MOVQ AX, done+64(FP)
+	VZEROUPPER
+	RET
+
 // func selectFalseAVX512(rows []uint32, values []bool) (done int, count int)
 // Requires: AVX, AVX512BW, AVX512F, AVX512VL, POPCNT
 TEXT ·selectFalseAVX512(SB), NOSPLIT, $0-64

@@ -288,13 +288,16 @@ func (h *history) generatePredicate() *expr.Expr {
 	if row := h.pickRow(); ordinal < len(row) && h.random.IntN(2) == 0 {
 		operand.Value = row[ordinal]
 	}
-	switch comparison := expr.Comparison(1 + h.random.IntN(6)); h.random.IntN(10) {
+	switch comparison := expr.Comparison(1 + h.random.IntN(6)); h.random.IntN(12) {
 	case 0:
 		return expr.NewIsNull(column)
 	case 1:
 		return expr.NewNot(h.generatePredicate())
 	case 2, 3:
-		return expr.NewOr(h.generatePredicate(), h.generatePredicate())
+		return expr.NewOr(h.generatePredicate(), expr.NewAnd(h.generatePredicate(), h.generatePredicate()))
+	case 5:
+		other := expr.NewConstant(h.random.NextNullableDatum(columnType), columnType)
+		return &expr.Expr{Kind: expr.KindIn, Type: types.Bool, Arguments: []*expr.Expr{column, operand, other}}
 	case 4:
 		return expr.NewCompare(comparison, operand, column)
 	default:

@@ -30,6 +30,9 @@ type predicate struct {
 	comparison expr.Comparison
 	operand    types.Datum
 
+	// disjunction is nil unless the predicate is an OR or an IN list.
+	disjunction *disjunction
+
 	// isFunctionOfColumn is set if the result depends only on the value of columns[0].
 	isFunctionOfColumn bool
 	// acceptedCodes is the result for each entry of dictionary. It is nil if an entry
@@ -39,8 +42,16 @@ type predicate struct {
 	pendingRowCount int
 }
 
+// newPredicates returns the conjuncts of e, which may be nil.
+func newPredicates(e *expr.Expr, environment *expr.Environment) (conjuncts []*predicate) {
+	for _, conjunct := range e.Conjuncts() {
+		conjuncts = append(conjuncts, newPredicate(conjunct, environment))
+	}
+	return conjuncts
+}
+
 func newPredicate(e *expr.Expr, environment *expr.Environment) *predicate {
-	p := &predicate{expression: e, environment: environment, columns: e.Columns()}
+	p := &predicate{expression: e, environment: environment, columns: e.Columns(), disjunction: newDisjunction(e, environment)}
 	if p.isFunctionOfColumn = len(p.columns) == 1 && !e.IsVolatile(); !p.isFunctionOfColumn {
 		return p
 	}
@@ -82,6 +93,9 @@ func (p *predicate) getEvaluator() *expr.Evaluator {
 
 // filterEncoded applies the predicate to the reader's block, if that needs no decoding.
 func (p *predicate) filterEncoded(reader *segment.Reader) (isApplied bool) {
+	if p.disjunction != nil && (!p.isFunctionOfColumn || reader.GetDictionary(p.columns[0]) == nil) {
+		return p.disjunction.filterEncoded(reader)
+	}
 	if !p.isFunctionOfColumn {
 		return false
 	}

@@ -90,9 +90,7 @@ func (s *Scan) newBlockScanner() *blockScanner {
 	}
 	b.decoded.ResetTypes(s.options.Table.ListTypes(s.ordinals))
 	b.output.Columns = b.decoded.Columns[:len(s.options.Columns)]
-	for _, conjunct := range s.filter.Conjuncts() {
-		b.predicates = append(b.predicates, newPredicate(conjunct, s.options.Environment))
-	}
+	b.predicates = newPredicates(s.filter, s.options.Environment)
 	return b
 }
 

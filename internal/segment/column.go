@@ -144,8 +144,31 @@ func decodeDatum(data []byte) types.Datum {
 
 // blockDecoder holds the buffers that decoding reuses.
 type blockDecoder struct {
-	rows []uint32
-	ints []int64
+	rows       []uint32
+	ints, ends []int64
+	// bounds is a selection, shifted by one row.
+	bounds kernel.Selection
+}
+
+// locateBytes sets rows to the selected rows, ints to their packed offsets, and ends to those of the rows after them.
+func (d *blockDecoder) locateBytes(c loadedColumn, b *block, selection kernel.Selection) {
+	d.rows = selection.ListRows(d.rows)
+	d.bounds = d.bounds[:0]
+	var carry uint64
+	for _, word := range selection {
+		d.bounds, carry = append(d.bounds, word<<1|carry), word>>(kernel.GroupSize-1)
+	}
+	if carry != 0 {
+		d.bounds = append(d.bounds, carry)
+	}
+	d.ints = c.getPacked(b).UnpackInts(d.ints, selection, int64(b.textOffset))
+	d.ends = c.getPacked(b).UnpackInts(d.ends, d.bounds, int64(b.textOffset)+int64(b.minLength))
+}
+
+// getBytes returns the bytes of the row at index of those that locateBytes has found.
+func (d *blockDecoder) getBytes(c loadedColumn, b *block, index int) []byte {
+	start := int64(d.rows[index]) * int64(b.minLength)
+	return c.data[start+d.ints[index] : start+d.ends[index]]
 }
 
 // decode replaces output with the selected rows of one block.
@@ -165,16 +188,16 @@ func (d *blockDecoder) decode(c loadedColumn, b *block, selection kernel.Selecti
 		output.Codes = c.getPacked(b).UnpackCodes(output.Codes, selection, uint32(b.minimum))
 		output.Length, output.Dictionary = len(output.Codes), c.dictionary.getValues()
 	case encodingString:
-		d.rows = selection.ListRows(d.rows)
+		d.locateBytes(c, b, selection)
 		output.Resize(len(d.rows))
-		for i, row := range d.rows {
-			output.Strings[i] = viewString(c.getBytes(b, int(row)))
+		for i := range output.Strings {
+			output.Strings[i] = viewString(d.getBytes(c, b, i))
 		}
 	case encodingDatum:
-		d.rows = selection.ListRows(d.rows)
+		d.locateBytes(c, b, selection)
 		output.Datums, output.Length = vector.ResizeSlice(output.Datums, len(d.rows)), len(d.rows)
-		for i, row := range d.rows {
-			output.Datums[i] = decodeDatum(c.getBytes(b, int(row)))
+		for i := range output.Datums {
+			output.Datums[i] = decodeDatum(d.getBytes(c, b, i))
 		}
 	}
 	if b.hasNulls {

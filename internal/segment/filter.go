@@ -131,6 +131,14 @@ func (r *Reader) FilterCodes(column int, set *CodeSet) {
 	c.getPacked(b).FilterSet(r.selection, set.isMember[b.minimum:])
 }
 
+// GetSelection returns the selected rows of the current block, until the next filter. Trailing empty words may be missing.
+func (r *Reader) GetSelection() kernel.Selection { return r.selection }
+
+// SetSelection restores a copy of a subset of an earlier selection of the current block.
+func (r *Reader) SetSelection(selection kernel.Selection) {
+	r.selection = append(r.selection[:0], selection...)
+}
+
 // KeepRows narrows the selection to the given ascending indexes into the selected rows.
 func (r *Reader) KeepRows(indexes []uint32) {
 	r.rows = r.selection.ListRows(r.rows)

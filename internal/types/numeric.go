@@ -2,7 +2,6 @@ package types
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"math/big"
 
@@ -102,13 +101,11 @@ func (n Numeric) FixedWords() (high, low int64, ok bool) {
 	if n.magnitude == "" {
 		return 0, n.coefficient, !n.IsNaN()
 	}
-	// A magnitude has at least 8 bytes, so two overlapping loads cover it.
-	magnitude := viewBytes(n.magnitude)
-	if len(magnitude) < 8 || len(magnitude) >= 16 {
+	pair, ok := n.getWordPair()
+	if !ok || pair.high>>56 != 0 {
 		return 0, 0, false
 	}
-	high = int64(binary.BigEndian.Uint64(magnitude) >> (8 * (16 - len(magnitude))))
-	low = int64(binary.BigEndian.Uint64(magnitude[len(magnitude)-8:]))
+	high, low = int64(pair.high), int64(pair.low)
 	if n.coefficient < 0 {
 		if high, low = ^high, -low; low == 0 {
 			high++
@@ -154,8 +151,11 @@ func alignWide(n, other Numeric) (a, b *big.Int, scale int) {
 
 // Compare orders by value. NaN equals NaN and is greater than all numbers.
 func (n Numeric) Compare(other Numeric) int {
-	if a, b, _, ok := alignFixed(n, other); ok {
-		return cmp.Compare(a, b)
+	if n.scale == other.scale && len(n.magnitude)+len(other.magnitude) == 0 {
+		return cmp.Compare(n.coefficient, other.coefficient)
+	}
+	if a, b, _, ok := alignWordPairs(n, other); ok {
+		return a.compare(b)
 	}
 	if n.IsNaN() || other.IsNaN() {
 		return cmp.Compare(other.scale, n.scale)
@@ -187,20 +187,16 @@ func (n Numeric) compareWide(other Numeric) int {
 	if n == other {
 		return 0
 	}
-	if n.scale == other.scale && n.magnitude != other.magnitude && n.coefficient != math.MinInt64 && other.coefficient != math.MinInt64 {
-		// A magnitude has no leading zeros, and exceeds that of any coefficient but the least.
-		order := cmp.Or(cmp.Compare(len(n.magnitude), len(other.magnitude)), cmp.Compare(n.magnitude, other.magnitude))
-		return cmp.Or(cmp.Compare(n.Sign(), other.Sign()), n.Sign()*order)
-	}
 	a, b, _ := alignWide(n, other)
 	return a.Cmp(b)
 }
 
 // Negate returns -n.
 func (n Numeric) Negate() Numeric {
-	if n.magnitude != "" || n.coefficient == math.MinInt64 {
-		coefficient := n.Coefficient()
-		return NumericFromBig(coefficient.Neg(coefficient), n.Scale())
+	// The coefficient 2^63 needs a magnitude, and its negation does not.
+	if pair, ok := n.getWordPair(); ok && pair.high == 0 && pair.low == 1<<63 {
+		pair.isNegative = !pair.isNegative
+		return pair.toNumeric(n.Scale())
 	}
 	n.coefficient = -n.coefficient
 	return n
@@ -221,11 +217,30 @@ func (n Numeric) Add(other Numeric) Numeric {
 			return NumericFromFixed(sum, scale)
 		}
 	}
+	if a, b, scale, ok := alignWordPairs(n, other); ok {
+		if sum, ok := a.add(b); ok {
+			return sum.toNumeric(scale)
+		}
+	}
 	if n.IsNaN() || other.IsNaN() {
 		return NumericNaN()
 	}
 	a, b, scale := alignWide(n, other)
 	return NumericFromBig(a.Add(a, b), scale)
+}
+
+// AddInPlace sets n to n.Add(other). It is fastest for a fixed-point value of the scale of n, and for zero.
+func (n *Numeric) AddInPlace(other Numeric) {
+	scaleDifference := int64(n.scale - other.scale)
+	if other.coefficient == 0 {
+		scaleDifference = min(scaleDifference, 0)
+	}
+	sum, ok := AddInts(n.coefficient, other.coefficient)
+	if ok && scaleDifference == 0 && len(n.magnitude)+len(other.magnitude) == 0 && !other.IsNaN() {
+		n.coefficient = sum
+	} else {
+		*n = n.Add(other)
+	}
 }
 
 // Subtract returns n-other with the greater of the two scales.
@@ -240,7 +255,11 @@ func (n Numeric) Multiply(other Numeric) Numeric {
 	coefficient, ok := MultiplyInts(n.coefficient, other.coefficient)
 	product := NumericFromFixed(coefficient, scale)
 	if !ok || n.magnitude != "" || other.magnitude != "" {
-		product = NumericFromBig(new(big.Int).Mul(n.Coefficient(), other.Coefficient()), scale)
+		if pair, ok := multiplyWordPairs(n, other); ok {
+			product = pair.toNumeric(scale)
+		} else {
+			product = NumericFromBig(new(big.Int).Mul(n.Coefficient(), other.Coefficient()), scale)
+		}
 	}
 	if scale > MaxNumericScale {
 		return product.Round(MaxNumericScale)

@@ -10,10 +10,11 @@ import (
 	"tessel/internal/types"
 )
 
-// drawNumeric favors coefficients near the limits of int64, where the representation changes.
+// drawNumeric favors coefficients near the limits of 64 and 128 bits, where the representation changes.
 func drawNumeric(t *rapid.T) types.Numeric {
 	coefficient := big.NewInt(rapid.Int64().Draw(t, "coefficient"))
 	coefficient.Mul(coefficient, big.NewInt(rapid.SampledFrom([]int64{1, 1, 1, -1, 10, 1e18}).Draw(t, "factor")))
+	coefficient.Lsh(coefficient, rapid.SampledFrom([]uint{0, 0, 0, 1, 5, 64, 65}).Draw(t, "shift"))
 	return types.NumericFromBig(coefficient, rapid.IntRange(0, 24).Draw(t, "scale"))
 }
 
@@ -34,6 +35,9 @@ func TestNumericArithmeticMatchesRationals(t *testing.T) {
 				require.Equal(t, expected, actual, "operands %s and %s", a, b)
 			}
 			requireRounded(new(big.Rat).Add(x, y), max(a.Scale(), b.Scale()), a.Add(b))
+			sum := a
+			sum.AddInPlace(b)
+			require.Equal(t, a.Add(b), sum)
 			requireRounded(new(big.Rat).Sub(x, y), max(a.Scale(), b.Scale()), a.Subtract(b))
 			requireRounded(new(big.Rat).Mul(x, y), a.Scale()+b.Scale(), a.Multiply(b))
 			requireRounded(x, b.Scale(), a.Round(b.Scale()))

@@ -125,19 +125,18 @@ func (v *Vector) SelectNotNull(buffer []uint32) []uint32 {
 	return rows[:count]
 }
 
-// ListDatums returns the value of every row.
-func (v *Vector) ListDatums() []types.Datum {
-	values := make([]types.Datum, v.Length)
-	for row := range values {
-		values[row] = v.Get(row)
+// batchRows is constant. Copying it is faster than counting.
+var batchRows = func() (rows [BatchSize]uint32) {
+	for row := range rows {
+		rows[row] = uint32(row)
 	}
-	return values
-}
+	return rows
+}()
 
 // ListRows returns the row indexes 0 to count-1, in the capacity of buffer if it is sufficient.
 func ListRows(buffer []uint32, count int) []uint32 {
 	rows := ResizeSlice(buffer, count)
-	for row := range rows {
+	for row := copy(rows, batchRows[:]); row < count; row++ {
 		rows[row] = uint32(row)
 	}
 	return rows

@@ -17,9 +17,7 @@ func (v *Vector) AppendRange(source *Vector, start, end int) {
 		return
 	}
 	if !v.adoptStorage(source) {
-		for row := start; row < end; row++ {
-			v.AppendDatum(source.Get(row))
-		}
+		v.appendConverted(source, start, end)
 		return
 	}
 	offset := v.Length
@@ -39,6 +37,20 @@ func (v *Vector) AppendRange(source *Vector, start, end int) {
 	}
 }
 
+// appendConverted adds rows [start, end) of source, whose physical values v cannot hold unchanged.
+func (v *Vector) appendConverted(source *Vector, start, end int) {
+	for ; start < end && v.Storage() != StorageDatums; start++ {
+		v.AppendDatum(source.Get(start))
+	}
+	if start < end {
+		rest, offset := source.Slice(start, end), v.Length
+		v.Resize(offset + rest.Length)
+		if rest.AppendToDatums(v.Datums[:offset]); rest.Nulls != nil {
+			copyRange(v.EnsureNulls()[offset:], rest.Nulls, 0, rest.IsConstant)
+		}
+	}
+}
+
 // AppendRows adds the given rows of source, in any layout, to the flat vector v.
 func (v *Vector) AppendRows(source *Vector, rows []uint32) {
 	if source.IsConstant {
@@ -47,8 +59,12 @@ func (v *Vector) AppendRows(source *Vector, rows []uint32) {
 	}
 	values := source.Values()
 	if !v.adoptStorage(values) {
-		for _, row := range rows {
-			v.AppendDatum(source.Get(int(row)))
+		// The first value that is not fixed-point converts v, after which the others can be copied.
+		for i, row := range rows {
+			if v.AppendDatum(source.Get(int(row))); v.Storage() == StorageDatums && values.Storage() == StorageDatums {
+				v.AppendRows(source, rows[i+1:])
+				break
+			}
 		}
 		return
 	}
@@ -89,6 +105,9 @@ func (v *Vector) adoptStorage(source *Vector) bool {
 	}
 	if v.Length == 0 {
 		v.Scale = source.Scale
+	}
+	if source.Storage() == StorageDatums && v.Storage() == StorageDatums {
+		return true
 	}
 	return v.Storage() == StorageInts && source.Storage() == StorageInts && v.Scale == source.Scale
 }

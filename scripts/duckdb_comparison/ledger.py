@@ -9,7 +9,8 @@ import time
 
 import duckdb
 
-from .measurement import Cluster, Query
+from .cluster import Cluster
+from .measurement import Query
 
 LEDGER_DIRECTORY = pathlib.Path(__file__).parents[2] / "internal/workload/ledger"
 KEY_LENGTHS = {"merchants": 1, "accounts": 1, "transfers": 3, "entries": 3}

@@ -7,7 +7,8 @@ import re
 
 import duckdb
 
-from .measurement import Cluster, Query
+from .cluster import Cluster
+from .measurement import Query
 
 DIRECTORY = pathlib.Path(__file__).parent
 CUSTOMER_COUNT = 50_000

@@ -59,3 +59,45 @@ SELECT order_id, customer, note FROM orders WHERE status = 'shipped' ORDER BY or
 
 -- name: note_lengths; group: tuned
 SELECT length(note), count(*) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: wide_product; group: fresh
+SELECT status, sum(tokens * quantity) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: wide_average; group: fresh
+SELECT region, avg(tokens) FROM orders WHERE tokens BETWEEN 1000 AND 500000 GROUP BY 1 ORDER BY 1;
+
+-- name: note_prefixes; group: fresh
+SELECT substr(note, 6, 2), count(*) FROM orders WHERE note IS NOT NULL GROUP BY 1 ORDER BY 1;
+
+-- name: upper_notes; group: fresh
+SELECT count(*) FROM orders WHERE upper(note) LIKE 'NOTE FF%';
+
+-- name: note_equality; group: fresh
+SELECT count(*) FROM orders WHERE note = 'note 6bb61e3b';
+
+-- name: note_extremes; group: fresh
+SELECT status, min(note), max(note) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: price_buckets; group: fresh
+SELECT floor(price / 50), count(*), avg(quantity) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: shipping_hours; group: fresh
+SELECT extract(hour FROM shipped_at), count(*) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: shipping_delay; group: fresh
+SELECT status, avg(shipped_at::date - ordered_on) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: daily_regions; group: fresh
+SELECT ordered_on, region, sum(price) AS total FROM orders GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 10;
+
+-- name: size_classes; group: fresh
+SELECT CASE WHEN quantity < 5 THEN 'small' WHEN quantity < 25 THEN 'medium' ELSE 'large' END, count(*) FROM orders GROUP BY 1 ORDER BY 1;
+
+-- name: gold_cities; group: fresh
+SELECT count(*), sum(price) FROM orders WHERE customer IN (SELECT name FROM customers WHERE tier = 'gold' AND city = 'city 7');
+
+-- name: rounded_prices; group: fresh
+SELECT sum(round(price * 1.19, 2)), sum(quantity % 7) FROM orders WHERE NOT is_gift;
+
+-- name: distinct_dates; group: fresh
+SELECT region, count(DISTINCT ordered_on) FROM orders GROUP BY 1 ORDER BY 1;

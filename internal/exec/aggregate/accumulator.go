@@ -73,17 +73,20 @@ type datumExtreme struct {
 	isMaximum bool
 	// bestRows has 1 plus the best row of each group in the current batch, or 0.
 	bestRows []uint32
+	bestInts []int64
 }
 
 func (a *datumExtreme) add(groups []uint32, inputs []*vector.Vector, counts []int64) error {
 	values := inputs[0]
-	if len(a.states) > len(groups) || values.Storage() == vector.StorageDatums {
+	if len(a.states) > len(groups) {
 		return a.fold.add(groups, inputs, counts)
 	}
 	a.bestRows = extend(a.bestRows[:0], len(a.states), 0)
 	switch values.Storage() {
 	case vector.StorageInts:
-		findBestRows(a.bestRows, groups, values.Ints, a.isMaximum)
+		a.findBestInts(groups, values.Ints)
+	case vector.StorageDatums:
+		a.findBestDatums(groups, values.Datums)
 	case vector.StorageFloats:
 		findBestRows(a.bestRows, groups, values.Floats, a.isMaximum)
 	default:
@@ -100,7 +103,33 @@ func (a *datumExtreme) add(groups []uint32, inputs []*vector.Vector, counts []in
 	return nil
 }
 
-func findBestRows[T int64 | float64 | string](bestRows, groups []uint32, values []T, isMaximum bool) {
+func (a *datumExtreme) findBestInts(groups []uint32, values []int64) {
+	// The complement reverses the order.
+	var mask int64
+	if a.isMaximum {
+		mask = -1
+	}
+	a.bestInts = extend(a.bestInts[:0], len(a.states), math.MaxInt64)
+	bestInts := a.bestInts
+	for row, value := range values[:len(groups)] {
+		if group := groups[row]; value^mask <= bestInts[group] {
+			bestInts[group], a.bestRows[group] = value^mask, uint32(row+1)
+		}
+	}
+}
+
+func (a *datumExtreme) findBestDatums(groups []uint32, values []types.Datum) {
+	for row, group := range groups {
+		if reference := a.bestRows[group]; reference != 0 {
+			if order := types.Compare(values[row], values[reference-1]); order == 0 || order > 0 != a.isMaximum {
+				continue
+			}
+		}
+		a.bestRows[group] = uint32(row + 1)
+	}
+}
+
+func findBestRows[T float64 | string](bestRows, groups []uint32, values []T, isMaximum bool) {
 	for row, group := range groups {
 		if reference := bestRows[group]; reference != 0 {
 			low, high := values[row], values[reference-1]

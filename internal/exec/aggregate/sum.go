@@ -44,6 +44,8 @@ type exactSum struct {
 	// numerics is nil until an input is too wide or has another scale. From then on it
 	// holds the sums.
 	numerics []types.Numeric
+	// datums holds a batch of fixed-point inputs that are added to numerics.
+	datums []types.Datum
 }
 
 func (a *exactSum) resize(groupCount int) {
@@ -83,8 +85,13 @@ func (a *exactSum) add(groups []uint32, inputs []*vector.Vector, counts []int64)
 	if a.numerics == nil {
 		a.convertToNumerics(counts)
 	}
+	datums := values.Datums
+	if values.Storage() != vector.StorageDatums {
+		a.datums = values.AppendToDatums(a.datums[:0])
+		datums = a.datums
+	}
 	for row, group := range groups {
-		a.numerics[group] = a.numerics[group].Add(values.Get(row).Numeric())
+		a.numerics[group].AddInPlace(datums[row].Numeric())
 	}
 	return nil
 }

@@ -222,6 +222,18 @@ func generateSelections() {
 		build.VPCMPUD(operand.U8(compareNotEqual), values, excluded, mask)
 	})
 
+	loop = declareArrayKernel("selectInRangeAVX512", "func(rows []uint32, values []int64, first, extent uint64) (done, count int)")
+	integers, first, extent := loop.getElement("values", 8), wideLanes.broadcastParameter("first"), wideLanes.broadcastParameter("extent")
+	loop.emitSelection(laneNumbers, func(mask reg.OpmaskVirtual) {
+		halves := []reg.OpmaskVirtual{build.K(), build.K()}
+		for i, half := range halves {
+			offsets := loadVector(integers.Offset(64*i), build.ZMM())
+			build.VPSUBQ(first, offsets, offsets)
+			build.VPCMPUQ(operand.U8(compareLessOrEqual), extent, offsets, half)
+		}
+		build.KUNPCKBW(halves[0], halves[1], mask)
+	})
+
 	loop = declareArrayKernel("selectFalseAVX512", "func(rows []uint32, values []bool) (done, count int)")
 	flags, zeros := loop.getElement("values", 1), broadcastConstant(0, build.XMM())
 	loop.emitSelection(laneNumbers, func(mask reg.OpmaskVirtual) { build.VPCMPUB(operand.U8(compareEqual), flags, zeros, mask) })
