@@ -138,3 +138,15 @@ func TestSelectInRange(t *testing.T) {
 		require.Equal(t, expected, SelectInRange(in.codes, in.ints, first, last))
 	})
 }
+
+func TestAppendPacked(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		minimum, maximum := FindIntBounds(in.ints)
+		width, buffer := ChooseWidth(uint64(maximum-minimum)), slices.Repeat([]byte{0xff}, 8*(len(in.ints)+GroupSize)+Padding)
+		size := len(AppendPacked(buffer[:0], in.ints, minimum, width))
+		require.Equal(t, slices.Repeat([]byte{0xff}, Padding), buffer[size:size+Padding])
+		for row, value := range in.ints {
+			require.Equal(t, uint64(value-minimum), Packed{Data: buffer, Width: width}.Get(row), "row %d at width %d", row, width)
+		}
+	})
+}

@@ -63,10 +63,35 @@ func newRangeFilter(filterWide, filterNarrow filterKernel, wide, narrow *[65]lay
 	}
 }
 
+// packLayout holds, for 8 values of one width, their bit offsets and then two byte permutations, which
+// place the values with even and with odd indexes. The high bit of a permutation's byte marks it as used.
+type packLayout = [3 * 64]byte
+
+func newAVX512Packer() func(output []byte, values []int64, base int64, width uint8) {
+	const laneCount, isUsed = 8, 0x80
+	layouts := new([65]packLayout)
+	for width := range layouts {
+		for lane := range laneCount {
+			layouts[width][8*lane] = byte(lane * width % 8)
+			for i, first := 0, lane*width/8; 8*(first+i) < (lane+1)*width; i++ {
+				layouts[width][64+64*(lane%2)+first+i] = isUsed | byte(8*lane+i)
+			}
+		}
+	}
+	return func(output []byte, values []int64, base int64, width uint8) {
+		// From 8 bits on, no byte has parts of two values of one parity.
+		if width < 8 {
+			packNarrowAVX512(&output[0], values, base, uint64(width), computeMask(width)*0x0101010101010101)
+		} else {
+			packWideAVX512(&output[0], values, base, uint64(width), &layouts[width])
+		}
+	}
+}
+
 func newAVX512InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 64), buildLayouts(4, 64)
 	set := instructionSet{
-		name: "avx512", prefetch: prefetchAMD64,
+		name: "avx512", prefetch: prefetchAMD64, pack: newAVX512Packer(),
 		findIntBounds: findIntBoundsAVX512, findCodeBounds: findCodeBoundsAVX512,
 		gatherCodes: gatherCodesAVX512, gatherInts: gatherIntsAVX512,
 		computeOffsets: computeOffsetsAVX512, combineCodes: combineCodesAVX512,

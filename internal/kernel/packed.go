@@ -44,6 +44,10 @@ func AppendPacked(buffer []byte, values []int64, base int64, width uint8) []byte
 	start, size := len(buffer), CountGroups(len(values))*int(width)*8
 	buffer = slices.Grow(buffer, size)[:start+size]
 	output := buffer[start:]
+	if done := len(values) / GroupSize * GroupSize; done > 0 && bestInstructionSet.pack != nil {
+		bestInstructionSet.pack(output, values[:done], base, width)
+		output, values = output[done*int(width)/8:], values[done:]
+	}
 	var word uint64
 	var bitCount uint
 	for _, value := range values {

@@ -13,6 +13,8 @@ type instructionSet struct {
 	unpackInts  func(packed Packed, selection Selection, base int64, output []int64) int
 	unpackCodes func(packed Packed, selection Selection, base uint32, output []uint32) int
 
+	// pack fills output with values, which are whole groups. It may be nil.
+	pack func(output []byte, values []int64, base int64, width uint8)
 	// prefetch may be nil.
 	prefetch func(data []byte)
 

@@ -105,4 +105,10 @@ func addShiftedBytesAVX512(sums []int64, values []byte, shift uint64) int
 func addShiftedBytesAVX2(sums []int64, values []byte, shift uint64) int
 
 //go:noescape
+func packNarrowAVX512(output *byte, values []int64, base int64, width uint64, byteMasks uint64) int
+
+//go:noescape
+func packWideAVX512(output *byte, values []int64, base int64, width uint64, constants *[192]byte) int
+
+//go:noescape
 func prefetchAMD64(data []byte)

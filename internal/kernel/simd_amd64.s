@@ -2928,6 +2928,79 @@ done:
 	VZEROUPPER
 	RET
 
+// func packNarrowAVX512(output *byte, values []int64, base int64, width uint64, byteMasks uint64) int
+// Requires: AVX, AVX512BW, AVX512F, BMI2
+TEXT ·packNarrowAVX512(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         byteMasks+48(FP), CX
+	MOVQ         values_base+8(FP), DX
+	VPBROADCASTQ base+32(FP), Z0
+	MOVQ         output+0(FP), BX
+	MOVQ         width+40(FP), SI
+	MOVQ         $-1, DI
+	BZHIQ        SI, DI, DI
+	KMOVQ        DI, K1
+	MOVQ         values_len+16(FP), DI
+	SUBQ         $0x08, DI
+	JL           done
+
+loop:
+	VMOVDQU32 (DX)(AX*8), Z1
+	VPSUBQ    Z0, Z1, Z1
+	VPMOVQB   Z1, X1
+	VMOVQ     X1, R8
+	PEXTQ     CX, R8, R8
+	VMOVQ     R8, X1
+	VMOVDQU8  Z1, K1, (BX)
+	ADDQ      SI, BX
+	ADDQ      $0x08, AX
+	CMPQ      AX, DI
+	JLE       loop
+
+done:
+	MOVQ AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func packWideAVX512(output *byte, values []int64, base int64, width uint64, constants *[192]byte) int
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI, BMI2
+TEXT ·packWideAVX512(SB), NOSPLIT, $0-64
+	XORQ         AX, AX
+	MOVQ         constants+48(FP), CX
+	VMOVDQU32    (CX), Z0
+	VMOVDQU32    64(CX), Z1
+	VPMOVB2M     Z1, K1
+	VMOVDQU32    128(CX), Z2
+	VPMOVB2M     Z2, K2
+	MOVQ         values_base+8(FP), CX
+	VPBROADCASTQ base+32(FP), Z3
+	MOVQ         output+0(FP), DX
+	MOVQ         width+40(FP), BX
+	MOVQ         $-1, SI
+	BZHIQ        BX, SI, SI
+	KMOVQ        SI, K3
+	MOVQ         values_len+16(FP), SI
+	SUBQ         $0x08, SI
+	JL           done
+
+loop:
+	VMOVDQU32 (CX)(AX*8), Z4
+	VPSUBQ    Z3, Z4, Z4
+	VPSLLVQ   Z0, Z4, Z4
+	VPERMB.Z  Z4, Z2, K2, Z5
+	VPERMB.Z  Z4, Z1, K1, Z4
+	VPORQ     Z5, Z4, Z4
+	VMOVDQU8  Z4, K3, (DX)
+	ADDQ      BX, DX
+	ADDQ      $0x08, AX
+	CMPQ      AX, SI
+	JLE       loop
+
+done:
+	MOVQ AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
 // func prefetchAMD64(data []byte)
 // Requires: MMX+
 TEXT ·prefetchAMD64(SB), NOSPLIT, $0-24

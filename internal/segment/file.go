@@ -21,6 +21,8 @@ const (
 	fileSuffix = ".segment"
 	// minSyncedFileSize is the size below which a sync costs more than building the segment again after a power loss.
 	minSyncedFileSize = 128 << 10
+	// minPrefetchedSize is the size of a column from which reading it ahead is worth a system call.
+	minPrefetchedSize = 4 << 10
 )
 
 // fileExtent locates one column in its segment's file.
@@ -105,11 +107,17 @@ func (s *Store) syncFiles(segments []*Segment) {
 func (s *Segment) readColumns(columns []loadedColumn, allocate func(index int) []byte) (err error) {
 	store := s.table.store
 	path := store.getPath(s.fileNumber)
-	file, err := store.config.FS.Open(path)
+	// The operating system would read ahead into the columns that the scan does not need.
+	file, err := store.config.FS.Open(path, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
+	for _, c := range columns {
+		if c.data == nil && c.file.size >= minPrefetchedSize {
+			_ = file.Prefetch(c.file.offset, int64(c.file.size)) // It only overlaps the reads, which report errors.
+		}
+	}
 	for i := 0; i < len(columns) && err == nil; i++ {
 		if c := &columns[i]; c.data == nil {
 			c.data = vector.ResizeSlice(allocate(i), c.size)

@@ -44,9 +44,7 @@ func (h *huffmanCodec) decodeBytes(output, input []byte) (remaining []byte, err 
 		case len(stream) == len(chunk):
 			copy(chunk, stream)
 		case len(stream) == 1:
-			for filled := copy(chunk, stream); filled < len(chunk); {
-				filled += copy(chunk[filled:], chunk[:filled])
-			}
+			fillSlice(chunk, stream[0])
 		default:
 			if _, stream, err = huff0.ReadTable(stream, &h.scratch); err == nil {
 				// The decoder fills the capacity of its first argument, which Chunk has clipped.
@@ -59,4 +57,12 @@ func (h *huffmanCodec) decodeBytes(output, input []byte) (remaining []byte, err 
 		input = input[length:]
 	}
 	return input, nil
+}
+
+// fillSlice sets every element of values, which is not empty, at the speed of a copy.
+func fillSlice[T any](values []T, value T) {
+	values[0] = value
+	for filledCount := 1; filledCount < len(values); {
+		filledCount += copy(values[filledCount:], values[:filledCount])
+	}
 }

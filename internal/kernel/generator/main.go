@@ -33,6 +33,7 @@ func main() {
 	generatePackedKernelsAVX2(tables)
 	generateArrayKernelsAVX2(tables)
 	generateByteKernels()
+	generatePackKernels()
 	generatePrefetch()
 	build.Generate()
 }
