@@ -113,7 +113,56 @@ func (c compiler) compileCase(e *Expr, columns []int) node {
 		n.results = append(n.results, c.compile(branches[1]))
 	}
 	n.results = append(n.results, c.compile(branches[0]))
+	if dictionary := evaluateConstants(n.results, e.Type); dictionary != nil {
+		return &constantCaseNode{splitter: n.splitter, conditions: n.conditions, dictionary: dictionary}
+	}
 	return n
+}
+
+// evaluateConstants returns the values of nodes, or nil unless all are constants that raise no error.
+func evaluateConstants(nodes []node, valueType types.Type) *vector.Vector {
+	values := vector.New(valueType)
+	for _, n := range nodes {
+		constant, isConstant := n.(*constantNode)
+		if !isConstant {
+			return nil
+		}
+		value, err := constant.expr.Evaluate(constant.environment, nil)
+		if err != nil {
+			return nil
+		}
+		values.AppendDatum(value)
+	}
+	return values
+}
+
+// constantCaseNode is a CASE whose results are constants. It returns their indexes, so that a GROUP BY hashes none of them.
+type constantCaseNode struct {
+	splitter
+	conditions []predicate
+	// dictionary has the result of each condition, and then the ELSE result.
+	dictionary *vector.Vector
+	codes      []uint32
+}
+
+func (n *constantCaseNode) evaluate(in input) (*vector.Vector, error) {
+	n.start(in, n.dictionary.Type)
+	n.codes = vector.ResizeSlice(n.codes, in.length())
+	vector.FillSlice(n.codes, uint32(len(n.conditions)))
+	for i := 0; i < len(n.conditions) && len(n.pending) > 0; i++ {
+		rows, err := n.conditions[i].selectRows(n.restrictTo(n.pending))
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			n.codes[row] = uint32(i)
+		}
+		if i < len(n.conditions)-1 {
+			n.removePending(rows)
+		}
+	}
+	n.result = vector.Vector{Type: n.dictionary.Type, Length: len(n.codes), Codes: n.codes, Dictionary: n.dictionary}
+	return &n.result, nil
 }
 
 func (n *caseNode) evaluate(in input) (*vector.Vector, error) {

@@ -148,6 +148,9 @@ func (g *treeGenerator) drawTree(t types.Type, depth int) *Expr {
 	switch choice := g.IntN(10); {
 	case choice == 0:
 		return g.must(r.Case([]*Expr{draw(types.Bool), draw(types.Bool)}, []*Expr{draw(t), draw(t)}, draw(t)))
+	case choice == 6:
+		results := []*Expr{g.drawConstant(t, ""), g.drawConstant(t, "")}
+		return g.must(r.Case([]*Expr{draw(types.Bool), draw(types.Bool)}, results, g.drawConstant(t, "")))
 	case choice == 1:
 		return g.must(r.Coalesce(g.must(r.NullIf(draw(t), draw(t))), draw(t), draw(t)))
 	case t == types.Bool:

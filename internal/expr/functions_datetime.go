@@ -117,17 +117,17 @@ func (r *registry) defineDateTimeOperators() {
 	addToDateInDays := func(_ *Call, arguments []datum) (datum, error) {
 		return addDays(arguments[0].Int(), arguments[1].Int())
 	}
-	r.define("+(date, int4) date", addToDateInDays)
-	r.define("+(int4, date) date", commute(addToDateInDays))
+	r.define("+(date, int4) date", addToDateInDays, withKernel(newDateKernel(addFixed)))
+	r.define("+(int4, date) date", commute(addToDateInDays), withKernel(newDateKernel(addFixed)))
 	r.define("-(date, int4) date", func(_ *Call, arguments []datum) (datum, error) {
 		return addDays(arguments[0].Int(), -arguments[1].Int())
-	})
+	}, withKernel(newDateKernel(subtractFixed)))
 	r.define("-(date, date) int4", func(_ *Call, arguments []datum) (datum, error) {
 		if types.IsInfiniteDate(arguments[0].Int()) || types.IsInfiniteDate(arguments[1].Int()) {
 			return types.Null, sqlerror.New(sqlerror.DatetimeFieldOverflow, "cannot subtract infinite dates")
 		}
 		return checkInt(types.Int4, arguments[0].Int()-arguments[1].Int(), true)
-	})
+	}, withKernel(newDateKernel(subtractFixed)))
 	r.define("+(date, interval) timestamp; +(date, time) timestamp", addToDate)
 	r.define("+(interval, date) timestamp; +(time, date) timestamp", commute(addToDate))
 	r.define("-(date, interval) timestamp", negateSecond(addToDate))

@@ -95,7 +95,7 @@ func capitalizeWords(text string) string {
 }
 
 func (r *registry) defineStrings() {
-	r.define("length char_length character_length(text) int4", liftStringMeasure(utf8.RuneCountInString))
+	r.define("length char_length character_length(text) int4", liftStringMeasure(utf8.RuneCountInString), withKernel(newMeasureKernel(utf8.RuneCountInString)))
 	r.define("octet_length(text) int4; length octet_length(bytea) int4", liftStringMeasure(func(text string) int { return len(text) }))
 	r.define("bit_length(text) int4; bit_length(bytea) int4", liftStringMeasure(func(text string) int { return 8 * len(text) }))
 	r.define("ascii(text) int4", liftStringMeasure(func(text string) int {
@@ -111,8 +111,9 @@ func (r *registry) defineStrings() {
 		}
 		return types.Null, sqlerror.New(sqlerror.ProgramLimitExceeded, "requested character %d is not valid", arguments[0].Int())
 	})
-	r.define("lower(text) text", liftString(toLower))
-	r.define("upper(text) text", liftString(func(text string) string { return strings.Map(upperCharacter, text) }))
+	r.define("lower(text) text", liftString(toLower), withKernel(newCaseKernel(lowerCharacter)))
+	r.define("upper(text) text", liftString(func(text string) string { return strings.Map(upperCharacter, text) }),
+		withKernel(newCaseKernel(upperCharacter)))
 	r.define("initcap(text) text", liftString(capitalizeWords))
 	r.define("reverse(text) text", liftString(func(text string) string {
 		characters := []rune(text)

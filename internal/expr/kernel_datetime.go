@@ -3,6 +3,7 @@ package expr
 import (
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"tessel/internal/types"
@@ -192,4 +193,20 @@ func extractVector(call *Call, arguments []*vector.Vector, result *vector.Vector
 		}
 	}
 	return true
+}
+
+// newDateKernel applies a kernel for integers to dates and numbers of days. It declines dates that are infinite or out of range.
+func newDateKernel(compute kernel) kernel {
+	hasInvalidDate := func(values *vector.Vector) bool {
+		if values.Type != types.Date {
+			return false
+		}
+		minimum, maximum := vector.FindBounds(values.Ints)
+		_, minimumErr := types.CheckDate(minimum)
+		_, maximumErr := types.CheckDate(maximum)
+		return minimumErr != nil || maximumErr != nil
+	}
+	return func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+		return !slices.ContainsFunc(arguments, hasInvalidDate) && compute(call, arguments, result) && !hasInvalidDate(result)
+	}
 }

@@ -45,6 +45,11 @@ func (s Selection) Contains(row int) bool { return s[row/GroupSize]>>(uint(row)%
 // Add selects row.
 func (s Selection) Add(row int) { s[row/GroupSize] |= 1 << (uint(row) % GroupSize) }
 
+// AddIf selects row if condition is true, without a branch.
+func (s Selection) AddIf(row int, condition bool) {
+	s[uint(row)/GroupSize] |= convertBool(condition) << (uint(row) % GroupSize)
+}
+
 // Remove deselects row.
 func (s Selection) Remove(row int) { s[row/GroupSize] &^= 1 << (uint(row) % GroupSize) }
 

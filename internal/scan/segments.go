@@ -2,6 +2,7 @@ package scan
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"tessel/internal/expr"
@@ -96,10 +97,11 @@ func (s *Scan) newBlockScanner() *blockScanner {
 
 // readBlock returns the rows of the reader's block that pass the filter, or nil if none does.
 func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Batch, error) {
+	var bound plan.Bound
+	hasBound := false
 	if getBound != nil {
-		if bound, isPresent := getBound(); isPresent && !b.reader.HasNulls(bound.Column) {
-			b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)
-		}
+		bound, hasBound = getBound()
+		hasBound = hasBound && !b.reader.HasNulls(bound.Column) && !b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)
 	}
 	// Encoded predicates raise no error, so they may run before earlier conjuncts.
 	b.residual = b.residual[:0]
@@ -111,6 +113,12 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 			b.residual = append(b.residual, p)
 		}
 	}
+	if hasBound {
+		b.reader.FilterCompareBytes(bound.Column, bound.Comparison, bound.Value)
+	}
+	b.residual = slices.DeleteFunc(b.residual, func(p *predicate) bool {
+		return p.form == formCompare && b.reader.FilterCompareBytes(p.columns[0], p.comparison, p.operand)
+	})
 	clear(b.isDecoded)
 	b.decoded.RowCount = b.reader.CountSelected()
 	for i := 0; i < len(b.residual) && b.decoded.RowCount > 0; i++ {

@@ -130,7 +130,7 @@ func (z *compressor) decodeColumn(c loadedColumn, input []byte, rowCount int, lo
 
 func (z *compressor) decodeResiduals(header *integerHeader, input []byte, rowCount int) (err error) {
 	z.values, z.plane = vector.ResizeSlice(z.values, rowCount), vector.ResizeSlice(z.plane, rowCount)
-	fillSlice(z.values, header.MinResidual)
+	vector.FillSlice(z.values, header.MinResidual)
 	for position := range header.ByteCount {
 		if input, err = z.huffman.decodeBytes(z.plane, input); err != nil {
 			return err

@@ -2,6 +2,7 @@ package segment
 
 import (
 	"math"
+	"strings"
 
 	"tessel/internal/expr"
 	"tessel/internal/kernel"
@@ -31,6 +32,35 @@ func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand t
 	}
 	r.filterRange(c, low, high, isComplement)
 	return r.FilterNull(column, false)
+}
+
+// FilterCompareBytes is FilterCompare for the strings and numerics that a column stores as bytes. It
+// compares them one at a time, so it belongs after other filters.
+func (r *Reader) FilterCompareBytes(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
+	c := r.columns[column]
+	isNumeric := c.valueType.Class() == types.ClassNumeric
+	if operand.IsNull() || c.encoding != encodingString && (c.encoding != encodingDatum || !isNumeric) {
+		return false
+	}
+	r.FilterNull(column, false)
+	b, d := &c.blocks[r.blockIndex], &r.decoder
+	d.locateBytes(c, b, r.selection)
+	clear(r.selection)
+	number, text := operand.Numeric(), operand.Text()
+	if isNumeric && len(d.rows) > 0 && !number.IsNaN() {
+		// Values of one scale compare fastest, and most columns have one.
+		number = number.Round(max(number.Scale(), decodeDatum(d.getBytes(c, b, 0)).Numeric().Scale()))
+	}
+	for i, row := range d.rows {
+		var order int
+		if data := d.getBytes(c, b, i); isNumeric {
+			order = decodeDatum(data).Numeric().Compare(number)
+		} else {
+			order = strings.Compare(viewString(data), text)
+		}
+		r.selection.AddIf(int(row), comparison.Holds(order))
+	}
+	return true
 }
 
 // encodeOperand returns the range of packed integers that equal operand in one block.

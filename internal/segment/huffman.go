@@ -6,6 +6,8 @@ import (
 
 	"github.com/klauspost/compress/huff0"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"tessel/internal/vector"
 )
 
 // huffmanChunkSize is the number of bytes that share one code table.
@@ -44,7 +46,7 @@ func (h *huffmanCodec) decodeBytes(output, input []byte) (remaining []byte, err 
 		case len(stream) == len(chunk):
 			copy(chunk, stream)
 		case len(stream) == 1:
-			fillSlice(chunk, stream[0])
+			vector.FillSlice(chunk, stream[0])
 		default:
 			if _, stream, err = huff0.ReadTable(stream, &h.scratch); err == nil {
 				// The decoder fills the capacity of its first argument, which Chunk has clipped.
@@ -57,12 +59,4 @@ func (h *huffmanCodec) decodeBytes(output, input []byte) (remaining []byte, err 
 		input = input[length:]
 	}
 	return input, nil
-}
-
-// fillSlice sets every element of values, which is not empty, at the speed of a copy.
-func fillSlice[T any](values []T, value T) {
-	values[0] = value
-	for filledCount := 1; filledCount < len(values); {
-		filledCount += copy(values[filledCount:], values[:filledCount])
-	}
 }

@@ -2,8 +2,10 @@ package types
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/big"
+	"math/bits"
 
 	"tessel/internal/sqlerror"
 )
@@ -151,8 +153,11 @@ func alignWide(n, other Numeric) (a, b *big.Int, scale int) {
 
 // Compare orders by value. NaN equals NaN and is greater than all numbers.
 func (n Numeric) Compare(other Numeric) int {
-	if n.scale == other.scale && len(n.magnitude)+len(other.magnitude) == 0 {
-		return cmp.Compare(n.coefficient, other.coefficient)
+	if n.scale == other.scale && (n.magnitude == "") == (other.magnitude == "") {
+		if n.magnitude == "" || n.coefficient != other.coefficient {
+			return cmp.Compare(n.coefficient, other.coefficient)
+		}
+		return int(n.coefficient) * compareMagnitudes(n.magnitude, other.magnitude)
 	}
 	if a, b, _, ok := alignWordPairs(n, other); ok {
 		return a.compare(b)
@@ -161,6 +166,19 @@ func (n Numeric) Compare(other Numeric) int {
 		return cmp.Compare(other.scale, n.scale)
 	}
 	return n.compareWide(other)
+}
+
+// compareMagnitudes relies on a magnitude having at least 8 bytes and no leading zero.
+func compareMagnitudes(a, b string) int {
+	x, y := uint64(len(a)), uint64(len(b))
+	if x == y {
+		x, y = binary.BigEndian.Uint64(viewBytes(a)), binary.BigEndian.Uint64(viewBytes(b))
+	}
+	if x == y {
+		return cmp.Compare(a, b)
+	}
+	_, isLess := bits.Sub64(x, y, 0)
+	return 1 - 2*int(isLess)
 }
 
 // approximate returns n with a relative error below 1e-14, unless that is out of the range of a float.

@@ -78,6 +78,10 @@ func (r Rounding) getAdjustment(sign int, isAtLeastHalf bool) int64 {
 func (r Rounding) DivideInts(dividend, divisor int64) int64 {
 	remainder := dividend % divisor
 	distance := max(remainder, -remainder)
+	if r == RoundHalfAway {
+		// The difference is negative from one half on. A branch on it would be mispredicted half of the time.
+		return dividend/divisor + (divisor-distance-distance-1)>>63&(dividend>>63|1)
+	}
 	return dividend/divisor + r.getAdjustment(cmp.Compare(remainder, 0), distance >= divisor-distance)
 }
 

@@ -171,12 +171,10 @@ func sliceIfUsed[T any](values []T, start, end int) []T {
 
 // copyRange fills target from source[start:], or with source[0] if isConstant.
 func copyRange[T any](target, source []T, start int, isConstant bool) {
-	if !isConstant {
+	if isConstant {
+		FillSlice(target, source[0])
+	} else {
 		copy(target, source[start:])
-		return
-	}
-	for i := range target {
-		target[i] = source[0]
 	}
 }
 

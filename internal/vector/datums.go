@@ -18,7 +18,7 @@ func (v *Vector) AppendToDatums(datums []types.Datum) []types.Datum {
 	output := datums[start:]
 	switch storage := v.Storage(); {
 	case v.IsConstant && v.Length > 0:
-		copyRange(output, []types.Datum{v.Get(0)}, 0, true)
+		FillSlice(output, v.Get(0))
 		return datums
 	case !v.IsFlat() || storage == StorageFloats:
 		for row := range output {

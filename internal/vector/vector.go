@@ -153,3 +153,10 @@ func ResizeSlice[T any](values []T, length int) []T {
 	copy(grown, values)
 	return grown
 }
+
+// FillSlice sets every element of values to value, at the speed of a copy.
+func FillSlice[T any](values []T, value T) {
+	for filledCount := copy(values, []T{value}); filledCount < len(values); {
+		filledCount += copy(values[filledCount:], values[:filledCount])
+	}
+}
