@@ -82,6 +82,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		RegionSizeBytes:      l.config.RegionSizeBytes,
 		BootstrapRegion:      l.state.findBootstrapRegion(id),
 		GatewayCount:         uint32(max(len(l.state.nodes)-l.state.storesByVersion.Len()-len(l.config.Addresses), 0)),
+		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
 	}, nil
 }

@@ -1046,7 +1046,9 @@ type HeartbeatResponse struct {
 	// The sum of the fingerprints of the regions that the routing table places on the node.
 	ReplicaFingerprint uint64 `protobuf:"varint,7,opt,name=replica_fingerprint,json=replicaFingerprint,proto3" json:"replica_fingerprint,omitempty"`
 	// About how many gateways share the oracle.
-	GatewayCount  uint32 `protobuf:"varint,8,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	GatewayCount uint32 `protobuf:"varint,8,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
+	// Every region that has existed has at most this ID.
+	LastRegionId  uint64 `protobuf:"varint,9,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1133,6 +1135,13 @@ func (x *HeartbeatResponse) GetReplicaFingerprint() uint64 {
 func (x *HeartbeatResponse) GetGatewayCount() uint32 {
 	if x != nil {
 		return x.GatewayCount
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetLastRegionId() uint64 {
+	if x != nil {
+		return x.LastRegionId
 	}
 	return 0
 }
@@ -2362,7 +2371,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12'\n" +
 	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12\x1d\n" +
 	"\n" +
-	"is_joining\x18\x06 \x01(\bR\tisJoining\"\x81\x03\n" +
+	"is_joining\x18\x06 \x01(\bR\tisJoining\"\xa7\x03\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2373,7 +2382,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x11region_size_bytes\x18\x05 \x01(\x04R\x0fregionSizeBytes\x12C\n" +
 	"\x10bootstrap_region\x18\x06 \x01(\v2\x18.tessel.RegionDescriptorR\x0fbootstrapRegion\x12/\n" +
 	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\x12#\n" +
-	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\"8\n" +
+	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\x12$\n" +
+	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +

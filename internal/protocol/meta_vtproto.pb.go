@@ -296,6 +296,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.BootstrapRegion = m.BootstrapRegion.CloneVT()
 	r.ReplicaFingerprint = m.ReplicaFingerprint
 	r.GatewayCount = m.GatewayCount
+	r.LastRegionId = m.LastRegionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1491,6 +1492,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastRegionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRegionId))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.GatewayCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayCount))
@@ -2883,6 +2889,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.GatewayCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayCount))
+	}
+	if m.LastRegionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRegionId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5004,6 +5013,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GatewayCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRegionId", wireType)
+			}
+			m.LastRegionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRegionId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

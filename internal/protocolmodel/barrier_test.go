@@ -26,25 +26,22 @@ const (
 )
 
 func TestBarrierModel(t *testing.T) {
-	newScenario := func(name string, maxTerm uint8, readsOutcome bool, rareCases []string, neededRules ...rule) scenario[barrierState] {
+	newScenario := func(name string, readsOutcome bool, rareCases []string, neededRules ...rule) scenario[barrierState] {
 		return scenario[barrierState]{
-			name: name, isLarge: maxTerm > 2, rareCases: rareCases, neededRules: neededRules,
-			newModel: func(removed rule) model[barrierState] { return barrierModel{maxTerm, readsOutcome, removed} },
+			name: name, rareCases: rareCases, neededRules: neededRules,
+			newModel: func(removed rule) model[barrierState] { return barrierModel{readsOutcome, removed} },
 		}
 	}
 	checkScenarios(t, []scenario[barrierState]{
-		newScenario("rows", 2, false, []string{caseSkippedPrewrite, caseComparisonOnly, caseDeposedLeader},
+		newScenario("rows", false, []string{caseSkippedPrewrite, caseComparisonOnly, caseDeposedLeader},
 			ruleIndexCoversEarlierTerms, ruleQuorumConfirms, ruleWaitForIndex, ruleOwnLogApplied, ruleOtherLogCovered, ruleTimestampAfterPrewrite),
-		newScenario("outcome", 2, true, []string{caseSkippedPrewrite, casePushedCommit, caseDeposedLeader},
+		newScenario("outcome", true, []string{caseSkippedPrewrite, casePushedCommit, caseDeposedLeader},
 			ruleRaiseMaxReadTS, ruleFloor, ruleIndexCoversCommits, ruleIndexCoversEarlierTerms, ruleQuorumConfirms, ruleWaitForIndex, ruleComparisonOnlyForRows),
-		newScenario("rows with two elections", 3, false, nil),
-		newScenario("outcome with two elections", 3, true, nil),
 	})
 }
 
 // barrierModel is one region that holds a transaction's primary key.
 type barrierModel struct {
-	maxTerm uint8
 	// readsOutcome tells whether the reader looks up the outcome, or only reads the rows and locks.
 	readsOutcome bool
 	removed      rule

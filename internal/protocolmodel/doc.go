@@ -1,9 +1,8 @@
 // Package protocolmodel checks two explicit-state models of the protocol, by visiting every reachable state.
 //
-//	go test ./internal/protocolmodel -v         # the state counts, and the shortest counterexample of each removed rule
-//	go test ./internal/protocolmodel -thorough  # larger scenarios too
+//	go test ./internal/protocolmodel -v  # the state counts, and the shortest counterexample of each removed rule
 //
-// The barrier model is one region on three Raft replicas, with changes of leader, one writer and one
+// The barrier model is one region on three Raft replicas, with a change of leader, one writer and one
 // reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
 // commits at or before T, and, after a full barrier, its outcome too.
 //

@@ -1,7 +1,6 @@
 package protocolmodel
 
 import (
-	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,8 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
-
-var isThorough = flag.Bool("thorough", false, "also explore the scenarios that take minutes")
 
 // timestamp comes from the oracle, or is a max_read_ts plus one. 0 means none.
 type timestamp uint8
@@ -102,7 +99,6 @@ func explore[State comparable](m model[State]) (result exploration) {
 // scenario is one configuration of a model.
 type scenario[State comparable] struct {
 	name     string
-	isLarge  bool
 	newModel func(removed rule) model[State]
 	// rareCases must be reachable, and the removal of each of neededRules must lead to a violation.
 	rareCases   []string
@@ -111,9 +107,6 @@ type scenario[State comparable] struct {
 
 func checkScenarios[State comparable](t *testing.T, scenarios []scenario[State]) {
 	for _, s := range scenarios {
-		if s.isLarge && !*isThorough {
-			continue
-		}
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			result := explore(s.newModel(""))

@@ -2,7 +2,9 @@ package protocolmodel
 
 const (
 	replicaCount = 3
-	maxLogLength = 7
+	// maxTerm allows one election. The states of a second do not fit in 24 GB.
+	maxTerm      = 2
+	maxLogLength = 5
 )
 
 type entryKind uint8
@@ -68,7 +70,7 @@ func (r *replica) getCommonIndex(other *replica) (index uint8) {
 // visitRaftSteps visits what a replica can do with one other. The two are a majority.
 func (m barrierModel) visitRaftSteps(state barrierState, index, otherIndex int, visit func(step, barrierState)) {
 	self, other := &state.replicas[index], &state.replicas[otherIndex]
-	if term := max(self.term, other.term) + 1; term <= m.maxTerm && !self.isLeader && !self.hasLogBehind(other) {
+	if term := max(self.term, other.term) + 1; term <= maxTerm && !self.isLeader && !self.hasLogBehind(other) {
 		next := state
 		elected := &next.replicas[index]
 		next.replicas[otherIndex].followTerm(term)

@@ -41,14 +41,9 @@ func TestTransactionModel(t *testing.T) {
 		}}
 	}
 	put, group, rest := attemptSpec{delta: 3, isExclusive: true}, attemptSpec{delta: 1, leaverDelta: 2}, attemptSpec{delta: 1, isRetry: true}
-	large := []scenario[transactionState]{
+	checkScenarios(t, []scenario[transactionState]{
 		newScenario("group and put", transactionModel{attempts: []attemptSpec{group, rest, put}, hasReader: true, hasCollector: true}, nil),
 		newScenario("increments and put", transactionModel{attempts: []attemptSpec{{delta: 1}, {delta: -2}, put}, hasReader: true}, nil),
-	}
-	for i := range large {
-		large[i].isLarge = true
-	}
-	checkScenarios(t, append(large,
 		newScenario("increments", transactionModel{attempts: []attemptSpec{{delta: 1}, {delta: 2}}, hasReader: true, hasCollector: true},
 			[]string{caseEqualCommitTimes, caseLateSecondary, caseLateDuplicate},
 			ruleLookUpRaisesMaxReadTS, ruleReaderAddsLocks, ruleDuplicateIncrementRefused, ruleSafePointRefuses, ruleLateIncrementRewrites,
@@ -59,7 +54,7 @@ func TestTransactionModel(t *testing.T) {
 			[]string{caseRowAtLimit}, ruleOverflowWithPending, ruleOverflowOfSubsets),
 		newScenario("group", transactionModel{attempts: []attemptSpec{group, rest}, hasReader: true, hasCollector: true},
 			[]string{caseRestOfGroup}, ruleGroupClaimsMembers, ruleRetryHasNewStartTS),
-	))
+	})
 }
 
 // attemptSpec describes a physical transaction. Each has a primary key of its own, in a second region.
@@ -157,7 +152,9 @@ func (m transactionModel) visitGatewaySteps(state transactionState, index int, v
 		if spec.isExclusive {
 			next.maxReadTS, current.readValue = current.startTS, m.replayCommits(&state, current.startTS, func(int, int8) {})
 		}
-		visit(newStep("begin", index), next)
+		if current.readValue+spec.delta <= maxValue { // Otherwise the statement fails at the gateway.
+			visit(newStep("begin", index), next)
+		}
 	case current.phase == prewriting && m.applyPrewrite(&next, index):
 		current.phase = locked
 		visit(newStep("prewrite", index), next)

@@ -26,6 +26,9 @@ type Config struct {
 	// IsReplaced, if not nil, reports whether a new node has taken over the address of a node, whose disk
 	// is then lost. It must not block.
 	IsReplaced func(protocol.NodeID) bool
+	// FirstNewRegionID is above the ID of each region that existed before this process started, so the disk
+	// cannot have lost any state of the regions from it on. 0 means that no such bound is known.
+	FirstNewRegionID protocol.RegionID
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)

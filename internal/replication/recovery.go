@@ -211,6 +211,11 @@ func (r *Replica) isLogElectableLocked(position logPosition) bool {
 	return !position.isBefore(limits.committed)
 }
 
+// mayPredateStart reports whether the region may have existed before this process.
+func (h *Host) mayPredateStart(regionID protocol.RegionID) bool {
+	return h.config.FirstNewRegionID == 0 || regionID < h.config.FirstNewRegionID
+}
+
 // mayHaveAppliedBeforeRestart reports whether the entry at position existed when the replica recovered.
 func (r *Replica) mayHaveAppliedBeforeRestart(position logPosition) bool {
 	r.mutex.Lock()

@@ -244,11 +244,12 @@ func (r *Replica) getStatusLocked() Status {
 	return status
 }
 
-// IsActiveLeader reports whether the replica leads and reaches a quorum. A leader that is cut off keeps its role.
+// IsActiveLeader reports whether the replica leads and can commit. A leader keeps its role while it is cut
+// off, or while its disk is slow and nothing is proposed.
 func (r *Replica) IsActiveLeader() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.isLeader() && r.hasLiveQuorumLocked()
+	return r.isLeader() && r.hasLiveQuorumLocked() && !r.isOutpacedLocked(nil)
 }
 
 // Region returns the replica's current descriptor, without locking.

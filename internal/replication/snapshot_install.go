@@ -73,12 +73,18 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		}
 		return mergedTombstone
 	}
+	var predecessor *Replica
+	if i := slices.IndexFunc(replaced, func(r *Replica) bool { return r.regionID == region.ID() && uint64(r.replicaID) == vote.ReplicaId }); i >= 0 {
+		predecessor = replaced[i]
+	}
+	// A replica stops by itself when it finds that its disk has lost writes.
+	isPredecessorIntact := predecessor != nil && !predecessor.isStopped
 	batch := h.config.Engine.NewBatch()
 	for _, r := range replaced {
 		if err := r.destroy(batch, getTombstone(r)); err != nil {
 			return err
 		}
-		if r.regionID == region.ID() && uint64(r.replicaID) == vote.ReplicaId && r.term >= vote.Term {
+		if r == predecessor && r.term >= vote.Term {
 			vote.Term, vote.Vote = r.term, r.vote
 		}
 	}
@@ -98,8 +104,10 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	machine, err := h.config.StateMachine.Load(region)
 	mustSucceed(err, "load the state machine")
 	replica := h.newReplica(stored, machine)
-	hasPredecessor := slices.ContainsFunc(replaced, func(r *Replica) bool { return r.regionID == region.ID() })
-	if hasPredecessor || region.FindReplica(h.config.NodeID).Role != roleLearner {
+	if isPredecessorIntact {
+		// The predecessor has accounted for any lost disk state, or is still doing so.
+		replica.recovery, replica.voteLimits = predecessor.recovery, predecessor.voteLimits
+	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.mayPredateStart(region.ID()) {
 		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
 		replica.recovery = new(recovery)
 	}

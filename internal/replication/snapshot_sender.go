@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"context"
 	"errors"
 	"time"
 
@@ -18,8 +17,8 @@ const (
 	maxSnapshotSends     = 4
 	snapshotRetryTicks   = 3
 	// missingVoterTicks is how long a voter may be missing before it gets a snapshot. Usually its node is
-	// about to apply the split that creates it.
-	missingVoterTicks = 5
+	// about to apply the split that creates it. A region without a leader does not wait.
+	missingVoterTicks = 3
 )
 
 var errSnapshotComplete = errors.New("receiver needs no more chunks")
@@ -48,7 +47,7 @@ func (r *Replica) handleMissingReplicaLocked(m *member) {
 	if m.missingSince == 0 {
 		m.missingSince = now
 	}
-	if !m.isVoter() || now-m.missingSince >= missingVoterTicks {
+	if !m.isVoter() || now-m.missingSince >= missingVoterTicks || !r.hasLiveLeaderLocked() {
 		r.requestSnapshotLocked(m)
 	}
 }
@@ -138,7 +137,7 @@ func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(h.ctx, snapshotChunkTimeout)
+	ctx, cancel := receiver.newCallContext(snapshotChunkTimeout)
 	defer cancel()
 	response, err := protocol.SendSnapshotChunk.Call(ctx, h.config.Client, receiver.getAddress(), chunk)
 	if err != nil {

@@ -108,7 +108,7 @@ func (a *applier) createChild(
 	stored := newInitialReplica(region, attributes, &protocol.VoteState{ReplicaId: uint64(r.replicaID), Term: splitTerm, Vote: leaderID})
 	stored.writeTo(a.batch.Batch)
 	// If the split preceded this node's restart, the child may have existed on a disk state that was lost.
-	mayHaveExisted := r.mayHaveAppliedBeforeRestart(a.entries[0].position)
+	mayHaveExisted := r.host.mayPredateStart(region.ID()) && r.mayHaveAppliedBeforeRestart(a.entries[0].position)
 	isDesignated := uint64(r.replicaID) == leaderID && !mayHaveExisted
 	if isDesignated {
 		stored.vote = &protocol.VoteState{ReplicaId: leaderID, Term: splitTerm - 1}

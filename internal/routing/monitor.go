@@ -15,8 +15,8 @@ const (
 	monitorInterval = 100 * time.Millisecond
 	// maxSilentIntervalCount is how long a store may answer neither a ping nor any call before its calls are canceled.
 	maxSilentIntervalCount = 6
-	// maxPingBackoff bounds the pause between the pings of a failed store, which doubles so that many
-	// routers cannot keep an overloaded store down.
+	// maxPingBackoff bounds the pause between the pings of a failed store that no call waits for. It doubles, so
+	// that many routers cannot keep an overloaded store down.
 	maxPingBackoff = 2 * time.Second
 )
 
@@ -52,7 +52,7 @@ func (s *Store) checkResponses() {
 		if state.silentIntervalCount++; state.silentIntervalCount >= maxSilentIntervalCount || s.isNewlySuspected() {
 			state.cancel()
 		}
-	case isSilent || s.hasFailed.Load() && !time.Now().Before(state.nextTime):
+	case isSilent || s.hasFailed.Load() && (s.isAwaited.Swap(false) || !time.Now().Before(state.nextTime)):
 		var ctx context.Context
 		ctx, state.cancel = context.WithCancel(s.router.ctx)
 		s.isPinging.Store(true)

@@ -20,7 +20,7 @@ var errRelayFailed = errors.New("its relay cannot reach it either")
 
 // chooseRelay reports whether calls to s, which has failed and leads region, go through another store.
 func (s *Store) chooseRelay(region *Region) bool {
-	if s.relay.Load() != nil {
+	if s.isAwaited.Store(true); s.relay.Load() != nil {
 		return true
 	} else if failureTime := s.relayFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < relayRetryDelay || s.isSuspected() {
 		return false
@@ -56,7 +56,7 @@ func callThroughRelay[Request, Response any](
 func (r *Router) ServeRelay(server *transport.Server) {
 	protocol.RelayCall.Handle(server, func(ctx context.Context, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
 		store := r.GetStore(protocol.NodeID(request.NodeId))
-		if store.isSuspected() || !store.isReachable() {
+		if store.isSuspected() {
 			return &protocol.RelayResponse{}, nil
 		}
 		if protocol.RelayOutcomes.IsOffered(ctx) {

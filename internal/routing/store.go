@@ -13,7 +13,7 @@ import (
 
 var (
 	errNoAddress    = fmt.Errorf("%w: the store's address is unknown", transport.ErrNotSent)
-	errSuspected    = fmt.Errorf("%w: the store has stopped sending heartbeats", transport.ErrNotSent)
+	errFailed       = fmt.Errorf("%w: the store has failed, and has not answered a ping since", transport.ErrNotSent)
 	errUnresponsive = errors.New("the store does not respond")
 )
 
@@ -41,6 +41,8 @@ type Store struct {
 	scope  atomic.Pointer[callScope]
 	// hasFailed is set from a failed call or ping until the next answered ping.
 	hasFailed atomic.Bool
+	// isAwaited is set by work that needs the store while hasFailed is set, and cleared by the next ping.
+	isAwaited atomic.Bool
 	callCount atomic.Int64
 	// hasResponded is set by each response, and cleared by the monitor.
 	hasResponded atomic.Bool
@@ -88,8 +90,10 @@ func callDirectly[Request, Response any](
 	if !ok {
 		return nil, &StoreError{NodeID: store.ID, Cause: errNoAddress}
 	}
-	if store.hasFailed.Load() && store.isSuspected() {
-		return nil, &StoreError{NodeID: store.ID, Cause: errSuspected}
+	if store.hasFailed.Load() {
+		// Until it answers a ping, a call would only wait for another timeout, and add to an overload.
+		store.isAwaited.Store(true)
+		return nil, &StoreError{NodeID: store.ID, Cause: errFailed}
 	}
 	callCtx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -54,17 +54,18 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	regions, err := store.Open(store.Config{
-		NodeID:       node.description.ID(),
-		Address:      node.description.Address,
-		Engine:       engine,
-		Server:       server,
-		Client:       node.client,
-		Meta:         node.meta,
-		Router:       router,
-		AwaitLearner: segments.WaitForSegments,
-		Observer:     segments,
-		Registerer:   node.registry,
-		Logger:       config.Logger,
+		NodeID:           node.description.ID(),
+		Address:          node.description.Address,
+		Engine:           engine,
+		Server:           server,
+		Client:           node.client,
+		Meta:             node.meta,
+		Router:           router,
+		AwaitLearner:     segments.WaitForSegments,
+		FirstNewRegionID: protocol.RegionID(joined.LastRegionId + 1),
+		Observer:         segments,
+		Registerer:       node.registry,
+		Logger:           config.Logger,
 	})
 	if err != nil {
 		return err

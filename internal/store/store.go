@@ -29,6 +29,8 @@ type Config struct {
 	Client *transport.Client
 	Meta   *metaclient.Client
 	Router *routing.Router
+	// FirstNewRegionID is that of replication.Config.
+	FirstNewRegionID protocol.RegionID
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -94,18 +96,19 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	host, err := replication.Open(replication.Config{
-		NodeID:         config.NodeID,
-		Address:        config.Address,
-		Engine:         config.Engine,
-		AwaitLearner:   config.AwaitLearner,
-		StateMachine:   rows,
-		Server:         config.Server,
-		Client:         config.Client,
-		ResolveAddress: config.Meta.ResolveStore,
-		IsReplaced:     func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsReplaced() },
-		GetTimestamp:   config.Meta.GetTimestamp,
-		Logger:         config.Logger,
-		Registerer:     config.Registerer,
+		NodeID:           config.NodeID,
+		Address:          config.Address,
+		Engine:           config.Engine,
+		AwaitLearner:     config.AwaitLearner,
+		StateMachine:     rows,
+		Server:           config.Server,
+		Client:           config.Client,
+		ResolveAddress:   config.Meta.ResolveStore,
+		IsReplaced:       func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsReplaced() },
+		FirstNewRegionID: config.FirstNewRegionID,
+		GetTimestamp:     config.Meta.GetTimestamp,
+		Logger:           config.Logger,
+		Registerer:       config.Registerer,
 	})
 	if err != nil {
 		return nil, err
