@@ -25,6 +25,9 @@ type connectionKey struct {
 
 // Client holds a node's outgoing connections, which it opens on first use and closes when idle. It is safe for concurrent use.
 type Client struct {
+	// Pacer paces the writes of all connections.
+	Pacer *Pacer
+
 	network    Network
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -38,7 +41,7 @@ type Client struct {
 
 // NewClient returns a client that dials through network.
 func NewClient(network Network) *Client {
-	client := &Client{network: network, connections: map[connectionKey]*clientConnection{}}
+	client := &Client{Pacer: new(Pacer), network: network, connections: map[connectionKey]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
 	client.goroutines.Go(client.monitorConnections)
 	return client

@@ -108,7 +108,7 @@ func (c *clientConnection) run(conn net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
 	var writer sync.WaitGroup
 	if c.ctx.Err() == nil {
-		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
+		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.client.Pacer)) })
 		c.fail(c.readResponses(monitoredConn{Conn: conn, activity: &c.activity}))
 	}
 	_ = conn.Close()
