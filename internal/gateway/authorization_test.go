@@ -11,17 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
-// connectAs connects to the gateway that f.first does not use.
-func (f fixture) connectAs(user string) client {
-	t := f.first.t
-	config := f.NewConnConfig("gateway-2")
+func connectAs(t testing.TB, cluster *testcluster.Cluster, gatewayName, user string) *pgx.Conn {
+	config := cluster.NewConnConfig(gatewayName)
 	config.User = user
 	connection, err := pgx.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, connection.Close(context.Background())) })
-	return client{connection, t}
+	return connection
+}
+
+// connectAs connects to the gateway that f.first does not use.
+func (f fixture) connectAs(user string) client {
+	return client{connectAs(f.first.t, f.Cluster, "gateway-2", user), f.first.t}
 }
 
 func (c client) requireDenied(statements ...string) {

@@ -13,10 +13,12 @@ import (
 // tell the gateway's share.
 
 func startBenchmarkCluster(b *testing.B) *pgx.Conn {
-	connection := testcluster.Start(b, testcluster.Options{MetaCount: 1, GatewayCount: 1}).Connect("gateway-1")
-	_, err := connection.Exec(b.Context(), accountsSchema+`;
-		CREATE TABLE entries (account_id bigint, transfer_id bigint, amount bigint NOT NULL, PRIMARY KEY (account_id, transfer_id))`)
+	cluster := testcluster.Start(b, testcluster.Options{MetaCount: 1, GatewayCount: 1})
+	_, err := cluster.Connect("gateway-1").Exec(b.Context(), accountsSchema+`;
+		CREATE TABLE entries (account_id bigint, transfer_id bigint, amount bigint NOT NULL, PRIMARY KEY (account_id, transfer_id));
+		CREATE USER teller; GRANT ALL ON accounts, entries TO teller`)
 	require.NoError(b, err)
+	connection := connectAs(b, cluster, "gateway-1", "teller")
 	b.ReportAllocs()
 	return connection
 }

@@ -45,7 +45,9 @@ func (n *tlsNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 	}
 	conn := tlsConn{tls.Client(socket, n.config)}
 	if err := conn.HandshakeContext(ctx); err != nil {
-		n.logFailure(conn, err)
+		if !errors.Is(err, context.Canceled) {
+			n.logFailure(conn, err)
+		}
 		_ = conn.Close() // The end of ctx has already closed it.
 		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
 	}
