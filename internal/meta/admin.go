@@ -94,16 +94,11 @@ func (l *leader) forceOperator(
 // forceSplit splits the region at those of the ascending splitKeys that it contains, or in the
 // middle if splitKeys is nil.
 func (l *leader) forceSplit(ctx context.Context, id protocol.RegionID, splitKeys []keys.Key) error {
-	plan := func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
-		inner := slices.DeleteFunc(slices.Clone(splitKeys), func(key keys.Key) bool { return !region.Span.ContainsKey(key) })
-		if hasSucceeded || (splitKeys != nil && len(inner) == 0) {
-			return nil, nil
-		}
-		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT, SplitKeys: inner}, nil
-	}
 	return l.forceOperator(ctx,
 		func() (*placement.Operator, error) { return l.state.scheduler.ForceSplit(id) },
-		func(ctx context.Context, _ *placement.Operator) error { return l.executeSteps(ctx, id, plan) })
+		func(ctx context.Context, _ *placement.Operator) error {
+			return l.executeSteps(ctx, id, planSplit(splitKeys))
+		})
 }
 
 func (l *leader) cloneTable() (table *routing.Table) {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -23,7 +24,7 @@ const (
 	// stepRetryTimeout is how long a step is attempted again after its first failure.
 	stepRetryTimeout  = 10 * time.Second
 	maxStepRetryDelay = 200 * time.Millisecond
-	// mergeHoldDuration is how long the regions of a forced split are not merged automatically.
+	// mergeHoldDuration is how long the regions of a forced split, or of one by load, are not merged automatically.
 	mergeHoldDuration = 10 * time.Minute
 )
 
@@ -61,6 +62,9 @@ func (l *leader) finishOperator(operator *placement.Operator, err error) error {
 }
 
 func (l *leader) executeOperator(ctx context.Context, operator *placement.Operator) error {
+	if operator.SplitKey != nil {
+		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit([]keys.Key{operator.SplitKey}))
+	}
 	for _, target := range operator.Targets {
 		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target)); err != nil {
 			return err
@@ -92,6 +96,17 @@ func (l *leader) planPlacement(target placement.Target) stepPlanner {
 			return nil, fmt.Errorf("store %s is not live", node.Name)
 		}
 		return step, nil
+	}
+}
+
+// planSplit splits at those of the ascending splitKeys that the region contains, or in the middle if splitKeys is nil.
+func planSplit(splitKeys []keys.Key) stepPlanner {
+	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		inner := slices.DeleteFunc(slices.Clone(splitKeys), func(key keys.Key) bool { return !region.Span.ContainsKey(key) })
+		if hasSucceeded || (splitKeys != nil && len(inner) == 0) {
+			return nil, nil
+		}
+		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT, SplitKeys: inner}, nil
 	}
 }
 

@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"time"
 
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -44,6 +45,11 @@ func (l *leader) listRegions(_ context.Context, request *protocol.ListRegionsReq
 
 func (l *leader) reportRegions(ctx context.Context, request *protocol.ReportRegionsRequest) (*protocol.MetaAck, error) {
 	return &protocol.MetaAck{}, l.updateRegions(ctx, &protocol.UpdateRegionsCommand{Regions: request.Regions})
+}
+
+func (l *leader) reportLoad(_ context.Context, request *protocol.ReportLoadRequest) (*protocol.MetaAck, error) {
+	l.state.inspect(func() { l.state.scheduler.RecordLoad(request, time.Now()) })
+	return &protocol.MetaAck{}, nil
 }
 
 func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegionsCommand) error {

@@ -135,6 +135,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
 	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
+	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
 	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)
 	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
 	handleAsLeader(s, protocol.DropSpan, (*leader).dropSpan)

@@ -2308,6 +2308,139 @@ func (x *GetMetaPeerStatusResponse) GetRecordedDiskCounter() uint64 {
 	return 0
 }
 
+// The load that one store has seen on a region since its previous report, in units per second.
+// A unit is about 10 µs of CPU time.
+type RegionLoad struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Only a leader counts writes, which cost each replica about that much, and the leader twice.
+	WriteLoad uint64 `protobuf:"varint,3,opt,name=write_load,json=writeLoad,proto3" json:"write_load,omitempty"`
+	ReadLoad  uint64 `protobuf:"varint,4,opt,name=read_load,json=readLoad,proto3" json:"read_load,omitempty"`
+	// A key that has divided the load well over two reports, or empty.
+	SplitKey      []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionLoad) Reset() {
+	*x = RegionLoad{}
+	mi := &file_meta_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionLoad) ProtoMessage() {}
+
+func (x *RegionLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
+func (*RegionLoad) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *RegionLoad) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+func (x *RegionLoad) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RegionLoad) GetWriteLoad() uint64 {
+	if x != nil {
+		return x.WriteLoad
+	}
+	return 0
+}
+
+func (x *RegionLoad) GetReadLoad() uint64 {
+	if x != nil {
+		return x.ReadLoad
+	}
+	return 0
+}
+
+func (x *RegionLoad) GetSplitKey() []byte {
+	if x != nil {
+		return x.SplitKey
+	}
+	return nil
+}
+
+type ReportLoadRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The store's busiest regions.
+	Regions       []*RegionLoad `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportLoadRequest) Reset() {
+	*x = ReportLoadRequest{}
+	mi := &file_meta_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportLoadRequest) ProtoMessage() {}
+
+func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
+func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *ReportLoadRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ReportLoadRequest) GetRegions() []*RegionLoad {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
@@ -2451,7 +2584,18 @@ const file_meta_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x122\n" +
-	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter*J\n" +
+	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\"\x98\x01\n" +
+	"\n" +
+	"RegionLoad\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
+	"\n" +
+	"write_load\x18\x03 \x01(\x04R\twriteLoad\x12\x1b\n" +
+	"\tread_load\x18\x04 \x01(\x04R\breadLoad\x12\x1b\n" +
+	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"Z\n" +
+	"\x11ReportLoadRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
+	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions*J\n" +
 	"\bNodeRole\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x00\x12\x12\n" +
 	"\x0eNODE_ROLE_META\x10\x01\x12\x15\n" +
@@ -2486,7 +2630,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(HeartbeatVerdict)(0),                // 1: tessel.HeartbeatVerdict
@@ -2529,38 +2673,41 @@ var file_meta_proto_goTypes = []any{
 	(*ExecuteStepResponse)(nil),          // 38: tessel.ExecuteStepResponse
 	(*GetMetaPeerStatusRequest)(nil),     // 39: tessel.GetMetaPeerStatusRequest
 	(*GetMetaPeerStatusResponse)(nil),    // 40: tessel.GetMetaPeerStatusResponse
-	(*RegionRoute)(nil),                  // 41: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 42: tessel.RegionDescriptor
-	(*Span)(nil),                         // 43: tessel.Span
+	(*RegionLoad)(nil),                   // 41: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 42: tessel.ReportLoadRequest
+	(*RegionRoute)(nil),                  // 43: tessel.RegionRoute
+	(*RegionDescriptor)(nil),             // 44: tessel.RegionDescriptor
+	(*Span)(nil),                         // 45: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	4,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
 	5,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	41, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	43, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	4,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	5,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
 	1,  // 6: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	42, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	44, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	4,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	41, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	43, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	43, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	45, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	7,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	7,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	43, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	45, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
 	6,  // 14: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
 	8,  // 15: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
 	2,  // 16: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	43, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	45, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
 	3,  // 18: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
 	7,  // 19: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
 	4,  // 20: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	42, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	44, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	41, // 22: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2575,7 +2722,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   37,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,6 +3,7 @@ package protocol
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"tessel/internal/transport"
 )
@@ -23,11 +24,15 @@ var (
 	WatchRoutes           = transport.NewMethod[WatchRoutesRequest, WatchRoutesResponse]("meta.WatchRoutes", transport.ClassDefault)
 	ListRegions           = transport.NewMethod[ListRegionsRequest, ListRegionsResponse]("meta.ListRegions", transport.ClassDefault)
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
+	ReportLoad            = transport.NewMethod[ReportLoadRequest, MetaAck]("meta.ReportLoad", transport.ClassDefault)
 	AllocateRegionIDs     = transport.NewMethod[AllocateRegionIDsRequest, AllocateRegionIDsResponse]("meta.AllocateRegionIDs", transport.ClassDefault)
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
 )
+
+// LoadReportInterval is how often a busy store calls ReportLoad.
+const LoadReportInterval = 3 * time.Second
 
 // PingStore tells a caller with slow requests whether the store still responds.
 var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)

@@ -82,6 +82,7 @@ func startStore(ctx context.Context, node *node) error {
 		SpillDirectory:    &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit},
 	})
 	storeAgent, err := agent.Start(agent.Config{
+		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads,
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
 	}, joined)
 	if err != nil {

@@ -26,6 +26,7 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 	priority := protocol.Timestamp(prewrite.GetPriority())
 	var waiter *lockWaiter
 	prewrite.CheckedIndex = 0
+	s.loads.recordPrewrite(regionID, prewrite)
 	for s.isLeader(regionID) {
 		if key := s.reservations.findOlder(prewrite); key != nil {
 			return mvcc.Result{Status: mvcc.StatusWriteConflict, Key: key}, nil

@@ -73,6 +73,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 			result.Views, result.Rejection, err = nil, s.newRejection(request.Spans), nil
 		}
 		if err == nil {
+			s.loads.recordRead(result)
 			return result, nil
 		}
 		if closeErr := result.Close(); !isCollected || closeErr != nil {

@@ -45,6 +45,7 @@ type Store struct {
 	meta         *metaclient.Client
 	transactions *txn.Client
 	reservations reservationTable
+	loads        loadTracker
 	logger       *slog.Logger
 	metrics      metrics
 

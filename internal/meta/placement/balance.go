@@ -133,19 +133,17 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 		if remainingCount--; remainingCount < 0 {
 			break
 		}
-		if !region.isIdle(p.now) || region.pinEnd.After(p.now) {
+		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || p.scheduler.isPlacedByLoad(region) {
 			continue
 		}
 		operator := plan(region, source)
 		if operator == nil {
 			continue
 		}
-		if _, isLimited := operator.findReachedLimit(); isLimited {
-			p.wasLimited = true
-			continue
+		if p.scheduler.tryStart(operator) {
+			return true
 		}
-		p.scheduler.startOrWait(operator)
-		return true
+		p.wasLimited = true
 	}
 	return false
 }

@@ -174,6 +174,9 @@ func (s *Scheduler) checkMerge(left, right *region, now time.Time) bool {
 	if left == nil || right == nil || left.SizeBytes+right.SizeBytes > s.regionSizeBytes/mergeSizeDivisor {
 		return false
 	}
+	if s.isHot(left) || s.isHot(right) {
+		return false // The region is checked when it has cooled.
+	}
 	boundary := right.Region.Span.Start
 	isDropped := s.droppedSpans.Contains(keys.PointSpan(boundary))
 	if len(boundary) == keys.TablePrefixLength && !isDropped {

@@ -48,6 +48,8 @@ const (
 	PurposeMerge          Purpose = "merge"
 	PurposeBalanceReplica Purpose = "balance_replica"
 	PurposeBalanceLeader  Purpose = "balance_leader"
+	PurposeBalanceLoad    Purpose = "balance_load"
+	PurposeSplitLoad      Purpose = "split_load"
 	PurposeForced         Purpose = "forced"
 )
 
@@ -71,6 +73,8 @@ type Operator struct {
 	// Targets has one element, or two for a merge: the left region, which absorbs the right one once
 	// both have reached their targets.
 	Targets []Target
+	// SplitKey, if not nil, makes the operator split its one region there instead.
+	SplitKey keys.Key
 
 	limits []limit
 }
@@ -131,6 +135,15 @@ func (s *Scheduler) reserve(operator *Operator) *Operator {
 		s.assignLoad(target.region, target.stores, target.leader)
 	}
 	return operator
+}
+
+// tryStart starts the operator unless a limit is reached.
+func (s *Scheduler) tryStart(operator *Operator) (isStarted bool) {
+	_, isLimited := operator.findReachedLimit()
+	if !isLimited {
+		s.started = append(s.started, s.reserve(operator))
+	}
+	return !isLimited
 }
 
 // startOrWait starts the operator, or has its first region checked again once it could start.

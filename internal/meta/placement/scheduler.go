@@ -51,7 +51,7 @@ type region struct {
 	isWaiting bool
 	// spanChangeTime is when the key range last changed.
 	spanChangeTime time.Time
-	// retryTime, after a failed operator, delays the next. pinEnd, after a forced one, delays balancing.
+	// retryTime, after a failed operator, delays the next. pinEnd, after a forced one or one by load, delays balancing.
 	retryTime, pinEnd time.Time
 }
 
@@ -76,6 +76,9 @@ type Scheduler struct {
 	waiting map[limit][]*region
 	// unbalanced holds the scopes to balance.
 	unbalanced map[balanceScope]struct{}
+	// hotRegions holds the regions that have a recent load report.
+	hotRegions          map[*region]*heat
+	nextHeatBalanceTime time.Time
 
 	runningCount int
 	// started collects the result of Schedule.
@@ -98,6 +101,7 @@ func NewScheduler(table *routing.Table, regionSizeBytes uint64) *Scheduler {
 		blocked:    newRegionSet(),
 		waiting:    map[limit][]*region{},
 		unbalanced: map[balanceScope]struct{}{},
+		hotRegions: map[*region]*heat{},
 	}
 }
 
@@ -111,6 +115,7 @@ func (s *Scheduler) SetRegion(info RegionInfo, now time.Time) {
 	}
 	if changed.Region == nil || !changed.Region.Span.Equal(info.Region.Span) {
 		changed.spanChangeTime = now
+		delete(s.hotRegions, changed)
 	}
 	changed.RegionInfo = info
 	if changed.operator == nil {
@@ -168,6 +173,7 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 		next.checkTime = time.Time{}
 		s.checkRegion(next, now)
 	}
+	s.balanceHeat(now)
 	s.balance(now)
 	return s.started
 }

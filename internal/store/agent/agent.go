@@ -16,10 +16,13 @@ import (
 
 // Config configures Start.
 type Config struct {
+	NodeID protocol.NodeID
 	Host   *replication.Host
 	Rows   *mvcc.Engine
 	Meta   *metaclient.Client
 	Server *transport.Server
+	// TakeRegionLoads is that of store.Store.
+	TakeRegionLoads func(elapsed time.Duration) []*protocol.RegionLoad
 	// IsDiskStalled answers pings.
 	IsDiskStalled func() bool
 	Logger        *slog.Logger
@@ -63,6 +66,7 @@ func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
 	agent.goroutines.Go(func() { agent.followChanges(ctx) })
 	agent.goroutines.Go(func() { agent.sendReports(ctx) })
 	agent.goroutines.Go(func() { agent.runAudits(ctx) })
+	agent.goroutines.Go(func() { agent.reportLoad(ctx) })
 	for range splitWorkerCount {
 		agent.goroutines.Go(func() { agent.runSplits(ctx) })
 	}

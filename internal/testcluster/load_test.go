@@ -1,0 +1,57 @@
+package testcluster_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/testcluster"
+	"tessel/internal/timeutil"
+)
+
+// writeRows writes 8,000 rows of accountTable a second, with the indexes that getIndex returns, until ctx ends.
+func writeRows(ctx context.Context, t *testing.T, cluster *testcluster.Cluster, getIndex func() int) {
+	var commits sync.WaitGroup
+	defer commits.Wait()
+	for timeutil.Sleep(ctx, 5*time.Millisecond) {
+		transaction, err := cluster.Transactions.Begin(t.Context())
+		require.NoError(t, err)
+		for range 40 {
+			require.NoError(t, transaction.Put(getRowKey(accountTable, getIndex()), nil))
+		}
+		commits.Go(func() {
+			_, err := transaction.Commit(t.Context(), nil)
+			assert.NoError(t, err)
+		})
+	}
+}
+
+func TestLoadSplitsRandomKeysButNotIncreasingOnes(t *testing.T) {
+	runCluster(t, testcluster.Options{MetaCount: 1, StoreCount: 6}, func(t *testing.T, cluster *testcluster.Cluster) {
+		rowCount := 0
+		// listLeaders writes for duration, and returns the leader of each region of the table.
+		listLeaders := func(duration time.Duration, getIndex func() int) (leaders []protocol.NodeID) {
+			ctx, cancel := context.WithTimeout(t.Context(), duration)
+			defer cancel()
+			writeRows(ctx, t, cluster, func() int { rowCount++; return getIndex() })
+			for _, region := range cluster.ListRegions() {
+				if !region.Span.Intersect(keys.TableSpan(accountTable)).IsEmpty() {
+					leaders = append(leaders, region.Leader)
+				}
+			}
+			return slices.Sorted(slices.Values(leaders))
+		}
+		require.Len(t, listLeaders(11*time.Second, func() int { return rowCount }), 1)
+		// Each key is written once, so that no commit conflicts.
+		leaders := listLeaders(23*time.Second, func() int { return 1<<30 + rand.N(1<<10)<<20 + rowCount })
+		require.Greater(t, len(slices.Compact(leaders)), 1)
+	})
+}
