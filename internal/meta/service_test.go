@@ -116,6 +116,7 @@ func startMockStore(t *testing.T) *mockStore {
 	goroutines.Go(func() {
 		require.NoError(t, server.RunMeta(t.Context(), server.Config{
 			DataDir: "/data", Listen: "meta:1", Retention: server.MinRetention, FS: vfs.NewMem(), Network: network.Host("meta"), Logger: logger,
+			IsInsecure: true,
 		}))
 	})
 	node := &protocol.Node{Name: "store", Address: "store:1"}
