@@ -136,6 +136,15 @@ func (r *Replica) campaignLocked(output *dispatcher) {
 	}
 }
 
+// wakeFollowersLocked replaces the heartbeats of a leader that is outpaced, each of which would end a campaign.
+func (r *Replica) wakeFollowersLocked(output *dispatcher) {
+	for _, m := range r.members {
+		if m.peer != nil {
+			r.sendNoticeLocked(slowLeader, m, output)
+		}
+	}
+}
+
 // handleInquiryLocked adopts the commit position of a replica without a leader.
 //
 // Membership changes take effect when they are applied. If the leader fails before all replicas know

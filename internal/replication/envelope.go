@@ -17,6 +17,8 @@ const (
 	raftMessage envelopeKind = iota
 	// leaderInquiry comes from a replica without a leader, and carries its term and commit position.
 	leaderInquiry
+	// slowLeader wakes the followers of a leader whose disk is slow, so that they can replace it.
+	slowLeader
 	// replicaMissing means that the sender needs a snapshot before it can take part.
 	replicaMissing
 	// replicaRemoved means that the receiver is no longer a member of its region.

@@ -87,6 +87,8 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	switch e.kind {
 	case replicaMissing:
 		r.handleMissingReplicaLocked(sender)
+	case slowLeader:
+		r.wakeLocked()
 	case leaderInquiry:
 		r.handleInquiryLocked(e.message, sender)
 	case raftMessage:

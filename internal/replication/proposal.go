@@ -201,8 +201,10 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 		err = r.checkServing(proposal.Epoch)
 	}
 	mayLead := r.isLeader() || r.role == raft.StateCandidate || r.election.isDesignated
-	if err == nil && (!mayLead || !r.hasLiveQuorumLocked()) {
-		r.election.isUrgent = true
+	if err == nil && (!mayLead || !r.hasLiveQuorumLocked() || r.isOutpacedLocked(nil)) {
+		if r.election.isUrgent = true; mayLead {
+			r.wakeLocked()
+		}
 		return newNotLeaderError(r.regionID)
 	}
 	return err

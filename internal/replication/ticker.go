@@ -165,6 +165,8 @@ func (r *Replica) tick(round *tickRound) bool {
 		if isComplete {
 			round.output.schedule(r)
 		}
+	case r.isLeader() && r.isOutpacedLocked(nil):
+		r.wakeFollowersLocked(&round.output)
 	case r.isLeader():
 		r.tickLeaderLocked(round)
 	default:

@@ -51,7 +51,8 @@ func (r *Router) DispatchSpanGroups(
 		group: func(spans []keys.Span, attempt int) ([]SpanGroup, []keys.Span) {
 			batches, gaps := r.GroupSpans(spans, replicaRead, attempt)
 			var groups []SpanGroup
-			if mayDelegate && len(batches) > r.MaxFanOut {
+			// A retry goes directly, because the coordinator may be what has failed.
+			if mayDelegate && attempt == 0 && len(batches) > r.MaxFanOut {
 				groups = r.delegateBatches(batches)
 			} else {
 				groups = appendDirectGroups(nil, batches)

@@ -84,7 +84,9 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.
 func (a *answer) readRemainders(router *routing.Router) error {
 	checksum := a.response.CoveredChecksum
 	for _, remainder := range a.response.Remainders {
-		index := slices.IndexFunc(a.group.Batches, func(batch routing.SpanBatch) bool { return uint64(batch.Store.ID) == remainder.StoreId })
+		index := slices.IndexFunc(a.group.Batches, func(batch routing.SpanBatch) bool {
+			return !a.group.IsDelegated() || uint64(batch.Store.ID) == remainder.StoreId // A new store may have answered at the old address.
+		})
 		unread, unreadErr := keys.UnpackSpans(remainder.Unread)
 		declined, declinedErr := keys.UnpackSpans(remainder.Declined)
 		if index < 0 || unreadErr != nil || declinedErr != nil {

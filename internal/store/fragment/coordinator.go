@@ -79,6 +79,9 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 		case response.Error != nil:
 			return response, nil
 		default:
+			for _, remainder := range response.Remainders {
+				remainder.StoreId = result.storeID // A store with an empty disk may have answered at this store's address.
+			}
 			combined.Remainders = append(combined.Remainders, response.Remainders...)
 			combined.Statistics.Add(response.Statistics)
 			if combined.CoveredChecksum += response.CoveredChecksum; response.CoveredChecksum != 0 {
