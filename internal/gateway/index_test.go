@@ -146,3 +146,92 @@ func TestIndexScansAgreeWithTableScans(t *testing.T) {
 		}
 	})
 }
+
+// interruptBuild starts sql on the first gateway, and calls interrupt once the second sees the unfinished
+// index or constraint. The returned function waits for the statement.
+func interruptBuild(t *testing.T, f fixture, sql string, interrupt func(name string)) (waitForBuild func() error) {
+	f.first.run("CREATE TABLE items (id int PRIMARY KEY, kind int, code int); INSERT INTO items SELECT i, i % 7, i FROM generate_series(0, 299) i")
+	f.Network.SetDelay(func(from, _ string) time.Duration {
+		if from == "gateway-1" {
+			return 20 * time.Millisecond
+		}
+		return 0
+	})
+	var build errgroup.Group
+	build.Go(func() error {
+		_, err := f.first.Exec(t.Context(), sql)
+		return err
+	})
+	f.WaitUntil("the build has begun", func() bool { return f.second.run(countUnfinished) != "0" })
+	interrupt("gateway-1")
+	return build.Wait
+}
+
+func (f fixture) resumeFirstGateway() {
+f.Resume("gateway-1")
+f.Network.Heal()
+}
+
+const (
+	countUnfinished = "SELECT (SELECT count(*) FROM pg_index WHERE NOT indisvalid) + (SELECT count(*) FROM pg_constraint WHERE contype = 'c' AND NOT convalidated)"
+	changeItems     = "DELETE FROM items WHERE id < 100; UPDATE items SET code = -code WHERE id < 200; INSERT INTO items VALUES (1000, 0, 7)"
+	sumCodes        = "SELECT count(*), sum(code) FROM items WHERE code > -1000"
+)
+
+func TestGatewayCrashDuringABuildLeavesAnUnusedIndex(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const create = "CREATE UNIQUE INDEX by_code ON items (code)"
+		require.Error(t, interruptBuild(t, f, create, f.Crash)())
+		f.second.run(changeItems)
+		f.second.requireResult(countUnfinished, "1")
+		require.NotContains(t, f.second.run("EXPLAIN "+sumCodes), "by_code")
+		f.second.requireError("INSERT INTO items VALUES (1001, 0, 7)", sqlerror.UniqueViolation)
+
+		f.second.run("DROP INDEX by_code")
+		f.second.run(create)
+		require.Contains(t, f.second.run("EXPLAIN "+sumCodes), "by_code")
+		f.second.requireResult(sumCodes, "201|10007")
+	})
+}
+
+func TestPausedGatewayFinishesItsBuild(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		waitForBuild := interruptBuild(t, f, "CREATE UNIQUE INDEX by_code ON items (code)", f.Pause)
+		f.second.run(changeItems + "; ALTER TABLE items DROP COLUMN kind")
+		time.Sleep(5 * time.Second)
+		f.resumeFirstGateway()
+		require.NoError(t, waitForBuild())
+		require.Contains(t, f.second.run("EXPLAIN "+sumCodes), "by_code")
+		f.second.requireResult(sumCodes, "201|10007")
+	})
+}
+
+func TestPausedGatewayDoesNotPublishWhatWasDropped(t *testing.T) {
+	for sql, concurrent := range map[string]string{
+		"CREATE INDEX by_code ON items (code)":                     "DROP INDEX by_code; " + changeItems,
+		"CREATE INDEX by_kind ON items (kind)":                     "ALTER TABLE items DROP COLUMN kind",
+		"ALTER TABLE items ADD CONSTRAINT valid CHECK (code >= 0)": "ALTER TABLE items DROP CONSTRAINT valid; " + changeItems,
+	} {
+		t.Run(sql, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				waitForBuild := interruptBuild(t, f, sql, f.Pause)
+				f.second.run(concurrent)
+				f.resumeFirstGateway()
+				require.Equal(t, sqlerror.ObjectNotInPrerequisiteState, getCode(waitForBuild()))
+				f.second.requireResult("SELECT conname FROM pg_constraint WHERE conrelid = 'items'::regclass "+
+					"UNION SELECT indexname FROM pg_indexes WHERE tablename = 'items'", "items_pkey")
+			})
+		})
+	}
+}
+
+func TestWriterOnAPausedGatewayObeysANewerIndex(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (4, 7)")
+		f.Pause("gateway-1")
+		f.second.run("CREATE INDEX ON accounts (balance)")
+		f.resumeFirstGateway()
+		f.first.run("COMMIT")
+		f.second.requireResult("SELECT id FROM accounts WHERE balance = 7", "4")
+	})
+}

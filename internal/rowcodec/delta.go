@@ -81,12 +81,21 @@ func DecodeDeltas(deltas []Delta, data []byte) ([]Delta, error) {
 		}
 		var err error
 		delta.Amount, data, err = types.DecodeDatum(data[fixedSize+size:])
-		if err != nil || (!delta.Type.IsInteger() && delta.Type.Kind != types.KindNumeric) {
+		if err != nil || !isValidDeltaType(delta.Type) {
 			return nil, newCorruptDeltaError()
 		}
 		deltas = append(deltas, delta)
 	}
 	return deltas, nil
+}
+
+func isValidDeltaType(deltaType types.Type) bool {
+	if deltaType.Kind != types.KindNumeric || deltaType.Modifier == 0 {
+		return deltaType.IsInteger() || deltaType == types.NumericType
+	}
+	precision, scale, _ := deltaType.PrecisionAndScale()
+	declared, err := deltaType.WithModifiers(int32(precision), int32(scale))
+	return err == nil && declared == deltaType
 }
 
 // AddDeltas appends the row value that results from adding the encoded deltas to

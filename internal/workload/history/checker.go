@@ -24,6 +24,8 @@ const (
 	WrongOutcome ViolationKind = "wrong outcome"
 	// ExpiredLock is a lock that outlived its bound (P5).
 	ExpiredLock ViolationKind = "expired lock"
+	// InconsistentSchema is a valid index or constraint that disagrees with the rows of its table.
+	InconsistentSchema ViolationKind = "inconsistent schema"
 	// UnexpectedError is an error that no fault explains.
 	UnexpectedError ViolationKind = "unexpected error"
 )

@@ -47,6 +47,9 @@ func (s *session) createTables(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := s.createItems(ctx); err != nil {
+		return err
+	}
 	load := s.beginTransaction("load")
 	defer s.recorder.endOperation(load.operation)
 	if err := load.run(ctx, (*transaction).loadRows); err != nil {

@@ -14,7 +14,8 @@
 //     operation began, or for a stale read, more than its bound before;
 //   - no row that a REPEATABLE READ transaction writes was committed since its snapshot;
 //   - no increment overflows its column;
-//   - no lock outlives its bound.
+//   - no lock outlives its bound;
+//   - the valid indexes and constraints of a table whose schema keeps changing agree with its rows.
 //
 // Every transaction inserts a marker row. When its outcome is unknown, a resolver tries to insert
 // the same marker. If that succeeds, the transaction can never commit. Otherwise it has committed,

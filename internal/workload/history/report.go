@@ -40,6 +40,8 @@ type Report struct {
 	// SkippedReadCount counts the results that could not be checked, because an unknown outcome
 	// around their time was resolved only after the retention had passed.
 	SkippedReadCount int
+	// CheckedIndexCount counts the comparisons of an index with its table.
+	CheckedIndexCount int
 	// ErrorCounts is indexed by SQLSTATE, or by "connection".
 	ErrorCounts map[string]int
 	// Stalls is indexed by gateway.
@@ -51,7 +53,7 @@ type Report struct {
 func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d commits; of the unknown outcomes, %d committed and %d aborted\n", r.CommitCount, r.UnknownCommittedCount, r.UnknownAbortedCount)
-	fmt.Fprintf(&text, "%d results checked, %d skipped; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.ErrorCounts)
+	fmt.Fprintf(&text, "%d results checked, %d skipped; %d indexes checked; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.CheckedIndexCount, r.ErrorCounts)
 	for index, stalls := range r.Stalls {
 		fmt.Fprintf(&text, "longest stall on gateway %d: commits %s, queries %s\n",
 			index+1, stalls.Commit.Round(time.Millisecond), stalls.Query.Round(time.Millisecond))

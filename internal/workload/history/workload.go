@@ -97,7 +97,7 @@ type Workload struct {
 	resolvers         errgroup.Group
 }
 
-// Start replaces the tables history_rows, history_markers and history_quota, loads them, and starts the clients.
+// Start replaces the tables history_rows, history_markers, history_quota and history_items, loads them, and starts the clients.
 // It tolerates no fault, and ctx bounds only this call. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	if err := options.validate(); err != nil {
@@ -131,6 +131,7 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 		w.resolvers.Go(func() error { return resolver.runResolver(ctx) })
 	}
 	w.clients.Go(w.newSession().monitorLocks)
+	w.startItemClients(ctx)
 	w.clients.Go(w.runChecker)
 	return w, nil
 }
@@ -155,7 +156,9 @@ func (w *Workload) Finish(ctx context.Context) (*Report, error) {
 	}
 	close(w.unknownTransactions)
 	if err = errors.Join(err, w.resolvers.Wait()); err == nil {
-		err = w.newSession().readEverything(ctx)
+		verifier := w.newSession()
+		defer verifier.close()
+		err = errors.Join(w.newSession().readEverything(ctx), verifier.retry(ctx, verifier.checkItems))
 	}
 	// After an error some outcomes may be missing, so the events that follow them cannot be checked.
 	if w.checkEvents(); err == nil {

@@ -82,6 +82,7 @@ func TestUnknownOutcomesAreResolved(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, report.UnknownCommittedCount)
 		require.Zero(t, report.SkippedReadCount)
+		require.Positive(t, report.CheckedIndexCount)
 		require.Greater(t, report.Stalls[1].Commit, time.Second)
 	})
 }

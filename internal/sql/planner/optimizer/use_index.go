@@ -92,24 +92,26 @@ func (l *lowering) chooseIndex(node *logical.Node, conditions []*expr.Expr, r re
 func chooseIndexByCost(node *logical.Node, conditions []*expr.Expr, r request, candidates []*indexScan) (best *indexScan) {
 	resultCount := max(node.RowCount*node.EstimateSelectivity(conditions...), 1)
 	// estimateReadCount returns the rows or entries that a scan of source reads, which a limit can end early.
-	estimateReadCount := func(source *logical.Node, conditions []*expr.Expr, order []plan.SortKey, canStop bool) float64 {
+	estimateReadCount := func(source *logical.Node, conditions []*expr.Expr, order []plan.SortKey, canStop bool) (readCount, topNCost float64) {
 		ranges, _ := deriveKeyRanges(source, conditions)
-		readCount := node.RowCount * estimateRangeSelectivity(node, source.ListKeyColumns(), ranges)
+		readCount = node.RowCount * estimateRangeSelectivity(node, source.ListKeyColumns(), ranges)
 		if hasOrder, _ := matchKeyOrder(source, conditions, order); canStop && r.limit != nil && (hasOrder || len(r.order) == 0) {
-			return readCount * min(logical.EstimateLimit(r.limit.Count)/resultCount, 1)
+			return readCount * min(logical.EstimateLimit(r.limit.Count)/resultCount, 1), 0
+		} else if r.limit != nil {
+			return readCount, resultCount
 		}
-		return readCount
+		return readCount, 0
 	}
-	bestCost := minScanCost + estimateReadCount(node, conditions, r.order, true)
+	readCount, topNCost := estimateReadCount(node, conditions, r.order, true)
+	bestCost := minScanCost + readCount + topNCost
 	for _, candidate := range candidates {
 		if candidate.score == uniqueScore {
 			return candidate
 		}
-		cost := estimateReadCount(candidate.entries, candidate.entryConditions, getIndexOrder(node, r.order), len(candidate.rowConditions) == 0)
+		readCount, topNCost = estimateReadCount(candidate.entries, candidate.entryConditions, getIndexOrder(node, r.order), len(candidate.rowConditions) == 0)
+		cost := readCount*lookupCost + topNCost
 		if candidate.isCovering {
-			cost += minScanCost
-		} else {
-			cost *= lookupCost
+			cost = minScanCost + readCount + topNCost
 		}
 		if cost < bestCost {
 			best, bestCost = candidate, cost

@@ -55,3 +55,17 @@ SELECT max(length(x)) FROM (SELECT string_agg(reference, ',' ORDER BY created_at
 SELECT amount FROM transfers ORDER BY reference OFFSET 14990;
 -- recursive
 WITH RECURSIVE r (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM r WHERE i < 1000) SELECT sum(i) FROM r;
+-- sliding_sum
+SELECT max(total) FROM (SELECT sum(amount) OVER (PARTITION BY channel ORDER BY created_at RANGE '1 day' PRECEDING) AS total FROM transfers) x;
+-- excluded_row
+SELECT max(mean) FROM (SELECT avg(amount) OVER (PARTITION BY merchant_id ORDER BY created_at, transfer_id ROWS 20 PRECEDING EXCLUDE CURRENT ROW) AS mean FROM transfers) x;
+-- with_ties
+SELECT amount FROM transfers ORDER BY amount DESC FETCH FIRST 10 ROWS WITH TIES;
+-- correlation
+SELECT channel, round(corr(amount, risk_score)::numeric, 6) FROM transfers GROUP BY 1 ORDER BY 1;
+-- table_sample
+SELECT count(*) >= 0 FROM transfers TABLESAMPLE BERNOULLI (1);
+-- jsonb_each
+SELECT key, count(*) FROM transfers, jsonb_each_text(jsonb_build_object(channel, amount, status, fee)) GROUP BY 1 ORDER BY 1;
+-- fraud_ring
+WITH RECURSIVE ring (account_id) AS (SELECT 1::bigint UNION SELECT CASE WHEN e.amount > 0 THEN t.debit_account_id ELSE t.credit_account_id END FROM ring JOIN entries e USING (account_id) JOIN transfers t USING (transfer_id) WHERE t.risk_score > 50) SELECT count(*) FROM ring;

@@ -1,0 +1,18 @@
+CREATE TABLE grafana_sales (shop int, sold_at timestamptz, sold_epoch bigint NOT NULL, "Amount" numeric(10,2), channel varchar(8), PRIMARY KEY (shop, sold_at))
+CREATE VIEW "grafana-web" AS SELECT sold_at, "Amount" FROM grafana_sales WHERE channel = 'web'
+INSERT INTO grafana_sales SELECT i % 3, t, extract(epoch FROM t), i * 1.25, (ARRAY['web', 'pos'])[i % 2 + 1] FROM generate_series(1, 60) i, LATERAL (SELECT timestamptz '2024-03-10 06:40Z' + i * interval '47.3 seconds') x (t)
+-- The data source's settings page, and the pickers of the query builder.
+SELECT current_setting('server_version_num')::int / 10000 AS version
+SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'
+SELECT schema_name::text AS "name" FROM information_schema.schemata WHERE schema_name NOT IN ('information_schema', 'pg_catalog', 'pg_toast', 'tessel') ORDER BY schema_name
+SELECT CASE WHEN quote_ident(table_schema) IN (SELECT CASE WHEN trim(path[n]) = '"$user"' THEN user ELSE trim(path[n]) END FROM generate_series(array_lower(string_to_array(current_setting('search_path'), ','), 1), array_upper(string_to_array(current_setting('search_path'), ','), 1)) AS n, string_to_array(current_setting('search_path'), ',') path) THEN quote_ident(table_name) ELSE quote_ident(table_schema) || '.' || quote_ident(table_name) END AS "table" FROM information_schema.tables WHERE quote_ident(table_schema) NOT IN ('information_schema', 'pg_catalog') AND table_name LIKE 'grafana%' ORDER BY CASE WHEN quote_ident(table_schema) IN (SELECT trim(unnest(string_to_array(current_setting('search_path'), ',')))) THEN 0 ELSE 1 END, 1
+SELECT quote_ident(column_name) AS "column", data_type::text AS "type" FROM information_schema.columns WHERE CASE WHEN array_length(parse_ident('public.grafana_sales'), 1) = 2 THEN quote_ident(table_schema) = (parse_ident('public.grafana_sales'))[1] AND quote_ident(table_name) = (parse_ident('public.grafana_sales'))[2] ELSE false END ORDER BY ordinal_position
+SELECT quote_ident(column_name) AS "column", data_type::text AS "type" FROM information_schema.columns WHERE CASE WHEN array_length(parse_ident('"grafana-web"'), 1) = 2 THEN false ELSE quote_ident(table_name) = '"grafana-web"' AND quote_ident(table_schema) IN (SELECT CASE WHEN trim(path[n]) = '"$user"' THEN user ELSE trim(path[n]) END FROM generate_series(1, 2) AS n, string_to_array(current_setting('search_path'), ',') path) END ORDER BY ordinal_position
+SELECT DISTINCT channel AS __text, channel AS __value FROM grafana_sales WHERE shop IN ('0', '2') ORDER BY 1
+-- The expansions of $__timeGroup, $__timeFilter, $__timeEpoch, $__timeFrom and the $__unixEpoch macros.
+SELECT floor(extract(epoch from sold_at)/300)*300 AS "time", channel AS metric, sum("Amount") FROM grafana_sales WHERE sold_at BETWEEN '2024-03-10T06:45:00.123456789Z' AND '2024-03-10T07:20:00Z' GROUP BY 1, 2 ORDER BY 1, 2
+SELECT floor(extract(epoch from sold_at)/0.5)*0.5 AS "time", avg("Amount") FROM "grafana-web" WHERE sold_at < '2024-03-10T06:50:00Z' GROUP BY 1 ORDER BY 1
+SELECT floor(extract(epoch from sold_at)/2.592e+06)*2.592e+06 AS "time", count(*) FROM grafana_sales GROUP BY 1 ORDER BY 1
+SELECT extract(epoch from sold_at) as "time", "Amount" FROM grafana_sales WHERE shop = 1 AND sold_at >= '2024-03-10T07:15:00Z' ORDER BY 1
+SELECT floor((sold_epoch)/600)*600 AS "time", max("Amount") FROM grafana_sales WHERE sold_epoch >= 1710052800 AND sold_epoch <= 1710055000 GROUP BY 1 ORDER BY 1
+SELECT floor(extract(epoch from sold_at)/600)*600 AS "time", sum("Amount") - lag(sum("Amount")) OVER (ORDER BY floor(extract(epoch from sold_at)/600)*600) AS "delta" FROM grafana_sales GROUP BY 1 ORDER BY 1
