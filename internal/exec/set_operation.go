@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -109,15 +111,36 @@ func (x *execution) runRecursiveUnion(node *plan.Node, out consumer) error {
 	if !node.IsAll {
 		receive = x.newDistinctSink(node, node.ListColumns(), &distinctMemory, receive)
 	}
-	scope := x.withWorkTable(node.Index, nil)
+	runStep, workRows := x.prepareRecursiveStep(node, receive), vector.NewBatch(node.Types)
 	err := x.run(node.Inputs[0], newSerialConsumer(receive))
 	for err == nil && added.rows.RowCount > 0 {
 		workMemory.release()
 		workMemory.size, added.size = added.size, 0
-		scope.workTables[node.Index], added.rows = added.rows, vector.NewBatch(node.Types)
-		release := scope.startMonitor()
-		err = scope.run(node.Inputs[1], newSerialConsumer(receive))
-		release()
+		workRows, added.rows = added.rows, workRows
+		added.rows.Reset()
+		err = runStep(workRows)
 	}
 	return err
+}
+
+// prepareRecursiveStep returns a function that runs the recursive input of union on a work table. A step
+// that only filters and projects is built once, because that costs more than running it on a few rows.
+func (x *execution) prepareRecursiveStep(union *plan.Node, receive sink) func(workRows *vector.Batch) error {
+	node, next := union.Inputs[1], receive
+	for ; x.statistics == nil && (node.Kind == plan.KindFilter || node.Kind == plan.KindProject); node = node.Inputs[0] {
+		if node.Kind == plan.KindFilter {
+			next = x.newFilterStage(node)(next)
+		} else {
+			next = x.newProjectStage(node)(next)
+		}
+	}
+	if x.statistics == nil && node.Kind == plan.KindWorkTable && node.Index == union.Index {
+		return func(workRows *vector.Batch) error { return cmp.Or(x.checkCanceled(), x.emitAll(workRows, next)) }
+	}
+	scope := x.withWorkTable(union.Index, nil)
+	return func(workRows *vector.Batch) error {
+		scope.workTables[union.Index] = workRows
+		defer scope.startMonitor()()
+		return scope.run(union.Inputs[1], newSerialConsumer(receive))
+	}
 }
