@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -98,7 +99,7 @@ func (p *payments) commitChanges(count int, delay time.Duration) {
 	for i := range mutations {
 		row := p.generateRow()
 		if i%3 != 0 {
-			copy(row[:idColumn+1], p.rows[i])
+			copy(row[:idColumn+1], p.rows[p.random.IntN(len(p.rows))])
 		}
 		mutations[i] = mvcc.Mutation{Key: codec.AppendKey(nil, row), Value: codec.AppendValue(nil, row)}
 		if i%3 == 2 {
@@ -112,10 +113,11 @@ func (p *payments) commitChanges(count int, delay time.Duration) {
 
 func (p *payments) buildSegments() {
 	p.invalidateSpan(keys.FullSpan())
-	p.segments.OpenTable(p.table)
-	for previous := p.getMetric("build_seconds_total"); p.getMetric("build_seconds_total") == previous; {
+	tableSpans := []keys.Span{keys.TableSpan(p.table.ID)}
+	for New(Options{Table: p.table, Segments: p.segments}).BuildSegments(p.Context(), tableSpans, runtime.GOMAXPROCS(0)) {
 		time.Sleep(10 * time.Millisecond)
 	}
+	p.segments.WaitForSegments(p.Context(), tableSpans[0])
 }
 
 func (p *payments) newLowerBound(ordinal int, value int64) *expr.Expr {
@@ -169,9 +171,14 @@ func BenchmarkScan(b *testing.B) {
 	}
 }
 
-// BenchmarkSmallRegions measures the fixed cost of a region of about 400 rows.
+// BenchmarkSmallRegions measures the fixed cost of a region.
 func BenchmarkSmallRegions(b *testing.B) {
-	const sampledRowsPerRegion = 400 / sampleInterval
+	for _, rowCount := range []int{400, 64} {
+		b.Run(fmt.Sprintf("rows=%d", rowCount), func(b *testing.B) { benchmarkSmallRegions(b, rowCount/sampleInterval) })
+	}
+}
+
+func benchmarkSmallRegions(b *testing.B, sampledRowsPerRegion int) {
 	p := loadPayments(b)
 	var sampledKeys []keys.Key
 	for _, row := range p.rows {
@@ -185,23 +192,40 @@ func BenchmarkSmallRegions(b *testing.B) {
 	time.Sleep(time.Second)
 	b.Logf("%d regions; %.1f bytes/row", len(p.replicas), p.getMetric("base_bytes")/paymentRowCount)
 	p.benchmarkScans(b, "unchanged", p.segments)
-	p.commitChanges(paymentRowCount/100, time.Millisecond)
+	p.commitChanges(paymentRowCount/50, time.Millisecond)
 	p.resolve(p.lastTS - 1)
 	time.Sleep(time.Second)
-	p.benchmarkScans(b, "overlay=1%", p.segments)
+	p.benchmarkScans(b, "overlay=2%", p.segments)
 }
 
-// BenchmarkMaintenance measures the background work that one change causes.
+// BenchmarkMaintenance measures the background work that one change causes, and the scans between the
+// changes. Each iteration changes 0.25% of the rows, so it takes -benchtime 100x to include enough rebuilds.
 func BenchmarkMaintenance(b *testing.B) {
-	const changeCount = paymentRowCount / 50
+	const changeCount = paymentRowCount / 400
 	p := loadPayments(b)
-	p.buildSegments()
-	for b.Loop() {
-		p.commitChanges(changeCount, 2*time.Second)
-		p.resolve(p.lastTS - 1)
-		time.Sleep(300 * time.Millisecond)
+	options := p.listScans()["recent"]
+	options.Segments = p.segments
+	for _, scanCount := range []int{1, 30, 300} {
+		b.Run(fmt.Sprintf("scans=%d", scanCount), func(b *testing.B) {
+			p.buildSegments()
+			initialIndexSeconds, initialRebuildSeconds := p.getMetric("index_seconds_total"), p.getMetric("rebuild_seconds_total")
+			var scanDuration time.Duration
+			for b.Loop() {
+				p.commitChanges(changeCount, 2*time.Second)
+				p.resolve(p.lastTS - 1)
+				time.Sleep(120 * time.Millisecond)
+				views, release := p.takeViews(keys.TableSpan(p.table.ID), func() protocol.Timestamp { return p.lastTS })
+				startTime := time.Now()
+				for range scanCount {
+					_, err := runScan(options, views, nil, func(*vector.Batch) (bool, error) { return false, nil })
+					require.NoError(b, err)
+				}
+				scanDuration += time.Since(startTime)
+				release()
+			}
+			b.ReportMetric(1e9*(p.getMetric("index_seconds_total")-initialIndexSeconds)/float64(b.N*changeCount), "index-ns/change")
+			b.ReportMetric(1e9*(p.getMetric("rebuild_seconds_total")-initialRebuildSeconds)/float64(b.N*changeCount), "rebuild-ns/change")
+			b.ReportMetric(float64(scanDuration)/float64(b.N*scanCount)/paymentRowCount, "scan-ns/row")
+		})
 	}
-	b.ReportMetric(1e9*p.getMetric("index_seconds_total")/float64(b.N*changeCount), "index-ns/change")
-	b.ReportMetric(1e9*p.getMetric("rebuild_seconds_total")/float64(b.N*changeCount), "rebuild-ns/change")
-	b.ReportMetric(1e9*p.getMetric("rebuild_seconds_total")/max(p.getMetric("rebuilt_rows_total"), 1), "rebuild-ns/row")
 }

@@ -96,6 +96,8 @@ type Morsel struct {
 	patches []mvcc.Patch // Those in Span.
 	// segment is nil if the rows come from the row store.
 	segment *segment.Segment
+	// following has the segments of the next two morsels, or nil. It affects only speed.
+	following [2]*segment.Segment
 }
 
 // LacksSegment reports whether morsel reads the row store although the scan could use segments.
@@ -123,6 +125,9 @@ func (s *Scan) AppendMorsels(morsels []Morsel, view *mvcc.View, patches []mvcc.P
 		return append(morsels, whole)
 	}
 	s.segments.VisitSegments(view, func(span keys.Span, source *segment.Segment) {
+		for distance := range min(len(whole.following), len(morsels)) {
+			morsels[len(morsels)-1-distance].following[distance] = source
+		}
 		morsels = append(morsels, whole.selectPart(span, source))
 	})
 	return morsels

@@ -18,6 +18,7 @@ func (s *Scanner) openSegment(ctx context.Context, morsel *Morsel) (isReadable b
 	if s.blocks == nil {
 		s.blocks = s.scan.newBlockScanner()
 	}
+	s.blocks.reader.Prefetch(morsel.following[0], morsel.following[1])
 	return s.blocks.reader.Open(morsel.segment, morsel.Span, morsel.view.ReadTS, morsel.patches)
 }
 

@@ -92,7 +92,7 @@ func (t *Table) hasPart(spans []keys.Span, matches func(s *Segment) bool) (hasMa
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	for _, span := range spans {
-		t.visitPartsLocked(span, func(_ keys.Span, s *Segment) { hasMatch = hasMatch || matches(s) })
+		t.list.visitParts(span, func(_ keys.Span, s *Segment) { hasMatch = hasMatch || matches(s) })
 	}
 	return hasMatch
 }
@@ -131,7 +131,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 			run, isWorthBuilding = keys.Span{}, false
 		}
 		t.mutex.RLock()
-		t.visitPartsLocked(region.Span, func(part keys.Span, s *Segment) {
+		t.list.visitParts(region.Span, func(part keys.Span, s *Segment) {
 			switch {
 			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.span)):
 				finishRun()

@@ -11,11 +11,6 @@ import (
 	"tessel/internal/vector"
 )
 
-const (
-	maxPrefetchedRowCount = 1024
-	maxPrefetchedBytes    = 2048
-)
-
 // Reader reads chosen columns of one segment at a time. It yields the base block
 // by block, and the overlay as one batch. It is not safe for concurrent use.
 //
@@ -72,10 +67,6 @@ func (r *Reader) Open(s *Segment, span keys.Span, readTS protocol.Timestamp, pat
 	r.overridden = r.overridden[:0]
 	var err error
 	if r.columns, err = s.loadColumns(r.columns, r.ordinals, r.fileBuffers); err == nil {
-		// A small segment ends before the hardware would start to prefetch it.
-		for i := 0; i < len(r.columns) && s.rowCount <= maxPrefetchedRowCount; i++ {
-			kernel.Prefetch(r.columns[i].data[:min(len(r.columns[i].data), maxPrefetchedBytes)])
-		}
 		err = r.findBaseRows(s, span)
 	}
 	if err == nil {
@@ -132,10 +123,10 @@ func (r *Reader) overrideRow(row int) {
 func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timestamp, patches []mvcc.Patch) error {
 	r.overlayRows.Reset()
 	r.liveRows = r.liveRows[:0]
-	o, versions := &s.overlay, s.log.getVersions()
-	if len(versions) == 0 {
+	if s.log.sizeBytes.Load() == 0 {
 		return nil
 	}
+	o, versions := &s.overlay, s.log.getVersions()
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if err := o.catchUp(versions, &r.finder); err != nil {

@@ -23,7 +23,9 @@ type restorer struct {
 	// table and segment belong to the last records of their kinds.
 	table   *Table
 	segment *Segment
-	changes mvcc.Changes
+	// segments are those of table that have a file.
+	segments []*Segment
+	changes  mvcc.Changes
 }
 
 // restoreSegments recreates the segments of the last checkpoint, replays the journal, and deletes other files.
@@ -39,6 +41,7 @@ func (s *Store) restoreSegments() error {
 	}
 	db, span := s.config.DB, getRecordSpan()
 	err = replication.ScanEngine(db, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, r.restoreRecord)
+	r.finishTable()
 	if errors.Is(err, errInvalidRecord) {
 		s.config.Logger.Warn("discarding the stored column segments", "error", err)
 		for _, t := range s.listTables() {
@@ -48,7 +51,6 @@ func (s *Store) restoreSegments() error {
 		clear(s.tables)
 		err = db.DeleteRange(span.Start, span.End, pebble.NoSync)
 	}
-	r.finishTable()
 	for number := range r.unusedFiles {
 		s.obsoleteFiles.push(number)
 	}
@@ -90,11 +92,12 @@ func (r *restorer) restoreTable(value []byte) error {
 	return nil
 }
 
-// finishTable orders the table's segments, which were stored by file number.
+// finishTable gives the table its segments, which were stored by file number.
 func (r *restorer) finishTable() {
 	if r.table != nil {
-		slices.SortFunc(r.table.segments, func(a, b *Segment) int { return keys.CompareStarts(a.span, b.span) })
-		r.table = nil
+		slices.SortFunc(r.segments, func(a, b *Segment) int { return keys.CompareStarts(a.span, b.span) })
+		r.table.list.splice(keys.FullSpan(), r.segments...)
+		r.table, r.segments = nil, nil
 	}
 }
 
@@ -124,8 +127,7 @@ func (r *restorer) restoreSegment(fileNumber uint64, value []byte) (err error) {
 	}
 	delete(r.unusedFiles, fileNumber)
 	r.segment.cache.lastUse.refresh(r.store)
-	r.segment.register()
-	r.table.segments = append(r.table.segments, r.segment)
+	r.segments = append(r.segments, r.segment)
 	r.store.metrics.restoredRows.Add(float64(r.segment.rowCount))
 	return nil
 }

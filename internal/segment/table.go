@@ -1,9 +1,7 @@
 package segment
 
 import (
-	"bytes"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -32,9 +30,9 @@ type Table struct {
 	// mutex is held for reading during each report of versions, so its writer sees
 	// whole reports in the logs.
 	mutex sync.RWMutex
-	// segments is sorted and disjoint. Only its members receive versions.
-	segments []*Segment
-	// isClosed is set, under the mutex, when the table is replaced or idle. segments then stays empty.
+	// Only the members of list receive versions.
+	list segmentList
+	// isClosed is set, under the mutex, when the table is replaced or idle. list then stays empty.
 	isClosed atomic.Bool
 }
 
@@ -60,31 +58,6 @@ func (t *Table) hasLayout(definition *schema.Table) bool {
 		})
 }
 
-// searchLocked returns the index of the first segment that ends after key.
-func (t *Table) searchLocked(key keys.Key) int {
-	return sort.Search(len(t.segments), func(i int) bool { return bytes.Compare(t.segments[i].span.End, key) > 0 })
-}
-
-// visitPartsLocked cuts span at the bounds of the segments. A gap has a nil segment.
-func (t *Table) visitPartsLocked(span keys.Span, visit func(part keys.Span, s *Segment)) {
-	for _, s := range t.segments[t.searchLocked(span.Start):] {
-		part := s.span.Intersect(span) // Equal bounds are the segment's, so later comparisons read no key.
-		if part.IsEmpty() {
-			break
-		}
-		if !bytes.Equal(part.Start, span.Start) {
-			visit(keys.Span{Start: span.Start, End: part.Start}, nil)
-		}
-		visit(part, s)
-		if span.Start = part.End; span.IsEmpty() {
-			return
-		}
-	}
-	if !span.IsEmpty() {
-		visit(span, nil)
-	}
-}
-
 // VisitSegments cuts the span of view into consecutive parts, and calls visit with
 // the segment that can serve each, or with nil if only the row store can. visit
 // must not call into this package.
@@ -92,7 +65,7 @@ func (t *Table) VisitSegments(view *mvcc.View, visit func(part keys.Span, s *Seg
 	t.readLag.observeRead(view.ReadTS)
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	t.visitPartsLocked(view.Span, func(part keys.Span, s *Segment) {
+	t.list.visitParts(view.Span, func(part keys.Span, s *Segment) {
 		if s == nil {
 			t.mayHaveGaps.Store(true)
 		} else if s.isPlaceholder() || s.baseTS > view.ReadTS || s.sourceSequence > view.GetSequence() || s.log.isOverflowed.Load() {
@@ -112,7 +85,7 @@ func (t *Table) recordVersions(versions []mvcc.Version) {
 		version := &versions[i]
 		newestTS = max(newestTS, version.CommitTS)
 		if s == nil || !s.span.ContainsKey(version.Key) {
-			s = t.findSegmentLocked(version.Key)
+			s = t.list.findSegment(version.Key)
 		}
 		if s != nil {
 			s.recordVersion(version)
@@ -121,32 +94,9 @@ func (t *Table) recordVersions(versions []mvcc.Version) {
 	t.readLag.advance(newestTS)
 }
 
-func (t *Table) findSegmentLocked(key keys.Key) *Segment {
-	if i := t.searchLocked(key); i < len(t.segments) && t.segments[i].span.ContainsKey(key) {
-		return t.segments[i]
-	}
-	return nil
-}
-
-// findOverlapLocked returns the indexes [start, end) of the segments that overlap span.
-func (t *Table) findOverlapLocked(span keys.Span) (start, end int) {
-	start = t.searchLocked(span.Start)
-	for end = start; end < len(t.segments) && t.segments[end].span.Overlaps(span); {
-		end++
-	}
-	return start, end
-}
-
 // spliceLocked replaces the segments that overlap span with added.
 func (t *Table) spliceLocked(span keys.Span, added ...*Segment) {
-	start, end := t.findOverlapLocked(span)
-	for _, s := range t.segments[start:end] {
-		s.release()
-	}
-	for _, s := range added {
-		s.register()
-	}
-	t.segments = slices.Replace(t.segments, start, end, added...)
+	t.list.splice(span, added...)
 	t.store.isCheckpointDue.Store(true)
 }
 
@@ -186,7 +136,7 @@ func (t *Table) installSegments(old *Segment, replacements []*Segment, mergedCou
 func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCount int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.findSegmentLocked(old.span.Start) != old || old.log.isOverflowed.Load() {
+	if t.list.findSegment(old.span.Start) != old || old.log.isOverflowed.Load() {
 		return false
 	}
 	for _, s := range replacements {
@@ -199,7 +149,7 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 			continue
 		}
 		if !s.span.ContainsKey(versions[i].Key) {
-			s = t.findSegmentLocked(versions[i].Key)
+			s = t.list.findSegment(versions[i].Key)
 		}
 		s.recordVersion(&versions[i])
 	}
@@ -218,7 +168,7 @@ func (t *Table) dropSpan(span keys.Span) {
 func (t *Table) dropSegment(s *Segment) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.findSegmentLocked(s.span.Start) != s {
+	if t.list.findSegment(s.span.Start) != s {
 		return false
 	}
 	t.spliceLocked(s.span)
@@ -246,5 +196,5 @@ func (t *Table) close() {
 func (t *Table) listSegments() []*Segment {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return slices.Clone(t.segments)
+	return slices.Clone(t.list.segments)
 }

@@ -1,0 +1,34 @@
+package segment
+
+import (
+	"unsafe"
+
+	"tessel/internal/kernel"
+)
+
+// A small segment ends before the hardware would start to prefetch it, and each pointer that a
+// reader follows in it is a cache miss. A scan hides them behind its work on the previous segments.
+const (
+	maxPrefetchedRowCount = 1024
+	maxPrefetchedBytes    = 2048
+)
+
+func prefetchValue[T any](value *T) {
+	kernel.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
+}
+
+// Prefetch announces the segments that the reader will probably open after the next one. Either may be nil.
+func (r *Reader) Prefetch(first, second *Segment) {
+	if second != nil && second.rowCount <= maxPrefetchedRowCount {
+		prefetchValue(second)
+		for _, ordinal := range r.ordinals {
+			prefetchValue(&second.columns[ordinal])
+		}
+	}
+	if first != nil && first.rowCount <= maxPrefetchedRowCount {
+		for _, ordinal := range r.ordinals {
+			c, _ := first.columns[ordinal].getResident()
+			kernel.Prefetch(c.data[:min(len(c.data), maxPrefetchedBytes)])
+		}
+	}
+}
