@@ -2,7 +2,6 @@ package segment
 
 import (
 	"sync"
-	"sync/atomic"
 
 	"tessel/internal/kernel"
 	"tessel/internal/mvcc"
@@ -32,8 +31,6 @@ type overlay struct {
 	// codedColumns repeats, as codes, the decoded columns that the base stores as
 	// codes of the shared dictionary. A column leaves it when a value does not fit.
 	codedColumns []codedColumn
-	// readVersionCount sums the entries over all reads. It needs no mutex.
-	readVersionCount atomic.Int64
 	// err is permanent: the overlay no longer matches the log.
 	err error
 }

@@ -132,9 +132,6 @@ func (r *Reader) readOverlay(s *Segment, span keys.Span, readTS protocol.Timesta
 	if err := o.catchUp(versions, &r.finder); err != nil {
 		return err
 	}
-	if o.readVersionCount.Add(int64(len(versions))); len(versions) >= s.getRebuildThreshold() {
-		s.enqueue()
-	}
 	r.overridden, r.live = o.selectRows(readTS, r.overridden, r.live)
 	for _, patch := range patches {
 		if index := o.findLiveEntry(patch.Key, readTS); index != noIndex {

@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// rowsPerVersion is the ratio of base rows to overlay versions that triggers a rebuild even without
-	// reads. It bounds the overlay's memory, and the time to index it after a failover.
-	rowsPerVersion = 16
-	// rebuildCostFactor is the cost of rebuilding a row, over the extra cost of reading one from an overlay.
-	rebuildCostFactor = 32
+	// rowsPerVersion is the ratio of base rows to overlay versions that triggers a
+	// rebuild, and so the number of rows that are re-encoded per change.
+	rowsPerVersion = 32
 	// minRebuildVersionCount amortizes the fixed cost of rebuilding a small segment.
 	minRebuildVersionCount = 16
 	// overlayPercent of the memory limit is the size of all overlays above which the largest are rebuilt early.
@@ -28,16 +26,11 @@ func (s *Segment) getRebuildThreshold() int {
 	if s.log.isRebuildForced.Load() {
 		return 1
 	}
-	if s.hasPaidForRebuild() {
-		return minRebuildVersionCount
+	threshold := max(s.rowCount/rowsPerVersion, minRebuildVersionCount)
+	if s.isIdle() {
+		return 2 * threshold
 	}
-	return max(s.rowCount/rowsPerVersion, minRebuildVersionCount)
-}
-
-// hasPaidForRebuild reports whether reads have spent as much on the overlay as a rebuild would cost.
-// Rebuilding then costs at most twice as much as the best schedule, whatever follows.
-func (s *Segment) hasPaidForRebuild() bool {
-	return s.overlay.readVersionCount.Load() > rebuildCostFactor*int64(s.rowCount)
+	return threshold
 }
 
 // forceLargestRebuilds queues the segments with the largest overlays, if all overlays are too large. Otherwise,
