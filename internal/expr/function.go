@@ -72,6 +72,8 @@ type Call struct {
 	cachedKey   string
 	cachedValue any
 	zoneCache   *zoneCache
+	// repeatedInts holds constant arguments, repeated for every row.
+	repeatedInts [2][]int64
 }
 
 // getCached returns build(key), and reuses the result while key stays the same.

@@ -3,6 +3,7 @@ package expr
 import (
 	"math"
 
+	simd "tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -78,46 +79,34 @@ func isInRange(result *vector.Vector) bool {
 	if minimum == math.MinInt64 {
 		return true
 	}
-	// The width of every range is a power of two.
-	var offsets int64
-	for _, value := range result.Ints {
-		offsets |= value - minimum
-	}
-	return uint64(offsets) <= uint64(maximum-minimum)
+	least, greatest := vector.FindBounds(result.Ints)
+	return least >= minimum && greatest <= maximum
 }
 
-func addFixed(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
-	results := result.Ints
-	a, b, scale, ok := alignInts(arguments, results)
+func addFixed(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	return combineFixed(call, arguments, result, simd.AddInts)
+}
+
+func subtractFixed(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	return combineFixed(call, arguments, result, simd.SubtractInts)
+}
+
+// combineFixed applies combine to two arguments at their greater scale.
+func combineFixed(call *Call, arguments []*vector.Vector, result *vector.Vector, combine func(output, left, right []int64) bool) bool {
+	a, b, scale, ok := alignInts(arguments, result.Ints)
 	if !ok {
 		return false
 	}
-	var overflow int64
-	for i := range results {
-		left, right := a.get(i), b.get(i)
-		sum := left + right
-		results[i] = sum
-		overflow |= (left ^ sum) & (right ^ sum)
+	operands := [2][]int64{a.values, b.values}
+	for i, values := range operands {
+		if len(values) < result.Length {
+			call.repeatedInts[i] = vector.ResizeSlice(call.repeatedInts[i], result.Length)
+			operands[i] = call.repeatedInts[i]
+			vector.FillSlice(operands[i], values[0])
+		}
 	}
 	result.Scale = scale
-	return overflow >= 0 && isInRange(result)
-}
-
-func subtractFixed(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
-	results := result.Ints
-	a, b, scale, ok := alignInts(arguments, results)
-	if !ok {
-		return false
-	}
-	var overflow int64
-	for i := range results {
-		left, right := a.get(i), b.get(i)
-		difference := left - right
-		results[i] = difference
-		overflow |= (left ^ right) & (left ^ difference)
-	}
-	result.Scale = scale
-	return overflow >= 0 && isInRange(result)
+	return combine(result.Ints, operands[0], operands[1]) && isInRange(result)
 }
 
 func multiplyFixed(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {

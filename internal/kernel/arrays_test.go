@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"slices"
@@ -147,6 +148,26 @@ func TestAppendPacked(t *testing.T) {
 		require.Equal(t, slices.Repeat([]byte{0xff}, Padding), buffer[size:size+Padding])
 		for row, value := range in.ints {
 			require.Equal(t, uint64(value-minimum), Packed{Data: buffer, Width: width}.Get(row), "row %d at width %d", row, width)
+		}
+	})
+}
+
+func TestCheckedArithmetic(t *testing.T) {
+	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
+		right, output := slices.Clone(in.ints), make([]int64, len(in.ints))
+		slices.Reverse(right)
+		right[in.random.IntN(len(right))] = []int64{0, math.MinInt64, math.MaxInt64}[in.random.IntN(3)]
+		for _, test := range []struct {
+			compute   func(output, left, right []int64) bool
+			reference func(result, a, b *big.Int) *big.Int
+		}{{AddInts, (*big.Int).Add}, {SubtractInts, (*big.Int).Sub}} {
+			isExact, areAllInRange := test.compute(output, in.ints, right), true
+			for i, value := range in.ints {
+				expected := test.reference(new(big.Int), big.NewInt(value), big.NewInt(right[i]))
+				areAllInRange = areAllInRange && expected.IsInt64()
+				require.True(t, !expected.IsInt64() || expected.Int64() == output[i])
+			}
+			require.Equal(t, areAllInRange, isExact)
 		}
 	})
 }

@@ -50,7 +50,14 @@ func detectVectorInstructionSets() []instructionSet {
 	return sets
 }
 
-type filterKernel func(data *byte, width uint64, constants *layout, selection []uint64, low, extent, inversion uint64)
+// getPrefetchDistance returns how many bytes ahead of its reads a kernel prefetches, within the data. The
+// processor's own prefetcher stops at each page, which halves the speed of unpacking from main memory.
+func (p Packed) getPrefetchDistance(selection Selection) uint64 {
+	const maxDistance = 4096
+	return uint64(min(len(p.Data)-len(selection)*int(p.Width)*8, maxDistance))
+}
+
+type filterKernel func(data *byte, width, prefetchDistance uint64, constants *layout, selection []uint64, low, extent, inversion uint64)
 
 func newRangeFilter(filterWide, filterNarrow filterKernel, wide, narrow *[65]layout) func(Packed, Selection, Range) {
 	return func(p Packed, selection Selection, accepted Range) {
@@ -58,7 +65,7 @@ func newRangeFilter(filterWide, filterNarrow filterKernel, wide, narrow *[65]lay
 		if p.Width <= MaxCodeWidth {
 			filter, layouts = filterNarrow, narrow
 		}
-		filter(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection,
+		filter(&p.Data[0], uint64(p.Width), p.getPrefetchDistance(selection), &layouts[p.Width], selection,
 			accepted.Low, accepted.High-accepted.Low, accepted.getInversionMask())
 	}
 }
@@ -96,13 +103,14 @@ func newAVX512InstructionSet() instructionSet {
 		gatherCodes: gatherCodesAVX512, gatherInts: gatherIntsAVX512,
 		computeOffsets: computeOffsetsAVX512, combineCodes: combineCodesAVX512,
 		selectNotEqual: selectNotEqualAVX512, selectFalse: selectFalseAVX512, convertBits: convertBitsAVX512,
+		addChecked: addCheckedAVX2, subtractChecked: subtractCheckedAVX2,
 		selectInRange: selectInRangeAVX512, extractBytes: extractBytesAVX512, addShiftedBytes: addShiftedBytesAVX512,
 		filterRange: newRangeFilter(filterWideAVX512, filterNarrowAVX512, wide, narrow),
 		unpackInts: func(p Packed, selection Selection, base int64, output []int64) int {
-			return unpackIntsAVX512(&p.Data[0], uint64(p.Width), &wide[p.Width], selection, uint64(base), &output[0])
+			return unpackIntsAVX512(&p.Data[0], uint64(p.Width), p.getPrefetchDistance(selection), &wide[p.Width], selection, uint64(base), &output[0])
 		},
 		unpackCodes: func(p Packed, selection Selection, base uint32, output []uint32) int {
-			return unpackCodesAVX512(&p.Data[0], uint64(p.Width), &narrow[p.Width], selection, uint64(base), &output[0])
+			return unpackCodesAVX512(&p.Data[0], uint64(p.Width), p.getPrefetchDistance(selection), &narrow[p.Width], selection, uint64(base), &output[0])
 		},
 	}
 	for groupCount := 2; groupCount <= MaxFewGroups; groupCount++ {
@@ -120,16 +128,17 @@ func newAVX2InstructionSet() instructionSet {
 		name: "avx2", prefetch: prefetchAMD64,
 		findCodeBounds: findCodeBoundsAVX2, combineCodes: combineCodesAVX2, gatherCodes: gatherFewCodesAVX2,
 		selectNotEqual: selectNotEqualAVX2, selectFalse: selectFalseAVX2, addShiftedBytes: addShiftedBytesAVX2,
+		addChecked: addCheckedAVX2, subtractChecked: subtractCheckedAVX2,
 		filterRange: newRangeFilter(filterWideAVX2, filterNarrowAVX2, wide, narrow),
 		unpackInts: func(p Packed, selection Selection, base int64, output []int64) int {
 			unpack, layouts := unpackWideIntsAVX2, wide
 			if p.Width <= MaxCodeWidth {
 				unpack, layouts = unpackNarrowIntsAVX2, narrow
 			}
-			return unpack(&p.Data[0], uint64(p.Width), &layouts[p.Width], selection, uint64(base), &output[0])
+			return unpack(&p.Data[0], uint64(p.Width), p.getPrefetchDistance(selection), &layouts[p.Width], selection, uint64(base), &output[0])
 		},
 		unpackCodes: func(p Packed, selection Selection, base uint32, output []uint32) int {
-			return unpackCodesAVX2(&p.Data[0], uint64(p.Width), &narrow[p.Width], selection, uint64(base), &output[0])
+			return unpackCodesAVX2(&p.Data[0], uint64(p.Width), p.getPrefetchDistance(selection), &narrow[p.Width], selection, uint64(base), &output[0])
 		},
 	}
 	// With more groups, the accumulators of AVX2 cost as much as the updates in memory.

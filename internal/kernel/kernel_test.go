@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -108,6 +109,38 @@ func BenchmarkKernels(b *testing.B) {
 						runKernel()
 					}
 					b.ReportMetric(float64(b.N)*rowCount/b.Elapsed().Seconds()/1e6, "Mrows/s")
+				})
+			}
+		}
+	}
+}
+
+// BenchmarkMemoryBandwidth filters and unpacks columns that exceed the processor's caches, block by block.
+func BenchmarkMemoryBandwidth(b *testing.B) {
+	const rowCount, blockCount, totalSize = 4096, 16, 1 << 30
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, width := range []uint8{20, 42} {
+		packed, _ := packRandomValues(random, blockCount*rowCount, width)
+		columns := make([][]byte, totalSize/len(packed.Data))
+		for _, i := range random.Perm(len(columns)) {
+			columns[i] = slices.Clone(packed.Data)
+		}
+		selection := SelectRange(nil, 0, rowCount)
+		output := reserveOutput([]int64{}, selection)
+		for _, set := range supportedInstructionSets[:max(len(supportedInstructionSets)-1, 1)] {
+			for name, runKernel := range map[string]func(block Packed){
+				"filter": func(block Packed) { set.filterRange(block, selection, Range{High: computeMask(width)}) },
+				"unpack": func(block Packed) { set.unpackInts(block, selection, 1, output) },
+			} {
+				b.Run(fmt.Sprintf("%s/%s/width=%d", name, set.name, width), func(b *testing.B) {
+					b.SetBytes(totalSize)
+					for b.Loop() {
+						for _, data := range columns {
+							for block := range blockCount {
+								runKernel(Packed{Data: data[block*rowCount/8*int(width):], Width: width})
+							}
+						}
+					}
 				})
 			}
 		}

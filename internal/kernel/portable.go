@@ -20,18 +20,19 @@ type instructionSet struct {
 
 	// Each array kernel processes a prefix, and returns its length. Any may be nil.
 	// The lanes of the bounds receive values of the array that include its extremes.
-	findIntBounds   func(values []int64, lanes *[16]int64) int
-	findCodeBounds  func(values []uint32, lanes *[32]uint32) int
-	gatherCodes     func(output, table, indexes []uint32, addend uint64) int
-	gatherInts      func(output, table []int64, indexes []uint32) int
-	computeOffsets  func(output []uint32, values []int64, base int64, limit uint64) int
-	combineCodes    func(output, high, low []uint32, factor uint64) int
-	selectNotEqual  func(rows, values []uint32, excluded uint64) (done, count int)
-	selectInRange   func(rows []uint32, values []int64, first, extent uint64) (done, count int)
-	selectFalse     func(rows []uint32, values []bool) (done, count int)
-	convertBits     func(output []bool, bits []uint32) int
-	extractBytes    func(output []byte, values []int64, base int64, shift uint64) int
-	addShiftedBytes func(sums []int64, values []byte, shift uint64) int
+	findIntBounds               func(values []int64, lanes *[16]int64) int
+	findCodeBounds              func(values []uint32, lanes *[32]uint32) int
+	gatherCodes                 func(output, table, indexes []uint32, addend uint64) int
+	gatherInts                  func(output, table []int64, indexes []uint32) int
+	computeOffsets              func(output []uint32, values []int64, base int64, limit uint64) int
+	combineCodes                func(output, high, low []uint32, factor uint64) int
+	selectNotEqual              func(rows, values []uint32, excluded uint64) (done, count int)
+	selectInRange               func(rows []uint32, values []int64, first, extent uint64) (done, count int)
+	selectFalse                 func(rows []uint32, values []bool) (done, count int)
+	convertBits                 func(output []bool, bits []uint32) int
+	extractBytes                func(output []byte, values []int64, base int64, shift uint64) int
+	addShiftedBytes             func(sums []int64, values []byte, shift uint64) int
+	addChecked, subtractChecked func(output, left, right []int64) (done int, overflowMask uint32)
 	// sumGroups and countGroups are indexed by the number of groups. The element after
 	// the sums receives the OR of the magnitudes, or of the magnitudes less 1.
 	sumGroups   [MaxFewGroups + 1]func(groups []uint32, values []int64, totals *[MaxFewGroups + 1]int64) int

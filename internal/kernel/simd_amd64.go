@@ -3,16 +3,16 @@
 package kernel
 
 //go:noescape
-func filterWideAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+func filterWideAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
 
 //go:noescape
-func filterNarrowAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+func filterNarrowAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
 
 //go:noescape
-func unpackIntsAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+func unpackIntsAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
 
 //go:noescape
-func unpackCodesAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+func unpackCodesAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
 
 //go:noescape
 func findIntBoundsAVX512(values []int64, lanes *[16]int64) int
@@ -57,19 +57,19 @@ func sum8GroupsAVX512(groups []uint32, values []int64, totals *[9]int64) int
 func count8GroupsAVX512(groups []uint32, totals *[8]uint32) int
 
 //go:noescape
-func filterWideAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+func filterWideAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
 
 //go:noescape
-func filterNarrowAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+func filterNarrowAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
 
 //go:noescape
-func unpackWideIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+func unpackWideIntsAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
 
 //go:noescape
-func unpackNarrowIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+func unpackNarrowIntsAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
 
 //go:noescape
-func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+func unpackCodesAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
 
 //go:noescape
 func findCodeBoundsAVX2(values []uint32, lanes *[32]uint32) int
@@ -109,6 +109,12 @@ func packNarrowAVX512(output *byte, values []int64, base int64, width uint64, by
 
 //go:noescape
 func packWideAVX512(output *byte, values []int64, base int64, width uint64, constants *[192]byte) int
+
+//go:noescape
+func addCheckedAVX2(output []int64, left []int64, right []int64) (done int, overflowMask uint32)
+
+//go:noescape
+func subtractCheckedAVX2(output []int64, left []int64, right []int64) (done int, overflowMask uint32)
 
 //go:noescape
 func prefetchAMD64(data []byte)

@@ -2,358 +2,386 @@
 
 #include "textflag.h"
 
-// func filterWideAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
-// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI
-TEXT ·filterWideAVX512(SB), NOSPLIT, $0-72
+// func filterWideAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI, MMX+
+TEXT ·filterWideAVX512(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VMOVDQU64    (DX), Z0
-	VMOVDQU64    64(DX), Z1
-	VPBROADCASTQ 128(DX), Z2
-	VPBROADCASTQ low+48(FP), Z3
-	VPBROADCASTQ extent+56(FP), Z4
-	MOVQ         inversion+64(FP), DX
-	MOVQ         selection_base+24(FP), BX
-	MOVQ         selection_len+32(FP), SI
-	TESTQ        SI, SI
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	VMOVDQU64    (BX), Z0
+	VMOVDQU64    64(BX), Z1
+	VPBROADCASTQ 128(BX), Z2
+	VPBROADCASTQ low+56(FP), Z3
+	VPBROADCASTQ extent+64(FP), Z4
+	MOVQ         inversion+72(FP), BX
+	MOVQ         selection_base+32(FP), SI
+	MOVQ         selection_len+40(FP), DI
+	TESTQ        DI, DI
 	JZ           done
 
 loop:
-	CMPQ     (BX), $0x00
-	JE       next
-	MOVQ     AX, DI
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K1
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K2
-	KUNPCKBW K1, K2, K1
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K2
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K3
-	KUNPCKBW K2, K3, K2
-	KUNPCKWD K1, K2, K1
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K2
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K3
-	KUNPCKBW K2, K3, K2
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K3
-	VPERMB   (DI), Z0, Z5
-	VPSRLVQ  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*1), DI
-	VPSUBQ   Z3, Z5, Z5
-	VPCMPUQ  $0x02, Z4, Z5, K4
-	KUNPCKBW K3, K4, K3
-	KUNPCKWD K2, K3, K2
-	KUNPCKDQ K1, K2, K1
-	KMOVQ    K1, DI
-	XORQ     DX, DI
-	ANDQ     DI, (BX)
+	CMPQ       (SI), $0x00
+	JE         next
+	MOVQ       AX, R8
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K1
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K2
+	KUNPCKBW   K1, K2, K1
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K2
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K3
+	KUNPCKBW   K2, K3, K2
+	KUNPCKWD   K1, K2, K1
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K2
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K3
+	KUNPCKBW   K2, K3, K2
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K3
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVQ    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*1), R8
+	VPSUBQ     Z3, Z5, Z5
+	VPCMPUQ    $0x02, Z4, Z5, K4
+	KUNPCKBW   K3, K4, K3
+	KUNPCKWD   K2, K3, K2
+	KUNPCKDQ   K1, K2, K1
+	KMOVQ      K1, R8
+	XORQ       BX, R8
+	ANDQ       R8, (SI)
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, BX
-	DECQ SI
+	ADDQ $0x08, SI
+	DECQ DI
 	JNZ  loop
 
 done:
 	VZEROUPPER
 	RET
 
-// func filterNarrowAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
-// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI
-TEXT ·filterNarrowAVX512(SB), NOSPLIT, $0-72
+// func filterNarrowAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+// Requires: AVX, AVX512BW, AVX512F, AVX512VBMI, MMX+
+TEXT ·filterNarrowAVX512(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VMOVDQU64    (DX), Z0
-	VMOVDQU64    64(DX), Z1
-	VPBROADCASTD 128(DX), Z2
-	VPBROADCASTD low+48(FP), Z3
-	VPBROADCASTD extent+56(FP), Z4
-	MOVQ         inversion+64(FP), DX
-	MOVQ         selection_base+24(FP), BX
-	MOVQ         selection_len+32(FP), SI
-	TESTQ        SI, SI
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	VMOVDQU64    (BX), Z0
+	VMOVDQU64    64(BX), Z1
+	VPBROADCASTD 128(BX), Z2
+	VPBROADCASTD low+56(FP), Z3
+	VPBROADCASTD extent+64(FP), Z4
+	MOVQ         inversion+72(FP), BX
+	MOVQ         selection_base+32(FP), SI
+	MOVQ         selection_len+40(FP), DI
+	TESTQ        DI, DI
 	JZ           done
 
 loop:
-	CMPQ     (BX), $0x00
-	JE       next
-	MOVQ     AX, DI
-	VPERMB   (DI), Z0, Z5
-	VPSRLVD  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*2), DI
-	VPSUBD   Z3, Z5, Z5
-	VPCMPUD  $0x02, Z4, Z5, K1
-	VPERMB   (DI), Z0, Z5
-	VPSRLVD  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*2), DI
-	VPSUBD   Z3, Z5, Z5
-	VPCMPUD  $0x02, Z4, Z5, K2
-	KUNPCKWD K1, K2, K1
-	VPERMB   (DI), Z0, Z5
-	VPSRLVD  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*2), DI
-	VPSUBD   Z3, Z5, Z5
-	VPCMPUD  $0x02, Z4, Z5, K2
-	VPERMB   (DI), Z0, Z5
-	VPSRLVD  Z1, Z5, Z5
-	VPANDQ   Z2, Z5, Z5
-	LEAQ     (DI)(CX*2), DI
-	VPSUBD   Z3, Z5, Z5
-	VPCMPUD  $0x02, Z4, Z5, K3
-	KUNPCKWD K2, K3, K2
-	KUNPCKDQ K1, K2, K1
-	KMOVQ    K1, DI
-	XORQ     DX, DI
-	ANDQ     DI, (BX)
+	CMPQ       (SI), $0x00
+	JE         next
+	MOVQ       AX, R8
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVD    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*2), R8
+	VPSUBD     Z3, Z5, Z5
+	VPCMPUD    $0x02, Z4, Z5, K1
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVD    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*2), R8
+	VPSUBD     Z3, Z5, Z5
+	VPCMPUD    $0x02, Z4, Z5, K2
+	KUNPCKWD   K1, K2, K1
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVD    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*2), R8
+	VPSUBD     Z3, Z5, Z5
+	VPCMPUD    $0x02, Z4, Z5, K2
+	PREFETCHT0 (R8)(DX*1)
+	VPERMB     (R8), Z0, Z5
+	VPSRLVD    Z1, Z5, Z5
+	VPANDQ     Z2, Z5, Z5
+	LEAQ       (R8)(CX*2), R8
+	VPSUBD     Z3, Z5, Z5
+	VPCMPUD    $0x02, Z4, Z5, K3
+	KUNPCKWD   K2, K3, K2
+	KUNPCKDQ   K1, K2, K1
+	KMOVQ      K1, R8
+	XORQ       BX, R8
+	ANDQ       R8, (SI)
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, BX
-	DECQ SI
+	ADDQ $0x08, SI
+	DECQ DI
 	JNZ  loop
 
 done:
 	VZEROUPPER
 	RET
 
-// func unpackIntsAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
-// Requires: AVX, AVX512DQ, AVX512F, AVX512VBMI, POPCNT
-TEXT ·unpackIntsAVX512(SB), NOSPLIT, $0-72
+// func unpackIntsAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+// Requires: AVX, AVX512DQ, AVX512F, AVX512VBMI, MMX+, POPCNT
+TEXT ·unpackIntsAVX512(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VMOVDQU64    (DX), Z0
-	VMOVDQU64    64(DX), Z1
-	VPBROADCASTQ 128(DX), Z2
-	VPBROADCASTQ base+48(FP), Z3
-	MOVQ         output+56(FP), DX
-	MOVQ         selection_base+24(FP), BX
-	MOVQ         selection_len+32(FP), SI
-	TESTQ        SI, SI
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	VMOVDQU64    (BX), Z0
+	VMOVDQU64    64(BX), Z1
+	VPBROADCASTQ 128(BX), Z2
+	VPBROADCASTQ base+56(FP), Z3
+	MOVQ         output+64(FP), BX
+	MOVQ         selection_base+32(FP), SI
+	MOVQ         selection_len+40(FP), DI
+	TESTQ        DI, DI
 	JZ           done
 
 loop:
-	CMPQ          (BX), $0x00
+	CMPQ          (SI), $0x00
 	JE            next
-	MOVQ          AX, DI
-	VPERMB        (DI), Z0, Z4
+	MOVQ          AX, R8
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
 	VPSRLVQ       Z1, Z4, Z4
 	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
+	LEAQ          (R8)(CX*1), R8
 	VPADDQ        Z3, Z4, Z4
-	KMOVB         (BX), K1
+	KMOVB         (SI), K1
 	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       (BX), R8
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       (SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         1(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       1(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         2(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       2(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         3(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       3(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         4(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       4(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         5(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       5(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         6(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       6(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*8), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVQ       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*1), R8
+	VPADDQ        Z3, Z4, Z4
+	KMOVB         7(SI), K1
+	VPCOMPRESSQ.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVBLZX       7(SI), R8
 	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         1(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       1(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         2(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       2(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         3(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       3(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         4(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       4(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         5(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       5(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         6(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       6(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*8), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVQ       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*1), DI
-	VPADDQ        Z3, Z4, Z4
-	KMOVB         7(BX), K1
-	VPCOMPRESSQ.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVBLZX       7(BX), DI
-	POPCNTL       DI, DI
-	LEAQ          (DX)(DI*8), DX
+	LEAQ          (BX)(R8*8), BX
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, BX
-	DECQ SI
+	ADDQ $0x08, SI
+	DECQ DI
 	JNZ  loop
 
 done:
 	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, DX
-	SHRQ $0x03, DX
-	MOVQ DX, ret+64(FP)
+	MOVQ output+64(FP), AX
+	SUBQ AX, BX
+	SHRQ $0x03, BX
+	MOVQ BX, ret+72(FP)
 	RET
 
-// func unpackCodesAVX512(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
-// Requires: AVX, AVX512F, AVX512VBMI, POPCNT
-TEXT ·unpackCodesAVX512(SB), NOSPLIT, $0-72
+// func unpackCodesAVX512(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+// Requires: AVX, AVX512F, AVX512VBMI, MMX+, POPCNT
+TEXT ·unpackCodesAVX512(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	VMOVDQU64    (DX), Z0
-	VMOVDQU64    64(DX), Z1
-	VPBROADCASTD 128(DX), Z2
-	VPBROADCASTD base+48(FP), Z3
-	MOVQ         output+56(FP), DX
-	MOVQ         selection_base+24(FP), BX
-	MOVQ         selection_len+32(FP), SI
-	TESTQ        SI, SI
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	VMOVDQU64    (BX), Z0
+	VMOVDQU64    64(BX), Z1
+	VPBROADCASTD 128(BX), Z2
+	VPBROADCASTD base+56(FP), Z3
+	MOVQ         output+64(FP), BX
+	MOVQ         selection_base+32(FP), SI
+	MOVQ         selection_len+40(FP), DI
+	TESTQ        DI, DI
 	JZ           done
 
 loop:
-	CMPQ          (BX), $0x00
+	CMPQ          (SI), $0x00
 	JE            next
-	MOVQ          AX, DI
-	VPERMB        (DI), Z0, Z4
+	MOVQ          AX, R8
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
 	VPSRLVD       Z1, Z4, Z4
 	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*2), DI
+	LEAQ          (R8)(CX*2), R8
 	VPADDD        Z3, Z4, Z4
-	KMOVW         (BX), K1
+	KMOVW         (SI), K1
 	VPCOMPRESSD.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVWLZX       (BX), R8
+	VMOVDQU64     Z4, (BX)
+	MOVWLZX       (SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*4), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVD       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*2), R8
+	VPADDD        Z3, Z4, Z4
+	KMOVW         2(SI), K1
+	VPCOMPRESSD.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVWLZX       2(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*4), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVD       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*2), R8
+	VPADDD        Z3, Z4, Z4
+	KMOVW         4(SI), K1
+	VPCOMPRESSD.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVWLZX       4(SI), R9
+	POPCNTL       R9, R9
+	LEAQ          (BX)(R9*4), BX
+	PREFETCHT0    (R8)(DX*1)
+	VPERMB        (R8), Z0, Z4
+	VPSRLVD       Z1, Z4, Z4
+	VPANDQ        Z2, Z4, Z4
+	LEAQ          (R8)(CX*2), R8
+	VPADDD        Z3, Z4, Z4
+	KMOVW         6(SI), K1
+	VPCOMPRESSD.Z Z4, K1, Z4
+	VMOVDQU64     Z4, (BX)
+	MOVWLZX       6(SI), R8
 	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*4), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVD       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*2), DI
-	VPADDD        Z3, Z4, Z4
-	KMOVW         2(BX), K1
-	VPCOMPRESSD.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVWLZX       2(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*4), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVD       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*2), DI
-	VPADDD        Z3, Z4, Z4
-	KMOVW         4(BX), K1
-	VPCOMPRESSD.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVWLZX       4(BX), R8
-	POPCNTL       R8, R8
-	LEAQ          (DX)(R8*4), DX
-	VPERMB        (DI), Z0, Z4
-	VPSRLVD       Z1, Z4, Z4
-	VPANDQ        Z2, Z4, Z4
-	LEAQ          (DI)(CX*2), DI
-	VPADDD        Z3, Z4, Z4
-	KMOVW         6(BX), K1
-	VPCOMPRESSD.Z Z4, K1, Z4
-	VMOVDQU64     Z4, (DX)
-	MOVWLZX       6(BX), DI
-	POPCNTL       DI, DI
-	LEAQ          (DX)(DI*4), DX
+	LEAQ          (BX)(R8*4), BX
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, BX
-	DECQ SI
+	ADDQ $0x08, SI
+	DECQ DI
 	JNZ  loop
 
 done:
 	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, DX
-	SHRQ $0x02, DX
-	MOVQ DX, ret+64(FP)
+	MOVQ output+64(FP), AX
+	SUBQ AX, BX
+	SHRQ $0x02, BX
+	MOVQ BX, ret+72(FP)
 	RET
 
 // func findIntBoundsAVX512(values []int64, lanes *[16]int64) int
@@ -1423,1038 +1451,1083 @@ DATA compressNarrow<>+2032(SB)/8, $0x0007060504030201
 DATA compressNarrow<>+2040(SB)/8, $0x0706050403020100
 GLOBL compressNarrow<>(SB), RODATA|NOPTR, $2048
 
-// func filterWideAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
-// Requires: AVX, AVX2
-TEXT ·filterWideAVX2(SB), NOSPLIT, $0-72
+// func filterWideAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+// Requires: AVX, AVX2, MMX+
+TEXT ·filterWideAVX2(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	MOVQ         128(DX), BX
-	VMOVQ        BX, X0
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	MOVQ         128(BX), SI
+	VMOVQ        SI, X0
 	VPBROADCASTQ X0, Y0
 
 	// AVX2 compares signed integers only, so both sides have their sign bit inverted.
-	MOVQ         low+48(FP), BX
-	BTCQ         $0x3f, BX
-	VMOVQ        BX, X2
+	MOVQ         low+56(FP), SI
+	BTCQ         $0x3f, SI
+	VMOVQ        SI, X2
 	VPBROADCASTQ X2, Y2
-	MOVQ         extent+56(FP), BX
-	BTCQ         $0x3f, BX
-	VMOVQ        BX, X3
+	MOVQ         extent+64(FP), SI
+	BTCQ         $0x3f, SI
+	VMOVQ        SI, X3
 	VPBROADCASTQ X3, Y3
-	MOVQ         inversion+64(FP), BX
-	NOTQ         BX
-	MOVQ         selection_base+24(FP), SI
-	MOVQ         selection_len+32(FP), DI
-	TESTQ        DI, DI
+	MOVQ         inversion+72(FP), SI
+	NOTQ         SI
+	MOVQ         selection_base+32(FP), DI
+	MOVQ         selection_len+40(FP), R8
+	TESTQ        R8, R8
 	JZ           done
 
 loop:
-	CMPQ        (SI), $0x00
+	CMPQ        (DI), $0x00
 	JE          next
-	MOVQ        AX, R8
-	XORL        R9, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
+	MOVQ        AX, R9
+	XORL        R10, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x00, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x00, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x04, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x08, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x0c, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x04, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x10, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x08, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x14, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x18, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x1c, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x0c, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x20, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x10, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x24, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x28, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
-	VPSUBQ      Y2, Y1, Y1
-	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x2c, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x14, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x30, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x18, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x34, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x1c, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R10
-	SHLQ        $0x38, R10
-	ORQ         R10, R9
-	MOVQ        152(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x20, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBQ      Y2, Y1, Y1
 	VPCMPGTQ    Y3, Y1, Y1
-	VMOVMSKPD   Y1, R8
-	SHLQ        $0x3c, R8
-	ORQ         R8, R9
-	XORQ        BX, R9
-	ANDQ        R9, (SI)
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x24, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x28, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x2c, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x30, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x34, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R11
+	SHLQ        $0x38, R11
+	ORQ         R11, R10
+	MOVQ        152(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
+	VPSUBQ      Y2, Y1, Y1
+	VPCMPGTQ    Y3, Y1, Y1
+	VMOVMSKPD   Y1, R9
+	SHLQ        $0x3c, R9
+	ORQ         R9, R10
+	XORQ        SI, R10
+	ANDQ        R10, (DI)
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, SI
-	DECQ DI
+	ADDQ $0x08, DI
+	DECQ R8
 	JNZ  loop
 
 done:
 	VZEROUPPER
 	RET
 
-// func filterNarrowAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
-// Requires: AVX, AVX2
-TEXT ·filterNarrowAVX2(SB), NOSPLIT, $0-72
+// func filterNarrowAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, low uint64, extent uint64, inversion uint64)
+// Requires: AVX, AVX2, MMX+
+TEXT ·filterNarrowAVX2(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	MOVQ         128(DX), BX
-	VMOVQ        BX, X0
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	MOVQ         128(BX), SI
+	VMOVQ        SI, X0
 	VPBROADCASTD X0, Y0
 
 	// AVX2 compares signed integers only, so both sides have their sign bit inverted.
-	MOVQ         low+48(FP), BX
-	BTCQ         $0x1f, BX
-	VMOVQ        BX, X2
+	MOVQ         low+56(FP), SI
+	BTCQ         $0x1f, SI
+	VMOVQ        SI, X2
 	VPBROADCASTD X2, Y2
-	MOVQ         extent+56(FP), BX
-	BTCQ         $0x1f, BX
-	VMOVQ        BX, X3
+	MOVQ         extent+64(FP), SI
+	BTCQ         $0x1f, SI
+	VMOVQ        SI, X3
 	VPBROADCASTD X3, Y3
-	MOVQ         inversion+64(FP), BX
-	NOTQ         BX
-	MOVQ         selection_base+24(FP), SI
-	MOVQ         selection_len+32(FP), DI
-	TESTQ        DI, DI
+	MOVQ         inversion+72(FP), SI
+	NOTQ         SI
+	MOVQ         selection_base+32(FP), DI
+	MOVQ         selection_len+40(FP), R8
+	TESTQ        R8, R8
 	JZ           done
 
 loop:
-	CMPQ        (SI), $0x00
+	CMPQ        (DI), $0x00
 	JE          next
-	MOVQ        AX, R8
-	XORL        R9, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	MOVQ        AX, R9
+	XORL        R10, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x00, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x00, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x08, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x08, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x10, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x10, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x18, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x18, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x20, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x20, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x28, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x28, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R10
-	SHLQ        $0x30, R10
-	ORQ         R10, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R8)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R8)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	VMOVMSKPS   Y1, R11
+	SHLQ        $0x30, R11
+	ORQ         R11, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R9)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R9)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R8
+	PREFETCHT0  (R9)(DX*1)
+	ADDQ        CX, R9
 	VPSUBD      Y2, Y1, Y1
 	VPCMPGTD    Y3, Y1, Y1
-	VMOVMSKPS   Y1, R8
-	SHLQ        $0x38, R8
-	ORQ         R8, R9
-	XORQ        BX, R9
-	ANDQ        R9, (SI)
+	VMOVMSKPS   Y1, R9
+	SHLQ        $0x38, R9
+	ORQ         R9, R10
+	XORQ        SI, R10
+	ANDQ        R10, (DI)
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, SI
-	DECQ DI
+	ADDQ $0x08, DI
+	DECQ R8
 	JNZ  loop
 
 done:
 	VZEROUPPER
 	RET
 
-// func unpackWideIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
-// Requires: AVX, AVX2, POPCNT
-TEXT ·unpackWideIntsAVX2(SB), NOSPLIT, $0-72
+// func unpackWideIntsAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+// Requires: AVX, AVX2, MMX+, POPCNT
+TEXT ·unpackWideIntsAVX2(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	MOVQ         128(DX), BX
-	VMOVQ        BX, X0
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	MOVQ         128(BX), SI
+	VMOVQ        SI, X0
 	VPBROADCASTQ X0, Y0
-	MOVQ         base+48(FP), BX
-	VMOVQ        BX, X2
+	MOVQ         base+56(FP), SI
+	VMOVQ        SI, X2
 	VPBROADCASTQ X2, Y2
-	MOVQ         output+56(FP), BX
-	LEAQ         compressWide<>+0(SB), SI
-	MOVQ         selection_base+24(FP), DI
-	MOVQ         selection_len+32(FP), R8
-	TESTQ        R8, R8
+	MOVQ         output+64(FP), SI
+	LEAQ         compressWide<>+0(SB), DI
+	MOVQ         selection_base+32(FP), R8
+	MOVQ         selection_len+40(FP), R9
+	TESTQ        R9, R9
 	JZ           done
 
 loop:
-	CMPQ        (DI), $0x00
+	CMPQ        (R8), $0x00
 	JE          next
-	MOVQ        AX, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
+	MOVQ        AX, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
 	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     (DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
+	MOVBLZX     (R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
 	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
 	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     (DI), R10
+	MOVBLZX     (R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     1(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     1(R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     2(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     2(R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     3(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     3(R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     4(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     4(R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     5(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     5(R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     6(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     6(R8), R11
+	SHRL        $0x04, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVQ     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     7(R8), R11
+	ANDL        $0x0f, R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*8), SI
+	MOVQ        152(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        160(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     32(BX), Y1, Y1
+	VPSRLVQ     96(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	VPADDQ      Y2, Y1, Y1
+	MOVBLZX     7(R8), R10
 	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
+	VPMOVZXBD   (DI)(R10*8), Y3
 	POPCNTL     R10, R10
 	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     1(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     1(DI), R10
-	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     2(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     2(DI), R10
-	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     3(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     3(DI), R10
-	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     4(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     4(DI), R10
-	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     5(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     5(DI), R10
-	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     6(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     6(DI), R10
-	SHRL        $0x04, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVQ     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     7(DI), R10
-	ANDL        $0x0f, R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*8), BX
-	MOVQ        152(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        160(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     32(DX), Y1, Y1
-	VPSRLVQ     96(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	VPADDQ      Y2, Y1, Y1
-	MOVBLZX     7(DI), R9
-	SHRL        $0x04, R9
-	VPMOVZXBD   (SI)(R9*8), Y3
-	POPCNTL     R9, R9
-	VPERMD      Y1, Y3, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R9*8), BX
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R10*8), SI
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, DI
-	DECQ R8
+	ADDQ $0x08, R8
+	DECQ R9
 	JNZ  loop
 
 done:
 	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, BX
-	SHRQ $0x03, BX
-	MOVQ BX, ret+64(FP)
+	MOVQ output+64(FP), AX
+	SUBQ AX, SI
+	SHRQ $0x03, SI
+	MOVQ SI, ret+72(FP)
 	RET
 
-// func unpackNarrowIntsAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
-// Requires: AVX, AVX2, POPCNT
-TEXT ·unpackNarrowIntsAVX2(SB), NOSPLIT, $0-72
+// func unpackNarrowIntsAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *int64) int
+// Requires: AVX, AVX2, MMX+, POPCNT
+TEXT ·unpackNarrowIntsAVX2(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	MOVQ         128(DX), BX
-	VMOVQ        BX, X0
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	MOVQ         128(BX), SI
+	VMOVQ        SI, X0
 	VPBROADCASTD X0, Y0
-	MOVQ         base+48(FP), BX
-	VMOVQ        BX, X2
+	MOVQ         base+56(FP), SI
+	VMOVQ        SI, X2
 	VPBROADCASTQ X2, Y2
-	MOVQ         output+56(FP), BX
-	LEAQ         compressNarrow<>+0(SB), SI
-	MOVQ         selection_base+24(FP), DI
-	MOVQ         selection_len+32(FP), R8
-	TESTQ        R8, R8
+	MOVQ         output+64(FP), SI
+	LEAQ         compressNarrow<>+0(SB), DI
+	MOVQ         selection_base+32(FP), R8
+	MOVQ         selection_len+40(FP), R9
+	TESTQ        R9, R9
 	JZ           done
 
 loop:
-	CMPQ         (DI), $0x00
+	CMPQ         (R8), $0x00
 	JE           next
-	MOVQ         AX, R9
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
+	MOVQ         AX, R10
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
 	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      (DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      (R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      1(R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      2(R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      3(R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      4(R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      5(R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      6(R8), R11
+	VPMOVZXBD    (DI)(R11*8), Y3
+	POPCNTL      R11, R11
+	VPERMD       Y1, Y3, Y1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, (SI)
+	VEXTRACTI128 $0x01, Y1, X1
+	VPMOVZXDQ    X1, Y3
+	VPADDQ       Y2, Y3, Y3
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R11*8), SI
+	MOVQ         136(BX), R11
+	VMOVDQU      (R10)(R11*1), X1
+	MOVQ         144(BX), R11
+	VINSERTI128  $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB      (BX), Y1, Y1
+	VPSRLVD      64(BX), Y1, Y1
+	VPAND        Y0, Y1, Y1
+	PREFETCHT0   (R10)(DX*1)
+	ADDQ         CX, R10
+	MOVBLZX      7(R8), R10
+	VPMOVZXBD    (DI)(R10*8), Y3
 	POPCNTL      R10, R10
 	VPERMD       Y1, Y3, Y1
 	VPMOVZXDQ    X1, Y3
 	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
+	VMOVDQU      Y3, (SI)
 	VEXTRACTI128 $0x01, Y1, X1
 	VPMOVZXDQ    X1, Y3
 	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      1(DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
-	POPCNTL      R10, R10
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      2(DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
-	POPCNTL      R10, R10
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      3(DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
-	POPCNTL      R10, R10
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      4(DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
-	POPCNTL      R10, R10
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      5(DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
-	POPCNTL      R10, R10
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      6(DI), R10
-	VPMOVZXBD    (SI)(R10*8), Y3
-	POPCNTL      R10, R10
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R10*8), BX
-	MOVQ         136(DX), R10
-	VMOVDQU      (R9)(R10*1), X1
-	MOVQ         144(DX), R10
-	VINSERTI128  $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB      (DX), Y1, Y1
-	VPSRLVD      64(DX), Y1, Y1
-	VPAND        Y0, Y1, Y1
-	ADDQ         CX, R9
-	MOVBLZX      7(DI), R9
-	VPMOVZXBD    (SI)(R9*8), Y3
-	POPCNTL      R9, R9
-	VPERMD       Y1, Y3, Y1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, (BX)
-	VEXTRACTI128 $0x01, Y1, X1
-	VPMOVZXDQ    X1, Y3
-	VPADDQ       Y2, Y3, Y3
-	VMOVDQU      Y3, 32(BX)
-	LEAQ         (BX)(R9*8), BX
+	VMOVDQU      Y3, 32(SI)
+	LEAQ         (SI)(R10*8), SI
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, DI
-	DECQ R8
+	ADDQ $0x08, R8
+	DECQ R9
 	JNZ  loop
 
 done:
 	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, BX
-	SHRQ $0x03, BX
-	MOVQ BX, ret+64(FP)
+	MOVQ output+64(FP), AX
+	SUBQ AX, SI
+	SHRQ $0x03, SI
+	MOVQ SI, ret+72(FP)
 	RET
 
-// func unpackCodesAVX2(data *byte, width uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
-// Requires: AVX, AVX2, POPCNT
-TEXT ·unpackCodesAVX2(SB), NOSPLIT, $0-72
+// func unpackCodesAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
+// Requires: AVX, AVX2, MMX+, POPCNT
+TEXT ·unpackCodesAVX2(SB), NOSPLIT, $0-80
 	MOVQ         data+0(FP), AX
 	MOVQ         width+8(FP), CX
-	MOVQ         constants+16(FP), DX
-	MOVQ         128(DX), BX
-	VMOVQ        BX, X0
+	MOVQ         prefetchDistance+16(FP), DX
+	MOVQ         constants+24(FP), BX
+	MOVQ         128(BX), SI
+	VMOVQ        SI, X0
 	VPBROADCASTD X0, Y0
-	MOVQ         base+48(FP), BX
-	VMOVQ        BX, X2
+	MOVQ         base+56(FP), SI
+	VMOVQ        SI, X2
 	VPBROADCASTD X2, Y2
-	MOVQ         output+56(FP), BX
-	LEAQ         compressNarrow<>+0(SB), SI
-	MOVQ         selection_base+24(FP), DI
-	MOVQ         selection_len+32(FP), R8
-	TESTQ        R8, R8
+	MOVQ         output+64(FP), SI
+	LEAQ         compressNarrow<>+0(SB), DI
+	MOVQ         selection_base+32(FP), R8
+	MOVQ         selection_len+40(FP), R9
+	TESTQ        R9, R9
 	JZ           done
 
 loop:
-	CMPQ        (DI), $0x00
+	CMPQ        (R8), $0x00
 	JE          next
-	MOVQ        AX, R9
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
+	MOVQ        AX, R10
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
 	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     (DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     (R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     1(R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     2(R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     3(R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     4(R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     5(R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     6(R8), R11
+	VPMOVZXBD   (DI)(R11*8), Y3
+	POPCNTL     R11, R11
+	VPERMD      Y1, Y3, Y1
+	VPADDD      Y2, Y1, Y1
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R11*4), SI
+	MOVQ        136(BX), R11
+	VMOVDQU     (R10)(R11*1), X1
+	MOVQ        144(BX), R11
+	VINSERTI128 $0x01, (R10)(R11*1), Y1, Y1
+	VPSHUFB     (BX), Y1, Y1
+	VPSRLVD     64(BX), Y1, Y1
+	VPAND       Y0, Y1, Y1
+	PREFETCHT0  (R10)(DX*1)
+	ADDQ        CX, R10
+	MOVBLZX     7(R8), R10
+	VPMOVZXBD   (DI)(R10*8), Y3
 	POPCNTL     R10, R10
 	VPERMD      Y1, Y3, Y1
 	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     1(DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     2(DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     3(DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     4(DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     5(DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     6(DI), R10
-	VPMOVZXBD   (SI)(R10*8), Y3
-	POPCNTL     R10, R10
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R10*4), BX
-	MOVQ        136(DX), R10
-	VMOVDQU     (R9)(R10*1), X1
-	MOVQ        144(DX), R10
-	VINSERTI128 $0x01, (R9)(R10*1), Y1, Y1
-	VPSHUFB     (DX), Y1, Y1
-	VPSRLVD     64(DX), Y1, Y1
-	VPAND       Y0, Y1, Y1
-	ADDQ        CX, R9
-	MOVBLZX     7(DI), R9
-	VPMOVZXBD   (SI)(R9*8), Y3
-	POPCNTL     R9, R9
-	VPERMD      Y1, Y3, Y1
-	VPADDD      Y2, Y1, Y1
-	VMOVDQU     Y1, (BX)
-	LEAQ        (BX)(R9*4), BX
+	VMOVDQU     Y1, (SI)
+	LEAQ        (SI)(R10*4), SI
 
 next:
 	LEAQ (AX)(CX*8), AX
-	ADDQ $0x08, DI
-	DECQ R8
+	ADDQ $0x08, R8
+	DECQ R9
 	JNZ  loop
 
 done:
 	VZEROUPPER
-	MOVQ output+56(FP), AX
-	SUBQ AX, BX
-	SHRQ $0x02, BX
-	MOVQ BX, ret+64(FP)
+	MOVQ output+64(FP), AX
+	SUBQ AX, SI
+	SHRQ $0x02, SI
+	MOVQ SI, ret+72(FP)
 	RET
 
 // func findCodeBoundsAVX2(values []uint32, lanes *[32]uint32) int
@@ -2998,6 +3071,78 @@ loop:
 
 done:
 	MOVQ AX, ret+56(FP)
+	VZEROUPPER
+	RET
+
+// func addCheckedAVX2(output []int64, left []int64, right []int64) (done int, overflowMask uint32)
+// Requires: AVX, AVX2
+TEXT ·addCheckedAVX2(SB), NOSPLIT, $0-84
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         left_base+24(FP), DX
+	MOVQ         right_base+48(FP), BX
+	MOVQ         $0x00000000, SI
+	VMOVQ        SI, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         output_len+8(FP), SI
+	SUBQ         $0x04, SI
+	JL           done
+
+loop:
+	VMOVDQU (DX)(AX*8), Y1
+	VMOVDQU (BX)(AX*8), Y2
+	VPADDQ  Y2, Y1, Y3
+	VMOVDQU Y3, (CX)(AX*8)
+
+	// A result has overflowed if its sign differs from that of a, and b could have caused that.
+	VPXOR  Y1, Y2, Y2
+	VPXOR  Y1, Y3, Y3
+	VPANDN Y3, Y2, Y3
+	VPOR   Y3, Y0, Y0
+	ADDQ   $0x04, AX
+	CMPQ   AX, SI
+	JLE    loop
+
+done:
+	VMOVMSKPD Y0, CX
+	MOVL      CX, overflowMask+80(FP)
+	MOVQ      AX, done+72(FP)
+	VZEROUPPER
+	RET
+
+// func subtractCheckedAVX2(output []int64, left []int64, right []int64) (done int, overflowMask uint32)
+// Requires: AVX, AVX2
+TEXT ·subtractCheckedAVX2(SB), NOSPLIT, $0-84
+	XORQ         AX, AX
+	MOVQ         output_base+0(FP), CX
+	MOVQ         left_base+24(FP), DX
+	MOVQ         right_base+48(FP), BX
+	MOVQ         $0x00000000, SI
+	VMOVQ        SI, X0
+	VPBROADCASTD X0, Y0
+	MOVQ         output_len+8(FP), SI
+	SUBQ         $0x04, SI
+	JL           done
+
+loop:
+	VMOVDQU (DX)(AX*8), Y1
+	VMOVDQU (BX)(AX*8), Y2
+	VPSUBQ  Y2, Y1, Y3
+	VMOVDQU Y3, (CX)(AX*8)
+
+	// A result has overflowed if its sign differs from that of a, and b could have caused that.
+	VPXOR Y1, Y2, Y2
+	VPXOR Y1, Y3, Y3
+	VPAND Y3, Y2, Y3
+	VPOR  Y3, Y0, Y0
+	ADDQ  $0x04, AX
+	CMPQ  AX, SI
+	JLE   loop
+
+done:
+	VMOVMSKPD Y0, CX
+	MOVL      CX, overflowMask+80(FP)
+	MOVQ      AX, done+72(FP)
 	VZEROUPPER
 	RET
 

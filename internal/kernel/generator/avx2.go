@@ -79,6 +79,7 @@ func (r avx2Reader) readValues(cursor reg.Register, step int) reg.VecVirtual {
 	shiftRight(r.constants.Offset(layoutShiftOffset+32*part), values, values)
 	build.VPAND(r.mask, values, values)
 	if part == stepsPerPattern-1 {
+		r.emitPrefetch(cursor)
 		build.ADDQ(r.width, cursor)
 	}
 	return values

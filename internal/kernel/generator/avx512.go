@@ -32,8 +32,8 @@ const compareLessOrEqual = 2
 // avx512Reader extracts one register of values at a time. That many values
 // always occupy whole bytes, so one permutation serves every step.
 type avx512Reader struct {
-	lanes                     laneInstructions
-	width                     reg.Register
+	lanes laneInstructions
+	function
 	permutation, shifts, mask reg.VecVirtual
 	// bytesPerMask is the size of the selection bits of one step.
 	bytesPerMask int
@@ -41,7 +41,7 @@ type avx512Reader struct {
 
 func newAVX512Reader(f function, lanes laneInstructions) avx512Reader {
 	r := avx512Reader{
-		lanes: lanes, width: f.width, bytesPerMask: 8 / lanes.laneSize,
+		lanes: lanes, function: f, bytesPerMask: 8 / lanes.laneSize,
 		permutation: build.ZMM(), shifts: build.ZMM(), mask: build.ZMM(),
 	}
 	build.VMOVDQU64(f.constants.Offset(layoutShuffleOffset), r.permutation)
@@ -62,6 +62,7 @@ func (lanes laneInstructions) broadcastParameter(name string) reg.VecVirtual {
 
 func (r avx512Reader) readValues(cursor reg.Register) reg.VecVirtual {
 	values := build.ZMM()
+	r.emitPrefetch(cursor)
 	build.VPERMB(operand.Mem{Base: cursor}, r.permutation, values)
 	r.lanes.shiftRight(r.shifts, values, values)
 	build.VPANDQ(r.mask, values, values)

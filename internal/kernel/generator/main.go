@@ -20,7 +20,7 @@ const (
 
 const (
 	groupSize        = 64
-	commonParameters = "data *byte, width uint64, constants *[168]byte, selection []uint64"
+	commonParameters = "data *byte, width, prefetchDistance uint64, constants *[168]byte, selection []uint64"
 )
 
 func main() {
@@ -34,6 +34,7 @@ func main() {
 	generateArrayKernelsAVX2(tables)
 	generateByteKernels()
 	generatePackKernels()
+	generateCheckedKernels()
 	generatePrefetch()
 	build.Generate()
 }
@@ -48,8 +49,8 @@ func generatePrefetch() {
 
 // function holds the registers that every kernel uses.
 type function struct {
-	data, width reg.Register
-	constants   operand.Mem
+	data, width, prefetchDistance reg.Register
+	constants                     operand.Mem
 }
 
 func declareFilter(name string) function {
@@ -64,10 +65,16 @@ func declareFunction(name, signature string) function {
 	build.TEXT(name, build.NOSPLIT, signature)
 	build.Pragma("noescape")
 	return function{
-		data:      loadParameter("data"),
-		width:     loadParameter("width"),
-		constants: operand.Mem{Base: loadParameter("constants")},
+		data:             loadParameter("data"),
+		width:            loadParameter("width"),
+		prefetchDistance: loadParameter("prefetchDistance"),
+		constants:        operand.Mem{Base: loadParameter("constants")},
 	}
+}
+
+// emitPrefetch must occur at least once per 64 bytes that cursor advances.
+func (f function) emitPrefetch(cursor reg.Register) {
+	build.PREFETCHT0(operand.Mem{Base: cursor, Index: f.prefetchDistance, Scale: 1})
 }
 
 func loadParameter(name string) reg.Register { return build.Load(build.Param(name), build.GP64()) }
