@@ -69,7 +69,7 @@ func (a *partialAggregator) add(batch *vector.Batch) error {
 	if err != nil {
 		return err
 	}
-	if a.recurrence.observe(runs.Keys) {
+	if a.recurrence.observe(&runs.Keys) {
 		return a.addToTable(batch)
 	}
 	results, err := a.runTable.AggregateRuns(batch, runs)

@@ -76,6 +76,14 @@ func (x *execution) run(node *plan.Node, out consumer) error {
 		out, stopTimer = x.statistics.observe(node, out)
 		defer stopTimer()
 	}
+	err := x.runOperator(node, out)
+	if replacement := x.findReplacement(node, err); replacement != nil {
+		return x.run(replacement, out)
+	}
+	return err
+}
+
+func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	switch node.Kind {
 	case plan.KindGet, plan.KindGather:
 		return x.runTableRead(node, out)

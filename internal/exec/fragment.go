@@ -38,6 +38,10 @@ type Fragment struct {
 	topN        *topN
 	limit       *sharedLimit
 
+	keyFilters []keyFilter
+	// filterTable is nil unless outputFilter is set and prepared.
+	outputFilter outputFilter
+	filterTable  *joinTable
 	// partitioning has no keys unless the output feeds a stage.
 	partitioning partitioning
 	// output is nil once it is retained.
@@ -56,8 +60,9 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 		return nil, err
 	}
 	f := &Fragment{
-		execution: &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
-		nodes:     []*plan.Node{root}, partitioning: message.Partitioning, output: newPartitionSet(budget),
+		execution:    &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
+		nodes:        []*plan.Node{root},
+		partitioning: message.Output.Partitioning, outputFilter: message.Output.Filter, output: newPartitionSet(budget),
 	}
 	f.execution.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
@@ -89,7 +94,7 @@ func PrepareFragment(ctx context.Context, encoded []byte, budget *Budget) (f *Fr
 			return nil, err
 		}
 	}
-	return f, f.Scan().Table.Validate()
+	return f, getFirstError(f.prepareOutputFilter(), f.Scan().Table.Validate())
 }
 
 func (f *Fragment) prepareNode(index int) (err error) {
@@ -102,7 +107,8 @@ func (f *Fragment) prepareNode(index int) (err error) {
 		f.stages[index] = x.newProjectStage(node)
 	case node.Kind == plan.KindJoin && node.Join.Kind.CanBroadcast():
 		table := x.newJoinTable(node)
-		f.stages[index] = table.newProbeStage
+		f.stages[index] = x.newProbeStage(table)
+		f.addKeyFilter(node.Inputs[0], table)
 		err = table.load(func(out consumer) error { return x.run(node.Inputs[1], out) })
 	case node.Kind == plan.KindAggregate && isRoot:
 		f.aggregation = &partialAggregation{execution: x, aggregate: node.Aggregate}
@@ -175,7 +181,11 @@ func (l *sharedLimit) newStage(next sink) sink {
 // newOutput returns the writer of one goroutine's output, and its sink.
 func (f *Fragment) newOutput() (*chunkWriter, sink) {
 	writer := f.execution.newChunkWriter(f.nodes[0].Types, f.partitioning, f.addChunks)
-	return writer, f.countRows(0, writer.add)
+	add := f.countRows(0, writer.add)
+	if f.filterTable != nil {
+		add = f.execution.newProbeStage(f.filterTable)(add)
+	}
+	return writer, add
 }
 
 // addChunks retains chunks of the output. It is safe for concurrent use.

@@ -17,10 +17,13 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	}
 	runLeft := func(probers consumer) error { return x.run(node.Inputs[0], probers) }
 	if table := x.broadcastTables[node]; table != nil {
-		return table.probeAll(out, runLeft)
+		return x.probeAll(table, out, runLeft)
 	}
-	table := x.newJoinTable(node)
+	table := reuseOperator(x, node, func() *joinTable { return x.newJoinTable(node) })
 	defer table.release()
+	if x.partitionLevel > maxPartitionLevel && node.Inputs[0].Kind == plan.KindExchange && (node.Join.Kind == plan.InnerJoin || node.Join.Kind == plan.RightJoin) {
+		return x.joinInBlocks(table, out, runLeft)
+	}
 	right := &spillableJoinInput{table: table}
 	defer right.release()
 	if err := x.run(node.Inputs[1], newConcurrentConsumer(right.add)); err != nil {
@@ -32,7 +35,7 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	if err := table.build(); err != nil {
 		return err
 	}
-	return table.probeAll(out, runLeft)
+	return x.probeAll(table, out, runLeft)
 }
 
 // needsRightRows reports whether a join has no output if its right input has none.
@@ -41,12 +44,12 @@ func needsRightRows(kind plan.JoinKind) bool {
 }
 
 // probeAll passes to out the join with the left rows, which runLeft passes to its consumer.
-func (t *joinTable) probeAll(out consumer, runLeft func(consumer) error) error {
+func (x *execution) probeAll(t *joinTable, out consumer, runLeft func(consumer) error) error {
 	node := t.node
 	if t.rowCount == 0 && needsRightRows(node.Join.Kind) {
 		return nil
 	}
-	probers := out.prepend(node, t.newProbeStage)
+	probers := out.prepend(node, x.newProbeStage(t))
 	probers.isConcurrent = probers.isConcurrent && t.isMatched == nil
 	if err := runLeft(probers); err != nil || t.isMatched == nil {
 		return err
@@ -61,7 +64,7 @@ func (x *execution) joinOnce(node *plan.Node, next sink, runLeft, runRight func(
 	if err := table.load(runRight); err != nil {
 		return err
 	}
-	return table.probeAll(newSerialConsumer(next), runLeft)
+	return x.probeAll(table, newSerialConsumer(next), runLeft)
 }
 
 // supplyBatch returns the function that passes batch to a consumer.

@@ -40,10 +40,19 @@ type joinProber struct {
 	output      vector.Batch
 }
 
-func (t *joinTable) newProbeStage(next sink) sink {
+func (x *execution) newProbeStage(t *joinTable) stage {
+	return func(next sink) sink {
+		p := reuseOperator(x, t.node, t.newProber)
+		p.next = next
+		p.prober.Reset()
+		return p.probe
+	}
+}
+
+func (t *joinTable) newProber() *joinProber {
 	join, environment := t.node.Join, t.execution.environment
 	p := &joinProber{
-		joinTable: t, join: join, next: next, leftKeys: expr.CompileAll(join.LeftKeys, environment), prober: t.keys.NewProber(),
+		joinTable: t, join: join, leftKeys: expr.CompileAll(join.LeftKeys, environment), prober: t.keys.NewProber(),
 		left: vector.NewBatch(t.node.Inputs[0].Types), right: vector.NewBatch(t.node.Inputs[1].Types),
 	}
 	if join.Condition != nil {
@@ -52,7 +61,7 @@ func (t *joinTable) newProbeStage(next sink) sink {
 	if join.MarkCondition != nil {
 		p.markCondition = expr.Compile(join.MarkCondition, environment)
 	}
-	return p.probe
+	return p
 }
 
 func (p *joinProber) probe(batch *vector.Batch) error {
@@ -102,20 +111,39 @@ func (p *joinProber) findMatches(ids []uint32, consume func() error) error {
 		p.matches.selectFound(ids)
 		return p.flushMatches(consume)
 	}
-	for row, id := range ids {
+	for cursor := (matchCursor{}); cursor.row < len(ids); {
+		cursor = p.matches.expand(ids, p.offsets, p.rowsByKey, cursor)
+		if err := p.flushMatches(consume); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// matchCursor is a left row, and the number of its matches that have been listed.
+type matchCursor struct{ row, listedCount int }
+
+// expand sets p to the next batch of pairs of a left row and a right row with its ID.
+func (p *rowPairs) expand(ids, offsets, rowsByKey []uint32, cursor matchCursor) matchCursor {
+	left, right, count := vector.ResizeSlice(p.left, vector.BatchSize), vector.ResizeSlice(p.right, vector.BatchSize), 0
+	for ; cursor.row < len(ids); cursor = (matchCursor{row: cursor.row + 1}) {
+		id := ids[cursor.row]
 		if id == keytable.NotFound {
 			continue
 		}
-		for _, rightRow := range p.rowsByKey[p.offsets[id]:p.offsets[id+1]] {
-			if p.matches.add(uint32(row), rightRow); len(p.matches.left) < vector.BatchSize {
-				continue
-			}
-			if err := p.flushMatches(consume); err != nil {
-				return err
-			}
+		rightRows := rowsByKey[int(offsets[id])+cursor.listedCount : offsets[id+1]]
+		listed := rightRows[:min(len(rightRows), len(left)-count)]
+		for _, rightRow := range listed {
+			left[count], right[count] = uint32(cursor.row), rightRow
+			count++
+		}
+		if len(listed) < len(rightRows) {
+			cursor.listedCount += len(listed)
+			break
 		}
 	}
-	return p.flushMatches(consume)
+	p.left, p.right = left[:count], right[:count]
+	return cursor
 }
 
 // selectFound sets p to the pairs (row, ids[row]) of the IDs that were found.

@@ -55,3 +55,25 @@ func (x *execution) runPartitionedJoin(node *plan.Node, right *spillableJoinInpu
 	x.statistics.addNote(node, "Partitioned to stay within the memory budget")
 	return x.runOnSpilledInputs(node, out, left, right.partitioned)
 }
+
+// joinInBlocks joins a partition that cannot be divided further, because its keys are equal. It runs
+// the left input once for each part of the right input that fits in memory.
+func (x *execution) joinInBlocks(table *joinTable, out consumer, runLeft func(consumer) error) error {
+	joinBlock := func() error {
+		defer table.release()
+		if err := table.build(); err != nil {
+			return err
+		}
+		return x.probeAll(table, out, runLeft)
+	}
+	err := x.run(table.node.Inputs[1], newSerialConsumer(func(batch *vector.Batch) error {
+		if err := table.buffer.add(batch); err != nil || !table.buffer.shouldSpill(nil) {
+			return err
+		}
+		return joinBlock()
+	}))
+	if err != nil {
+		return err
+	}
+	return joinBlock()
+}

@@ -35,13 +35,21 @@ type joinTable struct {
 	offsets, rowsByKey []uint32
 	// isMatched is nil unless the join returns right rows without a match.
 	isMatched []bool
+
+	// The remaining fields are reused by the next build.
+	rightKeys         expr.Evaluators
+	ids, offsetBuffer []uint32
 }
 
 func (x *execution) newJoinTable(node *plan.Node) *joinTable {
-	return &joinTable{execution: x, node: node, buffer: x.newRowBuffer(node.Inputs[1], "hash table of a join")}
+	return &joinTable{
+		execution: x, node: node, buffer: x.newRowBuffer(node.Inputs[1], "hash table of a join"),
+		keys: keytable.New(plan.ListTypes(node.Join.RightKeys)), rightKeys: expr.CompileAll(node.Join.RightKeys, x.environment),
+	}
 }
 
-func (t *joinTable) release() { t.buffer.release() }
+// release empties the table, which may then be loaded again.
+func (t *joinTable) release() { t.buffer.clear() }
 
 // load builds the table from the rows that runRight passes to its consumer.
 func (t *joinTable) load(runRight func(consumer) error) error {
@@ -58,17 +66,18 @@ func retainsUnmatchedLeft(kind plan.JoinKind) bool {
 // build indexes the rows in buffer.
 func (t *joinTable) build() error {
 	join, rows := t.node.Join, t.buffer.rows
-	t.rowCount, t.keys = rows.RowCount, keytable.New(plan.ListTypes(join.RightKeys))
-	t.keys.Reserve(t.rowCount)
-	evaluators := expr.CompileAll(join.RightKeys, t.execution.environment)
-	ids := make([]uint32, 0, t.rowCount)
+	if t.keys.Count() > 0 {
+		t.keys.Reset()
+	}
+	t.keys.Reserve(rows.RowCount)
+	t.rowCount, t.hasNullKey, t.offsets, t.ids = rows.RowCount, false, nil, slices.Grow(t.ids[:0], rows.RowCount)
 	rowsSize := t.buffer.size
 	err := t.execution.emitAll(rows, func(batch *vector.Batch) error {
-		keys, err := evaluators.Evaluate(batch)
+		keys, err := t.rightKeys.Evaluate(batch)
 		if err != nil {
 			return err
 		}
-		ids = append(ids, t.keys.Insert(keys, batch.RowCount)...)
+		t.ids = append(t.ids, t.keys.Insert(keys, batch.RowCount)...)
 		for _, key := range keys {
 			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
 		}
@@ -78,8 +87,9 @@ func (t *joinTable) build() error {
 		return err
 	}
 	if t.keys.Count() < t.rowCount {
-		t.offsets = make([]uint32, t.keys.Count()+1)
-		t.rowsByKey = sortByBucket(nil, t.offsets, ids)
+		t.offsetBuffer = vector.ResizeSlice(t.offsetBuffer, t.keys.Count()+1)
+		clear(t.offsetBuffer)
+		t.offsets, t.rowsByKey = t.offsetBuffer, sortByBucket(t.rowsByKey, t.offsetBuffer, t.ids)
 	}
 	if !join.Kind.CanBroadcast() {
 		t.isMatched = make([]bool, t.rowCount+1)

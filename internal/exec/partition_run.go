@@ -24,7 +24,13 @@ type partitionScope struct {
 	inputs     []partitionedRows
 	partitions PartitionRange
 	// operators holds the buffers and compiled expressions of each node between runs.
-	operators map[*plan.Node]any
+	operators map[operatorKey]any
+}
+
+// operatorKey identifies a node's state of one type, as a nil pointer to which kind stands.
+type operatorKey struct {
+	node *plan.Node
+	kind any
 }
 
 // reuseOperator returns the result of create, or within a partitionScope its first result for node.
@@ -32,10 +38,11 @@ func reuseOperator[T any](x *execution, node *plan.Node, create func() T) T {
 	if x.partition == nil {
 		return create()
 	}
-	operator, isPresent := x.partition.operators[node].(T)
+	key := operatorKey{node, (*T)(nil)}
+	operator, isPresent := x.partition.operators[key].(T)
 	if !isPresent {
 		operator = create()
-		x.partition.operators[node] = operator
+		x.partition.operators[key] = operator
 	}
 	return operator
 }
@@ -96,7 +103,7 @@ func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out
 // newPartitionRunner returns the function with which one goroutine runs root on a range of partitions.
 func (x *execution) newPartitionRunner(root *plan.Node, inputs []partitionedRows, next sink) func(PartitionRange) error {
 	scope := *x
-	scope.partition = &partitionScope{inputs: inputs, operators: map[*plan.Node]any{}}
+	scope.partition = &partitionScope{inputs: inputs, operators: map[operatorKey]any{}}
 	scope.partitionLevel++
 	// These operators do not spill by themselves.
 	needsSmallInput := slices.ContainsFunc(root.ListNodes(), func(node *plan.Node) bool {

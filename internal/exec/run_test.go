@@ -121,7 +121,7 @@ func TestExplainAnalyze(t *testing.T) {
             -> Scan on t100
                  Columns: c1
                  Key Range: c0 > 1
-                 Actual: rows=3
+                 Actual: rows=2
             -> Broadcast
                  -> Function Scan on generate_series(1, 5)
                       Actual: rows=5`, text)

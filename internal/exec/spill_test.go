@@ -3,12 +3,10 @@ package exec_test
 import (
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/exec"
 	"tessel/internal/exec/exectest"
-	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
@@ -50,7 +48,7 @@ func TestSpillingDoesNotChangeResults(t *testing.T) {
 			}
 			return formatRows(root.Types, result), err
 		}
-		directory := &spill.Directory{FS: vfs.NewMem(), Path: "/temporary", Limit: 1 << 30}
+		directory := newSpillDirectory()
 		actual, err := query(exec.Options{MemoryLimit: memoryLimit, SpillDirectory: directory})
 		require.NoError(t, err, name)
 		require.True(t, requireValue(query(exec.Options{})) == actual, name)
@@ -74,7 +72,7 @@ func TestQueriesShareTheMemoryOfTheirNode(t *testing.T) {
 	_, err := database.Query(t.Context(), large, options)
 	require.ErrorContains(t, err, "concurrent queries")
 	spilling := options
-	spilling.SpillDirectory = &spill.Directory{FS: vfs.NewMem(), Path: "/temporary", Limit: 1 << 30}
+	spilling.SpillDirectory = newSpillDirectory()
 	require.Len(t, requireValue(database.Query(t.Context(), large, spilling)), 120_000)
 
 	suspended.Close()

@@ -31,6 +31,8 @@ type preparedStage struct {
 type exchangeInput struct {
 	partitionedRows
 	outputs []Outputs
+	// filterSource is nil, or has the keys of the only rows that the stage needs.
+	filterSource *exchangeInput
 	// isFinal is set once the stage has started. Later pages replace lost outputs.
 	isFinal bool
 }
@@ -49,7 +51,7 @@ func (x *execution) runStage(node *plan.Node, out consumer) error {
 		return r.runLocally(stage, out)
 	}
 	root, readChunks := node.Inputs[0], x.newChunksReader(node, out.newSink())
-	request, err := r.newRequest(stage, partitioning{})
+	request, err := r.newRequest(stage, destination{})
 	if err != nil {
 		return err
 	}
@@ -86,16 +88,16 @@ func (r *stageRun) prepare(node *plan.Node) (*preparedStage, error) {
 	stage.isByRange = boundaries != nil
 	isEmpty := make([]bool, len(leaves))
 	for i, leaf := range leaves {
-		if source := node.Inputs[i+1]; leaf.Kind == plan.KindBroadcast {
-			stage.broadcasts[i], err = r.encodeBroadcast(source, &r.broadcasts)
+		if leaf.Kind == plan.KindBroadcast {
+			stage.broadcasts[i], err = r.encodeBroadcast(node, i, &r.broadcasts)
 			isEmpty[i] = len(stage.broadcasts[i]) == 0
 		} else {
-			input := &exchangeInput{partitionedRows: r.newPartitionedRows(leaf)}
+			input := &exchangeInput{partitionedRows: r.newPartitionedRows(leaf), filterSource: stage.findFilterSource(leaf)}
 			if stage.isByRange {
 				input.partitioning = partitioning{Keys: leaf.Expressions[node.Index:][:1], Boundaries: boundaries}
 			}
 			stage.inputs, r.sets = append(stage.inputs, input), append(r.sets, input.rows)
-			err = r.fill(input, source)
+			err = r.fill(input, node.Inputs[i+1])
 			isEmpty[i] = err == nil && input.rows.Size() == 0 && !input.isRetained()
 		}
 		if err != nil || hasNoOutput(node.Inputs[0], isEmpty) {
@@ -137,6 +139,14 @@ func (i *exchangeInput) newDeliver(source *plan.Node) func(page []byte) error {
 
 // fill adds the rows of source to input.
 func (r *stageRun) fill(input *exchangeInput, source *plan.Node) error {
+	err := r.fillFromOperator(input, source)
+	if replacement := r.findReplacement(source, err); replacement != nil {
+		return r.fill(input, replacement)
+	}
+	return err
+}
+
+func (r *stageRun) fillFromOperator(input *exchangeInput, source *plan.Node) error {
 	switch source.Kind {
 	case plan.KindGather:
 		defer r.statistics.observeGather(source)()
@@ -161,7 +171,11 @@ func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node) error
 	if err != nil {
 		return err
 	}
-	request, err := r.newGatherRequest(gather, spans, input.partitioning, &r.broadcasts)
+	output := destination{Partitioning: input.partitioning}
+	if output.Filter, err = r.newOutputFilter(input.leaf, input.filterSource); err != nil {
+		return err
+	}
+	request, err := r.newGatherRequest(gather, spans, output, &r.broadcasts)
 	if err != nil || request == nil {
 		return err
 	}
@@ -182,7 +196,7 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 	case !stage.hasRetainedInput():
 		return input.addAll(func(out consumer) error { return r.runLocally(stage, out) })
 	}
-	request, err := r.newRequest(stage, input.partitioning)
+	request, err := r.newRequest(stage, destination{Partitioning: input.partitioning})
 	if err != nil {
 		return err
 	}
@@ -191,7 +205,7 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 	return err
 }
 
-func (r *stageRun) newRequest(stage *preparedStage, output partitioning) (request *StageRequest, err error) {
+func (r *stageRun) newRequest(stage *preparedStage, output destination) (request *StageRequest, err error) {
 	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.Inputs[0].IsRepeatable(), Annotate: r.statistics.newAnnotator(stage.node)}
 	for _, input := range stage.inputs {
 		if err := input.partitionAll(); err != nil {

@@ -112,7 +112,7 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 func (x *execution) gatherChunks(node *plan.Node, spans []keys.Span, receive func(chunks []byte) error) error {
 	memory := x.budget.newReservation("broadcast input")
 	defer memory.release()
-	request, err := x.newGatherRequest(node, spans, partitioning{}, &memory)
+	request, err := x.newGatherRequest(node, spans, destination{}, &memory)
 	if err != nil || request == nil {
 		return err
 	}
@@ -140,7 +140,7 @@ func (x *execution) newChunksReader(node *plan.Node, next sink) func(chunks []by
 }
 
 // newGatherRequest runs the broadcast inputs of node. It returns nil if spans has no key.
-func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output partitioning, memory *reservation) (request *GatherRequest, err error) {
+func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output destination, memory *reservation) (request *GatherRequest, err error) {
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
 	}
@@ -159,22 +159,11 @@ func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output 
 		}
 	}
 	broadcasts := make([][]byte, len(node.Inputs)-1)
-	for i, input := range node.Inputs[1:] {
-		if broadcasts[i], err = x.encodeBroadcast(input, memory); err != nil {
+	for i := range broadcasts {
+		if broadcasts[i], err = x.encodeBroadcast(node, i, memory); err != nil {
 			return nil, err
 		}
 	}
 	request.Fragment, err = x.encodeFragment(node, broadcasts, output)
 	return request, err
-}
-
-// encodeBroadcast returns the encoded batches of the output of node.
-func (x *execution) encodeBroadcast(node *plan.Node, memory *reservation) (encoded []byte, err error) {
-	err = x.run(node, newSerialConsumer(func(batch *vector.Batch) error {
-		oldLength := len(encoded)
-		encoded = batch.AppendEncoded(encoded)
-		// The message holds a second copy.
-		return memory.grow(2 * int64(len(encoded)-oldLength))
-	}))
-	return encoded, err
 }

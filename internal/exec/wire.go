@@ -24,13 +24,19 @@ type fragmentMessage struct {
 	// Broadcasts holds the encoded batches of each broadcast input.
 	Broadcasts [][]byte `cbor:"4,keyasint,omitempty"`
 	// CountsRows requests the row counts of EXPLAIN ANALYZE.
-	CountsRows   bool         `cbor:"5,keyasint,omitempty"`
-	Partitioning partitioning `cbor:"6,keyasint,omitzero"`
+	CountsRows bool        `cbor:"5,keyasint,omitempty"`
+	Output     destination `cbor:"6,keyasint,omitzero"`
+}
+
+// destination describes the input of a stage that receives the output of a fragment. It is zero if the gateway does.
+type destination struct {
+	Partitioning partitioning `cbor:"1,keyasint"`
+	Filter       outputFilter `cbor:"2,keyasint,omitzero"`
 }
 
 // encodeFragment returns the message for a Gather or a Stage node.
-func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output partitioning) (encoded []byte, err error) {
-	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Partitioning: output}
+func (x *execution) encodeFragment(node *plan.Node, broadcasts [][]byte, output destination) (encoded []byte, err error) {
+	message := fragmentMessage{Version: wireVersion, Environment: x.environment, Broadcasts: broadcasts, CountsRows: x.statistics != nil, Output: output}
 	if message.Plan, err = node.EncodeFragment(); err != nil {
 		return nil, err
 	}

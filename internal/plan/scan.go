@@ -4,6 +4,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 // Scan reads rows of one table.
@@ -42,6 +43,16 @@ type Bound struct {
 	Column     int
 	Comparison expr.Comparison
 	Value      types.Datum
+}
+
+// KeyFilter describes the rows of a scan that can have a match in a later join.
+type KeyFilter struct {
+	// Column is an index into Scan.Columns. Rows in which it is NULL have no match.
+	Column int
+	// Bounds are implied by Select, and may be cheaper to apply.
+	Bounds []Bound
+	// Select returns the rows of a batch of Column that may match. The result is valid until the next call.
+	Select func(key *vector.Vector) []uint32
 }
 
 // NewScan returns the leaf of a fragment. It must be below a Gather.

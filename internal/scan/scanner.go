@@ -28,6 +28,8 @@ type Scanner struct {
 	// GetBound, if not nil, is called before each block of a segment. The scanner
 	// may omit the rows that fail the bound that it returns.
 	GetBound func() (bound plan.Bound, isPresent bool)
+	// KeyFilters is set before the first morsel. The scanner may omit the rows that fail one.
+	KeyFilters []plan.KeyFilter
 	// Deadline, if not zero, ends a morsel early, as if the consumer had stopped it.
 	Deadline time.Time
 

@@ -17,6 +17,9 @@ func (s *Scanner) openSegment(ctx context.Context, morsel *Morsel) (isReadable b
 	}
 	if s.blocks == nil {
 		s.blocks = s.scan.newBlockScanner()
+		for _, filter := range s.KeyFilters {
+			s.blocks.keyFilters = append(s.blocks.keyFilters, keyFilter{KeyFilter: filter})
+		}
 	}
 	s.blocks.reader.Prefetch(morsel.following[0], morsel.following[1])
 	return s.blocks.reader.Open(morsel.segment, morsel.Span, morsel.view.ReadTS, morsel.patches)
@@ -72,6 +75,7 @@ func (s *Scanner) deliverSegmentRows(batch *vector.Batch, consume Consumer) erro
 type blockScanner struct {
 	reader     *segment.Reader
 	predicates []*predicate
+	keyFilters []keyFilter
 	// residual holds the predicates that the current block's encodings cannot evaluate.
 	residual []*predicate
 	// decoded has the columns Scan.ordinals. Those with isDecoded set hold the selected rows.
@@ -104,6 +108,7 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 		bound, hasBound = getBound()
 		hasBound = hasBound && !b.reader.HasNulls(bound.Column) && !b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)
 	}
+	b.applyKeyBounds()
 	// Encoded predicates raise no error, so they may run before earlier conjuncts.
 	b.residual = b.residual[:0]
 	for _, p := range b.predicates {
@@ -127,7 +132,7 @@ func (b *blockScanner) readBlock(getBound func() (plan.Bound, bool)) (*vector.Ba
 			return nil, err
 		}
 	}
-	if b.decoded.RowCount == 0 {
+	if b.applyKeyFilters(); b.decoded.RowCount == 0 {
 		return nil, nil
 	}
 	for column := range b.output.Columns {
@@ -143,11 +148,16 @@ func (b *blockScanner) filterDecoded(evaluator *expr.Evaluator, columns []int) e
 	}
 	rows, err := evaluator.Select(b.decoded, nil)
 	if err == nil && len(rows) < b.decoded.RowCount {
-		b.reader.KeepRows(rows)
-		b.decoded.RowCount = len(rows)
-		clear(b.isDecoded)
+		b.keepRows(rows)
 	}
 	return err
+}
+
+// keepRows reduces the selection to the given rows of decoded.
+func (b *blockScanner) keepRows(rows []uint32) {
+	b.reader.KeepRows(rows)
+	b.decoded.RowCount = len(rows)
+	clear(b.isDecoded)
 }
 
 func (b *blockScanner) decodeColumn(column int) {

@@ -22,6 +22,7 @@ type call struct {
 	// reference the columns at inputColumns.
 	inputs       expr.Evaluators
 	inputColumns []int
+	isVolatile   bool
 	// strictIndex is the argument whose NULLs are ignored, or -1.
 	strictIndex int
 	// distinct is nil, or holds each (group, arguments) that has been accumulated.
@@ -52,6 +53,7 @@ func (c *call) initialize(definition *plan.AggregateCall, environment *expr.Envi
 	}
 	inputs := definition.ListInputs()
 	c.inputs, c.valueBuffers = expr.CompileAll(inputs, environment), make([][2]vector.Vector, len(inputs))
+	c.isVolatile = slices.ContainsFunc(inputs, (*expr.Expr).IsVolatile)
 	if c.Filter != nil {
 		c.inputColumns = (&expr.Expr{Arguments: inputs}).Columns()
 	}
@@ -76,7 +78,7 @@ func (c *call) reset() {
 
 func (c *call) resize(groupCount int) {
 	if c.hasOwnCounts {
-		c.counts = extend(c.counts, groupCount, 0)
+		c.counts = extendWithZeros(c.counts, groupCount)
 	}
 	if c.accumulator != nil {
 		c.accumulator.resize(groupCount)
@@ -101,9 +103,8 @@ func (c *call) getCounts(rowCounts []int64) []int64 {
 	return rowCounts
 }
 
-// add accumulates batch. rowCounts does not include batch yet. runStarts is nil
-// except in AggregateRuns.
-func (c *call) add(batch *vector.Batch, groups, runStarts []uint32, rowCounts []int64) error {
+// add accumulates batch. rowCounts does not include batch yet.
+func (c *call) add(batch *vector.Batch, groups []uint32, rowCounts []int64) error {
 	if err := c.selectRows(batch, groups); err != nil {
 		return err
 	}
@@ -115,9 +116,6 @@ func (c *call) add(batch *vector.Batch, groups, runStarts []uint32, rowCounts []
 	}
 	if c.accumulator != nil {
 		c.flattenValues()
-		if sum, isSum := c.accumulator.(*exactSum); isSum && runStarts != nil && !c.hasOwnCounts && sum.addRuns(runStarts, c.values[0]) {
-			return nil
-		}
 		if err := c.accumulator.add(c.groups, c.values, c.getCounts(rowCounts)); err != nil {
 			return err
 		}
@@ -229,8 +227,8 @@ func (c *call) readResults(result *vector.Vector, start, end int, rowCounts []in
 		result.Resize(end - start)
 		result.Scale = scale
 		copy(result.Ints, results[start:])
-		for row, count := range counts[start:end] {
-			if count == 0 && isNullWithoutRows {
+		for row := 0; row < end-start && isNullWithoutRows; row++ {
+			if counts[start+row] == 0 {
 				result.SetNull(row)
 			}
 		}

@@ -1,20 +1,35 @@
 package aggregate
 
 import (
-	"tessel/internal/types"
+	"math"
+
+	"tessel/internal/plan"
 	"tessel/internal/vector"
 )
 
-// Runs describes the maximal sequences of adjacent rows with equal keys in a batch.
-// Equal keys of different representation, such as 1.0 and 1.00, may be in two runs.
+const (
+	// Add looks for runs if the first clusterSampleLength keys of a batch have runs of
+	// minRunLength rows on average.
+	clusterSampleLength = 64
+	minRunLength        = 4
+	// After a batch whose runs are too short to pay, skippedSearchCount batches are not searched.
+	skippedSearchCount = 15
+)
+
+// Runs divides a batch into sequences of adjacent rows with equal keys. Neighboring runs may have equal keys too.
 type Runs struct {
 	// Keys has one row per run.
-	Keys *vector.Batch
+	Keys vector.Batch
 	// starts has the first row of each run, and then the row count.
 	starts []uint32
-	// groups has the run of each row.
-	groups       []uint32
-	changeCounts []int64
+	// groups has the group of each run. rowGroups has that of each row, and is empty until it is needed.
+	groups, rowGroups []uint32
+
+	gatheredKeys *vector.Batch
+	// words and sums are scratch space with one element per row and per run.
+	words, sums []int64
+	// skipCount is the number of further batches in which each row counts as a run.
+	skipCount int
 }
 
 // FindRuns evaluates the keys of batch. The result is valid until the next call on t.
@@ -24,38 +39,61 @@ func (t *Table) FindRuns(batch *vector.Batch) (*Runs, error) {
 		return nil, err
 	}
 	r := &t.runs
-	r.starts, r.groups = vector.ResizeSlice(r.starts, batch.RowCount+1), vector.ResizeSlice(r.groups, batch.RowCount)
-	runCount := numberRuns(r.starts, r.groups, r.convertToWords(keys, batch.RowCount))
-	r.starts[runCount] = uint32(batch.RowCount)
-	r.starts = r.starts[:runCount+1]
-	r.Keys = &vector.Batch{Columns: keys, RowCount: runCount}
-	if runCount < batch.RowCount {
-		for i, key := range keys {
-			t.output.Columns[i].Gather(key, r.starts[:runCount])
-		}
-		r.Keys.Columns = t.output.Columns[:len(keys)]
+	if r.skipCount > 0 {
+		r.skipCount--
+		r.starts, r.Keys = vector.ListRows(r.starts, batch.RowCount+1), vector.Batch{Columns: keys, RowCount: batch.RowCount}
+		return r, nil
+	}
+	if r.find(keys, batch.RowCount); r.Keys.RowCount > batch.RowCount-batch.RowCount/8 {
+		r.skipCount = skippedSearchCount
 	}
 	return r, nil
 }
 
-// convertToWords returns one word per row, which differs from the previous word where a run starts.
-func (r *Runs) convertToWords(keys []*vector.Vector, rowCount int) []int64 {
-	if len(keys) == 1 && keys[0].IsFlat() && keys[0].Nulls == nil && len(keys[0].Ints) > 0 {
+// getSingleWords returns the values of keys if they are one flat column of integers without NULLs.
+func getSingleWords(keys []*vector.Vector) []int64 {
+	if len(keys) == 1 && keys[0].IsFlat() && keys[0].Nulls == nil {
 		return keys[0].Ints
 	}
-	r.changeCounts = vector.ResizeSlice(r.changeCounts, rowCount)
-	clear(r.changeCounts)
+	return nil
+}
+
+// areClustered guesses from the first rows whether finding runs costs less than a lookup per row.
+func areClustered(keys []*vector.Vector) bool {
+	words := getSingleWords(keys)
+	var starts [clusterSampleLength + 1]uint32
+	return len(words) >= clusterSampleLength && findRunStarts(starts[:], words[:clusterSampleLength]) <= clusterSampleLength/minRunLength
+}
+
+func (r *Runs) find(keys []*vector.Vector, rowCount int) {
+	r.starts = vector.ResizeSlice(r.starts, rowCount+1)
+	runCount := findRunStarts(r.starts, r.convertToWords(keys, rowCount))
+	r.starts[runCount] = uint32(rowCount)
+	r.starts, r.Keys = r.starts[:runCount+1], vector.Batch{Columns: keys, RowCount: rowCount}
+	if runCount < rowCount {
+		r.gatheredKeys.Gather(&r.Keys, r.starts[:runCount])
+		r.Keys = *r.gatheredKeys
+	}
+}
+
+// convertToWords returns one word per row, which differs from the previous word where a run starts.
+func (r *Runs) convertToWords(keys []*vector.Vector, rowCount int) []int64 {
+	if words := getSingleWords(keys); len(words) > 0 {
+		return words
+	}
+	r.words = vector.ResizeSlice(r.words, rowCount)
+	clear(r.words)
 	for _, key := range keys {
 		if !key.IsConstant {
-			countChanges(r.changeCounts, key.Codes)
-			countChanges(r.changeCounts, key.Nulls)
-			countChanges(r.changeCounts, key.Ints)
-			countChanges(r.changeCounts, key.Floats)
-			countChanges(r.changeCounts, key.Strings)
-			countChanges(r.changeCounts, key.Datums)
+			countChanges(r.words, key.Codes)
+			countChanges(r.words, key.Nulls)
+			countChanges(r.words, key.Ints)
+			countChanges(r.words, key.Floats)
+			countChanges(r.words, key.Strings)
+			countChanges(r.words, key.Datums)
 		}
 	}
-	return r.changeCounts
+	return r.words
 }
 
 // countChanges adds to each row how often values, which may be empty, has changed up to that row.
@@ -73,19 +111,60 @@ func countChanges[T comparable](changeCounts []int64, values []T) {
 	}
 }
 
-func numberRuns(starts, groups []uint32, words []int64) int {
-	previous, runCount := words[0], uint32(1)
-	starts[0] = 0
-	for row, word := range words[:len(groups)] {
+// findRunStarts returns the number of runs. starts is longer than words, which is not empty.
+func findRunStarts(starts []uint32, words []int64) int {
+	previous, runCount := words[0], 1
+	if starts[0] = 0; words[len(words)-1] == previous {
+		if minimum, maximum := vector.FindBounds(words); minimum == maximum {
+			return 1
+		}
+	}
+	for row, word := range words {
+		// The loop has no branch on the data, which would be mispredicted at each run.
 		starts[runCount] = uint32(row)
-		var increment uint32
+		var increment int
 		if word != previous {
 			increment = 1
 		}
-		runCount += increment
-		groups[row], previous = runCount-1, word
+		runCount, previous = runCount+increment, word
 	}
-	return int(runCount)
+	return runCount
+}
+
+func (r *Runs) getRowGroups() []uint32 {
+	rowCount := int(r.starts[len(r.groups)])
+	if rowCount == len(r.groups) {
+		return r.groups
+	}
+	if len(r.rowGroups) == 0 {
+		r.rowGroups = vector.ResizeSlice(r.rowGroups, rowCount)
+		for run, group := range r.groups {
+			for rows, row := r.rowGroups[r.starts[run]:r.starts[run+1]], 0; row < len(rows); row++ {
+				rows[row] = group
+			}
+		}
+	}
+	return r.rowGroups
+}
+
+// addRuns aggregates batch, whose runs are t.runs and belong to groups.
+func (t *Table) addRuns(batch *vector.Batch, groups []uint32) error {
+	r := &t.runs
+	r.groups, r.rowGroups = groups, r.rowGroups[:0]
+	for i := range t.calls {
+		c := &t.calls[i]
+		isAdded, err := c.addRuns(batch, r)
+		if err == nil && !isAdded {
+			err = c.add(batch, r.getRowGroups(), t.rowCounts)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for run, group := range groups {
+		t.rowCounts[group] += int64(r.starts[run+1] - r.starts[run])
+	}
+	return nil
 }
 
 // AggregateRuns returns one output row for each run of batch, which is a partial
@@ -93,17 +172,16 @@ func numberRuns(starts, groups []uint32, words []int64) int {
 // must not be used with Add.
 func (t *Table) AggregateRuns(batch *vector.Batch, runs *Runs) (*vector.Batch, error) {
 	runCount, keyCount := runs.Keys.RowCount, len(runs.Keys.Columns)
-	t.rowCounts = extend(t.rowCounts[:0], runCount, 0)
+	t.rowCounts = extendWithZeros(t.rowCounts[:0], runCount)
 	for i := range t.calls {
-		c := &t.calls[i]
-		c.reset()
-		c.resize(runCount)
-		if err := c.add(batch, runs.groups, runs.starts, t.rowCounts); err != nil {
-			return nil, err
-		}
+		t.calls[i].reset()
+		t.calls[i].resize(runCount)
 	}
-	for run := range t.rowCounts {
-		t.rowCounts[run] = int64(runs.starts[run+1] - runs.starts[run])
+	if len(t.runGroups) < runCount {
+		t.runGroups = vector.ListRows(t.runGroups, runCount)
+	}
+	if err := t.addRuns(batch, t.runGroups[:runCount]); err != nil {
+		return nil, err
 	}
 	results := t.output.Columns[keyCount:]
 	for i, result := range results {
@@ -115,23 +193,45 @@ func (t *Table) AggregateRuns(batch *vector.Batch, runs *Runs) (*vector.Batch, e
 	return &vector.Batch{Columns: append(runs.Keys.Columns[:keyCount:keyCount], results...), RowCount: runCount}, nil
 }
 
-// addRuns is add for a batch in which the groups, all without rows so far, are the
-// runs at starts. It keeps a sum in a register, and declines if that overflows.
-func (a *exactSum) addRuns(starts []uint32, values *vector.Vector) (isAdded bool) {
-	if values.Storage() != vector.StorageInts {
+// addRuns accumulates batch with one step per run, if the call counts or sums exactly and ignores no row.
+func (c *call) addRuns(batch *vector.Batch, runs *Runs) (isAdded bool, err error) {
+	sum, isSum := c.accumulator.(*exactSum)
+	switch {
+	case c.filter != nil || c.distinct != nil || c.hasOwnCounts || !isSum && c.Function != plan.Count:
+		return false, nil
+	case len(c.Arguments) == 0:
+		return true, nil
+	case c.isVolatile || runs.Keys.RowCount == batch.RowCount:
+		return false, nil
+	}
+	inputs, err := c.inputs.Evaluate(batch)
+	if err != nil || !inputs[0].IsFlat() || inputs[0].Nulls != nil {
+		return false, err
+	}
+	return !isSum || sum.addRuns(runs, inputs[0]), nil
+}
+
+// addRuns is add for flat values without NULLs. It declines if the sum of a run could overflow.
+func (a *exactSum) addRuns(runs *Runs, values *vector.Vector) (isAdded bool) {
+	if a.numerics != nil || values.Storage() != vector.StorageInts || a.scale != unknownScale && a.scale != values.Scale {
 		return false
 	}
-	for run := range a.sums {
-		var sum int64
-		for _, value := range values.Ints[starts[run]:starts[run+1]] {
-			var ok bool
-			if sum, ok = types.AddInts(sum, value); !ok {
-				clear(a.sums)
-				return false
-			}
-		}
-		a.sums[run] = sum
+	limit := math.MaxInt64 / int64(values.Length)
+	if minimum, maximum := vector.FindBounds(values.Ints); minimum < -limit || maximum > limit {
+		return false
+	}
+	// Differences of running totals need no branch at the end of each run.
+	runs.words, runs.sums = vector.ResizeSlice(runs.words, values.Length), vector.ResizeSlice(runs.sums, len(runs.groups))
+	totals, total := runs.words[:len(values.Ints)], int64(0)
+	for row, value := range values.Ints {
+		total += value
+		totals[row] = total
+	}
+	total = 0
+	for run, end := range runs.starts[1:] {
+		runs.sums[run], total = totals[end-1]-total, totals[end-1]
 	}
 	a.scale = values.Scale
+	a.addInts(runs.groups, runs.sums)
 	return true
 }

@@ -49,7 +49,7 @@ type exactSum struct {
 }
 
 func (a *exactSum) resize(groupCount int) {
-	a.sums = extend(a.sums, groupCount, 0)
+	a.sums = extendWithZeros(a.sums, groupCount)
 	if groupCount == 0 {
 		a.scale, a.carries, a.numerics, a.highWordTotal = unknownScale, nil, nil, 0
 	}

@@ -21,6 +21,8 @@ type Table struct {
 	zeroGroups []uint32
 	output     *vector.Batch
 	runs       Runs
+	// runGroups has the IDs 0, 1, 2, ... for AggregateRuns.
+	runGroups []uint32
 }
 
 // NewTable returns a table that has seen no row.
@@ -31,6 +33,7 @@ func NewTable(aggregate *plan.Aggregate, environment *expr.Environment) *Table {
 		isGlobal:      len(aggregate.GroupBy) == 0,
 		calls:         make([]call, len(aggregate.Calls)),
 		output:        vector.NewBatch(aggregate.ListTypes()),
+		runs:          Runs{gatheredKeys: vector.NewBatch(plan.ListTypes(aggregate.GroupBy))},
 	}
 	for i := range t.calls {
 		t.calls[i].initialize(&aggregate.Calls[i], environment)
@@ -75,7 +78,7 @@ func (t *Table) MemorySize() int64 {
 
 func (t *Table) resize() {
 	groupCount := t.GroupCount()
-	t.rowCounts = extend(t.rowCounts, groupCount, 0)
+	t.rowCounts = extendWithZeros(t.rowCounts, groupCount)
 	for i := range t.calls {
 		t.calls[i].resize(groupCount)
 	}
@@ -91,14 +94,27 @@ func extend[T any](values []T, length int, initial T) []T {
 	return values
 }
 
+// extendWithZeros is a faster extend for an initial value of 0.
+func extendWithZeros(values []int64, length int) []int64 {
+	oldLength := min(len(values), length)
+	values = vector.ResizeSlice(values, length)
+	clear(values[oldLength:])
+	return values
+}
+
 // Add aggregates the rows of batch, which is not empty.
 func (t *Table) Add(batch *vector.Batch) error {
-	groups, err := t.assignGroups(batch)
+	keys, err := t.keyEvaluators.Evaluate(batch)
 	if err != nil {
 		return err
 	}
+	if areClustered(keys) {
+		t.runs.find(keys, batch.RowCount)
+		return t.addRuns(batch, t.assignGroups(t.runs.Keys.Columns, t.runs.Keys.RowCount))
+	}
+	groups := t.assignGroups(keys, batch.RowCount)
 	for i := range t.calls {
-		if err := t.calls[i].add(batch, groups, nil, t.rowCounts); err != nil {
+		if err := t.calls[i].add(batch, groups, t.rowCounts); err != nil {
 			return err
 		}
 	}
@@ -106,21 +122,17 @@ func (t *Table) Add(batch *vector.Batch) error {
 	return nil
 }
 
-func (t *Table) assignGroups(batch *vector.Batch) ([]uint32, error) {
+func (t *Table) assignGroups(keys []*vector.Vector, rowCount int) []uint32 {
 	if t.isGlobal {
-		t.zeroGroups = vector.ResizeSlice(t.zeroGroups, batch.RowCount)
-		return t.zeroGroups, nil
+		t.zeroGroups = vector.ResizeSlice(t.zeroGroups, rowCount)
+		return t.zeroGroups
 	}
-	keys, err := t.keyEvaluators.Evaluate(batch)
-	if err != nil {
-		return nil, err
-	}
-	groups := t.keys.Insert(keys, batch.RowCount)
+	groups := t.keys.Insert(keys, rowCount)
 	_, t.hasCodedKeys = keytable.CountCodeCombinations(keys)
 	if t.keys.Count() > len(t.rowCounts) {
 		t.resize()
 	}
-	return groups, nil
+	return groups
 }
 
 // Emit passes one row per group to consume. The table may receive more rows afterwards.

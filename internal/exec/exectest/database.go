@@ -174,6 +174,9 @@ func (d *Database) runFragment(ctx context.Context, request *exec.GatherRequest,
 		if bound, isPresent := fragment.GetBound(); isPresent {
 			batch = applyBound(batch, bound)
 		}
+		for _, filter := range fragment.NewKeyFilters() {
+			batch = applyKeyFilter(batch, filter)
+		}
 		if err := workers[d.random.IntN(len(workers))].Push(batch); err != nil {
 			return nil, err
 		}
@@ -192,9 +195,23 @@ func applyBound(batch *vector.Batch, bound plan.Bound) *vector.Batch {
 		value := batch.Columns[bound.Column].Get(int(row))
 		return !value.IsNull() && !bound.Comparison.Holds(types.Compare(value, bound.Value))
 	})
-	retained := batch.Clone()
-	retained.Gather(batch, rows)
-	return retained
+	return selectRows(batch, rows)
+}
+
+func applyKeyFilter(batch *vector.Batch, filter plan.KeyFilter) *vector.Batch {
+	for _, bound := range filter.Bounds {
+		batch = applyBound(batch, bound)
+	}
+	if batch.RowCount == 0 {
+		return batch
+	}
+	return selectRows(batch, filter.Select(batch.Columns[filter.Column]))
+}
+
+func selectRows(batch *vector.Batch, rows []uint32) *vector.Batch {
+	selected := batch.Clone()
+	selected.Gather(batch, rows)
+	return selected
 }
 
 // scanRows returns the output of the fragment's scan for rows.

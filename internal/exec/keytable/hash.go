@@ -43,6 +43,12 @@ func HashKeys(hashes []uint64, keys []*vector.Vector) {
 			hashWords(hashes, key)
 			continue
 		}
+		if class == types.ClassString && key.IsFlat() && key.Nulls == nil {
+			for row, text := range key.Strings[:len(hashes)] {
+				hashes[row] = mixWord(hashes[row], int64(xxhash.Sum64String(text)))
+			}
+			continue
+		}
 		for row := range hashes {
 			var word int64
 			switch value := key.Get(row); {

@@ -77,6 +77,14 @@ func (t *Table) NewProber() *Prober {
 	return &Prober{table: t, readers: make([]columnReader, len(t.columns))}
 }
 
+// Reset makes p valid again after its table has been modified.
+func (p *Prober) Reset() {
+	for i := range p.readers {
+		p.readers[i].dictionary = nil
+	}
+	p.codeCache.rowCount, p.codeCache.entries = 0, p.codeCache.entries[:0]
+}
+
 func (p *Prober) read(keys []*vector.Vector, rowCount int, shouldIntern bool) {
 	for i := range p.readers {
 		p.readers[i].read(&p.table.columns[i], keys[i], shouldIntern)

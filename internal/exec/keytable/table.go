@@ -56,8 +56,8 @@ func New(keyTypes []types.Type) *Table {
 func (t *Table) Reset() {
 	for i := range t.columns {
 		t.columns[i].reset()
-		t.inserter.readers[i].dictionary = nil
 	}
+	t.inserter.Reset()
 	t.expectedCount, t.count = t.count, 0
 	t.codeCache.rowCount, t.codeCache.entries = 0, t.codeCache.entries[:0]
 	t.rebuild(0)
@@ -77,6 +77,15 @@ func (t *Table) ReadKeys(result []*vector.Vector, start, end int) {
 	for i := range t.columns {
 		t.columns[i].readValues(result[i], start, end)
 	}
+}
+
+// FindIntBounds returns the least and the greatest key, if the keys are single integers and one is not NULL.
+func (t *Table) FindIntBounds() (minimum, maximum int64, isKnown bool) {
+	if len(t.columns) != 1 || t.columns[0].valueType.Class() != types.ClassInt {
+		return 0, 0, false
+	}
+	minimum, maximum = findBounds(&t.columns[0].words)
+	return minimum, maximum, minimum <= maximum
 }
 
 // MemorySize estimates the bytes in use, in constant time.

@@ -155,7 +155,7 @@ func (w *worker) takeMorsel() bool {
 func (w *worker) runMorsel(ctx context.Context) error {
 	if e := w.execution; w.scanner == nil {
 		w.scanner, w.pipeline = e.scan.NewScanner(), e.fragment.NewWorker()
-		w.scanner.GetBound = e.fragment.GetBound
+		w.scanner.GetBound, w.scanner.KeyFilters = e.fragment.GetBound, e.fragment.NewKeyFilters()
 	}
 	morsel := w.remainder
 	w.remainder, w.scanner.Deadline = nil, time.Now().Add(admission.Quantum)

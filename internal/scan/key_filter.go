@@ -1,0 +1,42 @@
+package scan
+
+import "tessel/internal/plan"
+
+const (
+	// A key filter pays if at most one row in minKeyFilterRatio passes, because the join tests those again.
+	minKeyFilterRatio = 4
+	// After a block in which it did not pay, a key filter omits skippedBlockCount blocks.
+	skippedBlockCount = 15
+)
+
+// keyFilter saves the decoding of the other columns of rows that a join will drop.
+type keyFilter struct {
+	plan.KeyFilter
+	// skipCount is the number of further blocks to omit.
+	skipCount int
+}
+
+// applyKeyBounds deselects rows without decoding them, and usually whole blocks.
+func (b *blockScanner) applyKeyBounds() {
+	for _, filter := range b.keyFilters {
+		for _, bound := range filter.Bounds {
+			b.reader.FilterCompare(bound.Column, bound.Comparison, bound.Value)
+		}
+	}
+}
+
+func (b *blockScanner) applyKeyFilters() {
+	for i := 0; i < len(b.keyFilters) && b.decoded.RowCount > 0 && len(b.output.Columns) > 1; i++ {
+		filter := &b.keyFilters[i]
+		if filter.skipCount > 0 {
+			filter.skipCount--
+			continue
+		}
+		b.decodeColumn(filter.Column)
+		if rows := filter.Select(b.decoded.Columns[filter.Column]); len(rows)*minKeyFilterRatio <= b.decoded.RowCount {
+			b.keepRows(rows)
+		} else {
+			filter.skipCount = skippedBlockCount
+		}
+	}
+}
