@@ -164,7 +164,9 @@ type PeerHeartbeat struct {
 	// True if the sender shares a region with the receiver, and so needs its heartbeats.
 	ExpectsHeartbeats bool `protobuf:"varint,6,opt,name=expects_heartbeats,json=expectsHeartbeats,proto3" json:"expects_heartbeats,omitempty"`
 	// True while a sync of the sender has taken so long that another replica would commit sooner.
-	IsDiskSlow    bool `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	IsDiskSlow bool `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
+	// Background messages, as in RaftBatch.
+	Envelopes     []byte `protobuf:"bytes,15,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *PeerHeartbeat) GetIsDiskSlow() bool {
 		return x.IsDiskSlow
 	}
 	return false
+}
+
+func (x *PeerHeartbeat) GetEnvelopes() []byte {
+	if x != nil {
+		return x.Envelopes
+	}
+	return nil
 }
 
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
@@ -1380,7 +1389,7 @@ const file_replication_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\x82\x02\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\xa0\x02\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1391,7 +1400,8 @@ const file_replication_proto_rawDesc = "" +
 	"\tis_usable\x18\x05 \x01(\bR\bisUsable\x12-\n" +
 	"\x12expects_heartbeats\x18\x06 \x01(\bR\x11expectsHeartbeats\x12 \n" +
 	"\fis_disk_slow\x18\a \x01(\bR\n" +
-	"isDiskSlow\"\xad\x01\n" +
+	"isDiskSlow\x12\x1c\n" +
+	"\tenvelopes\x18\x0f \x01(\fR\tenvelopes\"\xad\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +

@@ -55,6 +55,11 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.IsUsable = m.IsUsable
 	r.ExpectsHeartbeats = m.ExpectsHeartbeats
 	r.IsDiskSlow = m.IsDiskSlow
+	if rhs := m.Envelopes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Envelopes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -533,6 +538,13 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Envelopes) > 0 {
+		i -= len(m.Envelopes)
+		copy(dAtA[i:], m.Envelopes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Envelopes)))
+		i--
+		dAtA[i] = 0x7a
 	}
 	if m.IsDiskSlow {
 		i--
@@ -1713,6 +1725,10 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.IsDiskSlow {
 		n += 2
 	}
+	l = len(m.Envelopes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2418,6 +2434,40 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskSlow = bool(v != 0)
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Envelopes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Envelopes = append(m.Envelopes[:0], dAtA[iNdEx:postIndex]...)
+			if m.Envelopes == nil {
+				m.Envelopes = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

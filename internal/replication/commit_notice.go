@@ -48,6 +48,8 @@ func (r *Replica) announceCommitLocked(index uint64, output *dispatcher) {
 			m.notices.sentIndex, m.notices.withheld = notice.GetCommit(), nil
 			e := r.newEnvelope(notice)
 			output.send(&e)
+		} else if m.peer != nil && !r.timers.isIdle {
+			output.addPeer(m.peer) // A background message may hold the commit index.
 		}
 	}
 }

@@ -31,6 +31,8 @@ const (
 type envelope struct {
 	kind     envelopeKind
 	regionID protocol.RegionID
+	// isBackground marks a message that nobody waits for; see background.go.
+	isBackground bool
 	// epoch is that of the sender's descriptor.
 	epoch protocol.Epoch
 	// idleIndex is the log index at which a heartbeat proposes to go idle, or its response agrees to; or 0.
@@ -101,9 +103,9 @@ func encodeBool(value bool) uint64 {
 // appendTo encodes the envelope. Raft's own protobuf encoding uses reflection and costs several times more.
 func (e *envelope) appendTo(buffer []byte) []byte {
 	m := e.message
-	buffer = appendUvarints(buffer, uint64(e.kind), uint64(e.regionID), uint64(e.epoch), e.idleIndex, e.truncationIndex,
-		uint64(m.GetType()), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(),
-		m.GetRejectHint(), encodeBool(m.GetReject()))
+	buffer = appendUvarints(buffer, uint64(e.kind), uint64(e.regionID), encodeBool(e.isBackground), uint64(e.epoch), e.idleIndex,
+		e.truncationIndex, uint64(m.GetType()), m.GetFrom(), m.GetTo(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(),
+		m.GetCommit(), m.GetRejectHint(), encodeBool(m.GetReject()))
 	return appendEntries(appendBytes(buffer, m.Context), m.Entries)
 }
 
@@ -150,6 +152,7 @@ func (d *decoder) readEnvelope() envelope {
 	e := envelope{
 		kind:            envelopeKind(d.readUvarint()),
 		regionID:        protocol.RegionID(d.readUvarint()),
+		isBackground:    d.readUvarint() != 0,
 		epoch:           protocol.Epoch(d.readUvarint()),
 		idleIndex:       d.readUvarint(),
 		truncationIndex: d.readUvarint(),

@@ -93,6 +93,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	}
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
+	h.receiveEnvelopes(p, heartbeat.Envelopes)
 	l := &p.liveness
 	l.wasDownAtStart.Store(false)
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
@@ -131,6 +132,8 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	hasDiskChanged := h.hasSlowSync.Swap(hasSlowSync) != hasSlowSync
 	if hasDiskChanged || due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
 		d.lastHeartbeat = now
+	} else {
+		h.logWriter.nonEmpty.notify() // The next heartbeats carry the acknowledgements of background entries.
 	}
 	var suspects []uint64
 	for _, p := range h.peers.listPeers() {
@@ -182,6 +185,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			Incarnation:       h.incarnation,
 			IsUsable:          !isSilent && !h.logWriter.isStalled(now),
 			ExpectsHeartbeats: sharesRegion,
+			Envelopes:         p.takeBackgroundEnvelopes(),
 			IsDiskSlow:        h.isDiskSlow(nil),
 		})
 	}

@@ -40,6 +40,8 @@ type logCompletion struct {
 	replica *Replica
 	local   []*raftpb.Message
 	done    signal
+	// isBackground lets the write wait for the next sync, instead of starting one.
+	isBackground bool
 }
 
 func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
@@ -97,7 +99,9 @@ func (w *logWriter) write(addWrites func(*logWriter), completion logCompletion) 
 	addWrites(w)
 	w.completions = append(w.completions, completion)
 	w.mutex.Unlock()
-	w.nonEmpty.notify()
+	if !completion.isBackground {
+		w.nonEmpty.notify()
+	}
 }
 
 // sync waits until all earlier log writes and all batches committed to the engine are durable.

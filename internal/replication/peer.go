@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -36,6 +37,7 @@ type peer struct {
 	// outboxMutex also keeps batches in order.
 	outboxMutex sync.Mutex
 	outbox      []byte
+	flushTime   time.Time
 	// replyPath is the connection that the node has dialed, if it has the lower ID. Batches take it
 	// until replyDeadline.
 	replyPath     *transport.ReplyPath
@@ -118,6 +120,7 @@ func (p *peer) flushLocked() {
 			protocol.RaftBatches.Send(p.host.config.Client, address, batch)
 		}
 	}
+	p.flushTime = time.Now()
 	if p.outbox = p.outbox[:0]; cap(p.outbox) > 2*maxOutboxSize {
 		p.outbox = nil
 	}
@@ -139,7 +142,13 @@ func (d *dispatcher) send(e *envelope) {
 		p.flushLocked()
 	}
 	p.outboxMutex.Unlock()
-	d.messageCount++
+	if d.messageCount++; !e.isBackground {
+		d.addPeer(p)
+	}
+}
+
+// addPeer makes flush send the outbox of p.
+func (d *dispatcher) addPeer(p *peer) {
 	if !slices.Contains(d.peers, p) {
 		d.peers = append(d.peers, p)
 	}
@@ -179,12 +188,16 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
 		source.outboxMutex.Unlock()
 	}
+	h.receiveEnvelopes(source, batch.Envelopes)
+}
+
+func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
 	output := dispatcher{host: h}
 	defer output.flush()
-	for input := (decoder{input: batch.Envelopes}); len(input.input) > 0; {
+	for input := (decoder{input: envelopes}); len(input.input) > 0; {
 		e := input.readEnvelope()
 		if input.err != nil {
-			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", batch.FromNodeId, "error", input.err)
+			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", input.err)
 			return
 		}
 		e.peer = source

@@ -20,9 +20,8 @@ const (
 	MaxProposalSize = 64 << 20
 	// maxQueuedSize bounds the proposals of one region that wait for a log position, in bytes.
 	maxQueuedSize = 64 << 20
-	// Commands accumulate while maxUncommittedEntries are in flight, up to minPipelinedSize bytes.
-	maxUncommittedEntries = 2
-	minPipelinedSize      = 64 << 10
+	// Commands accumulate while two urgent entries are in flight, up to minPipelinedSize bytes.
+	minPipelinedSize = 64 << 10
 	// proposalTimeoutTicks bounds the wait for a log position, and then again the wait for the result.
 	proposalTimeoutTicks = 100
 )
@@ -42,7 +41,7 @@ type Proposal struct {
 	Data     []byte
 	// NeedsCommitTimestamp asks for Command.MinCommitTimestamp.
 	NeedsCommitTimestamp bool
-	// IsDeferrable lets the command wait up to 40 ms to share a log entry, a frame or an fsync with others.
+	// IsDeferrable lets the command wait up to half a second to share a log entry, packets and fsyncs with others.
 	// The deferrable commands of an entry come first, so that the state machine can apply them together.
 	IsDeferrable bool
 }
@@ -189,7 +188,7 @@ func (r *Replica) enqueueProposal(proposal queuedProposal) (needsWorker bool, er
 // isAccumulatingLocked reports whether the queued proposals wait for the commit of an entry. An entry
 // costs far more than a command in it, so a busy region has few entries in flight.
 func (r *Replica) isAccumulatingLocked(commitIndex uint64) bool {
-	return r.isLeader() && commitIndex+maxUncommittedEntries <= r.log.lastIndex && r.proposals.queuedSize < minPipelinedSize
+	return r.isLeader() && commitIndex < r.background.previousUrgentIndex && r.proposals.queuedSize < minPipelinedSize
 }
 
 // checkProposalLocked accepts proposals on a candidate too, which is about to lead or to follow.
@@ -272,6 +271,9 @@ func (r *Replica) appendEntryLocked(group []queuedProposal, dataSize int, lastIn
 	}
 	if *lastIndex++; group[0].admin != nil {
 		r.promptCommitIndex = *lastIndex
+	}
+	if slices.ContainsFunc(group, func(proposal queuedProposal) bool { return !proposal.IsDeferrable }) {
+		r.background.noteUrgentEntry(*lastIndex)
 	}
 	callbacks := make([]func(Result), len(group))
 	for i := range group {

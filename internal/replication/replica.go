@@ -73,6 +73,7 @@ type Replica struct {
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.
 	lastAcknowledgement logPosition
+	background          backgroundState
 	// promptCommitIndex is, on a leader, the last entry whose commit notice must not be withheld.
 	promptCommitIndex uint64
 	// truncationIndex is the index through which no member is expected to need the log.

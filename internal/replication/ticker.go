@@ -218,7 +218,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 		if m.peer == nil || !m.peer.isLive() {
 			return
 		}
-		isLagging = isLagging || progress.Match < min(t.previousLastIndex, lastIndex) || progress.State != tracker.StateReplicate
+		isLagging = isLagging || progress.Match < min(t.previousLastIndex, r.background.urgentIndex) || progress.State != tracker.StateReplicate
 		isCaughtUp = isCaughtUp && progress.Match == lastIndex
 		haveAllAgreed = haveAllAgreed && m.idleIndex == lastIndex
 		if progress.RecentActive && progress.Next <= r.log.truncated.index {
@@ -240,6 +240,8 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	}
 	isDue = isDue || isLagging && round.now-t.lastHeartbeat > t.retryTicks
 	if t.transferee != nil || isDue && round.takeBudget() {
+		isOverdue := !isCaughtUp && round.now-t.lastAppend >= heartbeatTicks
+		r.background.isHeartbeatBackground = !t.isHeartbeatRequested && !isLagging && !isOverdue && t.transferee == nil
 		t.isHeartbeatRequested, t.lastHeartbeat, t.retryTicks = false, round.now, min(t.retryTicks+1, heartbeatTicks/2)
 		r.raft.Tick()
 		round.output.schedule(r)

@@ -33,6 +33,7 @@ func (w *worker) process(r *Replica) {
 	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
 	r.pendingWriteCount -= completionCount
 	hasEarlierWrites := r.pendingWriteCount > 0
+	r.background.noteInput(envelopes)
 	for i := range envelopes {
 		r.stepLocked(&envelopes[i], &w.output)
 	}
@@ -59,6 +60,9 @@ func (w *worker) process(r *Replica) {
 	r.notifyProgressLocked()
 	if r.inbox.deferCompletions(r.canDeferCompletionsLocked(hasEarlierWrites)) {
 		r.schedule()
+	}
+	if r.pendingWriteCount > 0 && r.commitIndex > r.appliedIndex {
+		r.host.logWriter.nonEmpty.notify() // A committed entry may be in a background write.
 	}
 	r.mutex.Unlock()
 }
@@ -162,6 +166,7 @@ func (r *Replica) newEnvelope(message *raftpb.Message) envelope {
 	if receiver := r.findSender(message.GetTo()); receiver != nil {
 		e.peer = receiver.peer
 	}
+	e.isBackground = r.isBackgroundMessageLocked(message)
 	switch message.GetType() {
 	case raftpb.MsgHeartbeat:
 		e.idleIndex = r.timers.proposedIdleIndex
@@ -190,6 +195,7 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 		}
 		return
 	}
+	completion.isBackground = !hasNewVote && r.isBackgroundWriteLocked(entries)
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.
 	hasConfChange := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
@@ -233,6 +239,7 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 	if r.isLeader() || r.leader == nil {
 		r.wakeLocked()
 	}
+	r.background = backgroundState{urgentIndex: r.log.lastIndex}
 	r.host.changes.add(r)
 	if len(r.proposals.queued) > 0 {
 		r.schedule()

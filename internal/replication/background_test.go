@@ -7,11 +7,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
 func getAppliedIndex(c *testCluster, nodeIndex int) uint64 {
 	return c.getHost(nodeIndex).GetReplica(firstRegionID).Status().AppliedIndex
+}
+
+func submitDeferrable(c *testCluster, key keys.Key) {
+	c.getHost(0).Submit(Proposal{
+		RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsDeferrable: true,
+	}, func(Result) {})
 }
 
 func TestTwoWritesToIdleRegionCostTwelveMessages(t *testing.T) {
@@ -22,7 +29,7 @@ func TestTwoWritesToIdleRegionCostTwelveMessages(t *testing.T) {
 		before := c.sumMetric(selectMessages)
 		c.increment(makeKey(0))
 		c.increment(makeKey(0))
-		time.Sleep(3 * tickInterval)
+		time.Sleep(5 * tickInterval)
 		require.Equal(t, getAppliedIndex(c, 0), getAppliedIndex(c, 2))
 		time.Sleep(2 * time.Second)
 		// Each follower gets two appends and one heartbeat, and answers them.
@@ -46,19 +53,52 @@ func TestDeferrableProposalSharesEntryOrIsReleased(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
 		first := c.increment(key)
-		submitDeferrable := func() {
-			c.getHost(0).Submit(Proposal{
-				RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsDeferrable: true,
-			}, func(Result) {})
-		}
 		firstIndex := getAppliedIndex(c, 0)
-		submitDeferrable()
+		submitDeferrable(c, key)
 		time.Sleep(deferralInterval / 2)
 		require.Equal(t, first.count+2, c.increment(key).count)
 		require.Equal(t, firstIndex+1, getAppliedIndex(c, 0))
 
-		submitDeferrable()
-		time.Sleep(2*deferralInterval + settleTime)
+		submitDeferrable(c, key)
+		time.Sleep(5 * tickInterval)
 		require.Equal(t, firstIndex+2, getAppliedIndex(c, 0))
+	})
+}
+
+func TestUrgentWorkDoesNotWaitForBackgroundEntries(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		expectedCount := c.increment(key).count
+		for range 20 {
+			for range 3 {
+				submitDeferrable(c, key)
+				time.Sleep(2*deferralInterval + networkDelay)
+			}
+			start := time.Now()
+			c.read(2, key)
+			expectedCount += 4
+			require.Equal(t, expectedCount, c.increment(key).count)
+			require.Equal(t, expectedCount, c.read(1, key).count)
+			require.Less(t, time.Since(start), settleTime)
+		}
+	})
+}
+
+func TestBackgroundEntrySendsNoBatch(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(0))
+		time.Sleep(2 * time.Second)
+		start, firstIndex := time.Now(), getAppliedIndex(c, 0)
+		submitDeferrable(c, makeKey(0))
+		time.Sleep(time.Second)
+		for nodeIndex := range 3 {
+			require.Equal(t, firstIndex+1, getAppliedIndex(c, nodeIndex))
+			for _, p := range c.getHost(nodeIndex).peers.listPeers() {
+				p.outboxMutex.Lock()
+				flushTime := p.flushTime
+				p.outboxMutex.Unlock()
+				require.True(t, flushTime.Before(start), "node %d sent a batch to node %d", nodeIndex, p.nodeID)
+			}
+		}
 	})
 }
