@@ -102,6 +102,9 @@ func listPrefixSpans(codec *rowcodec.Codec, prefixes *vector.Batch) (spans []key
 }
 
 func (x *execution) runApply(node *plan.Node, out consumer) error {
+	if function := matchLateralFunction(node); function != nil {
+		return x.run(node.Inputs[0], out.prepend(node, func(next sink) sink { return x.newLateralFunctionSink(function, node.Inputs[0], next) }))
+	}
 	next, evaluators := out.newSink(), expr.CompileAll(node.Expressions, x.environment)
 	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
 		columns, err := evaluators.Evaluate(batch)

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"math"
+	"slices"
 
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
@@ -70,16 +71,22 @@ func (x *execution) runTableFunction(node *plan.Node, out consumer) error {
 	if err != nil {
 		return err
 	}
-	for _, argument := range arguments {
-		if argument.IsNull() {
-			return nil
-		}
-	}
 	writer := x.newRowWriter(node, out)
-	var ordinality int64
+	if err := x.callTableFunction(node, arguments, writer.write); err != nil {
+		return err
+	}
+	return writer.flush()
+}
+
+// callTableFunction passes each value of the function and its ordinality to writeRow.
+func (x *execution) callTableFunction(node *plan.Node, arguments []types.Datum, writeRow func(...types.Datum) error) (err error) {
+	if slices.ContainsFunc(arguments, types.Datum.IsNull) {
+		return nil
+	}
+	row := []types.Datum{types.Null, types.NewInt(0)}
 	write := func(value types.Datum) error {
-		ordinality++
-		return writer.write(value, types.NewInt(ordinality))
+		row[0], row[1] = value, types.NewInt(row[1].Int()+1)
+		return writeRow(row...)
 	}
 	switch node.TableFunction {
 	case plan.GenerateSeries:
@@ -95,10 +102,7 @@ func (x *execution) runTableFunction(node *plan.Node, out consumer) error {
 			err = write(elements[0])
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return writer.flush()
+	return err
 }
 
 // seriesStep advances the value of generate_series.

@@ -7,6 +7,7 @@ import (
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
+	"tessel/internal/vector"
 )
 
 func (r *registry) defineMath() {
@@ -24,7 +25,13 @@ func (r *registry) defineMath() {
 		})
 		return types.NewInt(int64(count)), nil
 	})
-	r.define("random() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(rand.Float64()), nil }, volatile)
+	r.define("random() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(rand.Float64()), nil }, volatile,
+		withKernel(func(_ *Call, _ []*vector.Vector, result *vector.Vector) bool {
+			for i := range result.Floats {
+				result.Floats[i] = rand.Float64()
+			}
+			return true
+		}))
 }
 
 func (r *registry) defineRoundingMode(names, optionalScale string, rounding types.Rounding, roundFloat func(float64) float64) {

@@ -47,3 +47,9 @@ SELECT m[2] FROM regexp_matches('k1="v, 1" k2="{}"', '(\w+)="([^"]*)"', 'g') m;
 SELECT make_interval(days => id, mins => 5), make_interval(1, secs := 1.5), pg_typeof(n)::text, pg_typeof(ARRAY[ts])::text FROM a;
 SELECT id, (d, d + 2) OVERLAPS (ts, interval '1 day'), overlay(t PLACING '**' FROM 2) FROM a;
 SELECT to_number('-1,234.56', 'S9G999D99'), to_number('$ 12.5', 'L 99.9'), jsonb_set('{"a": [1, 2]}', '{a,-1}', '{}') #- '{a,0}';
+-- Lateral functions that run on batches.
+SELECT a.id, u.x * 2, u.n FROM a, unnest(ARRAY[a.k, a.id, NULL]) WITH ORDINALITY u (x, n) WHERE u.x IS DISTINCT FROM 2 AND 10 / u.n > 3;
+SELECT a.id, g.* FROM a LEFT JOIN generate_series(1, a.s) WITH ORDINALITY g ON true;
+SELECT a.id, g.* FROM a LEFT JOIN LATERAL (SELECT a.id AS copy, i FROM generate_series(1, a.s) i) g ON true;
+SELECT a.id, count(*), sum(i) FROM a, generate_series(1, a.k * 1500) i GROUP BY 1;
+SELECT id, (SELECT sum(i * a.s) FROM b, generate_series(b.k, a.k) i) FROM a;
