@@ -100,7 +100,7 @@ func (c *Client) getConnection(key connectionKey) (*clientConnection, error) {
 			return nil, errClientClosed
 		}
 		if connection = c.connections[key]; connection == nil {
-			connection = newClientConnection(c)
+			connection = newClientConnection(c, key.class)
 			c.connections[key] = connection
 			c.goroutines.Go(func() { c.runConnection(key, connection) })
 		}

@@ -77,7 +77,7 @@ func (q *sendQueue) push(ctx, connectionCtx context.Context, header frameHeader,
 }
 
 // writeTo writes queued frames to conn until ctx ends or a write fails.
-func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, pacer *Pacer) error {
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, waitBeforeWrite func()) error {
 	var frames []byte
 	for {
 		select {
@@ -85,7 +85,7 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, pacer *Pacer) er
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		pacer.waitForTick()
+		waitBeforeWrite()
 		q.mutex.Lock()
 		frames, q.frames = q.frames, frames[:0]
 		if q.drained != nil {
