@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	// HeartbeatInterval separates a node's heartbeats.
-	HeartbeatInterval = 500 * time.Millisecond
+	minHeartbeatInterval = 500 * time.Millisecond
+	// maxHeartbeatRate is the number of heartbeats a second that all stores together send to the meta leader.
+	maxHeartbeatRate = 1500
 	// formatVersion is the version of a data directory's contents.
 	formatVersion = 1
 	// diskStallTimeout is how long the sync of the counter may take before the disk counts as stalled.
@@ -30,6 +31,11 @@ const (
 var ErrOldDisk = errors.New("the data directory is older than the node's last recorded heartbeat")
 
 func identityKey() []byte { return []byte{replication.NodeLocalPrefix, 'i'} }
+
+// GetHeartbeatInterval returns the time between a node's heartbeats in a cluster of storeCount stores.
+func GetHeartbeatInterval(storeCount int) time.Duration {
+	return max(minHeartbeatInterval, time.Duration(storeCount)*time.Second/maxHeartbeatRate)
+}
 
 // GenerateID returns a random ID for a node or a cluster. It is not 0, and is exact as a JSON number.
 func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
@@ -105,7 +111,7 @@ func (m *Member) Join(ctx context.Context) (*protocol.HeartbeatResponse, error) 
 // Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
 // the disk fails, meta refuses the node or handle fails.
 func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatResponse) error) error {
-	for timeutil.Sleep(ctx, HeartbeatInterval) {
+	for timeutil.Sleep(ctx, GetHeartbeatInterval(len(*m.meta.GetDirectory()))) {
 		response, err := m.renew(ctx)
 		if err == nil && handle != nil {
 			err = handle(response)

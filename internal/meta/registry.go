@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"tessel/internal/membership"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
@@ -17,8 +18,8 @@ import (
 
 const (
 	registryInterval = 100 * time.Millisecond
-	// livenessTimeout is how long a node is silent before it is no longer live.
-	livenessTimeout = 3 * time.Second
+	// A node is no longer live after two heartbeat intervals and livenessMargin without a heartbeat.
+	livenessMargin = 2 * time.Second
 	// gatewayLeaseDuration is how long a silent gateway stays listed and holds the safe point.
 	gatewayLeaseDuration = 30 * time.Second
 	// joinSettleTime is how long no store must have joined before new ones get their copysets, which
@@ -173,6 +174,7 @@ func (l *leader) findExpiredNodes(census *storeCensus) *protocol.UpdateNodesComm
 	update := &protocol.UpdateNodesCommand{Copysets: map[uint64]uint32{}}
 	now, previousCount := time.Now(), census.liveCount
 	census.liveCount, census.unassignedCount = 0, 0
+	livenessTimeout := 2*membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) + livenessMargin
 	for id, record := range l.state.nodes {
 		node, silence := record.Node, now.Sub(l.liveness.findLast(id).time)
 		downTime := l.config.StoreDownTime

@@ -39,8 +39,19 @@ func (s *regionSet) list() []*region {
 	return slices.Collect(maps.Keys(s.members))
 }
 
-// HasLocks reports whether any region holds a lock.
-func (e *Engine) HasLocks() bool { return len(e.lockedRegions.list()) > 0 }
+// FindOldestLock returns the lowest start_ts of any lock, or 0 if there is none.
+func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
+	for _, candidate := range e.lockedRegions.list() {
+		candidate.mutex.RLock()
+		for _, groups := range candidate.locks.groups {
+			if oldestTS == 0 || groups[0].StartTS < oldestTS {
+				oldestTS = groups[0].StartTS
+			}
+		}
+		candidate.mutex.RUnlock()
+	}
+	return oldestTS
+}
 
 // ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a
 // lock whose own expiry is at or before currentTS. Only the primary lock's expiry is authoritative.

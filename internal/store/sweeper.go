@@ -15,6 +15,9 @@ import (
 
 const (
 	sweepInterval = 250 * time.Millisecond
+	// minSweptLockAge is how long a lock stays before the sweeper asks the oracle whether it has expired.
+	// Under load every store has young locks, and their requests would outnumber the gateways'.
+	minSweptLockAge = time.Second
 	// decideTimeout bounds how long one unavailable primary region delays the other transactions' resolution.
 	decideTimeout = time.Second
 	// maxSweepBatchSize bounds the lock holders of one round of requests.
@@ -23,8 +26,14 @@ const (
 
 // runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
 func (s *Store) runSweeper(ctx context.Context) {
+	// Every sweep since watchStart has found a lock whose start_ts is at most watchedTS.
+	var watchedTS protocol.Timestamp
+	var watchStart time.Time
 	for timeutil.Sleep(ctx, sweepInterval) {
-		if !s.rows.HasLocks() {
+		if oldestTS := s.rows.FindOldestLock(); oldestTS == 0 || oldestTS > watchedTS {
+			watchedTS, watchStart = oldestTS, time.Now()
+		}
+		if time.Since(watchStart) < minSweptLockAge {
 			continue
 		}
 		currentTS, err := s.meta.GetTimestamp(ctx)
