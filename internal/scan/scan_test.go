@@ -3,6 +3,7 @@ package scan
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -266,6 +267,39 @@ func TestOverflowedOverlayIsBypassedAndRebuilt(t *testing.T) {
 		}
 		c.invalidateSpan(keys.FullSpan())
 		require.Zero(t, c.getMetric("base_bytes")+c.getMetric("overlay_bytes"))
+	})
+}
+
+func TestDictionariesAndOverlaysStayWithinMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memoryLimit, rowCount, repeatCount = 256 << 10, 40000, 10
+		table := &schema.Table{ID: keys.FirstUserTableID, PrimaryKey: []int{0}}
+		table.AddColumn(schema.Column{Type: types.Int8})
+		table.AddColumn(schema.Column{Type: types.Text})
+		f, rows := newFixture(t, segment.Config{MemoryLimit: memoryLimit, TargetRowCount: 1000}), make([][]types.Datum, rowCount)
+		for id := range rows {
+			// The values are too long for the table's shared dictionary.
+			rows[id] = []types.Datum{types.NewInt(int64(id)), types.NewString(fmt.Sprintf("%300d", id/repeatCount))}
+		}
+		f.writeRows(table, loadTS, rows)
+		f.segments.OpenTable(table)
+		waitForMaintenance()
+		require.EqualValues(t, rowCount, f.getMetric("built_rows_total"))
+		require.LessOrEqual(t, f.getMetric("base_bytes"), float64(memoryLimit))
+
+		// Overlays that are each below their threshold are rebuilt once they fill a quarter of the limit.
+		var changedRows [][]types.Datum
+		for id := 0; id < rowCount; id += 300 {
+			changedRows = append(changedRows, rows[id])
+		}
+		f.writeRows(table, loadTS+10, changedRows)
+		require.Greater(t, f.getMetric("overlay_bytes"), float64(memoryLimit/4))
+		_, statistics, err := readRows(Options{Table: table, Segments: f.segments}, f.takeTableViews(table, laterTS))
+		require.NoError(t, err)
+		require.Equal(t, Statistics{SegmentRowCount: rowCount}, statistics)
+		waitForMaintenance()
+		require.LessOrEqual(t, f.getMetric("overlay_bytes"), float64(memoryLimit/4))
+		require.EqualValues(t, rowCount, f.getMetric("built_rows_total"))
 	})
 }
 

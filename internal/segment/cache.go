@@ -14,6 +14,8 @@ import (
 const (
 	// evictionPercent of the memory limit is freed at once, to amortize the search.
 	evictionPercent = 5
+	// fixedPercent of the memory limit is the size of unevictable data from which segments get no dictionary of their own.
+	fixedPercent = 25
 	// columnIdleTimeout is how long a column must be unused to make room for one
 	// that is read from a file. Plain LRU would have no hits in a repeated scan that
 	// exceeds the memory limit.
@@ -44,6 +46,7 @@ func (s *Segment) register() {
 		}
 	}
 	s.table.store.baseBytes.Add(s.getMemorySize())
+	s.table.store.fixedBytes.Add(s.cache.fixedBytes)
 	s.table.store.fileBytes.Add(s.fileSize)
 }
 
@@ -51,6 +54,7 @@ func (s *Segment) register() {
 func (s *Segment) release() {
 	store := s.table.store
 	store.overlayBytes.Add(-s.log.sizeBytes.Load())
+	store.fixedBytes.Add(-s.cache.fixedBytes)
 	store.fileBytes.Add(-s.fileSize)
 	s.discardFile()
 	s.cache.mutex.Lock()

@@ -19,6 +19,8 @@ type columnEncoder struct {
 	texts             []string
 	isRepeated        []bool
 	codes             map[string]int64
+	// refusesPrivateDictionary is set if the store has no memory for one, which could not be evicted.
+	refusesPrivateDictionary bool
 }
 
 // encode fills c from values, which are flat or have codes of shared.
@@ -102,7 +104,7 @@ func (e *columnEncoder) buildDictionary(values *vector.Vector, shared *sharedDic
 		}
 		return &shared.dictionary
 	}
-	if entries.Length > maxPrivateCount {
+	if entries.Length > maxPrivateCount || e.refusesPrivateDictionary {
 		return nil
 	}
 	var arena vector.TextArena

@@ -94,13 +94,13 @@ func (s sample) estimateBits() float64 {
 }
 
 // choosePrediction returns the best prediction of the last of columns, judged by a sample.
-func choosePrediction(columns []loadedColumn, rowCount int) (best prediction) {
+func choosePrediction(columns []loadedColumn, rowCount int) prediction {
 	ordinal := len(columns) - 1
 	values, differences := columns[ordinal].takeSample(rowCount, 0), columns[ordinal].takeSample(rowCount, 1)
 	for i, value := range values {
 		differences[i] -= value
 	}
-	bestBits := values.estimateBits()
+	best, bestBits := prediction{Kind: predictNothing}, values.estimateBits()
 	if bitCount := differences.estimateBits(); bitCount <= bestBits-minPreviousGain {
 		best.Kind, bestBits = predictPrevious, bitCount
 	}

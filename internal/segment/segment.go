@@ -52,6 +52,8 @@ func (t *Table) newSegment(rowCount int, baseTS protocol.Timestamp, sourceSequen
 // encodeColumn stores values, which are in key order. They are flat, or codes of
 // the column's shared dictionary.
 func (s *Segment) encodeColumn(encoder *columnEncoder, ordinal int, values *vector.Vector) {
+	store := s.table.store
+	encoder.refusesPrivateDictionary = store.fixedBytes.Load() > store.config.MemoryLimit/100*fixedPercent
 	encoder.encode(&s.columns[ordinal], values, &s.table.columns[ordinal].dictionary)
 }
 

@@ -72,8 +72,8 @@ type Store struct {
 	clock atomic.Int64
 	// baseBytes and overlayBytes are the memory of the segments in tables.
 	baseBytes, overlayBytes atomic.Int64
-	// fileBytes is the size of their files.
-	fileBytes atomic.Int64
+	// fixedBytes is the part of baseBytes that cannot be evicted, and fileBytes the size of the files.
+	fixedBytes, fileBytes atomic.Int64
 	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
 	dictionaryBytes atomic.Int64
 	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
