@@ -26,6 +26,9 @@ func (d Delta) Apply(value types.Datum) (types.Datum, error) {
 		return value, nil
 	}
 	if d.Type.Class() == types.ClassNumeric {
+		if !value.Numeric().HasValidScale() || !d.Amount.Numeric().HasValidScale() {
+			return types.Null, newCorruptDeltaError()
+		}
 		return types.ApplyModifier(d.Type, types.NewNumeric(value.Numeric().Add(d.Amount.Numeric())), false)
 	}
 	sum, ok := types.AddInts(value.Int(), d.Amount.Int())

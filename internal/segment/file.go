@@ -142,6 +142,9 @@ func (s *Segment) readColumn(file vfs.File, c loadedColumn, loaded []loadedColum
 		return err
 	}
 	return z.decodeColumn(c, z.fileData, s.rowCount, func(ordinal int) (loadedColumn, error) {
+		if ordinal >= len(s.columns) || &s.columns[ordinal] == c.column || s.columns[ordinal].file.offset > c.file.offset {
+			return loadedColumn{}, errInvalidColumn
+		}
 		reference, isResident := s.columns[ordinal].getResident()
 		if i := slices.IndexFunc(loaded, func(other loadedColumn) bool { return other.column == reference.column }); i >= 0 {
 			return loaded[i], nil

@@ -301,6 +301,9 @@ func (n Numeric) TrimScale() Numeric {
 	return n
 }
 
+// HasValidScale is false only for a value that was decoded from corrupt data.
+func (n Numeric) HasValidScale() bool { return n.scale >= nanScale && n.scale <= MaxNumericScale }
+
 // CheckRange returns an error if n has more than MaxNumericIntegerDigits digits
 // before the decimal point.
 func (n Numeric) CheckRange() error {
