@@ -112,6 +112,9 @@ func startMockStore(t *testing.T) *mockStore {
 	}
 	listener, err := network.Host("store").Listen("store:1")
 	require.NoError(t, err)
+	protocol.PingStore.Handle(store.server, func(context.Context, *protocol.PingStoreRequest) (*protocol.PingStoreResponse, error) {
+		return &protocol.PingStoreResponse{}, nil
+	})
 	store.server.Serve(listener)
 	goroutines.Go(func() {
 		require.NoError(t, server.RunMeta(t.Context(), server.Config{

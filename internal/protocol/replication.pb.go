@@ -871,13 +871,12 @@ func (x *VoteState) GetJournalStart() uint64 {
 
 // HostState is the durable state of a node's replication host.
 type HostState struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	FormatVersion    uint64                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	NodeId           uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Incarnation      uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	SuspectedNodeIds []uint64               `protobuf:"varint,4,rep,packed,name=suspected_node_ids,json=suspectedNodeIds,proto3" json:"suspected_node_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint64                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -929,13 +928,6 @@ func (x *HostState) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
-}
-
-func (x *HostState) GetSuspectedNodeIds() []uint64 {
-	if x != nil {
-		return x.SuspectedNodeIds
-	}
-	return nil
 }
 
 // PendingIngestion lists the files of a snapshot whose installation was decided.
@@ -1455,12 +1447,11 @@ const file_replication_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\"\x9b\x01\n" +
+	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\"m\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12,\n" +
-	"\x12suspected_node_ids\x18\x04 \x03(\x04R\x10suspectedNodeIds\"1\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"1\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\"\xf4\x01\n" +

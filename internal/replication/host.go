@@ -104,9 +104,9 @@ func (h *Host) loadReplicas() error {
 	}
 	h.incarnation = state.Incarnation + 1
 	batch := engine.NewBatch()
-	h.putHostState(batch, state.SuspectedNodeIds)
+	h.putHostState(batch)
 	commitBatch(batch, pebble.Sync)
-	h.peers.initialize(h, state.SuspectedNodeIds)
+	h.peers.initialize(h)
 
 	if err := h.receiver.initialize(h); err != nil {
 		return err
@@ -135,12 +135,11 @@ func (h *Host) loadReplicas() error {
 	return nil
 }
 
-func (h *Host) putHostState(batch *pebble.Batch, suspectedNodeIDs []uint64) {
+func (h *Host) putHostState(batch *pebble.Batch) {
 	putRecord(batch, []byte{hostPrefix, hostStateTag}, &protocol.HostState{
-		FormatVersion:    formatVersion,
-		NodeId:           uint64(h.config.NodeID),
-		Incarnation:      h.incarnation,
-		SuspectedNodeIds: suspectedNodeIDs,
+		FormatVersion: formatVersion,
+		NodeId:        uint64(h.config.NodeID),
+		Incarnation:   h.incarnation,
 	})
 }
 

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,8 +34,6 @@ type liveness struct {
 	isDiskSlow atomic.Bool
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
 	scope atomic.Pointer[callScope]
-	// wasDownAtStart means that the peer was suspected before this node's restart, and is silent since.
-	wasDownAtStart atomic.Bool
 
 	// reportDeadline is the tick until which the peer is monitored for a recovery. The ticker owns it.
 	reportDeadline tick
@@ -81,12 +78,6 @@ func (h *Host) isDiskSlow(p *peer) bool {
 // isResponsive reports whether p, or this node if p is nil, can be expected to acknowledge an entry soon.
 func (h *Host) isResponsive(p *peer) bool { return p.isLive() && !h.isDiskSlow(p) }
 
-func (l *liveness) markDownAtStart() {
-	l.silentTicks = suspicionTicks + maxGraceTicks
-	l.isSuspected.Store(true)
-	l.wasDownAtStart.Store(true)
-}
-
 func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	if protocol.NodeID(heartbeat.ToNodeId) != h.config.NodeID {
 		return
@@ -95,7 +86,6 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	p.learnedAddress.Store(&heartbeat.FromAddress)
 	h.receiveEnvelopes(p, heartbeat.Envelopes)
 	l := &p.liveness
-	l.wasDownAtStart.Store(false)
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -113,8 +103,6 @@ type failureDetector struct {
 	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
 	recentDelay, previousDelay time.Duration
 	lastHeartbeat              tick
-	// recordedSuspects is the durable list of suspected nodes.
-	recordedSuspects []uint64
 }
 
 // updateTimeout returns the silence after which a peer is suspected, given how late this tick ran.
@@ -135,16 +123,11 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	} else {
 		h.logWriter.nonEmpty.notify() // The next heartbeats carry the acknowledgements of background entries.
 	}
-	var suspects []uint64
 	for _, p := range h.peers.listPeers() {
 		d.checkPeer(p, now, timeout)
-		if !p.isLive() && p.regionCount.Load() > 0 {
-			suspects = append(suspects, uint64(p.nodeID))
-		}
 	}
-	if now%diskProbeTicks == 0 || !slices.Equal(suspects, d.recordedSuspects) {
-		d.recordedSuspects = suspects
-		h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch, suspects) }, logCompletion{})
+	if now%diskProbeTicks == 0 {
+		h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch) }, logCompletion{})
 	}
 }
 

@@ -377,14 +377,25 @@ func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
 	})
 }
 
-func TestRestartDoesNotWaitForVoterThatWasAlreadyDown(t *testing.T) {
+func TestOldDiskWaitsForVoterThatItSuspectedWhenCopied(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
-		c.crash(2)
-		time.Sleep(failoverTime)
-		c.restart(1)
-		start := time.Now()
 		c.increment(makeKey(0))
-		require.Less(t, time.Since(start), failoverTime)
+		c.network.Partition([]string{"node0"}, []string{"node1"})
+		time.Sleep(failoverTime)
+		oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
+		c.network.Heal()
+		c.isolate(2)
+		expected := c.increment(makeKey(0))
+		c.crash(1)
+		c.nodes[1].disk = oldDisk
+		c.network.Reset("node2")
+		c.crash(0)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep((recoveryTimeoutTicks - 10) * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.start(0)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
 	})
 }
 

@@ -52,12 +52,7 @@ type peerTable struct {
 	peers []*peer
 }
 
-func (t *peerTable) initialize(host *Host, suspectedNodeIDs []uint64) {
-	t.host, t.byNode = host, make(map[protocol.NodeID]*peer)
-	for _, nodeID := range suspectedNodeIDs {
-		t.getPeer(protocol.NodeID(nodeID)).liveness.markDownAtStart()
-	}
-}
+func (t *peerTable) initialize(host *Host) { t.host, t.byNode = host, make(map[protocol.NodeID]*peer) }
 
 func (t *peerTable) getPeer(nodeID protocol.NodeID) *peer {
 	t.mutex.RLock()

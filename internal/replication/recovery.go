@@ -78,7 +78,8 @@ func (r *Replica) checkRecoveryLocked() (unreported []*peer, isComplete bool) {
 			continue
 		}
 		unreported = append(unreported, p)
-		mayReturn := replica.Role != roleLearner && !hasTimedOut && !p.liveness.wasDownAtStart.Load()
+		// That a voter was down before the restart is no reason to skip it: its return may be among the lost writes.
+		mayReturn := replica.Role != roleLearner && !hasTimedOut
 		if (p.isLive() || mayReturn) && !p.isReplaced() {
 			isComplete = false
 		}

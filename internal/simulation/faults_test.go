@@ -55,10 +55,11 @@ var faults = map[string]func(*simulation){
 	"crash": (*simulation).crashNode, "crash-gateway": (*simulation).crashGateway, "crash-several": (*simulation).crashSeveralNodes,
 	"isolate": (*simulation).isolateNode, "split": (*simulation).splitNetwork, "block": (*simulation).blockRandomLinks,
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
+	"rollback": (*simulation).rollBackDiskBriefly,
 	"pause": (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).disturbMessages,
 }
 
-var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk",
+var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback",
 	"faults to draw from; a repeated name is drawn more often")
 
 // injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
@@ -214,8 +215,34 @@ func (s *simulation) replaceDisk() {
 	s.Crash(name)
 	s.ReplaceDisk(name, disk)
 	s.Restart(name)
+	s.waitForRepair()
+}
+
+// waitForRepair gives a node with an old disk the time to catch up, or to register under a new ID.
+func (s *simulation) waitForRepair() {
 	time.Sleep(2 * time.Second)
 	s.waitForFullReplication()
+}
+
+// rollBackDiskBriefly loses so few synced writes that the disk counter may not show it. One other node
+// has missed those writes, and another, which may be the only one that has them, is unreachable at the restart.
+func (s *simulation) rollBackDiskBriefly() {
+	s.waitForFullReplication()
+	names := s.ListNames(drawItem(s.random, "store", "store", "store", "meta"))
+	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	name, lagging, current := names[0], names[1], names[2]
+	s.logf("roll back the disk of %s, while %s lags and then %s is isolated", name, lagging, current)
+	disk := s.CopyDisk(name)
+	s.Isolate(lagging)
+	time.Sleep(drawDuration(s.random, 300*time.Millisecond))
+	s.Crash(name)
+	s.ReplaceDisk(name, disk)
+	s.Network.Reset(lagging)
+	s.Network.Heal()
+	s.Isolate(current)
+	s.Restart(name)
+	s.waitAndHeal()
+	s.waitForRepair()
 }
 
 // waitForFullReplication waits until every node is live under one ID, and every region has a leader and three live voters.
