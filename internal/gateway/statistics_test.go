@@ -43,6 +43,15 @@ func TestStatisticsChooseTheIndex(t *testing.T) {
 	})
 }
 
+func TestTinyTableIsNotReadThroughAnUnrelatedIndex(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE tiny (id int PRIMARY KEY, a int UNIQUE, b int UNIQUE); INSERT INTO tiny VALUES (1, 1, 1)")
+		f.first.run("ANALYZE tiny")
+		assert.Contains(t, f.first.run("EXPLAIN SELECT * FROM tiny"), "Scan on tiny\n")
+		assert.Contains(t, f.first.run("EXPLAIN SELECT b FROM tiny ORDER BY b LIMIT 100"), "Scan on tiny_b_key")
+	})
+}
+
 func TestStatisticsChooseTheJoinMethod(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run(paymentsSchema)

@@ -113,7 +113,8 @@ func chooseIndexByCost(node *logical.Node, conditions []*expr.Expr, r request, c
 		if candidate.isCovering {
 			cost = minScanCost + readCount + topNCost
 		}
-		if cost < bestCost {
+		// On a table of a few rows, any index would be cheaper than minScanCost.
+		if isUseful := readCount < node.RowCount || (len(r.order) > 0 && r.limit != nil && topNCost == 0); isUseful && cost < bestCost {
 			best, bestCost = candidate, cost
 		}
 	}
