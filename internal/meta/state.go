@@ -45,7 +45,7 @@ func (stateMachine) EngineSpans(keys.Span) []keys.Span {
 	return []keys.Span{keys.PrefixSpan([]byte{replication.MinStateMachinePrefix})}
 }
 
-func (m stateMachine) Load(*protocol.RegionDescriptor) (replication.RegionMachine, error) {
+func (m stateMachine) Load(*protocol.RegionDescriptor, []byte) (replication.RegionMachine, error) {
 	loaded := newState(m.regionSizeBytes, m.peerAddresses)
 	span := m.EngineSpans(keys.FullSpan())[0]
 	err := replication.ScanEngine(m.engine, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, func(key, value []byte) error {

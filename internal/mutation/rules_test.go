@@ -63,6 +63,18 @@ var mutations = []mutation{
 		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
 	},
 	{
+		"a split or a merge forgets the inline locks", "mvcc/region.go",
+		"old.recordInlineLocks(batch)", "error(nil)", "mvcc",
+	},
+	{
+		"a snapshot forgets the inline locks", "replication/snapshot_install.go",
+		"header.Applied.MachineState", "nil", "replication",
+	},
+	{
+		"a prewrite overlooks the increments resolved earlier in its entry", "mvcc/machine.go",
+		"command.GetResolve() == nil", "false", "mvcc",
+	},
+	{
 		"commit without the primary lock", "mvcc/outcome.go",
 		"if primary == nil {\n\t\t\treturn newOutcome(0)", "if false {\n\t\t\treturn newOutcome(0)", "mvcc",
 	},

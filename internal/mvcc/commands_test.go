@@ -335,3 +335,39 @@ func TestComparerMeetsPebblesContract(t *testing.T) {
 		}
 	})
 }
+
+func TestInlineLocksSurviveRestartSplitAndMerge(t *testing.T) {
+	const lockCount = 60 // More than fit inline.
+	s, expectedCount := openSplitStore(t), 0
+	lockNext := func(prefix string) {
+		key := fmt.Sprint(prefix, expectedCount)
+		expectedCount++
+		s.lockEach(newTransaction(timestamp(expectedCount), key), s.newPut(key, 1))
+	}
+	for range lockCount {
+		lockNext("a")
+	}
+	for _, change := range []func(){func() {}, func() { s.split(keys.Key("a3")) }, func() { s.merge(1) }} {
+		lockNext("b")
+		lockNext("z")
+		change()
+		s.restart()
+		require.Equal(t, expectedCount, s.countLocks())
+	}
+	var rollbacks []*protocol.Resolution
+	for i := range expectedCount {
+		rollbacks = append(rollbacks, &protocol.Resolution{StartTs: uint64(i + 1)})
+	}
+	s.apply(keys.Key("a"), newResolve(rollbacks...))
+	s.apply(keys.Key("z"), newResolve(rollbacks...))
+	s.restart()
+	require.Zero(t, s.countLocks())
+}
+
+func TestPrewriteSeesIncrementResolvedInItsEntry(t *testing.T) {
+	s, incrementer, writer := openSplitStore(t), newTransaction(10, "z"), newTransaction(15, "a")
+	s.write(5, s.newPut("a", 0))
+	s.lockEach(incrementer, s.newIncrement("a", 1))
+	results := s.applyAll(keys.Key("a"), newResolve(newResolution(incrementer, 20)), newPrewrite(writer, s.newPut("a", 7)))
+	require.Equal(t, mvcc.StatusWriteConflict, results[1].Status)
+}

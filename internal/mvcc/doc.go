@@ -4,7 +4,7 @@
 //
 //   - Versions, keyed by (key, commit_ts): a complete row or a deletion.
 //   - Locks: the mutations of transactions between prewrite and resolution. They live in memory and
-//     are stored, one record per prewrite, only for restarts and Raft snapshots.
+//     are stored only for restarts and Raft snapshots: one record per prewrite, or the newest inline.
 //   - Outcomes, keyed by (primary key, start_ts) and written once: committed at commit_ts, or rolled back.
 //
 // The commands of a region's log change these records, with results that depend only on the log.

@@ -42,6 +42,8 @@ type lockGroup struct {
 	// isResolved is set when a command writes the group's resolution to its batch. From then on
 	// commands ignore the group, but readers see it until the batch is committed.
 	isResolved atomic.Bool
+	// hasRecord is false while the group is stored inline. Only the region's machine uses it.
+	hasRecord bool
 }
 
 func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
@@ -76,14 +78,19 @@ func (g *lockGroup) appendStorageKey(buffer []byte) []byte {
 	return lockKeyspace.appendKey(buffer, g.mutations.getKey(0), g.StartTS)
 }
 
-func (g *lockGroup) writeRecord(batch *pebble.Batch) error {
-	record := protocol.Prewrite{
+func (g *lockGroup) newRecord() protocol.Prewrite {
+	return protocol.Prewrite{
 		StartTs:    uint64(g.StartTS),
 		PrimaryKey: g.PrimaryKey,
 		ExpiryTs:   g.expiryTS.Load(),
 		Priority:   uint64(g.priority),
 		Mutations:  g.mutations.encoded,
 	}
+}
+
+func (g *lockGroup) writeRecord(batch *pebble.Batch) error {
+	g.hasRecord = true
+	record := g.newRecord()
 	var buffer [64]byte
 	storageKey := g.appendStorageKey(buffer[:0])
 	operation := batch.SetDeferred(len(storageKey), record.SizeVT())

@@ -77,10 +77,7 @@ func (m *machine) Apply(batch *replication.ApplyBatch, entry replication.Command
 	}
 	result, err := m.applyCommand(&command, entry.MinCommitTimestamp)
 	if err == nil && !entry.HasSuccessor {
-		err = m.writeIncrements()
-	}
-	if err == nil && !entry.HasSuccessor {
-		err = m.prepareChanges()
+		err = errors.Join(m.writeIncrements(), m.writeInlineLocks(), m.prepareChanges())
 	}
 	return result, err
 }

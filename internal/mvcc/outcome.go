@@ -123,9 +123,14 @@ func (m *machine) applyResolve(resolutions []*protocol.Resolution) (Result, erro
 func (m *machine) resolveGroup(group *lockGroup, commitTS protocol.Timestamp) error {
 	group.isResolved.Store(true)
 	m.resolvedGroups = append(m.resolvedGroups, group)
-	m.keyBuffer = group.appendStorageKey(m.keyBuffer[:0])
-	if err := m.batch.Delete(m.keyBuffer, nil); err != nil || commitTS == 0 {
-		return err
+	if group.hasRecord {
+		m.keyBuffer = group.appendStorageKey(m.keyBuffer[:0])
+		if err := m.batch.Delete(m.keyBuffer, nil); err != nil {
+			return err
+		}
+	}
+	if commitTS == 0 {
+		return nil
 	}
 	m.recordTransaction(group.StartTS)
 	for i := range group.mutations.Len() {

@@ -114,7 +114,7 @@ func (m *machine) applyPrewrite(prewrite *protocol.Prewrite) (Result, error) {
 	for _, newest := range newestVersions {
 		locks.incrementedRows.setNewest(newest.key, newest.version)
 	}
-	return Result{}, group.writeRecord(m.batch.Batch)
+	return Result{}, m.storeLocks(group)
 }
 
 type keyVersion struct {

@@ -36,7 +36,8 @@ type region struct {
 	// locksReleased, if not nil, is closed when locks are removed or the region retires.
 	locksReleased chan struct{}
 
-	// recentWrites belongs to the region's machine.
+	// recentWrites and inlineGroups, which is oldest first, belong to the region's machine.
+	inlineGroups []*lockGroup
 	recentWrites recentWrites
 }
 
@@ -60,25 +61,37 @@ func (r *region) retire() {
 }
 
 // Load reads the locks of a replica that was opened, bootstrapped or restored from a Raft snapshot.
-func (e *Engine) Load(descriptor *protocol.RegionDescriptor) (replication.RegionMachine, error) {
+func (e *Engine) Load(descriptor *protocol.RegionDescriptor, machineState []byte) (replication.RegionMachine, error) {
 	loaded := newRegion(descriptor)
 	err := visitRecords(e.db, lockKeyspace, loaded.Span, func(_, value []byte) error {
-		var record protocol.Prewrite
-		if err := record.UnmarshalVT(value); err != nil {
-			return err
-		}
-		group, err := newLockGroup(&record)
+		group, err := loaded.loadLocks(value)
 		if err == nil {
-			loaded.locks.add(group)
+			group.hasRecord = true
 		}
 		return err
 	})
+	if err == nil {
+		err = loaded.loadInlineLocks(machineState)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("load the locks of region %d: %w", loaded.RegionID, err)
 	}
 	e.replaceRegions(nil, loaded)
 	e.observer.ObserveLoad(loaded.Span)
 	return &machine{engine: e, region: loaded}, nil
+}
+
+// loadLocks adds the group of a record to the lock table.
+func (r *region) loadLocks(encoded []byte) (*lockGroup, error) {
+	var record protocol.Prewrite
+	if err := record.UnmarshalVT(encoded); err != nil {
+		return nil, err
+	}
+	group, err := newLockGroup(&record)
+	if err == nil {
+		r.locks.add(group)
+	}
+	return group, err
 }
 
 func (m *machine) Discard() error {
@@ -115,6 +128,11 @@ func (m *machine) Merge(
 func (e *Engine) reshapeRegions(
 	batch *pebble.Batch, oldRegions []*region, descriptors ...*protocol.RegionDescriptor,
 ) ([]*region, error) {
+	for _, old := range oldRegions {
+		if err := old.recordInlineLocks(batch); err != nil {
+			return nil, err
+		}
+	}
 	newRegions := make([]*region, len(descriptors))
 	for i, descriptor := range descriptors {
 		created := newRegion(descriptor)

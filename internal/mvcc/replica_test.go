@@ -56,7 +56,7 @@ func (s *testStore) restart() {
 	s.engine = mvcc.NewEngine(s.db.DB, s.observer)
 	for _, region := range s.regions {
 		var err error
-		region.machine, err = s.engine.Load(region.descriptor)
+		region.machine, err = s.engine.Load(region.descriptor, region.attributes.MachineState)
 		require.NoError(s.t, err)
 	}
 }
@@ -108,6 +108,7 @@ func (s *testStore) split(key keys.Key) {
 		machines, err := left.machine.Split(batch, []*protocol.RegionDescriptor{left.descriptor, right.descriptor})
 		require.NoError(s.t, err)
 		right.machine, right.attributes.SizeBytes = machines[0], 0
+		batch.Attributes.MachineState, right.attributes.MachineState = nil, nil
 	})
 	s.regions = slices.Insert(s.regions, index+1, right)
 }
@@ -120,6 +121,7 @@ func (s *testStore) merge(leftIndex int) {
 	left.attributes.SizeBytes += right.attributes.SizeBytes
 	s.runBatch(left, func(batch *replication.ApplyBatch) {
 		require.NoError(s.t, left.machine.Merge(batch, left.descriptor, right.machine))
+		batch.Attributes.MachineState = nil
 	})
 	s.regions = slices.Delete(s.regions, leftIndex+1, leftIndex+2)
 }

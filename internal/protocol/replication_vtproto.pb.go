@@ -251,6 +251,11 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.GcSafePoint = m.GcSafePoint
 	r.OutcomeHorizon = m.OutcomeHorizon
 	r.SizeBytes = m.SizeBytes
+	if rhs := m.MachineState; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.MachineState = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1108,6 +1113,13 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MachineState) > 0 {
+		i -= len(m.MachineState)
+		copy(dAtA[i:], m.MachineState)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MachineState)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.SizeBytes)<<1)^uint64((m.SizeBytes>>63))))
 		i--
@@ -1900,6 +1912,10 @@ func (m *AppliedState) SizeVT() (n int) {
 	}
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(m.SizeBytes))
+	}
+	l = len(m.MachineState)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3841,6 +3857,40 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 			}
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			m.SizeBytes = int64(v)
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineState", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineState = append(m.MachineState[:0], dAtA[iNdEx:postIndex]...)
+			if m.MachineState == nil {
+				m.MachineState = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -25,7 +25,9 @@ type blindStore struct{ counterStore }
 
 type blindMachine struct{}
 
-func (blindStore) Load(*protocol.RegionDescriptor) (RegionMachine, error) { return blindMachine{}, nil }
+func (blindStore) Load(*protocol.RegionDescriptor, []byte) (RegionMachine, error) {
+	return blindMachine{}, nil
+}
 
 func (blindMachine) Apply(batch *ApplyBatch, command Command) (any, error) {
 	return nil, batch.Set(command.Data[:16], command.Data[16:], nil)

@@ -159,6 +159,7 @@ func newAppliedState(position logPosition, attributes Attributes) *protocol.Appl
 		GcSafePoint:    uint64(attributes.GCSafePoint),
 		OutcomeHorizon: uint64(attributes.OutcomeHorizon),
 		SizeBytes:      attributes.SizeBytes,
+		MachineState:   attributes.MachineState,
 	}
 }
 

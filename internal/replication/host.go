@@ -122,7 +122,7 @@ func (h *Host) loadReplicas() error {
 	}
 	h.logWriter.initialize(h, sequences)
 	for _, stored := range storedReplicas {
-		machine, err := h.config.StateMachine.Load(stored.state.Region)
+		machine, err := h.config.StateMachine.Load(stored.state.Region, stored.applied.MachineState)
 		if err != nil {
 			return err
 		}
@@ -170,7 +170,7 @@ func (h *Host) Bootstrap(region *protocol.RegionDescriptor) error {
 	if len(h.FindReplicas(region.Span())) > 0 || h.index.getMinReplicaID(region.ID()) > 0 {
 		return nil
 	}
-	machine, err := h.config.StateMachine.Load(region)
+	machine, err := h.config.StateMachine.Load(region, nil)
 	if err != nil {
 		return err
 	}

@@ -56,8 +56,8 @@ func (counterStore) EngineSpans(span keys.Span) (spans []keys.Span) {
 	return spans
 }
 
-func (s counterStore) Load(region *protocol.RegionDescriptor) (RegionMachine, error) {
-	machine := &counterMachine{counters: make(map[string]counter)}
+func (s counterStore) Load(region *protocol.RegionDescriptor, machineState []byte) (RegionMachine, error) {
+	machine := &counterMachine{counters: make(map[string]counter), loadedState: machineState}
 	err := scanSpan(s.engine.DB, s.EngineSpans(region.Span())[0], func(key, value []byte) error {
 		machine.counters[string(key[1:])] = decodeCounter(value)
 		return nil
@@ -69,6 +69,8 @@ func (s counterStore) Load(region *protocol.RegionDescriptor) (RegionMachine, er
 type counterMachine struct {
 	counters  map[string]counter
 	published atomic.Pointer[map[string]counter]
+	// loadedState is the key of the last increment before Load.
+	loadedState []byte
 }
 
 func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) {
@@ -79,7 +81,7 @@ func (m *counterMachine) Apply(batch *ApplyBatch, command Command) (any, error) 
 	}
 	value, err := getCounter(batch, key)
 	value = counter{value.count + 1, command.MinCommitTimestamp}
-	m.counters[string(key)] = value
+	m.counters[string(key)], batch.Attributes.MachineState = value, key
 	batch.Attributes.SizeBytes += int64(len(command.Data))
 	batch.Attributes.GCSafePoint = max(batch.Attributes.GCSafePoint, command.MinCommitTimestamp)
 	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, value.count), uint64(value.commitTS))

@@ -116,6 +116,7 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 			GCSafePoint:    protocol.Timestamp(stored.applied.GcSafePoint),
 			OutcomeHorizon: protocol.Timestamp(stored.applied.OutcomeHorizon),
 			SizeBytes:      stored.applied.SizeBytes,
+			MachineState:   stored.applied.MachineState,
 		},
 		reportedSize: stored.applied.SizeBytes,
 		log:          stored.log,

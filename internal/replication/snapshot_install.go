@@ -101,7 +101,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		mustSucceed(h.receiver.ingestFiles(fileNames), "ingest a snapshot")
 	}
 
-	machine, err := h.config.StateMachine.Load(region)
+	machine, err := h.config.StateMachine.Load(region, header.Applied.MachineState)
 	mustSucceed(err, "load the state machine")
 	replica := h.newReplica(stored, machine)
 	if isPredecessorIntact {

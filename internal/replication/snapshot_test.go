@@ -275,3 +275,18 @@ func TestLogIsSpilledForLaggingReplicaAndThenDeleted(t *testing.T) {
 		}
 	})
 }
+
+func TestMachineStateSurvivesRestartAndTravelsInSnapshot(t *testing.T) {
+	runWithShortLog(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(5)
+		c.crash(2)
+		c.overflowLog(key)
+		time.Sleep(time.Second)
+		c.start(2)
+		c.waitUntil("the snapshot is installed", func() bool { return c.sumMetric(selectSnapshots) > 0 })
+		c.restart(1)
+		for _, nodeIndex := range []int{1, 2} {
+			require.EqualValues(t, key, c.getHost(nodeIndex).GetReplica(firstRegionID).Machine().(*counterMachine).loadedState)
+		}
+	})
+}

@@ -66,6 +66,7 @@ func (a *applier) applySplit(command *protocol.AdminCommand) {
 	r, h := a.replica, a.replica.host
 	machines, err := r.machine.Split(&a.batch, command.Regions)
 	mustSucceed(err, "split the state machine")
+	a.batch.Attributes.MachineState = nil
 	evenSize := a.batch.Attributes.SizeBytes / int64(len(command.Regions))
 	var children []*Replica
 	for i, region := range command.Regions[1:] {

@@ -15,7 +15,7 @@ type StateMachine interface {
 	EngineSpans(span keys.Span) []keys.Span
 	// Load builds the in-memory state of a replica from the engine: at Open, at Bootstrap and after
 	// a snapshot. Calls for different replicas may be concurrent.
-	Load(region *protocol.RegionDescriptor) (RegionMachine, error)
+	Load(region *protocol.RegionDescriptor, machineState []byte) (RegionMachine, error)
 }
 
 // RegionMachine is the state machine of one replica. The host never calls two of its methods at once.
@@ -69,4 +69,7 @@ type Attributes struct {
 	OutcomeHorizon protocol.Timestamp
 	// SizeBytes is approximate.
 	SizeBytes int64
+	// MachineState is immutable, and is passed to StateMachine.Load. Replicas may have different ones
+	// for the same logical state. A split or a merge empties it.
+	MachineState []byte
 }

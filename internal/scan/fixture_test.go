@@ -133,7 +133,7 @@ func (f *fixture) start() {
 
 func (f *fixture) loadReplica(r *replica) {
 	var err error
-	r.machine, err = f.engine.Load(r.descriptor)
+	r.machine, err = f.engine.Load(r.descriptor, nil)
 	require.NoError(f, err)
 }
 
