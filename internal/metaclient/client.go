@@ -36,6 +36,7 @@ type Client struct {
 	timestamps   timestampBatcher
 	holds        holdRegistry
 	directory    atomic.Pointer[Directory]
+	regionSize   atomic.Uint64
 }
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.

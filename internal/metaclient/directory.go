@@ -18,6 +18,9 @@ type Directory map[protocol.NodeID]*protocol.Node
 // GetDirectory returns the current directory. The pointer changes whenever a store does.
 func (c *Client) GetDirectory() *Directory { return c.directory.Load() }
 
+// GetRegionSize returns the size in bytes above which regions split, or 0 before the first heartbeat.
+func (c *Client) GetRegionSize() uint64 { return c.regionSize.Load() }
+
 // FindStore returns the store's directory entry, or nil if the client has not heard of it.
 // The entry is immutable.
 func (c *Client) FindStore(id protocol.NodeID) *protocol.Node {

@@ -72,6 +72,7 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 		return nil, err
 	}
 	c.timestamps.gatewayCount.Store(response.GatewayCount)
+	c.regionSize.Store(response.RegionSizeBytes)
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
 	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))

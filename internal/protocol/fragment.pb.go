@@ -217,8 +217,9 @@ func (x *Assignment) GetSpans() []byte {
 
 // Remainder is the part of one store's spans that a page does not cover. Its sets of spans are disjoint.
 type Remainder struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	StoreId uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's position in the request's assignments, or 0 if there are none.
+	AssignmentIndex uint32 `protobuf:"varint,1,opt,name=assignment_index,json=assignmentIndex,proto3" json:"assignment_index,omitempty"`
 	// The packed spans that did not fit in the page.
 	Unread []byte `protobuf:"bytes,2,opt,name=unread,proto3" json:"unread,omitempty"`
 	// The packed spans that another replica should read.
@@ -260,9 +261,9 @@ func (*Remainder) Descriptor() ([]byte, []int) {
 	return file_fragment_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Remainder) GetStoreId() uint64 {
+func (x *Remainder) GetAssignmentIndex() uint32 {
 	if x != nil {
-		return x.StoreId
+		return x.AssignmentIndex
 	}
 	return 0
 }
@@ -669,9 +670,9 @@ const file_fragment_proto_rawDesc = "" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
-	"\x05spans\x18\x02 \x01(\fR\x05spans\"\xb4\x01\n" +
-	"\tRemainder\x12\x19\n" +
-	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x16\n" +
+	"\x05spans\x18\x02 \x01(\fR\x05spans\"\xc4\x01\n" +
+	"\tRemainder\x12)\n" +
+	"\x10assignment_index\x18\x01 \x01(\rR\x0fassignmentIndex\x12\x16\n" +
 	"\x06unread\x18\x02 \x01(\fR\x06unread\x12\x1a\n" +
 	"\bdeclined\x18\x03 \x01(\fR\bdeclined\x123\n" +
 	"\trejection\x18\x04 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12#\n" +

@@ -95,7 +95,7 @@ func (m *Remainder) CloneVT() *Remainder {
 		return (*Remainder)(nil)
 	}
 	r := new(Remainder)
-	r.StoreId = m.StoreId
+	r.AssignmentIndex = m.AssignmentIndex
 	r.Rejection = m.Rejection.CloneVT()
 	r.IsUnanswered = m.IsUnanswered
 	if rhs := m.Unread; rhs != nil {
@@ -475,8 +475,8 @@ func (m *Remainder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x12
 	}
-	if m.StoreId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreId))
+	if m.AssignmentIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AssignmentIndex))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -883,8 +883,8 @@ func (m *Remainder) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.StoreId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreId))
+	if m.AssignmentIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AssignmentIndex))
 	}
 	l = len(m.Unread)
 	if l > 0 {
@@ -1508,9 +1508,9 @@ func (m *Remainder) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StoreId", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AssignmentIndex", wireType)
 			}
-			m.StoreId = 0
+			m.AssignmentIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1520,7 +1520,7 @@ func (m *Remainder) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.StoreId |= uint64(b&0x7F) << shift
+				m.AssignmentIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -166,7 +166,14 @@ type PeerHeartbeat struct {
 	// True while a sync of the sender has taken so long that another replica would commit sooner.
 	IsDiskSlow bool `protobuf:"varint,7,opt,name=is_disk_slow,json=isDiskSlow,proto3" json:"is_disk_slow,omitempty"`
 	// Background messages, as in RaftBatch.
-	Envelopes     []byte `protobuf:"bytes,15,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	Envelopes []byte `protobuf:"bytes,12,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// The sender's monotonic clock, in nanoseconds.
+	SendTime int64 `protobuf:"varint,8,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	// The send_time of the receiver's last heartbeat minus the sender's clock at its arrival, or 0.
+	ClockOffset int64 `protobuf:"zigzag64,9,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
+	// The sender's round trip to its nearest peer, in nanoseconds, and whether that is far above theirs.
+	Latency       int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
+	IsLinkSlow    bool  `protobuf:"varint,11,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -255,6 +262,34 @@ func (x *PeerHeartbeat) GetEnvelopes() []byte {
 		return x.Envelopes
 	}
 	return nil
+}
+
+func (x *PeerHeartbeat) GetSendTime() int64 {
+	if x != nil {
+		return x.SendTime
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetClockOffset() int64 {
+	if x != nil {
+		return x.ClockOffset
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetLatency() int64 {
+	if x != nil {
+		return x.Latency
+	}
+	return 0
+}
+
+func (x *PeerHeartbeat) GetIsLinkSlow() bool {
+	if x != nil {
+		return x.IsLinkSlow
+	}
+	return false
 }
 
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
@@ -1389,7 +1424,7 @@ const file_replication_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\xa0\x02\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\x9c\x03\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1401,7 +1436,13 @@ const file_replication_proto_rawDesc = "" +
 	"\x12expects_heartbeats\x18\x06 \x01(\bR\x11expectsHeartbeats\x12 \n" +
 	"\fis_disk_slow\x18\a \x01(\bR\n" +
 	"isDiskSlow\x12\x1c\n" +
-	"\tenvelopes\x18\x0f \x01(\fR\tenvelopes\"\xad\x01\n" +
+	"\tenvelopes\x18\f \x01(\fR\tenvelopes\x12\x1b\n" +
+	"\tsend_time\x18\b \x01(\x03R\bsendTime\x12!\n" +
+	"\fclock_offset\x18\t \x01(\x12R\vclockOffset\x12\x18\n" +
+	"\alatency\x18\n" +
+	" \x01(\x03R\alatency\x12 \n" +
+	"\fis_link_slow\x18\v \x01(\bR\n" +
+	"isLinkSlow\"\xad\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +

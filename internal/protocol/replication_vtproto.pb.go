@@ -55,6 +55,10 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.IsUsable = m.IsUsable
 	r.ExpectsHeartbeats = m.ExpectsHeartbeats
 	r.IsDiskSlow = m.IsDiskSlow
+	r.SendTime = m.SendTime
+	r.ClockOffset = m.ClockOffset
+	r.Latency = m.Latency
+	r.IsLinkSlow = m.IsLinkSlow
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -544,7 +548,32 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.Envelopes)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Envelopes)))
 		i--
-		dAtA[i] = 0x7a
+		dAtA[i] = 0x62
+	}
+	if m.IsLinkSlow {
+		i--
+		if m.IsLinkSlow {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Latency != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Latency))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ClockOffset != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockOffset)<<1)^uint64((m.ClockOffset>>63))))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.SendTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendTime))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsDiskSlow {
 		i--
@@ -1712,6 +1741,18 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if m.IsDiskSlow {
 		n += 2
 	}
+	if m.SendTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendTime))
+	}
+	if m.ClockOffset != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockOffset))
+	}
+	if m.Latency != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Latency))
+	}
+	if m.IsLinkSlow {
+		n += 2
+	}
 	l = len(m.Envelopes)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2418,7 +2459,86 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskSlow = bool(v != 0)
-		case 15:
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendTime", wireType)
+			}
+			m.SendTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockOffset", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockOffset = int64(v)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latency", wireType)
+			}
+			m.Latency = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latency |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLinkSlow", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLinkSlow = bool(v != 0)
+		case 12:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Envelopes", wireType)
 			}

@@ -32,8 +32,10 @@ const (
 	refusalTimeout = 100 * time.Millisecond
 	maxRetryDelay  = 32 * time.Millisecond
 	// A first round of at least minSingleProbeCount reads asks only one other member of each region, and the
-	// rest after backupProbeDelay. Fewer reads share their messages so little that speed matters more.
+	// rest after backupProbeDelay plus backupProbeFactor times the usual latency of the fastest peer that it
+	// asked, so that an overload adds no probes. Fewer reads share their messages so little that speed matters more.
 	minSingleProbeCount = 4
+	backupProbeFactor   = 3
 	backupProbeDelay    = 20 * time.Millisecond
 )
 
@@ -80,8 +82,10 @@ type barrierRound struct {
 	readTS protocol.Timestamp
 	// asksOneMember limits each wait to one probe at a time, if that can complete a quorum.
 	asksOneMember bool
-	pendingCount  atomic.Int64
-	done          signal
+	// minPeerLatency is the lowest probeLatency of the peers that the last sendProbes asked.
+	minPeerLatency time.Duration
+	pendingCount   atomic.Int64
+	done           signal
 	// probes collects the probes until sendProbes.
 	probes []peerProbes
 }
@@ -148,7 +152,7 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		asksOneMember := retryDelay == time.Millisecond && len(pending) >= minSingleProbeCount
 		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
-		if asksOneMember && !round.wait(ctx, backupProbeDelay) {
+		if asksOneMember && !round.wait(ctx, min(backupProbeDelay+backupProbeFactor*round.minPeerLatency, stragglerTimeout/2)) {
 			round.sendBackupProbes(waits)
 		}
 		isExpired := func() bool {

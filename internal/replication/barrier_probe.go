@@ -69,7 +69,10 @@ func (w *barrierWait) addProbe(m *member) {
 }
 
 func (b *barrierRound) sendProbes() {
-	for _, group := range b.probes {
+	for i, group := range b.probes {
+		if latency := time.Duration(group.peer.probeLatency.Load()); i == 0 || latency < b.minPeerLatency {
+			b.minPeerLatency = latency
+		}
 		group.peer.barriers.push(group.probes...)
 	}
 	b.probes = nil

@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,6 +32,9 @@ type Host struct {
 	clock atomic.Int64
 	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
 	hasSlowSync atomic.Bool
+	// hasSlowLink is true while the node's latency is far above its peers'. The ticker writes it.
+	hasSlowLink atomic.Bool
+	startTime   time.Time
 	// floorWaitStart is the tick since which the oracle has answered no request for a floor, or 0.
 	floorWaitStart atomic.Int64
 	// replicaCount counts the handles that were ever created.
@@ -61,7 +65,7 @@ func Open(config Config) (*Host, error) {
 	config.WorkerCount = cmp.Or(config.WorkerCount, min(max(runtime.GOMAXPROCS(0), 2), 16))
 	config.SnapshotRate = cmp.Or(config.SnapshotRate, defaultSnapshotRate)
 	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
-	h := &Host{config: config, lifecycle: newSemaphore()}
+	h := &Host{config: config, lifecycle: newSemaphore(), startTime: time.Now()}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)

@@ -30,8 +30,8 @@ const (
 type liveness struct {
 	// isSuspected is written by the ticker.
 	isSuspected atomic.Bool
-	// isDiskSlow is as of the peer's last heartbeat.
-	isDiskSlow atomic.Bool
+	// isDiskSlow and isLinkSlow are as of the peer's last heartbeat.
+	isDiskSlow, isLinkSlow atomic.Bool
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
 	scope atomic.Pointer[callScope]
 
@@ -46,6 +46,7 @@ type liveness struct {
 	incarnation   uint64
 	hasRestarted  bool
 	isUnusable    bool
+	link          linkLatency
 }
 
 // callScope is the lifetime of the calls that start between two suspicions of a peer.
@@ -76,7 +77,7 @@ func (h *Host) isDiskSlow(p *peer) bool {
 }
 
 // isResponsive reports whether p, or this node if p is nil, can be expected to acknowledge an entry soon.
-func (h *Host) isResponsive(p *peer) bool { return p.isLive() && !h.isDiskSlow(p) }
+func (h *Host) isResponsive(p *peer) bool { return p.isLive() && !h.isDiskSlow(p) && !h.isLinkSlow(p) }
 
 func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	if protocol.NodeID(heartbeat.ToNodeId) != h.config.NodeID {
@@ -87,8 +88,10 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	h.receiveEnvelopes(p, heartbeat.Envelopes)
 	l := &p.liveness
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
+	l.isLinkSlow.Store(heartbeat.IsLinkSlow)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.link.recordHeartbeat(heartbeat, time.Since(h.startTime))
 	l.hasRestarted = l.hasRestarted || l.incarnation != 0 && l.incarnation != heartbeat.Incarnation
 	l.silentTicks, l.incarnation, l.isUnusable = 0, heartbeat.Incarnation, !heartbeat.IsUsable
 	if heartbeat.ExpectsHeartbeats {
@@ -103,6 +106,7 @@ type failureDetector struct {
 	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
 	recentDelay, previousDelay time.Duration
 	lastHeartbeat              tick
+	latencyDetector
 }
 
 // updateTimeout returns the silence after which a peer is suspected, given how late this tick ran.
@@ -123,6 +127,7 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	} else {
 		h.logWriter.nonEmpty.notify() // The next heartbeats carry the acknowledgements of background entries.
 	}
+	d.checkLatency(h, now)
 	for _, p := range h.peers.listPeers() {
 		d.checkPeer(p, now, timeout)
 	}
@@ -141,11 +146,14 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 	} else {
 		l.silentTicks, l.isUnusable = 0, false
 		l.isDiskSlow.Store(false)
+		l.isLinkSlow.Store(false)
+		l.link = linkLatency{}
 	}
 	// A longer timeout does not clear a suspicion; only a heartbeat does.
 	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks
 	isSuspected, hasRestarted := isSilent || l.isUnusable, l.hasRestarted
 	l.hasRestarted = false
+	clockOffset := l.link.clockOffset
 	l.mutex.Unlock()
 
 	l.isSuspected.Store(isSuspected)
@@ -170,6 +178,10 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			ExpectsHeartbeats: sharesRegion,
 			Envelopes:         p.takeBackgroundEnvelopes(),
 			IsDiskSlow:        h.isDiskSlow(nil),
+			SendTime:          int64(time.Since(h.startTime)),
+			ClockOffset:       int64(clockOffset),
+			Latency:           int64(d.latency),
+			IsLinkSlow:        h.isLinkSlow(nil),
 		})
 	}
 }

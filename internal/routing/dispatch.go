@@ -1,27 +1,14 @@
 package routing
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
-
-// SpanBatch is the part of a set of spans that goes to one store.
-type SpanBatch struct {
-	Store *Store
-	// Spans keeps the order of the input. Pieces that touch are joined.
-	Spans []keys.Span
-	// RegionCount is the number of regions that Spans overlap, if the input is sorted.
-	RegionCount int
-
-	lastRegion *Region
-}
 
 // RegionItems are the items whose keys lie in one region, in their original order.
 type RegionItems[Item any] struct {
@@ -42,56 +29,6 @@ func (b KeyBatch[Item]) ListItems() []Item {
 		items = append(items, region.Items...)
 	}
 	return items
-}
-
-// GroupSpans cuts the disjoint spans at the cached region boundaries and groups the pieces by the
-// store that ChooseStore returns. The batches and the gaps, which have no route, cover spans exactly.
-func (r *Router) GroupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead, attempt int) (batches []SpanBatch, gaps []keys.Span) {
-	return r.groupSpans(spans, replicaRead, attempt, nil)
-}
-
-// groupSpans avoids excluded, which may be nil, like a slow store.
-func (r *Router) groupSpans(spans []keys.Span, replicaRead protocol.ReplicaRead, attempt int, excluded *Store) (batches []SpanBatch, gaps []keys.Span) {
-	table := r.Snapshot()
-	batchIndexes := map[protocol.NodeID]int{}
-	// A leader that has been chosen for one region is the choice for all regions that it leads.
-	leaderIndexes := map[protocol.NodeID]int{}
-	for _, span := range spans {
-		for piece, region := range table.Cut(span) {
-			if region == nil {
-				gaps = append(gaps, piece)
-				continue
-			}
-			index, ok := leaderIndexes[region.Leader]
-			if !ok {
-				store := r.chooseReadStore(region, replicaRead, attempt, excluded)
-				if index, ok = batchIndexes[store.ID]; !ok {
-					index, batchIndexes[store.ID] = len(batches), len(batches)
-					batches = append(batches, SpanBatch{Store: store})
-				}
-				if attempt == 0 && replicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER && store.ID == region.Leader && store.isResponsive() && store != excluded {
-					leaderIndexes[store.ID] = index
-				}
-			}
-			batches[index].addPiece(piece, region)
-		}
-	}
-	return batches, gaps
-}
-
-func (b *SpanBatch) addPiece(piece keys.Span, region *Region) {
-	if region != b.lastRegion {
-		b.lastRegion = region
-		b.RegionCount++
-	}
-	if last := len(b.Spans) - 1; last >= 0 && bytes.Equal(b.Spans[last].End, piece.Start) {
-		b.Spans[last].End = piece.End
-		return
-	}
-	if len(b.Spans) == cap(b.Spans) {
-		b.Spans = slices.Grow(b.Spans, len(b.Spans)) // append alone would copy a long slice five times over.
-	}
-	b.Spans = append(b.Spans, piece)
 }
 
 // groupKeys groups items by region and by store, and returns apart those that have no route.

@@ -38,6 +38,8 @@ type Router struct {
 	// tree is nil until a scan needs it. coordinatorTurn rotates the choice among its candidates.
 	tree            atomic.Pointer[fanOutTree]
 	coordinatorTurn atomic.Uint64
+	// wideScanSlots is the semaphore of admitScan.
+	wideScanSlots chan struct{}
 	// hedgeDebt is the cost of the hedges that later requests have not earned back.
 	hedgeDebt atomic.Int64
 
@@ -47,7 +49,7 @@ type Router struct {
 
 // NewRouter returns a router that looks up routes at meta when it needs them.
 func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Router {
-	router := &Router{MaxFanOut: DefaultMaxFanOut, meta: meta, transport: transportClient}
+	router := &Router{MaxFanOut: DefaultMaxFanOut, wideScanSlots: make(chan struct{}, maxWideScanCount), meta: meta, transport: transportClient}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	router.snapshot.Store(&Table{})
 	router.goroutines.Go(router.monitorStores)

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
@@ -18,6 +20,12 @@ const (
 	coordinatorCount = 4
 	// minDelegatedCount is the number of batches from which a coordinator is worth its round trip.
 	minDelegatedCount = 4
+	// maxWideScanCount bounds the scans of many stores that one gateway runs at a time.
+	maxWideScanCount = 2
+	// With concentratedZoneCount zones, each has a replica of every region.
+	concentratedZoneCount = 3
+	// maxConcentratedBytes of rows on a store take about as long to scan as a request takes to set up.
+	maxConcentratedBytes = 16 << 20
 )
 
 // SpanGroup is the batches that one request carries.
@@ -46,10 +54,19 @@ func (r *Router) DispatchSpanGroups(
 	ctx context.Context, replicaRead protocol.ReplicaRead, spans []keys.Span, mayDelegate bool,
 	send func(context.Context, SpanGroup) (rejected []keys.Span, err error),
 ) error {
+	releaseSlot, err := r.admitScan(ctx, spans)
+	if err != nil {
+		return err
+	}
+	defer releaseSlot()
 	return dispatcher[keys.Span, SpanGroup]{
 		router: r,
 		group: func(spans []keys.Span, attempt int) ([]SpanGroup, []keys.Span) {
-			batches, gaps := r.GroupSpans(spans, replicaRead, attempt)
+			grouper := spanGrouper{router: r, replicaRead: replicaRead, attempt: attempt}
+			if attempt == 0 && replicaRead == protocol.ReplicaRead_REPLICA_READ_ANY {
+				grouper.zone = r.chooseZone(spans)
+			}
+			batches, gaps := grouper.groupSpans(spans)
 			var groups []SpanGroup
 			// A retry goes directly, because the coordinator may be what has failed.
 			if mayDelegate && attempt == 0 && len(batches) > r.MaxFanOut {
@@ -58,6 +75,11 @@ func (r *Router) DispatchSpanGroups(
 				groups = appendDirectGroups(nil, batches)
 			}
 			round := NewRound(len(groups))
+			if round == nil {
+				releaseSlot()
+			} else {
+				round.onMedian = releaseSlot
+			}
 			for i := range groups {
 				groups[i].Round = round
 			}
@@ -67,6 +89,51 @@ func (r *Router) DispatchSpanGroups(
 		getSpan:  func(span keys.Span) keys.Span { return span },
 		send:     send,
 	}.run(ctx, spans)
+}
+
+// admitScan makes a scan of many stores wait for a slot, first in, first out. In an overload, scans then
+// queue here, and not on the stores, where they would delay heartbeats and commits. The caller
+// releases the slot once half of the stores have answered, so a slow client or store holds none.
+func (r *Router) admitScan(ctx context.Context, spans []keys.Span) (releaseSlot func(), err error) {
+	if r.countWideScanRegions(spans) == 0 {
+		return func() {}, nil
+	}
+	select {
+	case r.wideScanSlots <- struct{}{}:
+		return sync.OnceFunc(func() { <-r.wideScanSlots }), nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// countWideScanRegions estimates the regions of the sorted spans. It returns 0 unless both they and the
+// cluster's stores are more than MaxFanOut.
+func (r *Router) countWideScanRegions(spans []keys.Span) int {
+	if len(*r.meta.GetDirectory()) <= r.MaxFanOut || len(spans) == 0 {
+		return 0
+	}
+	table, regionCount := r.Snapshot(), len(spans)
+	for i := 0; i < len(spans) && len(spans) <= r.MaxFanOut; i++ {
+		regionCount += table.CountRegions(spans[i]) - 1
+	}
+	if regionCount <= r.MaxFanOut {
+		return 0
+	}
+	return regionCount
+}
+
+// chooseZone returns the zone whose replicas should serve the sorted spans, or "" for the leaders. One zone
+// of three has every region on a third of the stores. That saves two thirds of the messages and of the
+// stores' set-up work, but also of the cores, so it is for scans that have little data on each of many stores.
+func (r *Router) chooseZone(spans []keys.Span) string {
+	size := uint64(r.countWideScanRegions(spans)) * r.meta.GetRegionSize()
+	if size == 0 || size > uint64(len(*r.meta.GetDirectory()))*maxConcentratedBytes {
+		return ""
+	}
+	if zones := r.getTree().zones; len(zones) == concentratedZoneCount {
+		return zones[rand.N(len(zones))]
+	}
+	return ""
 }
 
 func appendDirectGroups(groups []SpanGroup, batches []SpanBatch) []SpanGroup {
@@ -115,7 +182,7 @@ func (r *Router) FindAlternative(group SpanGroup, replicaRead protocol.ReplicaRe
 		}
 		return nil
 	}
-	batches, gaps := r.groupSpans(group.Batches[0].Spans, replicaRead, 0, group.Store)
+	batches, gaps := (&spanGrouper{router: r, replicaRead: replicaRead, excluded: group.Store}).groupSpans(group.Batches[0].Spans)
 	if len(gaps) > 0 || slices.ContainsFunc(batches, func(batch SpanBatch) bool { return batch.Store == group.Store }) {
 		return nil
 	}
@@ -128,6 +195,8 @@ type fanOutTree struct {
 	directory *metaclient.Directory
 	// coordinators has the candidates of each subtree. It is not empty.
 	coordinators [][]*Store
+	// zones are those of the live stores.
+	zones []string
 }
 
 func (t *fanOutTree) findSubtree(id protocol.NodeID) int {
@@ -148,6 +217,9 @@ func (r *Router) getTree() *fanOutTree {
 	slices.SortFunc(stores, func(a, b *protocol.Node) int { return cmp.Compare(a.NodeId, b.NodeId) })
 	tree := &fanOutTree{directory: directory, coordinators: make([][]*Store, max(int(math.Sqrt(float64(len(stores)))), 1))}
 	for _, node := range stores {
+		if node.IsLive && !slices.Contains(tree.zones, node.Zone) {
+			tree.zones = append(tree.zones, node.Zone)
+		}
 		if candidates := &tree.coordinators[tree.findSubtree(node.ID())]; node.IsLive && len(*candidates) < coordinatorCount {
 			*candidates = append(*candidates, r.GetStore(node.ID()))
 		}

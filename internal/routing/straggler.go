@@ -19,19 +19,21 @@ const (
 	// relapseMargin is added to the last avoidance to give the time within which a store counts as still slow.
 	relapseMargin = time.Second
 
-	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most a tenth to an overload.
-	hedgeCost    = 10
-	maxHedgeDebt = 20 * hedgeCost
+	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most 5% to an overload.
+	hedgeCost    = 20
+	maxHedgeDebt = 10 * hedgeCost
 )
 
 // Round is a set of similar requests that start together. It is safe for concurrent use.
 type Round struct {
-	start time.Time
-	// remainingCount is the number of responses that the median still needs.
-	remainingCount atomic.Int64
+	start         time.Time
+	requestCount  int64
+	responseCount atomic.Int64
 	// hasLimit is closed once limit is set.
 	hasLimit chan struct{}
 	limit    time.Duration
+	// onMedian, if not nil, is called then.
+	onMedian func()
 }
 
 // NewRound starts a round of requestCount requests. It returns nil for a single one, which is never a straggler.
@@ -39,16 +41,20 @@ func NewRound(requestCount int) *Round {
 	if requestCount < 2 {
 		return nil
 	}
-	round := &Round{start: time.Now(), hasLimit: make(chan struct{})}
-	round.remainingCount.Store(int64(requestCount+1) / 2)
-	return round
+	return &Round{start: time.Now(), requestCount: int64(requestCount), hasLimit: make(chan struct{})}
 }
+
+// CountUnanswered returns the number of requests without a response.
+func (r *Round) CountUnanswered() int { return int(r.requestCount - r.responseCount.Load()) }
 
 // RecordResponse is called at most once for each request.
 func (r *Round) RecordResponse() {
-	if r.remainingCount.Add(-1) == 0 {
+	if r.responseCount.Add(1) == (r.requestCount+1)/2 {
 		r.limit = stragglerFactor*time.Since(r.start) + stragglerMargin
 		close(r.hasLimit)
+		if r.onMedian != nil {
+			r.onMedian()
+		}
 	}
 }
 
@@ -71,18 +77,18 @@ func (r *Round) WaitForStragglers(ctx context.Context, getLastBusyTime func() ti
 	}
 }
 
-// EarnHedgeCredit is called for each request that could be hedged.
-func (r *Router) EarnHedgeCredit() {
-	if r.hedgeDebt.Load() > 0 {
-		r.hedgeDebt.Add(-1)
+// EarnHedgeCredit is called for requests that could be hedged.
+func (r *Router) EarnHedgeCredit(requestCount int) {
+	if debt := r.hedgeDebt.Load(); debt > 0 {
+		r.hedgeDebt.Add(-min(debt, int64(requestCount)))
 	}
 }
 
-// SpendHedgeCredit reports whether a hedge may be sent.
-func (r *Router) SpendHedgeCredit() bool {
+// SpendHedgeCredit reports whether requestCount stragglers may be sent to other stores.
+func (r *Router) SpendHedgeCredit(requestCount int) bool {
 	isAllowed := r.hedgeDebt.Load() < maxHedgeDebt
 	if isAllowed {
-		r.hedgeDebt.Add(hedgeCost)
+		r.hedgeDebt.Add(int64(requestCount) * hedgeCost)
 	}
 	return isAllowed
 }

@@ -1,8 +1,8 @@
 package routing
 
 import (
-	"bytes"
 	"iter"
+	"sort"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -10,6 +10,9 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
+
+// minSeekPieceCount is the number of pieces after which a seek costs less than comparing each key.
+const minSeekPieceCount = 8
 
 // Region is a route, decoded so that reading it follows few pointers. It is immutable.
 type Region struct {
@@ -47,11 +50,34 @@ func NewRegion(route *protocol.RegionRoute) *Region {
 // Table is a set of disjoint regions in key order. The zero value is empty. Concurrent reads are
 // safe while nothing calls Insert or Clone.
 type Table struct {
-	byEndKey btree.Map[string, *Region]
+	byEndKey btree.Map[string, tableEntry]
+}
+
+// tableEntry has all that grouping by store reads, so that a scan of thousands of regions touches only
+// the tree's nodes. Neighbors share the memory of their common bound, which compares without being read.
+type tableEntry struct {
+	region   *Region
+	startKey string
+	// candidates are the leader, or 0, and two other voters.
+	candidates [3]protocol.NodeID
+}
+
+func newTableEntry(region *Region) tableEntry {
+	entry := tableEntry{region: region, startKey: viewAsString(region.Span.Start)}
+	candidates := append(entry.candidates[:0], region.Leader)
+	for _, id := range region.Voters {
+		if id != region.Leader && len(candidates) < cap(candidates) {
+			candidates = append(candidates, id)
+		}
+	}
+	return entry
 }
 
 // viewAsString returns key without a copy. Keys are immutable.
 func viewAsString(key keys.Key) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+// viewAsKey is the inverse of viewAsString.
+func viewAsKey(key string) keys.Key { return unsafe.Slice(unsafe.StringData(key), len(key)) }
 
 // Clone returns a copy-on-write copy in constant time.
 func (t *Table) Clone() *Table { return &Table{byEndKey: *t.byEndKey.Copy()} }
@@ -62,57 +88,83 @@ func (t *Table) Len() int { return t.byEndKey.Len() }
 // Find returns the region that contains key, or nil.
 func (t *Table) Find(key keys.Key) *Region {
 	var found *Region
-	t.byEndKey.Ascend(viewAsString(key), func(endKey string, region *Region) bool {
+	t.byEndKey.Ascend(viewAsString(key), func(endKey string, entry tableEntry) bool {
 		if endKey == viewAsString(key) {
 			return true
 		}
-		if bytes.Compare(region.Span.Start, key) <= 0 {
-			found = region
+		if entry.startKey <= viewAsString(key) {
+			found = entry.region
 		}
 		return false
 	})
 	return found
 }
 
+// CountRegions returns about the number of regions that overlap span, in logarithmic time.
+func (t *Table) CountRegions(span keys.Span) int {
+	countEndsUpTo := func(key keys.Key) int {
+		return sort.Search(t.Len(), func(i int) bool {
+			endKey, _, _ := t.byEndKey.GetAt(i)
+			return endKey > viewAsString(key)
+		})
+	}
+	return countEndsUpTo(span.End) - countEndsUpTo(span.Start) + 1
+}
+
 // FindEndingAt returns the region whose end key is key, or nil.
 func (t *Table) FindEndingAt(key keys.Key) *Region {
-	region, _ := t.byEndKey.Get(viewAsString(key))
-	return region
+	entry, _ := t.byEndKey.Get(viewAsString(key))
+	return entry.region
 }
 
 // Cut yields the pieces that span is cut into at region boundaries, in key order, each with its
 // region. The pieces cover span exactly. The region of a gap is nil.
 func (t *Table) Cut(span keys.Span) iter.Seq2[keys.Span, *Region] {
 	return func(yield func(keys.Span, *Region) bool) {
-		remaining, isFirst := span, true
-		isDone := remaining.IsEmpty()
-		t.byEndKey.Ascend(viewAsString(span.Start), func(endKey string, region *Region) bool {
-			if isDone {
+		t.visitPieces(span, func(piece keys.Span, entry tableEntry) bool { return yield(piece, entry.region) })
+	}
+}
+
+// visitPieces is Cut with the regions' entries.
+func (t *Table) visitPieces(span keys.Span, visit func(keys.Span, tableEntry) bool) {
+	start, end := viewAsString(span.Start), viewAsString(span.End)
+	if start >= end {
+		return
+	}
+	// last is the first region that reaches end. Looking it up spares a comparison for each region before it.
+	var last *Region
+	isDone, pieceCount := false, 0
+	visitUpTo := func(pieceEnd string, entry tableEntry) {
+		isDone = !visit(keys.Span{Start: viewAsKey(start), End: viewAsKey(pieceEnd)}, entry)
+		start, pieceCount = pieceEnd, pieceCount+1
+	}
+	t.byEndKey.Ascend(start, func(endKey string, entry tableEntry) bool {
+		if pieceCount == 0 && endKey == start {
+			return true
+		}
+		if entry.startKey != start && entry.startKey > start {
+			if entry.startKey >= end {
+				return false
+			} else if visitUpTo(entry.startKey, tableEntry{}); isDone {
 				return false
 			}
-			if isFirst && endKey == viewAsString(span.Start) {
-				return true
-			}
-			isFirst = false
-			if bytes.Compare(remaining.Start, region.Span.Start) < 0 {
-				if bytes.Compare(region.Span.Start, remaining.End) >= 0 {
-					return false
-				}
-				if isDone = !yield(keys.Span{Start: remaining.Start, End: region.Span.Start}, nil); isDone {
-					return false
-				}
-				remaining.Start = region.Span.Start
-			}
-			piece := remaining
-			if isDone = bytes.Compare(remaining.End, region.Span.End) <= 0; !isDone {
-				piece.End, remaining.Start = region.Span.End, region.Span.End
-			}
-			isDone = !yield(piece, region) || isDone
-			return !isDone
-		})
-		if !isDone {
-			yield(remaining, nil)
 		}
+		if entry.region == last || last == nil && endKey >= end {
+			visitUpTo(end, entry)
+			isDone = true
+			return false
+		}
+		if last == nil && pieceCount == minSeekPieceCount {
+			t.byEndKey.Ascend(end, func(_ string, entry tableEntry) bool {
+				last = entry.region
+				return false
+			})
+		}
+		visitUpTo(endKey, entry)
+		return !isDone
+	})
+	if !isDone {
+		visitUpTo(end, tableEntry{})
 	}
 }
 
@@ -133,7 +185,16 @@ func (t *Table) Insert(route *protocol.RegionRoute) (inserted *Region, removed [
 		t.byEndKey.Delete(viewAsString(region.Span.End))
 	}
 	inserted = NewRegion(route)
-	t.byEndKey.Set(viewAsString(inserted.Span.End), inserted)
+	t.byEndKey.Ascend(viewAsString(inserted.Span.Start), func(endKey string, next tableEntry) bool {
+		if endKey == viewAsString(inserted.Span.Start) {
+			inserted.Span.Start = viewAsKey(endKey)
+			return true
+		} else if next.startKey == viewAsString(inserted.Span.End) {
+			inserted.Span.End = viewAsKey(next.startKey)
+		}
+		return false
+	})
+	t.byEndKey.Set(viewAsString(inserted.Span.End), newTableEntry(inserted))
 	return inserted, removed
 }
 

@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	dialTimeout = time.Second
+	// dialTimeout includes the TLS handshake. A shorter one would have all clients of an overloaded node
+	// repeat their handshakes, which keeps it overloaded. Callers have shorter timeouts of their own.
+	dialTimeout = 4 * time.Second
 	// redialDelay is how long requests to an address fail at once after a failed dial.
 	redialDelay = 50 * time.Millisecond
 )

@@ -17,7 +17,8 @@ const (
 	pingTicks = 4
 	// pongTicks is how long a ping may be unanswered before the connection fails. Otherwise TCP's
 	// retransmission backoff would keep the connection unusable long after a partition has healed.
-	pongTicks = 5
+	// It is long, so that a peer that is merely slow is not dialed again.
+	pongTicks = 14
 	// keepAliveTicks is the silence after which an unused connection sends a ping. Tunnels and
 	// firewalls drop the state of a silent path, and its next packet is then late or lost.
 	keepAliveTicks = 40

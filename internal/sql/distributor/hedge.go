@@ -20,7 +20,7 @@ func (g *gather) requestHedged(ctx context.Context, group routing.SpanGroup, may
 	raceCtx, endRace := context.WithCancel(ctx)
 	var hedge sync.WaitGroup
 	if group.Round != nil {
-		g.Router.EarnHedgeCredit()
+		g.Router.EarnHedgeCredit(1)
 		hedge.Go(func() {
 			if group.Round.WaitForStragglers(raceCtx, g.relay.GetLastBusyTime) {
 				if alternative = g.requestAlternative(raceCtx, group, mayDecline); alternative != nil {
@@ -42,7 +42,7 @@ func (g *gather) requestHedged(ctx context.Context, group routing.SpanGroup, may
 // requestAlternative returns answers for all spans of group from other stores, or nil. It makes one attempt.
 func (g *gather) requestAlternative(ctx context.Context, group routing.SpanGroup, mayDecline bool) []*answer {
 	groups := g.Router.FindAlternative(group, g.Transaction.ReplicaRead)
-	if groups == nil || !g.Router.SpendHedgeCredit() {
+	if groups == nil || !g.Router.SpendHedgeCredit(1) {
 		return nil
 	}
 	answers := make([]*answer, len(groups))

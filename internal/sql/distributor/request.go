@@ -84,13 +84,11 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.
 func (a *answer) readRemainders(router *routing.Router) error {
 	checksum := a.response.CoveredChecksum
 	for _, remainder := range a.response.Remainders {
-		index := slices.IndexFunc(a.group.Batches, func(batch routing.SpanBatch) bool {
-			return !a.group.IsDelegated() || uint64(batch.Store.ID) == remainder.StoreId // A new store may have answered at the old address.
-		})
+		index := int(remainder.AssignmentIndex)
 		unread, unreadErr := keys.UnpackSpans(remainder.Unread)
 		declined, declinedErr := keys.UnpackSpans(remainder.Declined)
-		if index < 0 || unreadErr != nil || declinedErr != nil {
-			return errors.Join(fmt.Errorf("store %d returned an invalid remainder of store %d", a.group.Store.ID, remainder.StoreId), unreadErr, declinedErr)
+		if index >= len(a.group.Batches) || unreadErr != nil || declinedErr != nil {
+			return errors.Join(fmt.Errorf("store %d returned an invalid remainder of assignment %d", a.group.Store.ID, index), unreadErr, declinedErr)
 		}
 		batch, rejected := a.group.Batches[index], protocol.KeySpans(remainder.Rejection.GetSpans())
 		if router.UpdateRoutes(remainder.Rejection.GetRoutes()); remainder.IsUnanswered {

@@ -18,7 +18,7 @@ const idSum = rowCount * (rowCount - 1) / 2
 func runWithStores(t *testing.T, maxFanOut int, test func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		test(t, startFixture(t, testcluster.Options{StoreCount: 9, ZoneCount: 3, GatewayCount: 1, MaxFanOut: maxFanOut}, 60))
+		test(t, startFixture(t, testcluster.Options{StoreCount: 9, ZoneCount: 3, GatewayCount: 1, MaxFanOut: maxFanOut, RegionSize: 1 << 20}, 60))
 	})
 }
 
@@ -31,6 +31,7 @@ func (f *fixture) explain(sql string) string {
 
 func TestCoordinatorsCombineEachKindOfFragment(t *testing.T) {
 	runWithStores(t, 1, func(t *testing.T, f *fixture) {
+		f.exec("SET tessel.replica_read = 'leader'")
 		require.Contains(t, f.explain("SELECT sum(id) FROM items"), "Requests to coordinators")
 		for sql, expected := range map[string][]int64{
 			"SELECT sum(id) FROM items":                                                               {idSum},
@@ -47,6 +48,14 @@ func TestCoordinatorsCombineEachKindOfFragment(t *testing.T) {
 		require.ElementsMatch(t, listIDs(), f.requireIntegers("SELECT id, repeat(label, 100000) FROM items"))
 		_, err := f.queryIntegers("SELECT sum(1 / (id - 450)) FROM items")
 		require.ErrorContains(t, err, "22012")
+	})
+}
+
+func TestSmallScanOfLargeClusterUsesOneZone(t *testing.T) {
+	runWithStores(t, 8, func(t *testing.T, f *fixture) {
+		require.Contains(t, f.explain("SELECT sum(id) FROM items"), "Stores: 3 ")
+		f.exec("SET tessel.replica_read = 'leader'")
+		require.Contains(t, f.explain("SELECT sum(id) FROM items"), "Stores: 9 ")
 	})
 }
 

@@ -16,9 +16,9 @@ const coordinatedPageFactor = 2
 
 // childResult is the response of a coordinator's store, or the error of its call.
 type childResult struct {
-	storeID  uint64
-	response *protocol.FragmentResponse
-	err      error
+	assignmentIndex uint32
+	response        *protocol.FragmentResponse
+	err             error
 }
 
 // coordinate sends a request on to its assigned stores, once each, and combines their pages. It does not
@@ -36,18 +36,19 @@ func (s *Service) coordinate(ctx context.Context, request *protocol.FragmentRequ
 	if round == nil {
 		return nil, errors.New("a coordinator needs at least two assignments")
 	}
-	for _, assignment := range request.Assignments {
+	s.router.EarnHedgeCredit(len(request.Assignments))
+	for i, assignment := range request.Assignments {
 		calls.Go(func() {
 			child := s.router.GetStore(protocol.NodeID(assignment.StoreId))
 			response, err := routing.Call(callCtx, child, protocol.StoreRunFragment, newChildRequest(request, assignment))
 			if err == nil {
 				round.RecordResponse()
 			}
-			results <- childResult{storeID: assignment.StoreId, response: response, err: err}
+			results <- childResult{assignmentIndex: uint32(i), response: response, err: err}
 		})
 	}
 	calls.Go(func() {
-		if round.WaitForStragglers(callCtx, relay.GetLastBusyTime) {
+		if round.WaitForStragglers(callCtx, relay.GetLastBusyTime) && s.router.SpendHedgeCredit(round.CountUnanswered()) {
 			cancelCalls()
 		}
 	})
@@ -75,14 +76,14 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 		result := <-results
 		switch response := result.response; {
 		case result.err != nil:
-			combined.Remainders = append(combined.Remainders, &protocol.Remainder{StoreId: result.storeID, IsUnanswered: true})
+			combined.Remainders = append(combined.Remainders, &protocol.Remainder{AssignmentIndex: result.assignmentIndex, IsUnanswered: true})
 		case response.Error != nil:
 			return response, nil
 		default:
 			for _, remainder := range response.Remainders {
-				remainder.StoreId = result.storeID // A store with an empty disk may have answered at this store's address.
+				remainder.AssignmentIndex = result.assignmentIndex
+				combined.Remainders = append(combined.Remainders, remainder)
 			}
-			combined.Remainders = append(combined.Remainders, response.Remainders...)
 			combined.Statistics.Add(response.Statistics)
 			if combined.CoveredChecksum += response.CoveredChecksum; response.CoveredChecksum != 0 {
 				err = combiner.AddPage(response.Page)

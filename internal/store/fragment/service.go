@@ -161,7 +161,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		e.covered = spans
 	}
 	if response.CoveredChecksum = keys.ChecksumSpans(e.covered); response.CoveredChecksum != keys.ChecksumSpans(spans) {
-		remainder := &protocol.Remainder{StoreId: uint64(s.nodeID), Declined: keys.PackSpans(declined), Rejection: result.Rejection}
+		remainder := &protocol.Remainder{Declined: keys.PackSpans(declined), Rejection: result.Rejection}
 		handled := keys.NewSpanSet(slices.Concat(e.covered, declined, protocol.KeySpans(result.Rejection.GetSpans()))...)
 		remainder.Unread = keys.PackSpans(keys.NewSpanSet(spans...).Subtract(handled).Spans())
 		response.Remainders = append(response.Remainders, remainder)
