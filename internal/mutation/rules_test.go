@@ -63,8 +63,8 @@ var mutations = []mutation{
 		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
 	},
 	{
-		"a split or a merge forgets the inline locks", "mvcc/region.go",
-		"old.recordInlineLocks(batch)", "error(nil)", "mvcc",
+		"a split or a merge forgets the inline locks", "mvcc/inline_locks.go",
+		"range r.inlineGroups {", "range r.inlineGroups[:0] {", "mvcc",
 	},
 	{
 		"a snapshot forgets the inline locks", "replication/snapshot_install.go",
