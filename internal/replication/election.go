@@ -171,7 +171,8 @@ func (r *Replica) handleInquiryLocked(inquiry *raftpb.Message, sender *member) {
 // acceptVoteRequestLocked reports whether Raft should get a request for a vote or a pre-vote.
 func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *member, output *dispatcher) bool {
 	r.requestHeartbeatLocked(candidate)
-	if candidate == r.leader && request.GetTerm() > r.term {
+	// A pre-vote names the term after the candidate's. If that one is above this replica's, its leader is deposed.
+	if candidate == r.leader && request.GetTerm() > r.term || request.GetTerm() > r.term+1 {
 		r.forgetLeaderLocked()
 	}
 	position := logPosition{request.GetLogTerm(), request.GetIndex()}
@@ -194,7 +195,7 @@ func (r *Replica) yieldToCandidateLocked(candidate *member, position logPosition
 	e, now, last := &r.election, r.host.getTick(), r.log.getLastPosition()
 	if position.isBefore(last) {
 		// The candidate cannot get this vote, so waiting for this replica's turn would only lose time.
-		if e.attemptCount == 0 && r.role == raft.StateFollower && r.isFitToLeadLocked() {
+		if now >= e.preVoteDeadline && r.role != raft.StateCandidate && r.isFitToLeadLocked() {
 			r.campaignLocked(output)
 		}
 		return true

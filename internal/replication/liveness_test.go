@@ -134,6 +134,23 @@ func TestH47StaleFollowerMakesCurrentOneCampaign(t *testing.T) {
 	})
 }
 
+func TestFollowerThatMissedTermDoesNotProtectItsLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.waitUntilIdle()
+		r := c.getHost(2).GetReplica(firstRegionID)
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		candidate := r.findMemberOnPeer(r.host.peers.getPeer(c.nodes[1].id))
+		isAccepted := func(candidateTerm uint64) bool {
+			request := r.newLocalMessage(raftpb.MsgPreVote, candidate.replicaID, candidateTerm+1)
+			*request.LogTerm, *request.Index = candidateTerm, r.log.lastIndex
+			return r.acceptVoteRequestLocked(request, candidate, &dispatcher{host: r.host})
+		}
+		require.False(t, isAccepted(r.term))
+		require.True(t, isAccepted(r.term+1))
+	})
+}
+
 func TestH48ElectionsArePaced(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		const regionCount = 3 * tickBudget

@@ -20,6 +20,7 @@ const (
 	// fraction of the time since the first failure, so that retries do not prolong an overload.
 	failoverRetryDelay = 100 * time.Millisecond
 	retryDelayDivisor  = 12
+	maxRetryDelay      = 400 * time.Millisecond
 	// gapRefreshTimeout bounds a look-up of work that has no route at all.
 	gapRefreshTimeout = 2 * time.Second
 )
@@ -58,7 +59,7 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 		r.firstFailure = time.Now()
 	} else {
 		// The first retry is immediate, because its rejection usually brought the right route.
-		delay := min(minRetryDelay<<min(r.Attempt, 16), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor))
+		delay := min(minRetryDelay<<min(r.Attempt, 16), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor), maxRetryDelay)
 		timeutil.Sleep(ctx, delay/2+rand.N(delay/2))
 	}
 	r.Attempt++
