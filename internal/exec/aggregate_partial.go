@@ -25,6 +25,8 @@ const (
 type partialAggregation struct {
 	execution *execution
 	aggregate *plan.Aggregate
+	// isByKeyPrefix is set if the groups are adjacent in the table, so that they never recur.
+	isByKeyPrefix bool
 
 	mutex sync.Mutex
 	// first is the table of the first worker that finished, and merged is nil until
@@ -62,14 +64,15 @@ func (a *partialAggregation) newTable() *aggregate.Table {
 }
 
 func (a *partialAggregator) add(batch *vector.Batch) error {
-	if a.runTable == nil || a.isTableStable || a.table != nil && a.table.HasCodedKeys() {
+	mayRecur := !a.shared.isByKeyPrefix
+	if a.runTable == nil || mayRecur && (a.isTableStable || a.table != nil && a.table.HasCodedKeys()) {
 		return a.addToTable(batch)
 	}
 	runs, err := a.runTable.FindRuns(batch)
 	if err != nil {
 		return err
 	}
-	if a.recurrence.observe(&runs.Keys) {
+	if mayRecur && a.recurrence.observe(&runs.Keys) {
 		return a.addToTable(batch)
 	}
 	results, err := a.runTable.AggregateRuns(batch, runs)

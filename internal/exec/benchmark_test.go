@@ -105,6 +105,7 @@ func getCPUNanoseconds(b *testing.B) int64 {
 
 func (d *decodedTables) runBenchmark(b *testing.B, root *plan.Node, rowCount int) {
 	b.ReportAllocs()
+	root = plan.Distribute(root)
 	options := exec.Options{Environment: &expr.Environment{}, Tables: d}
 	runtime.GC()
 	start := getCPUNanoseconds(b)

@@ -111,7 +111,7 @@ func (f *Fragment) prepareNode(index int) (err error) {
 		f.addKeyFilter(node.Inputs[0], table)
 		err = table.load(func(out consumer) error { return x.run(node.Inputs[1], out) })
 	case node.Kind == plan.KindAggregate && isRoot:
-		f.aggregation = &partialAggregation{execution: x, aggregate: node.Aggregate}
+		f.aggregation = &partialAggregation{execution: x, aggregate: node.Aggregate, isByKeyPrefix: node.IsGroupedByKeyPrefix()}
 	case node.Kind == plan.KindSort && isRoot:
 		f.topN, err = x.newTopN(node)
 	case node.Kind == plan.KindLimit && isRoot:

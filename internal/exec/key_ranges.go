@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"math"
 	"slices"
 	"sort"
 
@@ -30,6 +31,7 @@ func (r *stageRun) findBoundaries(node *plan.Node) (boundaries []types.Datum, er
 	if r.exchange == nil || !node.HasSharedKey {
 		return nil, nil
 	}
+	var keyType types.Type
 	regionCount := 0
 	for _, leaf := range node.Inputs[0].ListLeaves() {
 		if leaf.Kind != plan.KindExchange {
@@ -41,9 +43,9 @@ func (r *stageRun) findBoundaries(node *plan.Node) (boundaries []types.Datum, er
 			return nil, err
 		}
 		starts := sampleEvenly(r.exchange.ListRegionStarts(keys.NewSpanSet(spans...).Spans()), PartitionCount-1)
-		regionCount = max(regionCount, len(starts))
+		keyType, regionCount = leaf.Expressions[node.Index].Type, max(regionCount, len(starts))
 		for _, start := range starts {
-			if value, size := rowcodec.DecodeKeyDatum(start[keys.TablePrefixLength:], leaf.Expressions[node.Index].Type); size > 0 && !value.IsNull() {
+			if value, size := rowcodec.DecodeKeyDatum(start[keys.TablePrefixLength:], keyType); size > 0 && !value.IsNull() {
 				boundaries = append(boundaries, value)
 			}
 		}
@@ -54,7 +56,30 @@ func (r *stageRun) findBoundaries(node *plan.Node) (boundaries []types.Datum, er
 	if len(boundaries) < max(minBoundaryCount, regionCount/2) {
 		return nil, nil
 	}
+	if keyType.Class() == types.ClassInt {
+		boundaries = interpolateBoundaries(boundaries)
+	}
 	return sampleEvenly(boundaries, PartitionCount-1), nil
+}
+
+// interpolateBoundaries divides the ranges between integer boundaries evenly, and one more of the
+// same width at each end, to use all partitions. Their hash tables then stay in the processor's cache.
+func interpolateBoundaries(boundaries []types.Datum) (refined []types.Datum) {
+	partCount := (PartitionCount - 1) / (len(boundaries) + 2)
+	first, last := boundaries[0].Int(), boundaries[len(boundaries)-1].Int()
+	const maxMagnitude = 1 << 60 // Keeps the arithmetic from overflowing.
+	if partCount < 2 || first < -maxMagnitude || last > maxMagnitude {
+		return boundaries
+	}
+	start := 2*first - boundaries[1].Int()
+	for _, boundary := range append(boundaries, types.NewInt(2*last-boundaries[len(boundaries)-2].Int())) {
+		end := boundary.Int()
+		for step := (end-start)/int64(partCount) + 1; start < end; start += step {
+			refined = append(refined, types.NewInt(start))
+		}
+		start = end
+	}
+	return refined
 }
 
 // sampleEvenly returns at most maxCount elements of values, in order.
@@ -73,25 +98,27 @@ func (p partitioning) findRange(key types.Datum) int {
 	return sort.Search(len(p.Boundaries), func(i int) bool { return types.Compare(p.Boundaries[i], key) > 0 })
 }
 
-// findCommonRange returns the partition of all rows of key, if it can tell cheaply that they have only one.
-func (p partitioning) findCommonRange(key *vector.Vector) (partition int, isCommon bool) {
+// findRun returns the partition of the row start of key, and the end of the following rows that share it.
+func (p partitioning) findRun(key *vector.Vector, start int) (partition, end int) {
+	partition = p.findRange(key.Get(start))
+	hasLow, hasHigh := partition > 0, partition < len(p.Boundaries)
 	if key.Type.Class() != types.ClassInt || !key.IsFlat() || key.Nulls != nil {
-		return 0, false
-	}
-	minimum, maximum := vector.FindBounds(key.Ints)
-	partition = p.findRange(types.NewInt(minimum))
-	return partition, partition == len(p.Boundaries) || maximum < p.Boundaries[partition].Int()
-}
-
-// assignRanges sets the partition of each row of key. It is fastest if neighbors share one.
-func (p partitioning) assignRanges(partitions []uint8, key *vector.Vector) {
-	partition := 0
-	for row := range partitions {
-		value := key.Get(row)
-		if partition > 0 && types.Compare(value, p.Boundaries[partition-1]) < 0 ||
-			partition < len(p.Boundaries) && types.Compare(value, p.Boundaries[partition]) >= 0 {
-			partition = p.findRange(value)
+		for end = start + 1; end < key.Length; end++ {
+			if value := key.Get(end); hasLow && types.Compare(value, p.Boundaries[partition-1]) < 0 || hasHigh && types.Compare(value, p.Boundaries[partition]) >= 0 {
+				break
+			}
 		}
-		partitions[row] = uint8(partition)
+		return partition, end
 	}
+	first, last := int64(math.MinInt64), int64(math.MaxInt64)
+	if hasLow {
+		first = p.Boundaries[partition-1].Int()
+	}
+	if hasHigh {
+		last = p.Boundaries[partition].Int() - 1
+	}
+	for end = start + 1; end < len(key.Ints) && first <= key.Ints[end] && key.Ints[end] <= last; {
+		end++
+	}
+	return partition, end
 }

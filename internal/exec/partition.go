@@ -21,8 +21,8 @@ const (
 	// partition at once. They keep the buffer in the cache and the chunks long.
 	maxBufferedRowCount = 1 << 15
 	maxBufferedSize     = 4 << 20
-	// minDirectRowCount is the length from which a batch within one partition becomes a chunk at once.
-	minDirectRowCount = 64
+	// minMeanRunLength is the length from which rows that are already together are not buffered.
+	minMeanRunLength = 32
 )
 
 // partitioner encodes the rows of one goroutine as partitioned chunks.
@@ -69,32 +69,47 @@ func (p *partitioner) add(batch *vector.Batch) error {
 	if err != nil {
 		return err
 	}
-	if len(p.Boundaries) > 0 && batch.RowCount >= minDirectRowCount {
-		if partition, isCommon := p.findCommonRange(keys[0]); isCommon {
-			p.encoded = appendChunk(p.encoded[:0], partition, batch)
-			return p.emit(slices.Clone(p.encoded))
+	if len(p.Boundaries) > 0 {
+		return p.addByRange(batch, keys[0])
+	}
+	p.hashes = vector.ResizeSlice(p.hashes, batch.RowCount)
+	keytable.HashKeys(p.hashes, keys)
+	start, shift := len(p.partitions), p.shift&63
+	p.partitions = vector.ResizeSlice(p.partitions, start+batch.RowCount)
+	for row, partitions := 0, p.partitions[start:][:len(p.hashes)]; row < len(partitions); row++ {
+		partitions[row] = uint8(p.hashes[row] >> shift)
+	}
+	return p.buffer(batch)
+}
+
+// addByRange emits each run of rows in one partition as a chunk. Once the runs are too short, it buffers the rest.
+func (p *partitioner) addByRange(batch *vector.Batch, key *vector.Vector) error {
+	bufferedCount := len(p.partitions)
+	p.encoded = p.encoded[:0]
+	for start, runCount := 0, 0; start < batch.RowCount; runCount++ {
+		partition, end := p.findRun(key, start)
+		if runCount <= start/minMeanRunLength+1 && len(p.partitions) == bufferedCount && batch.RowCount >= minMeanRunLength {
+			p.encoded = appendChunk(p.encoded, partition, batch.Slice(start, end))
+		} else {
+			for range end - start {
+				p.partitions = append(p.partitions, uint8(partition))
+			}
 		}
+		start = end
 	}
-	start := p.buffered.RowCount
+	if err := p.emit(slices.Clone(p.encoded)); err != nil || len(p.partitions) == bufferedCount {
+		return err
+	}
+	return p.buffer(batch.Slice(batch.RowCount-(len(p.partitions)-bufferedCount), batch.RowCount))
+}
+
+// buffer adds rows whose partitions have been appended.
+func (p *partitioner) buffer(batch *vector.Batch) error {
 	p.buffered.Append(batch)
-	if p.partitions = vector.ResizeSlice(p.partitions, p.buffered.RowCount); len(p.Boundaries) > 0 {
-		p.assignRanges(p.partitions[start:], keys[0])
-	} else {
-		p.assignHashes(p.partitions[start:], keys)
-	}
 	if p.bufferedSize += batch.MemorySize(); p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
 		return nil
 	}
 	return p.flush()
-}
-
-func (p *partitioner) assignHashes(partitions []uint8, keys []*vector.Vector) {
-	p.hashes = vector.ResizeSlice(p.hashes, len(partitions))
-	keytable.HashKeys(p.hashes, keys)
-	shift := p.shift & 63
-	for row, hash := range p.hashes[:len(partitions)] {
-		partitions[row] = uint8(hash >> shift)
-	}
 }
 
 func (p *partitioner) flush() error {

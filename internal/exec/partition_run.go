@@ -12,7 +12,7 @@ const (
 	// minRunSize is the bytes of input up to which adjacent partitions run together.
 	minRunSize = 32 << 10
 	// minSizePerWorker lets a worker amortize the allocation of its operators.
-	minSizePerWorker = 512 << 10
+	minSizePerWorker = 1 << 20
 	// The memory of the operators of a run is estimated from the size of its encoded rows.
 	minRunMemory              = 256 << 10
 	memoryBytesPerEncodedByte = 32

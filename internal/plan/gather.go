@@ -3,6 +3,7 @@ package plan
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -63,6 +64,20 @@ func (n *Node) FindScanColumn(e *expr.Expr) (column int, isFound bool) {
 		}
 	}
 	return 0, false
+}
+
+// IsGroupedByKeyPrefix reports whether the keys of the Aggregate n, the root of a fragment, are the
+// leading primary key columns of its scan.
+func (n *Node) IsGroupedByKeyPrefix() bool {
+	source := n
+	for len(source.Inputs) > 0 {
+		source = source.Inputs[0]
+	}
+	keys, scan := n.Aggregate.GroupBy, source.Scan
+	return scan != nil && len(keys) <= len(scan.Table.PrimaryKey) && !slices.ContainsFunc(keys, func(key *expr.Expr) bool {
+		column, isFound := n.Inputs[0].FindScanColumn(key)
+		return !isFound || !slices.Contains(scan.Table.PrimaryKey[:len(keys)], scan.Columns[column])
+	})
 }
 
 // encodedFragment is computed at the first execution of a plan.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 )
 
@@ -12,6 +13,8 @@ import (
 // the remaining bytes. The columns of b supply the types. b does not reference data.
 func (b *Batch) Decode(data []byte) (rest []byte, err error) {
 	d := decoder{data: data}
+	d.codec, _ = codecPool.Get().(*codec)
+	defer codecPool.Put(d.codec)
 	if version := d.readCount(math.MaxUint8); d.err == nil && version != formatVersion {
 		return nil, fmt.Errorf("encoded batch has format version %d, expected %d", version, formatVersion)
 	}
@@ -31,6 +34,7 @@ func (b *Batch) Decode(data []byte) (rest []byte, err error) {
 
 // decoder consumes data. After the first error it has no data, so every read fails.
 type decoder struct {
+	*codec
 	data []byte
 	err  error
 }
@@ -74,9 +78,9 @@ func (d *decoder) readColumn(column *Vector, rowCount int) {
 		column.Dictionary = New(column.Type)
 		d.readValues(column.Dictionary, flags, d.readCount(rowCount))
 		column.Codes = ResizeSlice(column.Codes, rowCount)
-		readPacked(d, column.Codes)
-		for _, code := range column.Codes {
-			if int(code) >= column.Dictionary.Length {
+		d.ints = d.readPacked(d.ints, rowCount)
+		for row, code := range d.ints {
+			if column.Codes[row] = uint32(code); uint64(code) >= uint64(column.Dictionary.Length) {
 				d.fail("code %d is outside a dictionary of %d entries", code, column.Dictionary.Length)
 			}
 		}
@@ -100,7 +104,7 @@ func (d *decoder) readValues(values *Vector, flags, count int) {
 	switch values.Storage() {
 	case StorageInts:
 		values.Scale = d.readCount(types.MaxNumericScale)
-		readPacked(d, values.Ints)
+		values.Ints = d.readPacked(values.Ints, count)
 	case StorageFloats:
 		field := d.readBytes(8 * count)
 		for i := range len(field) / 8 {
@@ -117,41 +121,42 @@ func (d *decoder) readValues(values *Vector, flags, count int) {
 
 // readStrings fills values with substrings of one allocation.
 func (d *decoder) readStrings(values []string) {
-	lengths, totalLength := *d, 0
-	for range values {
-		totalLength += d.readCount(len(d.data))
+	d.ints = d.readPacked(d.ints, len(values))
+	totalLength := 0
+	for _, length := range d.ints {
+		if uint64(length) > uint64(len(d.data)) {
+			d.fail("string of %d bytes exceeds the remaining %d", length, len(d.data))
+			return
+		}
+		totalLength += int(length)
 	}
 	text := string(d.readBytes(totalLength))
-	if d.err != nil {
-		return
-	}
-	for i := range values {
-		length := lengths.readCount(len(text))
-		values[i], text = text[:length], text[length:]
+	for i := 0; i < len(values) && d.err == nil; i++ {
+		values[i], text = text[:d.ints[i]], text[d.ints[i]:]
 	}
 }
 
-func readPacked[T int64 | uint32](d *decoder, values []T) {
+// readPacked returns count values in the capacity of buffer. They are arbitrary after an error.
+func (d *decoder) readPacked(buffer []int64, count int) []int64 {
 	minimum, size := binary.Varint(d.data)
 	if size <= 0 {
 		d.fail("minimum of packed integers is truncated")
-		return
 	}
-	d.data = d.data[size:]
-	width := d.readCount(8)
-	field := d.readBytes(width * len(values))
-	if d.err != nil {
-		return
+	d.readBytes(max(size, 0))
+	width := uint8(d.readCount(64))
+	if kernel.ChooseWidth(1<<width-1) != width {
+		d.fail("packed integers have the invalid width %d", width)
 	}
-	mask := uint64(1)<<(8*width) - 1
-	i := 0
-	for ; len(field) >= 8; i++ {
-		values[i] = T(minimum) + T(binary.LittleEndian.Uint64(field)&mask)
-		field = field[width:]
+	// The kernel reads whole groups and padding, for which the following bytes serve if there are enough.
+	packed, readSize := kernel.Packed{Data: d.data, Width: width}, getPackedSize(kernel.CountGroups(count)*kernel.GroupSize, width)+kernel.Padding
+	if d.readBytes(getPackedSize(count, width)); d.err != nil {
+		return ResizeSlice(buffer, count)
 	}
-	var tail [16]byte
-	copy(tail[:], field)
-	for offset := 0; i < len(values); i, offset = i+1, offset+width {
-		values[i] = T(minimum) + T(binary.LittleEndian.Uint64(tail[offset:])&mask)
+	if len(packed.Data) < readSize {
+		d.padded = ResizeSlice(d.padded, readSize)
+		copy(d.padded, packed.Data)
+		packed.Data = d.padded
 	}
+	d.selection = kernel.SelectRange(d.selection, 0, count)
+	return packed.UnpackInts(buffer, d.selection, minimum)
 }

@@ -3,8 +3,8 @@ package vector
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"slices"
+	"sync"
 
 	"tessel/internal/kernel"
 	"tessel/internal/types"
@@ -14,8 +14,8 @@ import (
 //
 //	batch    = version rowCount columnCount column*
 //	column   = flags (values | entryCount values packed(codes))
-//	values   = [nullByte*] (scale packed(ints) | float64* | length* bytes | datum*)
-//	packed   = minimum byteWidth (value - minimum)*
+//	values   = [nullByte*] (scale packed(ints) | float64* | packed(lengths) bytes | datum*)
+//	packed   = minimum bitWidth (value - minimum)*
 //
 // Column types are not encoded: both sides take them from the plan.
 const formatVersion = 1
@@ -31,10 +31,21 @@ const (
 	flagDatums
 )
 
+// codec holds the scratch space of encoding and decoding.
+type codec struct {
+	flattened Vector
+	ints      []int64
+	selection kernel.Selection
+	padded    []byte
+}
+
+var codecPool = sync.Pool{New: func() any { return new(codec) }}
+
 // AppendEncoded appends the wire format of b to buffer. A batch above
 // MaxEncodedRowCount rows becomes several consecutive ones.
 func (b *Batch) AppendEncoded(buffer []byte) []byte {
-	var scratch Vector
+	c, _ := codecPool.Get().(*codec)
+	defer codecPool.Put(c)
 	for start := 0; start < b.RowCount; start += MaxEncodedRowCount {
 		part := b.Slice(start, min(b.RowCount, start+MaxEncodedRowCount))
 		buffer = append(buffer, formatVersion)
@@ -42,23 +53,28 @@ func (b *Batch) AppendEncoded(buffer []byte) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(len(part.Columns)))
 		for _, column := range part.Columns {
 			if column.Dictionary != nil && 2*column.Dictionary.Length > column.Length {
-				column = column.Flatten(&scratch)
+				column = column.Flatten(&c.flattened)
 			}
-			buffer = appendColumn(buffer, column)
+			buffer = c.appendColumn(buffer, column)
 		}
 	}
 	return buffer
 }
 
-func appendColumn(buffer []byte, column *Vector) []byte {
+func (c *codec) appendColumn(buffer []byte, column *Vector) []byte {
 	values := column.Values()
 	buffer = append(buffer, flagIf(column.IsConstant, flagConstant)|flagIf(column.Dictionary != nil, flagDictionary)|
 		flagIf(values.Nulls != nil, flagNulls)|flagIf(values.Storage() == StorageDatums, flagDatums))
 	if column.Dictionary == nil {
-		return appendValues(buffer, values)
+		return c.appendValues(buffer, values)
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(values.Length))
-	return appendPacked(appendValues(buffer, values), column.Codes)
+	buffer = c.appendValues(buffer, values)
+	c.ints = ResizeSlice(c.ints, len(column.Codes))
+	for row, code := range column.Codes {
+		c.ints[row] = int64(code)
+	}
+	return appendPacked(buffer, c.ints)
 }
 
 func flagIf(condition bool, flag byte) byte {
@@ -68,7 +84,7 @@ func flagIf(condition bool, flag byte) byte {
 	return 0
 }
 
-func appendValues(buffer []byte, values *Vector) []byte {
+func (c *codec) appendValues(buffer []byte, values *Vector) []byte {
 	for _, isNull := range values.Nulls {
 		buffer = append(buffer, flagIf(isNull, 1))
 	}
@@ -80,9 +96,12 @@ func appendValues(buffer []byte, values *Vector) []byte {
 			buffer = binary.LittleEndian.AppendUint64(buffer, math.Float64bits(value))
 		}
 	case StorageStrings:
-		for _, value := range values.Strings {
-			buffer = binary.AppendUvarint(buffer, uint64(len(value)))
+		totalLength := 0
+		c.ints = ResizeSlice(c.ints, len(values.Strings))
+		for row, value := range values.Strings {
+			c.ints[row], totalLength = int64(len(value)), totalLength+len(value)
 		}
+		buffer = slices.Grow(appendPacked(buffer, c.ints), totalLength)
 		for _, value := range values.Strings {
 			buffer = append(buffer, value...)
 		}
@@ -95,23 +114,14 @@ func appendValues(buffer []byte, values *Vector) []byte {
 }
 
 // appendPacked appends values, which is not empty, as offsets from their minimum.
-func appendPacked[T int64 | uint32](buffer []byte, values []T) []byte {
-	minimum, maximum := FindBounds(values)
-	width := (bits.Len64(uint64(maximum-minimum)) + 7) / 8
-	buffer = append(binary.AppendVarint(buffer, int64(minimum)), byte(width))
-	if width == 0 {
-		return buffer
-	}
-	offset := len(buffer)
-	end := offset + width*len(values)
-	// Each store writes 8 bytes, and the next store overwrites the excess.
-	buffer = slices.Grow(buffer, end+8-offset)[:end+8]
-	for _, value := range values {
-		binary.LittleEndian.PutUint64(buffer[offset:], uint64(value-minimum))
-		offset += width
-	}
-	return buffer[:end]
+func appendPacked(buffer []byte, values []int64) []byte {
+	minimum, maximum := kernel.FindIntBounds(values)
+	width := kernel.ChooseWidth(uint64(maximum - minimum))
+	buffer = append(binary.AppendVarint(buffer, minimum), width)
+	return kernel.AppendPacked(buffer, values, minimum, width)[:len(buffer)+getPackedSize(len(values), width)]
 }
+
+func getPackedSize(count int, width uint8) int { return (count*int(width) + 7) / 8 }
 
 // FindBounds returns the least and the greatest element of values, which is not empty.
 func FindBounds[T int64 | uint32](values []T) (minimum, maximum T) {
