@@ -86,7 +86,7 @@ func (t *joinTable) build() error {
 	if err != nil {
 		return err
 	}
-	if t.keys.Count() < t.rowCount {
+	if t.keys.BuildFilter(); t.keys.Count() < t.rowCount {
 		t.offsetBuffer = vector.ResizeSlice(t.offsetBuffer, t.keys.Count()+1)
 		clear(t.offsetBuffer)
 		t.offsets, t.rowsByKey = t.offsetBuffer, sortByBucket(t.rowsByKey, t.offsetBuffer, t.ids)

@@ -79,19 +79,3 @@ func (t *Table) insertHashed() {
 		}
 	}
 }
-
-func (p *Prober) findHashed() {
-	t := p.table
-	p.prefetched = t.hashed.prefetch(p.packed)
-	slots, mask, referenceBitCount := t.hashed.slots, uint64(len(t.hashed.slots)-1), t.hashed.referenceBitCount
-	ids, isWide := p.ids, t.isWide
-	for row, key := range p.packed[:len(ids)] {
-		ids[row] = NotFound
-		for index, tag := locate(key, referenceBitCount); slots[index] != 0; index = (index + 1) & mask {
-			if reference := slots[index] ^ tag; reference <= mask && (!isWide || p.isEqual(row, uint32(reference-1))) {
-				ids[row] = uint32(reference - 1)
-				break
-			}
-		}
-	}
-}

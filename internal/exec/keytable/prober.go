@@ -68,6 +68,9 @@ type Prober struct {
 	codeCache codeCache
 	packed    []uint64
 	ids       []uint32
+	probes    []probe
+	// filterSkipCount is the number of further batches that do not use the filter of the table.
+	filterSkipCount int
 	// prefetched is the result of hashedIndex.prefetch, which keeps its loads from being eliminated.
 	prefetched uint64
 }

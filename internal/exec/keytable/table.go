@@ -35,6 +35,8 @@ type Table struct {
 	// A reference is an ID plus 1, or 0 for none.
 	direct []uint32
 	hashed hashedIndex
+	// filter is empty, or is the result of BuildFilter for the current keys.
+	filter []uint64
 
 	codeCache codeCache
 	inserter  *Prober
@@ -90,7 +92,7 @@ func (t *Table) FindIntBounds() (minimum, maximum int64, isKnown bool) {
 
 // MemorySize estimates the bytes in use, in constant time.
 func (t *Table) MemorySize() int64 {
-	size := int64(4*cap(t.direct) + 8*cap(t.hashed.slots))
+	size := int64(4*cap(t.direct) + 8*cap(t.hashed.slots) + 8*cap(t.filter))
 	for i := range t.columns {
 		size += t.columns[i].words.MemorySize() + t.columns[i].internedSize + t.columns[i].strings.getMemorySize()
 	}
@@ -139,7 +141,7 @@ func (t *Table) storeNewKeys(keys []*vector.Vector) {
 			c.values.AppendRows(keys[i], t.newRows)
 		}
 	}
-	t.count += len(t.newRows)
+	t.count, t.filter = t.count+len(t.newRows), t.filter[:0]
 }
 
 // addKey assigns the next ID to row, and returns its reference.
@@ -184,11 +186,17 @@ func (t *Table) rebuild(addedCount int) {
 		c.packing, c.shift = c.extent.widen(max(spareBitCount, 0)/len(t.columns)), shift
 		shift += c.packing.bitCount
 	}
+	t.filter = t.filter[:0]
+	t.visitStored(t.indexStored)
+}
+
+// visitStored passes all keys to visit in packed batches, each with its first ID.
+func (t *Table) visitStored(visit func(packed []uint64, start int)) {
 	packed := make([]uint64, min(t.count, vector.BatchSize))
 	for start := 0; start < t.count; start += len(packed) {
 		packed = packed[:min(len(packed), t.count-start)]
 		t.packStored(packed, start)
-		t.indexStored(packed, start)
+		visit(packed, start)
 	}
 }
 

@@ -122,3 +122,44 @@ func TestTableAgreesWithAMap(t *testing.T) {
 	}
 	require.Len(t, indexCounts, 3, "expected the direct, hashed and wide indexes")
 }
+
+func TestFilterDoesNotChangeSearches(t *testing.T) {
+	const rowCount = 1 << 17
+	table := New([]types.Type{types.Int8})
+	for _, keys := range newSparseBatches(rowCount, 8*rowCount) {
+		table.Insert(keys, vector.BatchSize)
+	}
+	probed := newSparseBatches(rowCount, 8*rowCount)
+	findAll := func() (ids []uint32) {
+		prober := table.NewProber()
+		for _, keys := range probed {
+			ids = append(ids, prober.Find(keys, vector.BatchSize)...)
+		}
+		return ids
+	}
+	expected := findAll()
+	table.BuildFilter()
+	require.NotEmpty(t, table.filter)
+	require.Equal(t, expected, findAll())
+
+	id := table.Insert(probed[0], vector.BatchSize)[0]
+	require.Equal(t, id, findAll()[0])
+}
+
+func TestWideKeysWithEqualHashesStayApart(t *testing.T) {
+	// The second word cancels the first in the hash, and the range of the words makes the key wide.
+	newKey := func(first int64) []*vector.Vector {
+		return []*vector.Vector{
+			vector.NewConstant(types.Int8, types.NewInt(first), 1), vector.NewConstant(types.Int8, types.NewInt(int64(mixWord(0, first))), 1),
+		}
+	}
+	table := New([]types.Type{types.Int8, types.Int8})
+	for first := range int64(5) {
+		require.EqualValues(t, first, table.Insert(newKey(first), 1)[0])
+	}
+	require.True(t, table.isWide)
+	for first := range int64(5) {
+		require.EqualValues(t, first, table.NewProber().Find(newKey(first), 1)[0])
+	}
+	require.EqualValues(t, NotFound, table.NewProber().Find(newKey(5), 1)[0])
+}
