@@ -27,6 +27,9 @@ func BenchmarkHashedIndex(b *testing.B) {
 		for _, valueCount := range []int64{int64(rowCount) / 8, int64(rowCount), int64(rowCount) * 16} {
 			inserted, probed := newSparseBatches(rowCount, valueCount), newSparseBatches(rowCount, valueCount)
 			table := New([]types.Type{types.Int8})
+			for _, keys := range inserted {
+				table.Insert(keys, vector.BatchSize)
+			}
 			run := func(name string, start func(), visit func([]*vector.Vector, int) []uint32, batches [][]*vector.Vector) {
 				b.Run(fmt.Sprintf("%s/rows=%d/values=%d", name, rowCount, valueCount), func(b *testing.B) {
 					for b.Loop() {

@@ -96,3 +96,13 @@ func TestScanDoesNotWaitForSlowStore(t *testing.T) {
 		})
 	}
 }
+
+func TestStoresOfALargeExchangeRetainTheirOwnRows(t *testing.T) {
+	runWithStores(t, 1, func(t *testing.T, f *fixture) {
+		// The rows take several pages of each coordinator.
+		const query = `SELECT sum(a.id + b.id) FROM (SELECT id, repeat(id::text || ',', 30000) AS payload FROM items) a
+			FULL JOIN items b ON b.id = a.id + 0 WHERE a.payload IS DISTINCT FROM b.label`
+		require.Equal(t, []int64{2 * idSum}, f.requireIntegers(query))
+		require.Contains(t, f.explain(query), "by hash in 9 tasks")
+	})
+}
