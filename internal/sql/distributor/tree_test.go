@@ -103,6 +103,6 @@ func TestStoresOfALargeExchangeRetainTheirOwnRows(t *testing.T) {
 		const query = `SELECT sum(a.id + b.id) FROM (SELECT id, repeat(id::text || ',', 30000) AS payload FROM items) a
 			FULL JOIN items b ON b.id = a.id + 0 WHERE a.payload IS DISTINCT FROM b.label`
 		require.Equal(t, []int64{2 * idSum}, f.requireIntegers(query))
-		require.Contains(t, f.explain(query), "by hash in 9 tasks")
+		require.Regexp(t, "by hash in [4-9] tasks", f.explain(query), "more stores than the 3 coordinators must take part")
 	})
 }
