@@ -4,7 +4,8 @@
 
 The planner has to accept what PostgreSQL accepts, give its answers, and keep work on the stores. A store scans and aggregates a row of a
 column segment in about 5 ns. Sending that row to the gateway costs over 100 ns, and starting one more fragment about 0.5 ms. So a plan is
-good if few rows and few round trips cross the network, and little else matters. The only statistic is a row count per table.
+good if few rows and few round trips cross the network, and little else matters. At first the only statistic was a row count per table; see
+[statistics](statistics.md) for the others.
 
 ## Structure
 
@@ -57,7 +58,21 @@ different rows, because stores answer in any order. The same holds for the copie
 **Three slow features.** `jsonb_build_object` over 1 million rows took 1,697 ms (PostgreSQL: 536). A JSON decoder without reflection gave 1,254 ms. Sorting the
 members instead of parsing the output, together with using more workers for fragments that call functions row by row, gave 555 ms; those two
 were not timed apart. A recursive query of 100,000 one-row steps spent 40% of its time compiling expressions. Interpreting a first batch of one row took
-it from 625 to 377 ms. PostgreSQL takes 50 ms, and this remains the largest gap.
+it from 625 to 377 ms. PostgreSQL takes 50 ms. The rest was building the step's operators and two batches for every step. A step that only filters and
+projects is now built once, and the two batches are swapped: 286 to 410 ms became 22 to 68 ms on a loaded machine. A step with a join is still built each time, where the
+join's own work dominates.
+
+**Lateral functions.** `FROM transfers, jsonb_each_text(...)` ran as a general `Apply`, with a scope, a hash join and several batches for each left row, and did
+not finish 1 million rows in 15 s. Inlining the function's projections and filters, and calling it in a loop over a batch, gives 445 to 812 ms (PostgreSQL: 1,084).
+
+**Sliding sums** were aggregated anew for each row, which is quadratic for a velocity window over a busy merchant. An exact sum now adds the negations
+of the rows that leave the frame. Floats cannot do that without drift, and `min` and `max` not at all; PostgreSQL recomputes those too.
+
+**`corr` and `regr_*`** are functions of five exact sums, so they needed no new aggregate state and run on the stores. The identity
+`cov = (var(x + y) - var(x - y)) / 4` would have reused the float variance, but loses all digits when the two variances differ widely.
+
+**`to_number`** first imitated PostgreSQL on any input. The differential test showed that PostgreSQL reads `'<12>'` as 12, and `'12-'` as 12 or -12 depending on the
+template. Input that does not match its template now raises 0A000.
 
 ## Each feature beside PostgreSQL
 

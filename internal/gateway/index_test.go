@@ -168,8 +168,8 @@ func interruptBuild(t *testing.T, f fixture, sql string, interrupt func(name str
 }
 
 func (f fixture) resumeFirstGateway() {
-f.Resume("gateway-1")
-f.Network.Heal()
+	f.Resume("gateway-1")
+	f.Network.Heal()
 }
 
 const (

@@ -54,7 +54,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 // bindFunctionRows returns the results of the call node, and their positions if hasOrdinality is set.
 func (b *binder) bindFunctionRows(s *scope, node *pg.Node, name string, hasOrdinality bool) (query relation, position *expr.Expr) {
 	call := node.GetFuncCall()
-	if call == nil || !(isSetFunction(getBuiltinName(call.Funcname)) || isJSONFunction(name, "each", "each_text", "to_record", "to_recordset")) {
+	if call == nil || (!isSetFunction(getBuiltinName(call.Funcname)) && !isJSONFunction(name, "each", "each_text", "to_record", "to_recordset")) {
 		return relation{logical.NewSingleRow(), []namedValue{{name: name, value: b.bindTyped(s, node)}}}, newBigint(1)
 	}
 	calls := []*pg.FuncCall{call}
