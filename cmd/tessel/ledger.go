@@ -66,8 +66,8 @@ func newLedgerRunCommand() *cobra.Command {
 	flags.BoolVar(&options.SkipsVerification, "no-verify", false, "leave the exact check at the end to the verify command")
 	flags.Int64Var(&options.Seed, "seed", 1, "seed of the transfers and query parameters")
 	flags.StringSliceVar(&options.QueryNames, "queries", nil, "names or classes of the queries to send (default: all)")
-	flags.IntVar(&options.WriteConnectionCount, "write-connections", 0, "connection limit for transfers (default 512, or 48 for PostgreSQL)")
-	flags.IntVar(&options.QueryConnectionCount, "query-connections", 0, "connection limit for queries (default 128, or 32 for PostgreSQL)")
+	flags.IntVar(&options.WriteConnectionCount, "write-connections", 0, "connection limit for transfers (default: a quarter of the rate, from 128 to 4096, or 48 for PostgreSQL)")
+	flags.IntVar(&options.QueryConnectionCount, "query-connections", 0, "connection limit for queries (default: a quarter of the rate, from 128 to 4096, or 32 for PostgreSQL)")
 	flags.StringVar(&jsonPath, "json", "", "file that receives the report as JSON")
 	return command
 }

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"runtime"
 	"slices"
 
 	"tessel/internal/plan"
@@ -74,7 +73,7 @@ func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, 
 func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out consumer) error {
 	runs, maxSize := listRuns(inputs, x.budget)
 	affordableCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
-	workerCount := min(runtime.GOMAXPROCS(0), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), affordableCount)
+	workerCount := min(getMaxWorkerCount(), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), affordableCount)
 	if workerCount <= 1 || x.partition != nil {
 		runRange := x.newPartitionRunner(root, inputs, out.newSink())
 		for _, partitions := range runs {

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 
 	"tessel/internal/expr"
@@ -98,7 +97,7 @@ func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) 
 			readChunk = pool.submit
 		}
 		if pool != nil {
-			pool.maxWorkerCount = min(byteCount/bytesPerWorker, runtime.GOMAXPROCS(0))
+			pool.maxWorkerCount = min(byteCount/bytesPerWorker, getMaxWorkerCount())
 		}
 		return visitChunks(chunks, func(c chunk) error { return readChunk(c.batches) })
 	})

@@ -65,6 +65,7 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 func (c *Client) Close() {
 	c.cancel()
 	c.goroutines.Wait()
+	c.timestamps.failCallers()
 }
 
 // Call calls a method of the meta leader, and repeats it across failures and changes of leader.

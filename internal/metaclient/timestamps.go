@@ -87,8 +87,6 @@ func (c *Client) GetTimestamp(ctx context.Context) (protocol.Timestamp, error) {
 		return batch.first + protocol.Timestamp(index), nil
 	case <-ctx.Done():
 		return 0, ctx.Err()
-	case <-c.ctx.Done():
-		return 0, ErrUnavailable
 	}
 }
 
@@ -129,6 +127,20 @@ func (b *timestampBatcher) joinPendingBatch() (batch *timestampBatch, index uint
 	b.pending.count++
 	b.wakeSenderIfDue()
 	return b.pending, b.pending.count - 1
+}
+
+// failCallers fails the waiting callers and all later ones. The senders have ended. Callers thereby need not
+// also wait for the client's context, whose channel has one lock for all of them.
+func (b *timestampBatcher) failCallers() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.pending == nil {
+		b.pending = &timestampBatch{done: make(chan struct{})}
+	}
+	if b.pending.err == nil {
+		b.pending.hasSender, b.pending.err = true, ErrUnavailable
+		close(b.pending.done)
+	}
 }
 
 // wakeSenderIfDue runs with the mutex held, when a caller joins and when a request ends.

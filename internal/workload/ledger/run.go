@@ -23,7 +23,10 @@ const (
 	progressInterval = 5 * time.Second
 	// The default connection counts fit within PostgreSQL's default max_connections.
 	postgresWriteConnectionCount, postgresQueryConnectionCount = 48, 32
-	tesselWriteConnectionCount, tesselQueryConnectionCount     = 512, 128
+	// Tessel gets a connection for each arrival of connectionHeadroom. With fewer, a short stall would
+	// queue arrivals in this process, and cap the size of the commit groups that work the queue off.
+	connectionHeadroom                                 = 250 * time.Millisecond
+	minTesselConnectionCount, maxTesselConnectionCount = 128, 4096
 )
 
 // RunOptions configures Run.
@@ -94,7 +97,7 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 	}
 	writeConnectionCount, queryConnectionCount := postgresWriteConnectionCount, postgresQueryConnectionCount
 	if isTessel {
-		writeConnectionCount, queryConnectionCount = tesselWriteConnectionCount, tesselQueryConnectionCount
+		writeConnectionCount, queryConnectionCount = countTesselConnections(options.WriteRate), countTesselConnections(options.QueryRate)
 	}
 	if r.writePool, err = r.openPool(ctx, cmp.Or(options.WriteConnectionCount, writeConnectionCount), options.WriteRate); err != nil {
 		return nil, err
@@ -131,6 +134,10 @@ func Run(ctx context.Context, options RunOptions) (*Report, error) {
 		verifyErr = Verify(ctx, options.URLs, report, options.Seed)
 	}
 	return report, errors.Join(r.recorder.firstWrongAnswer, verifyErr, monitorErr)
+}
+
+func countTesselConnections(ratePerSecond float64) int {
+	return int(min(max(ratePerSecond*connectionHeadroom.Seconds(), minTesselConnectionCount), maxTesselConnectionCount))
 }
 
 // openPool returns a pool that already has the connections for the arrivals of one second, so that
