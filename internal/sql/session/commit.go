@@ -85,6 +85,7 @@ func (s *Session) commit(ctx context.Context) error {
 		}
 		err = s.commitWrites(ctx)
 	}
+	s.recordFailedAttempt(err)
 	err = t.describeDuplicateKey(err)
 	snapshot, isOnlyStatement := t.snapshot, len(t.log) == 1
 	s.endTransaction(err == nil)

@@ -35,6 +35,8 @@ type Session struct {
 	// spare is the transaction whose timestamp Prepare has used, or nil. It began after every message
 	// that the session has been given, and after its last commit, so the next statement may run in it.
 	spare *txn.Transaction
+	// failedAttempt is nil unless the last transaction ended in a conflict.
+	failedAttempt *failedAttempt
 
 	// mu guards the fields below.
 	mu sync.Mutex

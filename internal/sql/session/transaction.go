@@ -123,7 +123,7 @@ func (x *execution) acquireSnapshot() error {
 
 func (x *execution) openTransaction() (*txn.Transaction, error) {
 	cluster := x.Cluster()
-	switch {
+	switch conflict := x.takeRetriedConflict(); {
 	case x.settings.ReadTimestamp != 0:
 		return cluster.Transactions.BeginAt(x.settings.ReadTimestamp)
 	case x.settings.MaxStaleness > 0 && x.isTransactionReadOnly():
@@ -133,6 +133,8 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 			return nil, err
 		}
 		return cluster.Transactions.BeginAt(readTS)
+	case conflict != nil:
+		return cluster.Transactions.BeginRerun(x.ctx, conflict)
 	case x.session.spare != nil:
 		opened := x.session.spare
 		x.session.spare = nil

@@ -1,0 +1,43 @@
+package gateway_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestH16ClientRetriesOfOneRowCommitInTurn(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const clientCount, commitCount, maxAttemptCount = 16, 4, 4
+		f.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+		addOne := func(tx pgx.Tx) error {
+			var balance int64
+			if err := tx.QueryRow(t.Context(), "SELECT balance FROM accounts WHERE id = $1", 1).Scan(&balance); err != nil {
+				return err
+			}
+			_, err := tx.Exec(t.Context(), "UPDATE accounts SET balance = $1 WHERE id = 1", balance+1)
+			return err
+		}
+		var clients sync.WaitGroup
+		for i := range clientCount {
+			connection := f.Connect(f.ListNames("gateway")[i%2])
+			clients.Go(func() {
+				for range commitCount {
+					attemptCount := 0
+					for isDone := false; !isDone; attemptCount++ {
+						err := pgx.BeginTxFunc(t.Context(), connection, pgx.TxOptions{IsoLevel: pgx.RepeatableRead}, addOne)
+						isDone = err == nil || !assert.Equal(t, sqlerror.SerializationFailure, getCode(err))
+					}
+					assert.LessOrEqual(t, attemptCount, maxAttemptCount)
+				}
+			})
+		}
+		clients.Wait()
+		f.first.requireResult("SELECT balance FROM accounts WHERE id = 1", "164")
+	})
+}
