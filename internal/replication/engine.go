@@ -55,6 +55,7 @@ type Engine struct {
 	options   *pebble.Options
 	directory string
 	hooks     Hooks
+	backlog   backlog
 }
 
 // WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
@@ -83,12 +84,11 @@ func OpenEngine(config EngineConfig) (*Engine, error) {
 		FormatMajorVersion:          pebble.FormatNewest,
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: stopMemTableCount,
 		L0CompactionThreshold:       4,
-		// A write stall blocks the Raft log too, so read amplification may grow far before one.
-		L0StopWritesThreshold:      200,
-		LBaseMaxBytes:              4 * memTableSize,
-		CompactionConcurrencyRange: func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
+		L0StopWritesThreshold:       stopSublevelCount,
+		LBaseMaxBytes:               4 * memTableSize,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }

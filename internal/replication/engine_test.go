@@ -1,11 +1,14 @@
 package replication
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,4 +41,33 @@ func TestCorruptSSTableEndsTheProcessDespiteRecover(t *testing.T) {
 	defer func() { t.Log("recovered from", recover()) }()
 	_, _, err = engine.Get(key)
 	t.Log(err)
+}
+
+func TestWritersWaitBeforePebbleStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine, err := OpenEngine(EngineConfig{FS: vfs.NewMem(), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		require.NoError(t, engine.Close())
+		engine.options.DisableAutomaticCompactions = true
+		engine.DB, err = pebble.Open(engine.directory, engine.options)
+		require.NoError(t, err)
+		defer func() { require.NoError(t, engine.Close()) }()
+
+		key := []byte{MinStateMachinePrefix}
+		limit := BacklogLimit{MemTableCount: 3, SublevelCount: 20}
+		for range limit.SublevelCount {
+			time.Sleep(backlogSampleInterval)
+			require.False(t, engine.WaitForBacklog(t.Context(), limit))
+			require.NoError(t, errors.Join(engine.Set(key, key, pebble.NoSync), engine.Flush()))
+		}
+		time.Sleep(backlogSampleInterval)
+		start := time.Now()
+		require.True(t, engine.WaitForBacklog(t.Context(), limit))
+		require.Equal(t, maxBacklogWait, time.Since(start))
+		require.NoError(t, engine.Set(key, key, pebble.Sync), "the Raft log must still be writable")
+
+		require.NoError(t, engine.Compact(t.Context(), key, append(key, 0), false))
+		time.Sleep(backlogSampleInterval)
+		require.False(t, engine.WaitForBacklog(t.Context(), limit))
+	})
 }

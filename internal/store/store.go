@@ -41,6 +41,8 @@ type Config struct {
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
 	host         *replication.Host
+	engine       *replication.Engine
+	bulkSlots    chan struct{}
 	rows         *mvcc.Engine
 	meta         *metaclient.Client
 	transactions *txn.Client
@@ -55,7 +57,7 @@ type Store struct {
 
 type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
-	duplicatePrewrites, overflows                    prometheus.Counter
+	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
 }
 
@@ -75,6 +77,7 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
 		duplicatePrewrites: newCounter("duplicate_prewrites_total", "Prewrites that have arrived after their transaction had committed."),
 		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
+		backlogWaits:       newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
 		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
 		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),
@@ -117,6 +120,8 @@ func Open(config Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
 		host:         host,
+		engine:       config.Engine,
+		bulkSlots:    newBulkSlots(),
 		rows:         rows,
 		meta:         config.Meta,
 		transactions: txn.NewClient(config.Meta, config.Router, config.Logger, nil),
@@ -125,7 +130,7 @@ func Open(config Config) (*Store, error) {
 		cancel:       cancel,
 	}
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
-	protocol.StoreWriteBulk.Handle(config.Server, s.handleWrite)
+	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)
 	protocol.StoreResolutions.Handle(config.Server, s.handleResolutions)
 	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)

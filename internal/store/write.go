@@ -11,11 +11,6 @@ import (
 	"tessel/internal/txn"
 )
 
-func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
-	results, err := s.runCommands(ctx, request.GetCommands())
-	return &protocol.WriteResponse{Results: results}, err
-}
-
 // handleResolutions proposes at each region's current epoch: a decided outcome is valid in any region.
 func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
 	for i := range min(len(batch.GetRegionIds()), len(batch.GetResolutions())) {
@@ -30,7 +25,7 @@ func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
 
 // runCommands proposes the commands together and returns their results. It repeats a resolution until
 // it is complete, and a prewrite that lost the race for a lock until it wins or must fail.
-func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand) ([]*protocol.CommandResult, error) {
+func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand, propose proposeFunc) ([]*protocol.CommandResult, error) {
 	results := make([]*protocol.CommandResult, len(commands))
 	pendingIndexes := make([]int, len(commands))
 	for i := range pendingIndexes {
@@ -42,7 +37,7 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 			return nil, err
 		}
 		pendingIndexes = nil
-		for i, proposed := range s.host.ProposeAll(ctx, proposals) {
+		for i, proposed := range propose(ctx, proposals) {
 			index := proposedIndexes[i]
 			results[index] = s.newCommandResult(commands[index], proposed)
 			if status := results[index].GetStatus(); status == mvcc.StatusLocked || status == mvcc.StatusIncomplete {
@@ -125,7 +120,7 @@ func newRegionCommand(region *protocol.RegionDescriptor, command *protocol.Comma
 
 // runOwnCommands runs commands that the store itself issues, and fails unless all succeed.
 func (s *Store) runOwnCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
-	results, err := s.runCommands(ctx, commands)
+	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
 	for i, result := range results {
 		if result.GetRegionError() != nil {
 			return fmt.Errorf("region %d rejected a command: %s", commands[i].GetRegionId(), result.GetRegionError().GetCode())

@@ -15,10 +15,12 @@ import (
 
 var errRejectedTooLong = errors.New("its commands were rejected until their deadline")
 
+type writeMethod = transport.Method[protocol.WriteRequest, protocol.WriteResponse]
+
 // commandSender sends commands to the leaders of their items' regions, with one request per store,
 // until each has a result. Every command tolerates duplicates, so any failed attempt is repeated.
 type commandSender[Item any] struct {
-	method transport.Method[protocol.WriteRequest, protocol.WriteResponse]
+	method writeMethod
 	getKey func(Item) keys.Key
 	// build returns the command for items of one region.
 	build func(region *routing.Region, items []Item) *protocol.Command

@@ -93,7 +93,8 @@ func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *commi
 	}
 }
 
-// cutChunks cuts mutations into runs of at most chunkBytes, or of one mutation.
+// cutChunks cuts mutations into runs of at most chunkBytes, or of one mutation. The first of several has
+// only the primary key: its lock cannot be extended before it is placed, so it must not queue with large chunks.
 func cutChunks(mutations []mvcc.Mutation) [][]mvcc.Mutation {
 	var chunks [][]mvcc.Mutation
 	start, sizeBytes := 0, 0
@@ -101,6 +102,9 @@ func cutChunks(mutations []mvcc.Mutation) [][]mvcc.Mutation {
 		if sizeBytes += mutation.GetEncodedSize(); sizeBytes > chunkBytes && i > start {
 			chunks, start, sizeBytes = append(chunks, mutations[start:i]), i, mutation.GetEncodedSize()
 		}
+	}
+	if len(chunks) > 0 && len(chunks[0]) > 1 {
+		chunks = slices.Replace(chunks, 0, 1, chunks[0][:1], chunks[0][1:])
 	}
 	return append(chunks, mutations[start:])
 }
@@ -150,7 +154,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	start := time.Now()
 	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
-	if err := c.prewrite(ctx, c.chunks[0]); err != nil {
+	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0]); err != nil {
 		return 0, err
 	}
 	if len(c.chunks) > 1 {
@@ -158,7 +162,7 @@ func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (pro
 		group.SetLimit(maxConcurrentChunks)
 		for _, chunk := range c.chunks[1:] {
 			if groupCtx.Err() == nil {
-				group.Go(func() error { return c.prewrite(groupCtx, chunk) })
+				group.Go(func() error { return c.prewrite(groupCtx, protocol.StoreWriteBulk, chunk) })
 			}
 		}
 		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
@@ -178,13 +182,10 @@ func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (pro
 
 func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
 
-func (c *committer) prewrite(ctx context.Context, mutations []mvcc.Mutation) error {
+func (c *committer) prewrite(ctx context.Context, method writeMethod, mutations []mvcc.Mutation) error {
 	sender := commandSender[mvcc.Mutation]{
-		method: protocol.StoreWrite, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
+		method: method, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
 		rejectionDeadline: c.rejectionDeadline,
-	}
-	if len(c.chunks) > 1 {
-		sender.method = protocol.StoreWriteBulk
 	}
 	return sender.send(ctx, c.client, mutations)
 }

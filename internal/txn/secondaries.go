@@ -34,7 +34,7 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 	if len(c.chunks) > 1 {
 		// Waiting keeps a bulk load from producing locks faster than the stores resolve them.
 		c.client.logResolveFailure(commandSender[mvcc.Mutation]{
-			method: protocol.StoreWrite,
+			method: protocol.StoreWriteBulk,
 			getKey: getMutationKey,
 			build:  func(*routing.Region, []mvcc.Mutation) *protocol.Command { return NewResolveCommand(resolution) },
 		}.send(ctx, c.client, c.mutations))

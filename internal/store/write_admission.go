@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"runtime"
+
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+)
+
+// minBulkSlotCount is the number of chunks that keeps the network and the disk of a small node busy.
+const minBulkSlotCount = 2
+
+func newBulkSlots() chan struct{} {
+	return make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, minBulkSlotCount))
+}
+
+// proposeFunc is replication.Host.ProposeAll, possibly after a wait.
+type proposeFunc func(context.Context, []replication.Proposal) []replication.Result
+
+// handleWrite delays only prewrites under overload, and later than bulk writes.
+// The other commands release locks or keep them alive.
+func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+	commands := request.GetCommands()
+	if len(commands) > 0 && commands[0].GetCommand().GetPrewrite() != nil {
+		s.waitForBacklog(ctx, replication.BacklogLimit{MemTableCount: 5, SublevelCount: 40})
+	}
+	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
+	return &protocol.WriteResponse{Results: results}, err
+}
+
+func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+	results, err := s.runCommands(ctx, request.GetCommands(), s.proposeBulk)
+	return &protocol.WriteResponse{Results: results}, err
+}
+
+// proposeBulk bounds the chunks of large transactions in the logs, which all other commands queue behind.
+// A slot is never held during a wait for a lock. After ctx has ended, it returns no results.
+func (s *Store) proposeBulk(ctx context.Context, proposals []replication.Proposal) []replication.Result {
+	select {
+	case s.bulkSlots <- struct{}{}:
+		defer func() { <-s.bulkSlots }()
+	case <-ctx.Done():
+		return nil
+	}
+	s.waitForBacklog(ctx, replication.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
+	return s.host.ProposeAll(ctx, proposals)
+}
+
+func (s *Store) waitForBacklog(ctx context.Context, limit replication.BacklogLimit) {
+	if s.engine.WaitForBacklog(ctx, limit) {
+		s.metrics.backlogWaits.Inc()
+	}
+}
