@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -143,4 +144,9 @@ func (p Packed) checkBounds(selection Selection) {
 	if len(p.Data) < len(selection)*int(p.Width)*8+Padding {
 		panic(fmt.Sprintf("%d bytes are too few for %d groups of width %d", len(p.Data), len(selection), p.Width))
 	}
+}
+
+// PrefetchValue is Prefetch for the memory of *value, without what that points to.
+func PrefetchValue[T any](value *T) {
+	Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
 }

@@ -34,6 +34,10 @@ var mutations = []mutation{
 		"r.reads.dataSafeTS = 0", "", "replication",
 	},
 	{
+		"term stamp survives a new term", "replication/worker.go",
+		"r.host.termStamps.invalidate(r.regionID)", "", "replication",
+	},
+	{
 		"replica confirms an old term", "replication/barrier_probe.go",
 		" || r.term > term:", ":", "replication",
 	},

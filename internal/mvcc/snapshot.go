@@ -3,6 +3,7 @@ package mvcc
 import (
 	"github.com/cockroachdb/pebble/v2"
 
+	"tessel/internal/kernel"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
@@ -42,6 +43,9 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 	e.mutex.RLock()
 	for i, span := range spans {
 		snapshot.Views[i] = View{RegionSpan: span, ReadTS: readTS, snapshot: snapshot, region: e.regions[span.RegionID]}
+		if found := snapshot.Views[i].region; found != nil && len(spans) > 1 {
+			kernel.PrefetchValue(found)
+		}
 	}
 	e.mutex.RUnlock()
 	for i := range snapshot.Views {

@@ -294,14 +294,15 @@ func (x *PeerHeartbeat) GetIsLinkSlow() bool {
 
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
 type BarrierRequest struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	ToNodeId       uint64                 `protobuf:"varint,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	RegionIds      []uint64               `protobuf:"varint,2,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
-	ReplicaIds     []uint64               `protobuf:"varint,3,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
-	Terms          []uint64               `protobuf:"varint,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	ReadTimestamps []uint64               `protobuf:"fixed64,5,rep,packed,name=read_timestamps,json=readTimestamps,proto3" json:"read_timestamps,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	ToNodeId        uint64                 `protobuf:"varint,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	RegionIds       []uint64               `protobuf:"varint,2,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	ReplicaIds      []uint64               `protobuf:"varint,3,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	Terms           []uint64               `protobuf:"varint,4,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	ReadTimestamps  []uint64               `protobuf:"fixed64,5,rep,packed,name=read_timestamps,json=readTimestamps,proto3" json:"read_timestamps,omitempty"`
+	NeedsTermStamps bool                   `protobuf:"varint,6,opt,name=needs_term_stamps,json=needsTermStamps,proto3" json:"needs_term_stamps,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BarrierRequest) Reset() {
@@ -369,6 +370,13 @@ func (x *BarrierRequest) GetReadTimestamps() []uint64 {
 	return nil
 }
 
+func (x *BarrierRequest) GetNeedsTermStamps() bool {
+	if x != nil {
+		return x.NeedsTermStamps
+	}
+	return false
+}
+
 // BarrierResponse has one answer for each region of the request.
 type BarrierResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -376,7 +384,9 @@ type BarrierResponse struct {
 	// raised max_read_ts, and this is the index that the requester must apply.
 	Answers []uint64 `protobuf:"varint,1,rep,packed,name=answers,proto3" json:"answers,omitempty"`
 	// The end of the replica's log, or 0 if there is no such replica or it may have lost entries.
-	LastIndexes   []uint64 `protobuf:"varint,2,rep,packed,name=last_indexes,json=lastIndexes,proto3" json:"last_indexes,omitempty"`
+	LastIndexes []uint64 `protobuf:"varint,2,rep,packed,name=last_indexes,json=lastIndexes,proto3" json:"last_indexes,omitempty"`
+	// If requested, the node's term stamps from before it examined the replicas.
+	TermStamps    []uint64 `protobuf:"fixed64,3,rep,packed,name=term_stamps,json=termStamps,proto3" json:"term_stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +431,13 @@ func (x *BarrierResponse) GetAnswers() []uint64 {
 func (x *BarrierResponse) GetLastIndexes() []uint64 {
 	if x != nil {
 		return x.LastIndexes
+	}
+	return nil
+}
+
+func (x *BarrierResponse) GetTermStamps() []uint64 {
+	if x != nil {
+		return x.TermStamps
 	}
 	return nil
 }
@@ -1442,7 +1459,7 @@ const file_replication_proto_rawDesc = "" +
 	"\alatency\x18\n" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
-	"isLinkSlow\"\xad\x01\n" +
+	"isLinkSlow\"\xd9\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1451,10 +1468,13 @@ const file_replication_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x03 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +
 	"\x05terms\x18\x04 \x03(\x04R\x05terms\x12'\n" +
-	"\x0fread_timestamps\x18\x05 \x03(\x06R\x0ereadTimestamps\"N\n" +
+	"\x0fread_timestamps\x18\x05 \x03(\x06R\x0ereadTimestamps\x12*\n" +
+	"\x11needs_term_stamps\x18\x06 \x01(\bR\x0fneedsTermStamps\"o\n" +
 	"\x0fBarrierResponse\x12\x18\n" +
 	"\aanswers\x18\x01 \x03(\x04R\aanswers\x12!\n" +
-	"\flast_indexes\x18\x02 \x03(\x04R\vlastIndexes\"R\n" +
+	"\flast_indexes\x18\x02 \x03(\x04R\vlastIndexes\x12\x1f\n" +
+	"\vterm_stamps\x18\x03 \x03(\x06R\n" +
+	"termStamps\"R\n" +
 	"\x13LogPositionsRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +

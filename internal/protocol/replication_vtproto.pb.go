@@ -81,6 +81,7 @@ func (m *BarrierRequest) CloneVT() *BarrierRequest {
 	}
 	r := new(BarrierRequest)
 	r.ToNodeId = m.ToNodeId
+	r.NeedsTermStamps = m.NeedsTermStamps
 	if rhs := m.RegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -126,6 +127,11 @@ func (m *BarrierResponse) CloneVT() *BarrierResponse {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.LastIndexes = tmpContainer
+	}
+	if rhs := m.TermStamps; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.TermStamps = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -660,6 +666,16 @@ func (m *BarrierRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsTermStamps {
+		i--
+		if m.NeedsTermStamps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.ReadTimestamps) > 0 {
 		for iNdEx := len(m.ReadTimestamps) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -766,6 +782,15 @@ func (m *BarrierResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.TermStamps) > 0 {
+		for iNdEx := len(m.TermStamps) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TermStamps[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.TermStamps)*8))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.LastIndexes) > 0 {
 		var pksize2 int
@@ -1794,6 +1819,9 @@ func (m *BarrierRequest) SizeVT() (n int) {
 	if len(m.ReadTimestamps) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.ReadTimestamps)*8)) + len(m.ReadTimestamps)*8
 	}
+	if m.NeedsTermStamps {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1817,6 +1845,9 @@ func (m *BarrierResponse) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.TermStamps) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.TermStamps)*8)) + len(m.TermStamps)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2922,6 +2953,26 @@ func (m *BarrierRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReadTimestamps", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsTermStamps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsTermStamps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3124,6 +3175,58 @@ func (m *BarrierResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LastIndexes", wireType)
+			}
+		case 3:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.TermStamps = append(m.TermStamps, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.TermStamps) == 0 {
+					m.TermStamps = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.TermStamps = append(m.TermStamps, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field TermStamps", wireType)
 			}
 		default:
 			iNdEx = preIndex

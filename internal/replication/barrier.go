@@ -22,6 +22,7 @@ import (
 //
 // Parts 1 and 2 need no order between them, so the reading replica does both itself in one round trip.
 // With three voters, a follower asks only the leader. Raft is not involved, so an idle region stays idle.
+// A leader of many regions gets part 2 from one answer per peer; see term_stamps.go.
 // A read of rows may instead pass by a comparison of logs; see barrier_comparison.go.
 
 const (
@@ -37,6 +38,8 @@ const (
 	minSingleProbeCount = 4
 	backupProbeFactor   = 3
 	backupProbeDelay    = 20 * time.Millisecond
+	// prefetchDistance is the number of replicas whose cache misses overlap.
+	prefetchDistance = 8
 )
 
 // readState is a replica's state for reads.
@@ -51,7 +54,8 @@ type readState struct {
 	// safeTS is the highest T whose barrier this replica has passed.
 	safeTS protocol.Timestamp
 	// dataSafeTS is the highest T that has passed by a comparison of logs at the current epoch.
-	dataSafeTS protocol.Timestamp
+	dataSafeTS   protocol.Timestamp
+	confirmation stampedConfirmation
 	// hasRegainedLog is set once hasRegainedLogLocked has returned true.
 	hasRegainedLog bool
 	// waits are confirmed barriers whose index is not applied yet.
@@ -215,6 +219,9 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 	round.pendingCount.Store(int64(len(reads)))
 	waits := make([]barrierWait, len(reads))
 	for i, read := range reads {
+		if next := i + prefetchDistance; next < len(reads) {
+			reads[next].Replica.prefetchReadState()
+		}
 		r, w := read.Replica, &waits[i]
 		w.round, w.replica, w.epoch = round, r, protocol.Epoch(read.Region.Epoch)
 		r.mutex.Lock()
@@ -254,7 +261,13 @@ func (b *barrierRound) wait(ctx context.Context, timeout time.Duration) bool {
 }
 
 func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
-	if w.term = r.term; kind == dataBarrier {
+	w.term = r.term
+	if known := r.reads.confirmation; known.stamp != 0 && r.isLeader() && w.round.asksOneMember && known.peer.isLive() {
+		w.index, w.confirmations, w.probed = r.raiseMaxReadTimestampLocked(w.round.readTS), r.self, r.self
+		w.queueProbe(known)
+		return
+	}
+	if kind == dataBarrier {
 		r.compareLogLocked(w, r.self, r.reportLastIndexLocked())
 	}
 	if r.recovery != nil || r.findBarrierLeaderLocked() == nil {

@@ -24,11 +24,10 @@ const (
 // barrierProbe asks one member about the term of one wait. It is sent after it is queued, so a barrier
 // never shares an answer that was requested before it began.
 type barrierProbe struct {
-	wait      *barrierWait
-	regionID  protocol.RegionID
-	replicaID uint64
-	// bit is the member at the wait's epoch.
-	bit memberSet
+	wait     *barrierWait
+	regionID protocol.RegionID
+	// stampedConfirmation names the member at the wait's epoch. If it has a stamp, comparing that is enough.
+	stampedConfirmation
 }
 
 // addProbesLocked asks those members that can help w and were not asked before.
@@ -55,16 +54,19 @@ func (r *Replica) addProbesLocked(w *barrierWait) {
 }
 
 func (w *barrierWait) addProbe(m *member) {
-	if w.probed&m.bit != 0 {
-		return
+	if w.probed&m.bit == 0 {
+		w.queueProbe(stampedConfirmation{peer: m.peer, replicaID: m.replicaID, bit: m.bit})
 	}
+}
+
+func (w *barrierWait) queueProbe(target stampedConfirmation) {
 	round := w.round
-	i := slices.IndexFunc(round.probes, func(group peerProbes) bool { return group.peer == m.peer })
+	i := slices.IndexFunc(round.probes, func(group peerProbes) bool { return group.peer == target.peer })
 	if i < 0 {
-		i, round.probes = len(round.probes), append(round.probes, peerProbes{peer: m.peer})
+		i, round.probes = len(round.probes), append(round.probes, peerProbes{peer: target.peer})
 	}
-	round.probes[i].probes = append(round.probes[i].probes, barrierProbe{w, w.replica.regionID, m.replicaID, m.bit})
-	w.probed |= m.bit
+	round.probes[i].probes = append(round.probes[i].probes, barrierProbe{w, w.replica.regionID, target})
+	w.probed |= target.bit
 	w.unansweredCount++
 }
 
@@ -102,52 +104,74 @@ func (p *peer) recordProbeLatency(latency time.Duration) {
 
 func (p *peer) confirmTerms(probes []barrierProbe) {
 	probes = slices.DeleteFunc(probes, func(probe barrierProbe) bool { return probe.wait.outcome.Load() != waitPending })
-	count := len(probes)
-	if count == 0 {
+	if len(probes) == 0 {
 		return
 	}
-	columns := make([]uint64, 4*count)
-	request := &protocol.BarrierRequest{
-		ToNodeId:  uint64(p.nodeID),
-		RegionIds: columns[:count], ReplicaIds: columns[count : 2*count],
-		Terms: columns[2*count : 3*count], ReadTimestamps: columns[3*count:],
+	request := &protocol.BarrierRequest{ToNodeId: uint64(p.nodeID), NeedsTermStamps: len(probes) >= minStampedProbeCount}
+	isListed := func(probe *barrierProbe) bool { return probe.stamp == 0 || !request.NeedsTermStamps }
+	for i := range probes {
+		if probe := &probes[i]; isListed(probe) {
+			request.RegionIds, request.ReplicaIds = append(request.RegionIds, uint64(probe.regionID)), append(request.ReplicaIds, probe.replicaID)
+			request.Terms, request.ReadTimestamps = append(request.Terms, probe.wait.term), append(request.ReadTimestamps, uint64(probe.wait.round.readTS))
+		}
 	}
-	for i, probe := range probes {
-		request.RegionIds[i], request.ReplicaIds[i] = uint64(probe.regionID), probe.replicaID
-		request.Terms[i], request.ReadTimestamps[i] = probe.wait.term, uint64(probe.wait.round.readTS)
-	}
-	var response *protocol.BarrierResponse
-	if p.isLive() {
-		start := time.Now()
-		ctx, cancel := p.newCallContext(barrierTimeout)
-		response, _ = protocol.ConfirmTerms.Call(ctx, p.host.config.Client, p.getAddress(), request)
-		cancel()
-		p.recordProbeLatency(time.Since(start))
-	}
-	if len(response.GetAnswers()) != count || len(response.GetLastIndexes()) != count {
-		// A failed call refuses all probes.
-		response = &protocol.BarrierResponse{Answers: make([]uint64, count), LastIndexes: make([]uint64, count)}
-		p.recordProbeLatency(barrierTimeout)
-	}
-	for i, probe := range probes {
+	response := p.requestConfirmations(request)
+	listedCount := 0
+	for i := range probes {
+		probe, answer := &probes[i], probeAnswer{}
+		if len(response.TermStamps) == termStampCount {
+			answer.stamp = response.TermStamps[getStampIndex(probe.regionID)]
+		}
+		if isListed(probe) {
+			answer.value, answer.lastIndex = response.Answers[listedCount], response.LastIndexes[listedCount]
+			listedCount++
+		} else if answer.stamp == probe.stamp {
+			answer.value = answerConfirmed
+		}
 		if probe.wait.outcome.Load() == waitPending {
-			probe.wait.replica.handleAnswer(probe, response.Answers[i], response.LastIndexes[i])
+			probe.wait.replica.handleAnswer(probe, answer)
 		}
 	}
 }
 
-func (r *Replica) handleAnswer(probe barrierProbe, answer, lastIndex uint64) {
+// requestConfirmations refuses all probes if the call fails.
+func (p *peer) requestConfirmations(request *protocol.BarrierRequest) *protocol.BarrierResponse {
+	count, start := len(request.RegionIds), time.Now()
+	if p.isLive() {
+		ctx, cancel := p.newCallContext(barrierTimeout)
+		defer cancel()
+		response, err := protocol.ConfirmTerms.Call(ctx, p.host.config.Client, p.getAddress(), request)
+		if err == nil && len(response.Answers) == count && len(response.LastIndexes) == count {
+			p.recordProbeLatency(time.Since(start))
+			return response
+		}
+	}
+	p.recordProbeLatency(barrierTimeout)
+	return &protocol.BarrierResponse{Answers: make([]uint64, count), LastIndexes: make([]uint64, count)}
+}
+
+// probeAnswer is one probe's part of a protocol.BarrierResponse. stamp is 0 if that has none.
+type probeAnswer struct{ value, lastIndex, stamp uint64 }
+
+func (r *Replica) handleAnswer(probe *barrierProbe, answer probeAnswer) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	w := probe.wait
+	w, known := probe.wait, &r.reads.confirmation
 	w.unansweredCount--
-	if answer != answerRefused {
+	if answer.value != answerRefused {
 		w.confirmations |= probe.bit
+	} else if known.peer == probe.peer {
+		known.stamp = 0
 	}
-	if answer > answerConfirmed {
-		w.index = answer
+	if answer.value > answerConfirmed {
+		w.index = answer.value
 	}
-	r.compareLogLocked(w, probe.bit, lastIndex)
+	isCurrent := r.isLeader() && w.term == r.term && w.epoch == r.epoch
+	if answer.value == answerConfirmed && answer.stamp != 0 && isCurrent && r.voters.isQuorum(r.self|probe.bit) {
+		*known = probe.stampedConfirmation
+		known.stamp = answer.stamp
+	}
+	r.compareLogLocked(w, probe.bit, answer.lastIndex)
 	r.advanceWaitLocked(w)
 }
 
@@ -157,6 +181,9 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 		return nil, errors.New("lists of a barrier request differ in length")
 	}
 	response := &protocol.BarrierResponse{Answers: make([]uint64, count), LastIndexes: make([]uint64, count)}
+	if request.NeedsTermStamps {
+		response.TermStamps = h.termStamps.list()
+	}
 	output := dispatcher{host: h}
 	defer output.flush()
 	for i, r := range h.index.getReplicas(request.RegionIds) {

@@ -242,3 +242,31 @@ func newReads(replicas []*Replica) []Read {
 	}
 	return reads
 }
+
+func TestH26TermStampsDoNotConfirmDeposedLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.splitEvenly(4 * minSingleProbeCount)
+		c.waitUntilIdle()
+		host := c.getHost(0)
+		passBarrier := func() []Read {
+			reads := host.PrepareReads([]keys.Span{keys.FullSpan()})
+			host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
+			return reads
+		}
+		require.NoError(t, passBarrier()[0].Err)
+		first := host.GetReplica(firstRegionID)
+		first.mutex.Lock()
+		stamp := first.reads.confirmation.stamp
+		first.mutex.Unlock()
+		require.NotZero(t, stamp)
+
+		defer c.pause(0, firstRegionID)()
+		c.forceElection(1, firstRegionID)
+		require.True(t, first.Status().IsLeader)
+		reads := passBarrier()
+		requireRejection(t, reads[0].Err, codeUnavailable)
+		for _, read := range reads[1:] {
+			require.NoError(t, read.Err)
+		}
+	})
+}

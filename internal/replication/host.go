@@ -40,16 +40,17 @@ type Host struct {
 	// replicaCount counts the handles that were ever created.
 	replicaCount atomic.Uint64
 
-	index     replicaIndex
-	peers     peerTable
-	scheduler scheduler
-	logWriter logWriter
-	awake     workQueue[*Replica]
-	deferred  workQueue[*Replica]
-	floors    workQueue[floorRequest]
-	changes   changeFeed
-	sender    snapshotSender
-	receiver  snapshotReceiver
+	termStamps termStamps
+	index      replicaIndex
+	peers      peerTable
+	scheduler  scheduler
+	logWriter  logWriter
+	awake      workQueue[*Replica]
+	deferred   workQueue[*Replica]
+	floors     workQueue[floorRequest]
+	changes    changeFeed
+	sender     snapshotSender
+	receiver   snapshotReceiver
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
 	lifecycle semaphore
 
@@ -69,6 +70,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)
+	h.termStamps.initialize()
 	h.scheduler.initialize()
 	h.floors.initialize()
 	h.deferred.initialize()

@@ -5,9 +5,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"go.etcd.io/raft/v3"
 
+	"tessel/internal/kernel"
 	"tessel/internal/protocol"
 )
 
@@ -168,6 +170,7 @@ func (r *Replica) stop() {
 	if r.isStopped {
 		return
 	}
+	r.host.termStamps.invalidate(r.regionID)
 	r.isStopped = true
 	r.role, r.leader = raft.StateFollower, nil
 	r.inbox.close()
@@ -184,8 +187,14 @@ func (r *Replica) setStateLocked(state *protocol.RegionState) {
 		r.setMembersLocked(state.Region)
 		r.reads.invalidateFloor()
 		r.reads.dataSafeTS = 0
+		r.reads.confirmation = stampedConfirmation{}
 	}
 	r.state, r.epoch, r.isFrozen = state, protocol.Epoch(state.Region.Epoch), state.IsFrozen
+}
+
+// prefetchReadState starts to load the fields that a barrier and a capture use.
+func (r *Replica) prefetchReadState() {
+	kernel.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Offsetof(r.termStartIndex)))
 }
 
 // isLeader requires mutex.

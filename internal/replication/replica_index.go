@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"slices"
 	"sync"
@@ -25,16 +26,30 @@ type replicaIndex struct {
 	tombstones map[protocol.RegionID]protocol.ReplicaID
 }
 
+// indexEntry has the first bytes of its key inline, so that a search rarely loads a key.
 type indexEntry struct {
+	prefix   [2]uint64
 	startKey keys.Key
 	replica  *Replica
+}
+
+func newIndexEntry(startKey keys.Key, replica *Replica) indexEntry {
+	var padded [16]byte
+	copy(padded[:], startKey)
+	return indexEntry{[2]uint64{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}, startKey, replica}
+}
+
+func isEntryLess(a, b indexEntry) bool {
+	if a.prefix == b.prefix {
+		return bytes.Compare(a.startKey, b.startKey) < 0
+	}
+	return a.prefix[0] < b.prefix[0] || a.prefix[0] == b.prefix[0] && a.prefix[1] < b.prefix[1]
 }
 
 func (x *replicaIndex) initialize(tombstones map[protocol.RegionID]protocol.ReplicaID) {
 	x.tombstones = tombstones
 	x.byRegion = make(map[protocol.RegionID]*Replica)
-	isLess := func(a, b indexEntry) bool { return bytes.Compare(a.startKey, b.startKey) < 0 }
-	x.byStartKey = btree.NewBTreeGOptions(isLess, btree.Options{NoLocks: true})
+	x.byStartKey = btree.NewBTreeGOptions(isEntryLess, btree.Options{NoLocks: true})
 }
 
 // update runs change atomically with respect to look-ups.
@@ -46,12 +61,12 @@ func (x *replicaIndex) update(change func()) {
 
 func (x *replicaIndex) addLocked(replica *Replica) {
 	x.byRegion[replica.regionID] = replica
-	x.byStartKey.Set(indexEntry{replica.Region().StartKey, replica})
+	x.byStartKey.Set(newIndexEntry(replica.Region().StartKey, replica))
 }
 
 func (x *replicaIndex) removeLocked(replica *Replica, minReplicaID protocol.ReplicaID) {
 	delete(x.byRegion, replica.regionID)
-	x.byStartKey.Delete(indexEntry{startKey: replica.Region().StartKey})
+	x.byStartKey.Delete(newIndexEntry(replica.Region().StartKey, nil))
 	x.tombstones[replica.regionID] = minReplicaID
 }
 
@@ -76,7 +91,7 @@ func (x *replicaIndex) getReplicas(regionIDs []uint64) []*Replica {
 
 // findLastLocked returns the replica with the highest start key that is at most key, or nil.
 func (x *replicaIndex) findLastLocked(key keys.Key) (replica *Replica) {
-	x.byStartKey.Descend(indexEntry{startKey: key}, func(entry indexEntry) bool {
+	x.byStartKey.Descend(newIndexEntry(key, nil), func(entry indexEntry) bool {
 		replica = entry.replica
 		return false
 	})
@@ -84,30 +99,41 @@ func (x *replicaIndex) findLastLocked(key keys.Key) (replica *Replica) {
 }
 
 func (x *replicaIndex) findOverlapping(span keys.Span) []*Replica {
-	if span.IsEmpty() {
-		return nil
-	}
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if first := x.findLastLocked(span.Start); first != nil && first.Region().Span().ContainsKey(span.Start) {
-		span.Start = first.Region().StartKey
+	return x.appendOverlappingLocked(nil, span)
+}
+
+// appendOverlappingLocked omits a first replica that is the last of replicas already.
+func (x *replicaIndex) appendOverlappingLocked(replicas []*Replica, span keys.Span) []*Replica {
+	if span.IsEmpty() {
+		return replicas
 	}
-	var replicas []*Replica
-	x.byStartKey.Ascend(indexEntry{startKey: span.Start}, func(entry indexEntry) bool {
-		isInside := bytes.Compare(entry.startKey, span.End) < 0
+	start, end, oldCount := newIndexEntry(span.Start, nil), newIndexEntry(span.End, nil), len(replicas)
+	startsAtReplica := false
+	x.byStartKey.Ascend(start, func(entry indexEntry) bool {
+		isInside := isEntryLess(entry, end)
 		if isInside {
+			startsAtReplica = startsAtReplica || !isEntryLess(start, entry)
 			replicas = append(replicas, entry.replica)
 		}
 		return isInside
 	})
-	return replicas
+	if startsAtReplica {
+		return replicas
+	}
+	first := x.findLastLocked(span.Start)
+	if first == nil || !first.Region().Span().ContainsKey(span.Start) || oldCount > 0 && replicas[oldCount-1] == first {
+		return replicas
+	}
+	return slices.Insert(replicas, oldCount, first)
 }
 
 // findPredecessor returns the replica before replica in key order, or nil.
 func (x *replicaIndex) findPredecessor(replica *Replica) (predecessor *Replica) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	x.byStartKey.Descend(indexEntry{startKey: replica.Region().StartKey}, func(entry indexEntry) bool {
+	x.byStartKey.Descend(newIndexEntry(replica.Region().StartKey, nil), func(entry indexEntry) bool {
 		if entry.replica != replica {
 			predecessor = entry.replica
 		}
@@ -135,6 +161,22 @@ func (h *Host) FindReplica(key keys.Key) *Replica {
 
 // FindReplicas returns the local replicas that overlap span, in key order.
 func (h *Host) FindReplicas(span keys.Span) []*Replica { return h.index.findOverlapping(span) }
+
+// PrepareReads returns a read of each local replica that overlaps the sorted, disjoint spans, in key order.
+func (h *Host) PrepareReads(spans []keys.Span) []Read {
+	replicas := make([]*Replica, 0, len(spans))
+	h.index.mutex.RLock()
+	defer h.index.mutex.RUnlock()
+	for _, span := range spans {
+		replicas = h.index.appendOverlappingLocked(replicas, span)
+	}
+	// In a loop this short, the cache misses of many replicas overlap.
+	reads := make([]Read, len(replicas))
+	for i, replica := range replicas {
+		reads[i].Replica, reads[i].Region = replica, replica.Region()
+	}
+	return reads
+}
 
 // FindRoutes returns the routes of the local replicas that overlap span, for a protocol.RegionError.
 func (h *Host) FindRoutes(span keys.Span) []*protocol.RegionRoute {

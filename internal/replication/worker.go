@@ -221,6 +221,8 @@ func (r *Replica) writeLocked(addWrites func(*logWriter), completion logCompleti
 }
 
 func (r *Replica) handleNewTermLocked() {
+	r.host.termStamps.invalidate(r.regionID)
+	r.reads.confirmation = stampedConfirmation{}
 	r.reads.invalidateFloor()
 	r.reads.failWaits()
 	r.postponeCampaignLocked(electionTicks)

@@ -1,8 +1,6 @@
 package segment
 
 import (
-	"unsafe"
-
 	"tessel/internal/kernel"
 )
 
@@ -13,16 +11,12 @@ const (
 	maxPrefetchedBytes    = 2048
 )
 
-func prefetchValue[T any](value *T) {
-	kernel.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value)))
-}
-
 // Prefetch announces the segments that the reader will probably open after the next one. Either may be nil.
 func (r *Reader) Prefetch(first, second *Segment) {
 	if second != nil && second.rowCount <= maxPrefetchedRowCount {
-		prefetchValue(second)
+		kernel.PrefetchValue(second)
 		for _, ordinal := range r.ordinals {
-			prefetchValue(&second.columns[ordinal])
+			kernel.PrefetchValue(&second.columns[ordinal])
 		}
 	}
 	if first != nil && first.rowCount <= maxPrefetchedRowCount {

@@ -56,7 +56,7 @@ var faults = map[string]func(*simulation){
 	"isolate": (*simulation).isolateNode, "split": (*simulation).splitNetwork, "block": (*simulation).blockRandomLinks,
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
 	"rollback": (*simulation).rollBackDiskBriefly,
-	"pause": (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).disturbMessages,
+	"pause":    (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).disturbMessages,
 }
 
 var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback",

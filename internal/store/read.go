@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tessel/internal/kernel"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -92,18 +93,19 @@ type readPlan struct {
 }
 
 func (s *Store) planRead(request ReadRequest) readPlan {
-	var plan readPlan
+	plan := readPlan{reads: s.host.PrepareReads(request.Spans)}
+	if request.ReplicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER {
+		plan.reads = slices.DeleteFunc(plan.reads, func(read replication.Read) bool { return !read.Replica.Status().IsLeader })
+	}
+	pieceCount := max(len(plan.reads), len(request.Spans))
+	plan.pieces, plan.readIndexes = make([]mvcc.RegionSpan, 0, pieceCount), make([]int, 0, pieceCount)
+	readIndex := 0
 	for _, rest := range request.Spans {
-		if len(plan.reads) > 0 {
-			rest = plan.takePiece(rest)
-		}
-		if rest.IsEmpty() {
-			continue
-		}
-		for _, replica := range s.host.FindReplicas(rest) {
-			if request.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_LEADER || replica.Status().IsLeader {
-				plan.reads = append(plan.reads, replication.Read{Replica: replica, Region: replica.Region()})
-				rest = plan.takePiece(rest)
+		for ; readIndex < len(plan.reads) && !rest.IsEmpty(); readIndex++ {
+			plan.prefetchRegions(readIndex)
+			region := plan.reads[readIndex].Region
+			if rest = plan.takePiece(readIndex, rest); bytes.Compare(region.EndKey, rest.End) > 0 {
+				break // The region may hold a part of the next span.
 			}
 		}
 		if !rest.IsEmpty() {
@@ -113,9 +115,19 @@ func (s *Store) planRead(request ReadRequest) readPlan {
 	return plan
 }
 
-// takePiece assigns to the last read its part of span, rejects the part before it and returns the part after it.
-func (p *readPlan) takePiece(span keys.Span) keys.Span {
-	readIndex := len(p.reads) - 1
+// prefetchRegions starts to load descriptors that follow reads[index], and then their keys.
+func (p *readPlan) prefetchRegions(index int) {
+	const distance = 6
+	if index+2*distance < len(p.reads) {
+		kernel.PrefetchValue(p.reads[index+2*distance].Region)
+		region := p.reads[index+distance].Region
+		kernel.Prefetch(region.StartKey)
+		kernel.Prefetch(region.EndKey)
+	}
+}
+
+// takePiece assigns to a read its part of span, rejects the part before it and returns the part after it.
+func (p *readPlan) takePiece(readIndex int, span keys.Span) keys.Span {
 	region := p.reads[readIndex].Region
 	piece := span.Intersect(region.Span())
 	if piece.IsEmpty() {

@@ -23,7 +23,7 @@ const (
 	// firewalls drop the state of a silent path, and its next packet is then late or lost.
 	keepAliveTicks = 40
 	// idleTicks is how long a connection is unused before it is closed.
-	idleTicks = 600
+	idleTicks = 180
 )
 
 // errIdle ends a connection that has no call in flight.

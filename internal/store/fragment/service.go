@@ -196,7 +196,7 @@ func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentReq
 	for i, patch := range request.Patches {
 		ownWrites[i] = mvcc.Patch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted}
 	}
-	e.morsels = nil
+	e.morsels = make([]scan.Morsel, 0, len(views))
 	for _, view := range views {
 		e.addView(view.View, mvcc.MergePatches(view.Patches, mvcc.SelectPatches(ownWrites, view.View.Span)))
 	}
