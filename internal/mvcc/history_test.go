@@ -280,6 +280,7 @@ func (h *history) checkReads(t *rapid.T) {
 		expected := h.listExpectedRows(readTS, span)
 		require.Equal(t, expected, h.leader.readSnapshot(h.leader.takeSnapshot(readTS, span), false))
 		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), true))
+		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), false))
 	}
 }
 

@@ -198,21 +198,19 @@ func (s *storedRows) findPointVersion() []byte {
 func (s *storedRows) findNextVersion() []byte {
 	var isValid bool
 	if s.isStarted {
-		isValid = s.source.Next()
+		// Unlike Next, this does not step over each version that garbage collection has deleted.
+		isValid = s.source.NextPrefix()
 	} else {
 		isValid = s.source.First()
 	}
 	for stepCount := 1; isValid; stepCount++ {
 		key, commitTS := decodeStorageKey(s.source.Key())
-		isShadowed := s.isStarted && bytes.Equal(key, s.key)
 		switch {
-		case !isShadowed && commitTS <= s.readTS:
+		case commitTS <= s.readTS:
 			s.key = append(s.key[:0], key...)
 			return s.loadVersion(commitTS)
 		case stepCount%maxStepsBeforeSeek != 0:
 			isValid = s.source.Next()
-		case isShadowed:
-			isValid = s.source.SeekGE(s.getSeekKey(key, 0)) // No version has commit_ts 0.
 		default:
 			isValid = s.source.SeekGE(s.getSeekKey(key, s.readTS))
 		}
