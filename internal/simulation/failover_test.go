@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/routing"
 	"tessel/internal/testcluster"
 	"tessel/internal/workload/history"
 )
@@ -93,8 +94,18 @@ func (s *simulation) separateFromSomeNodes(name string) (heal func()) {
 	return s.Network.Heal
 }
 
-// isolateZone cuts off one meta node and a third of the stores.
+// isolateZone cuts off one meta node and a third of the stores. Replicas that have left their zone
+// during an earlier fault must return first.
 func (s *simulation) isolateZone() (heal func()) {
+	s.WaitUntil("each region has a voter in each zone", func() bool {
+		return !slices.ContainsFunc(s.ListRegions(), func(region *routing.Region) bool {
+			zones := map[string]bool{}
+			for _, id := range region.Voters {
+				zones[s.Meta.FindStore(id).GetZone()] = true
+			}
+			return len(zones) < zoneCount
+		})
+	})
 	zone := s.random.IntN(zoneCount)
 	inside := []string{s.ListNames("meta")[zone]}
 	for stores, i := s.ListNames("store"), zone; i < len(stores); i += zoneCount {

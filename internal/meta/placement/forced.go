@@ -60,23 +60,28 @@ func (s *Scheduler) ForceMerge(id protocol.RegionID) (*Operator, error) {
 }
 
 // ForceMove starts the move of one of the region's replicas: one whose store is not live if there
-// is one, and otherwise a random one.
+// is one, and otherwise a random one of those whose replacement shares the fewest failure domains.
 func (s *Scheduler) ForceMove(id protocol.RegionID, now time.Time) (*Operator, error) {
 	region, err := s.findFreeRegion(id)
 	if err != nil {
 		return nil, err
 	}
-	removed := region.stores[rand.N(len(region.stores))]
+	candidates := region.stores
 	if !region.isHealthy() {
-		removed = selectWorstStore(region.stores, region.table)
+		candidates = []*store{selectWorstStore(region.stores, region.table)}
 	}
-	kept := removeStore(region.stores, removed)
-	added := s.selectAdditionalStore(region, kept)
-	if added == nil {
+	var best []*store
+	for _, index := range rand.Perm(len(candidates)) {
+		kept := removeStore(region.stores, candidates[index])
+		if added := s.selectAdditionalStore(region, kept); added != nil && (best == nil || sumConflicts(append(kept, added)) < sumConflicts(best)) {
+			best = append(kept, added)
+		}
+	}
+	if best == nil {
 		return nil, fmt.Errorf("every live store has a replica of region %d already", id)
 	}
 	region.pinEnd = now.Add(pinDuration)
-	return s.reserve(newOperator(PurposeForced, newTarget(region, append(kept, added)))), nil
+	return s.reserve(newOperator(PurposeForced, newTarget(region, best))), nil
 }
 
 // ForceLeader starts the transfer of the region's leadership to the store.
