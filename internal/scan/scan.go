@@ -115,6 +115,16 @@ func (m *Morsel) EstimateCost() int64 {
 	return min(int64(m.segment.GetRowCount())*bytesPerSegmentRow, m.view.RegionSizeBytes)
 }
 
+// EstimateWorkerCost returns, in the unit of EstimateCost, the work that each worker repeats:
+// its predicates and operators process every entry of a dictionary once.
+func (s *Scan) EstimateWorkerCost() int64 {
+	const bytesPerEntry = 256
+	if s.segments == nil {
+		return 0
+	}
+	return int64(s.segments.CountSharedEntries(s.ordinals)) * bytesPerEntry
+}
+
 // AppendMorsels appends morsels that cover the view's span exactly once, in
 // ascending key order. An ordered scan has one morsel per view. The view's span
 // must lie within the table. patches override the stored rows, and may include

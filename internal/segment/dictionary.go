@@ -59,6 +59,16 @@ type sharedDictionary struct {
 	codes   map[nullableText]uint32
 }
 
+// CountSharedEntries returns the total length of the shared dictionaries of the columns at ordinals.
+func (t *Table) CountSharedEntries(ordinals []int) (count int) {
+	for _, ordinal := range ordinals {
+		if entries := t.columns[ordinal].dictionary.getValues(); entries != nil {
+			count += entries.Length
+		}
+	}
+	return count
+}
+
 type nullableText struct {
 	text   string
 	isNull bool

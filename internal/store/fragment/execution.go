@@ -85,7 +85,7 @@ func (e *execution) run(ctx context.Context) error {
 		cost *= scalarCallCostFactor
 	}
 	job := e.scheduler.NewJob()
-	workerCount := min(e.scheduler.ThreadCount(), len(e.morsels), int(cost/minBytesPerWorker))
+	workerCount := min(e.scheduler.ThreadCount(), len(e.morsels), int(cost/(minBytesPerWorker+e.scan.EstimateWorkerCost())))
 	if e.isOrdered || workerCount <= 1 {
 		return e.runWorker(ctx, job, admission.Quantum)
 	}
