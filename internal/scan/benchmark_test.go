@@ -191,11 +191,33 @@ func benchmarkSmallRegions(b *testing.B, sampledRowsPerRegion int) {
 	p.buildSegments()
 	time.Sleep(time.Second)
 	b.Logf("%d regions; %.1f bytes/row", len(p.replicas), p.getMetric("base_bytes")/paymentRowCount)
-	p.benchmarkScans(b, "unchanged", p.segments)
+	p.benchmarkColdScan(b, "unchanged")
 	p.commitChanges(paymentRowCount/50, time.Millisecond)
 	p.resolve(p.lastTS - 1)
 	time.Sleep(time.Second)
-	p.benchmarkScans(b, "overlay=2%", p.segments)
+	p.benchmarkColdScan(b, "overlay=2%")
+}
+
+// benchmarkColdScan scans as a busy store does: only the third of its replicas that are leaders,
+// and after other work has replaced the contents of the processor's caches.
+func (p *payments) benchmarkColdScan(b *testing.B, name string) {
+	options, otherData := p.listScans()["recent"], make([]byte, 128<<20)
+	options.Segments = p.segments
+	views := slices.DeleteFunc(p.takeTableViews(p.table, p.lastTS), func(regionView) bool { return p.random.IntN(3) > 0 })
+	b.Run(name, func(b *testing.B) {
+		var durations []time.Duration
+		for b.Loop() {
+			for i := 0; i < len(otherData); i += 64 {
+				otherData[i]++
+			}
+			startTime := time.Now()
+			_, err := runScan(options, views, nil, func(*vector.Batch) (bool, error) { return false, nil })
+			durations = append(durations, time.Since(startTime))
+			require.NoError(b, err)
+		}
+		slices.Sort(durations)
+		b.ReportMetric(float64(durations[len(durations)/2])/float64(len(views)), "median-ns/region")
+	})
 }
 
 // BenchmarkMaintenance measures the background work that one change causes, and the scans between the
