@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"bytes"
+	"cmp"
 	"hash/maphash"
 	"maps"
 	"slices"
@@ -8,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/tidwall/btree"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -34,6 +37,8 @@ type Engine struct {
 
 	mutex   sync.RWMutex
 	regions map[protocol.RegionID]*region
+	// regionsByEnd has the same regions.
+	regionsByEnd *btree.BTreeG[*region]
 }
 
 // NewEngine returns an engine without regions. db must have NewComparer's key order. observer may be nil.
@@ -42,11 +47,12 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 		observer = noObserver{}
 	}
 	return &Engine{
-		db:       db,
-		observer: observer,
-		hashSeed: maphash.MakeSeed(),
-		reports:  sync.Pool{New: func() any { return new(pendingReport) }},
-		regions:  map[protocol.RegionID]*region{},
+		db:           db,
+		observer:     observer,
+		hashSeed:     maphash.MakeSeed(),
+		reports:      sync.Pool{New: func() any { return new(pendingReport) }},
+		regions:      map[protocol.RegionID]*region{},
+		regionsByEnd: btree.NewBTreeGOptions(isRegionLess, btree.Options{NoLocks: true}),
 	}
 }
 
@@ -62,14 +68,24 @@ func (e *Engine) listRegions() []*region {
 	return slices.AppendSeq(make([]*region, 0, len(e.regions)), maps.Values(e.regions))
 }
 
-// ListRegions returns the bounds of the loaded regions in key order.
-func (e *Engine) ListRegions() []RegionSpan {
-	var bounds []RegionSpan
-	for _, loaded := range e.listRegions() {
-		bounds = append(bounds, loaded.RegionSpan)
+// ListRegions returns the bounds of the loaded regions that overlap the sorted, disjoint spans, in key order.
+func (e *Engine) ListRegions(spans ...keys.Span) (bounds []RegionSpan) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	for _, span := range spans {
+		e.regionsByEnd.Ascend(&region{RegionSpan: RegionSpan{Span: keys.Span{End: span.Start}}}, func(loaded *region) bool {
+			if loaded.Span.Overlaps(span) && (len(bounds) == 0 || bounds[len(bounds)-1].RegionID != loaded.RegionID) {
+				bounds = append(bounds, loaded.RegionSpan)
+			}
+			return bytes.Compare(loaded.Span.End, span.End) < 0
+		})
 	}
-	slices.SortFunc(bounds, func(a, b RegionSpan) int { return keys.CompareStarts(a.Span, b.Span) })
 	return bounds
+}
+
+// isRegionLess needs the ID because a region overlaps the one that it replaces until that is discarded.
+func isRegionLess(a, b *region) bool {
+	return cmp.Or(bytes.Compare(a.Span.End, b.Span.End), cmp.Compare(a.RegionID, b.RegionID)) < 0
 }
 
 func (e *Engine) replaceRegions(removed []*region, added ...*region) {
@@ -80,15 +96,18 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 		e.lockedRegions.setMember(old, false)
 		if e.regions[old.RegionID] == old {
 			delete(e.regions, old.RegionID)
+			e.regionsByEnd.Delete(old)
 		}
 	}
 	for _, created := range added {
 		if old := e.regions[created.RegionID]; old != nil {
 			old.retire()
 			e.lockedRegions.setMember(old, false)
+			e.regionsByEnd.Delete(old)
 		}
 		e.lockedRegions.setMember(created, !created.locks.isEmpty())
 		e.regions[created.RegionID] = created
+		e.regionsByEnd.Set(created)
 	}
 }
 

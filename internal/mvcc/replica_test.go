@@ -141,7 +141,7 @@ func (s *testStore) listGarbage(key keys.Key, collection mvcc.Collection) (comma
 
 func (s *testStore) takeSnapshot(readTS timestamp, span keys.Span) *mvcc.Snapshot {
 	var spans []mvcc.RegionSpan
-	for _, region := range s.engine.ListRegions() {
+	for _, region := range s.engine.ListRegions(span) {
 		if region.Span = region.Span.Intersect(span); !region.Span.IsEmpty() {
 			spans = append(spans, region)
 		}

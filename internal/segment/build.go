@@ -30,7 +30,7 @@ type buildTask struct {
 // ObserveLoad implements mvcc.Observer.
 func (s *Store) ObserveLoad(span keys.Span) {
 	for _, t := range s.listOverlappingTables(span) {
-		t.mayHaveGaps.Store(true)
+		t.gaps.add(span)
 	}
 }
 
@@ -49,15 +49,12 @@ func (s *Store) WaitForSegments(ctx context.Context, span keys.Span) {
 }
 
 func (s *Store) buildMissingSegments(ctx context.Context, engine *mvcc.Engine) {
-	var regions []mvcc.RegionSpan
+	if s.areBuildsSuspended() {
+		return
+	}
 	var tasks []buildTask
 	for _, t := range s.listTables() {
-		if !s.areBuildsSuspended() && t.mayHaveGaps.Swap(false) {
-			if regions == nil {
-				regions = engine.ListRegions()
-			}
-			tasks = t.appendBuildTasks(tasks, regions)
-		}
+		tasks = t.appendBuildTasks(tasks, engine.ListRegions(t.gaps.takeAll().Spans()...))
 	}
 	s.runBuildTasks(ctx, engine, getBackgroundWorkerCount(), tasks)
 }
@@ -72,7 +69,7 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 		return false
 	}
 	requested, tableSpan := keys.NewSpanSet(spans...), keys.TableSpan(t.definition.ID)
-	tasks := t.appendBuildTasks(nil, slices.DeleteFunc(engine.ListRegions(), func(region mvcc.RegionSpan) bool {
+	tasks := t.appendBuildTasks(nil, slices.DeleteFunc(engine.ListRegions(spans...), func(region mvcc.RegionSpan) bool {
 		return !region.Span.Overlaps(tableSpan) || !requested.Contains(region.Span.Intersect(tableSpan))
 	}))
 	if len(tasks) == 0 {
@@ -100,7 +97,7 @@ func (t *Table) hasPart(spans []keys.Span, matches func(s *Segment) bool) (hasMa
 func (s *Store) runBuildTasks(ctx context.Context, engine *mvcc.Engine, workerCount int, tasks []buildTask) {
 	runWorkers(ctx, workerCount, tasks, func(w *worker, task buildTask) {
 		if s.areBuildsSuspended() {
-			task.table.mayHaveGaps.Store(true)
+			task.table.gaps.add(task.Span)
 			return
 		}
 		startTime := time.Now()

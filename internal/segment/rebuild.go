@@ -120,7 +120,7 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	}
 	isInstalled, err := t.installSegments(s, replacements, plan.versionCount)
 	if isInstalled && replacements[0].isSmall() && !s.isSmall() {
-		t.mayHaveGaps.Store(true)
+		t.gaps.add(s.span)
 	}
 	t.store.metrics.rebuiltRows.Add(float64(rowCount))
 	return err

@@ -24,8 +24,7 @@ type Table struct {
 	firstSequence uint64
 	lastUse       useTime
 	readLag       readLag
-	// mayHaveGaps is set if a local replica may hold keys that no segment covers.
-	mayHaveGaps atomic.Bool
+	gaps          gapList
 
 	// mutex is held for reading during each report of versions, so its writer sees
 	// whole reports in the logs.
@@ -46,7 +45,7 @@ func (s *Store) newTable(definition *schema.Table) *Table {
 		store: s, definition: definition, codec: rowcodec.New(definition),
 		columns: make([]tableColumn, len(definition.Columns)),
 	}
-	t.mayHaveGaps.Store(true)
+	t.gaps.add(keys.FullSpan())
 	return t
 }
 
@@ -67,7 +66,7 @@ func (t *Table) VisitSegments(view *mvcc.View, visit func(part keys.Span, s *Seg
 	defer t.mutex.RUnlock()
 	t.list.visitParts(view.Span, func(part keys.Span, s *Segment) {
 		if s == nil {
-			t.mayHaveGaps.Store(true)
+			t.gaps.add(part)
 		} else if s.isPlaceholder() || s.baseTS > view.ReadTS || s.sourceSequence > view.GetSequence() || s.log.isOverflowed.Load() {
 			s = nil
 		}
@@ -160,8 +159,12 @@ func (t *Table) replaceSegment(old *Segment, replacements []*Segment, mergedCoun
 func (t *Table) dropSpan(span keys.Span) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.list.visitParts(span, func(_ keys.Span, s *Segment) {
+		if s != nil {
+			t.gaps.add(s.span) // It may reach beyond span.
+		}
+	})
 	t.spliceLocked(span)
-	t.mayHaveGaps.Store(true)
 }
 
 // dropSegment removes s and reports whether it was still in the table.
@@ -172,7 +175,7 @@ func (t *Table) dropSegment(s *Segment) bool {
 		return false
 	}
 	t.spliceLocked(s.span)
-	t.mayHaveGaps.Store(true)
+	t.gaps.add(s.span)
 	return true
 }
 
