@@ -27,6 +27,19 @@ are few; the benchmark's `patches` cases measure it. Its figures exclude the sor
 copy and the interval `[commit_ts, next commit_ts)`. A scan at T tests the intervals and gathers the live rows: about 25 ns per
 change. The apply loop only appends the bytes to a log.
 
+**B with bitmaps** (current). The 25 ns were the test of each entry's interval, by every scan. The overlay now maintains two bitmaps for the
+state after all its entries: overridden base rows and live decoded rows. A scan copies them and undoes the entries above its T, which a running
+maximum of `commit_ts` confines to the last few. Dead versions of a hot row then cost one bit each.
+
+| M rows/s, median of three alternating runs, AVX2 | 0 | 0.1% | 1% | 10% |
+| --- | --- | --- | --- | --- |
+| Intervals | 1,279 | 1,206 | 1,069 | 374 (340 to 421) |
+| Bitmaps | 1,234 | 1,006 | 1,011 | 670 (643 to 719) |
+
+Only the last column differs by more than the noise. With AVX-512 it went from 321 to 732. What remains, about 10 ns per live row, is gathering,
+filtering and gathering again without the packed kernels. Presenting the overlay as further blocks would remove that, but 10% occurs only
+in a burst that outruns the rebuilds.
+
 **C**, not built: materialize the overlay at each reader's T and let later readers extend it. It needs no intervals, but two
 scans that overtake each other need two copies, and a reader with an older T needs the raw log after all.
 
@@ -43,6 +56,24 @@ A rebuild re-encodes the whole segment, so the threshold trades background work 
 | For comparison, a build from Pebble | 830 to 900 |
 
 Those three were measured together; the profile attributed 150 ns of the 323 to hashing.
+
+**A cost-based schedule** was built in commit `dd77d5f` and removed in the next. It rebuilds when the overlay rows that scans have read have cost as much as a
+rebuild, or at 1/16 at the latest. `-bench Maintenance -benchtime 100x` changes 0.25% of the rows per step, with this many scans between steps (one run, busy machine):
+
+| Scans per step | Fixed 1/32: rebuild µs per change; scan ns per row | Cost-based |
+| --- | --- | --- |
+| 1 (the ledger's `accounts`) | 5.4; 2.6 | 2.6; 2.0 |
+| 30 (its `transfers`) | 6.2; 0.72 | 2.7; 0.79 |
+| 300 | 5.2; 0.56 | 8.6; 0.58 |
+
+At the ledger's rates it amounts to a threshold of 1/16. That halves the rebuilds of leaders, a quarter of all, or under 1% of the stores' CPU.
+It makes their scans up to a tenth slower and doubles their overlays' memory. With many scans it rebuilds more and gains nothing. The fixed ratio stays.
+
+**Background cost**, from a profile of a store at 4,000 transfers/s: rebuilding 2.5% of its CPU (of which writing the file 0.7), logging versions 1.1%,
+checkpoints 0.8%. A store that also serves scans indexes its overlays at about 3 µs per change.
+
+**Overlays of a store that is larger than memory** would take more memory than the limit even below their thresholds: 3% of the rows at 400 bytes
+each is 12 bytes per row. Above a quarter of the limit, the largest are now rebuilt early.
 
 A rebuild that merged everything would make the new segment too new for scans that are already running, and each of them
 would fall back to Pebble at 300 times the cost. So a rebuild merges only versions older than the oldest recent read, plus
@@ -62,13 +93,10 @@ Two hazards appeared while reasoning about this, before any test ran:
 - A reader takes its view, garbage collection removes a deletion, and a segment is built before the reader lists segments.
   The segment's S does not reflect that deletion. A segment therefore serves only views that were taken after its source view.
 
-## Segments do not survive a restart
+## Segments across a restart
 
-A stored segment needs its overlay back after a crash. Finding the versions above S costs a full Pebble scan once compaction
-has mixed them in, about 300 ns per row against 850 for building anew. Logging the overlay instead adds a write per change, and
-an ordering rule against garbage collection and Raft snapshots that must hold at every crash point. Neither is worth a factor of
-three, once per restart. Files only extend memory: they are written at the first eviction, never synced, and deleted at start.
-The cost is that a restarted store scans from Pebble until it has rebuilt, at about 1.2 million rows/s on each of up to 4 cores.
+The first version deleted its files at each start, on the estimate that any way to recover the overlay would gain only a factor of three.
+That was wrong: see [scans after a restart](scans-after-restart.md#stored-segments). The files have [their own encoding](segment-file-size.md).
 
 ## Encodings
 
@@ -91,6 +119,23 @@ A region of 400 rows costs about 2.5 µs, nearly all of it cache misses on the s
 Prefetching all columns when such a segment is opened, and storing its one block descriptor inline, gained about 20% together
 (two alternating runs: 130 to 197 M rows/s before, 168 to 259 after; with overlays 74 to 112 before, 106 to 110 after).
 
+### The cost of a small region
+
+In a profile of the wide ledger (2,400 regions of 40 to 80 rows per store and scan), a region cost 4.3 µs here, nearly all of it cache and TLB misses.
+The rows themselves need 0.05 µs. The first benchmark scanned every region repeatedly from a warm cache, and showed no gain from either
+change below, also in three alternating runs on an idle machine. It now scans a third of the regions after overwriting the caches. Median ns per region, three runs each:
+
+| Rows per region; overlay | Before | End keys inline for the search, no prefetch | The same, prefetching two segments ahead |
+| --- | --- | --- | --- |
+| 64; none | 1,198 to 1,412 | 1,410 to 1,540 | 968 to 1,278 |
+| 64; 2% | 1,653 to 2,046 | 1,759 to 2,081 | 1,402 to 1,661 |
+| 400; none | 1,259 to 1,360 | 1,606 to 1,623 | 1,032 to 1,201 |
+| 400; 2% | 2,453 to 2,572 | 2,682 to 2,992 | 2,246 to 2,345 |
+
+"Before" prefetches a segment's columns when it is opened, which the middle column lacks; the inline keys alone show no gain here. Together the changes save 10 to 25%.
+The overlay's chain of five pointers cannot be prefetched. Much more would need one segment for many regions that are not adjacent, so that a request
+reads a few large segments under a mask. That was not built: at 4.3 µs, a scan of 72,000 regions spends 10 ms on each of 30 stores.
+
 ## On the cluster
 
 Six stores on a quiet 32-core EPYC without AVX-512, 10 million transfers.
@@ -111,7 +156,7 @@ again, and of 269 scans only the first read the row store. The machine was too l
 
 **Data larger than memory** was limited by allocation, not by the disk: with a 64 MiB store limit, a scan of 4 million rows that read
 14 MB of columns took 22 to 46 ms from the page cache and 47 to 116 ms cold. With buffers reused across segments it took 10 to 18
-and 25 to 38 ms (one loaded machine, old version first). A store with 67 full regions has not been measured.
+and 25 to 38 ms (one loaded machine, old version first). A store with 67 full regions is measured [with the file encoding](segment-file-size.md#what-it-costs).
 
 ## Queries that were not tuned for
 
