@@ -42,3 +42,13 @@ version, which the leader copies into the prewrite. Only if the bound fails is t
 
 Turning the cached version off, at saturation, raised the stores' CPU per transfer from 623, 659 and 841 µs to 903, 795 and 1,044 µs
 (three rounds; the set-up and its bias are in group-commit.md).
+
+## Garbage collection made the hot row slow again
+
+After 2 million increments, gets and scans of the hot row cost the same as those of a cold one. Once GC had deleted its versions, a scan
+of the row store across it took 6.9 ms against 0.7. The iterator seeks after 8 versions of a key, but it saw none: Pebble's `Next` steps
+over point tombstones by itself. `NextPrefix` skips them with one seek, and also replaced the step counting for shadowed versions.
+
+A *reverse* scan of the row store still steps over them (5 to 7 ms against 0.8) until a compaction drops them, because it reaches the oldest
+version first and cannot know the key. A range deletion for each hot row would help only across levels of the tree, and was not built.
+Scans that use segments never meet the tombstones.

@@ -62,3 +62,23 @@ The first sweeper listed all regions four times a second, which was a third of a
 Twelve rules were removed one at a time, among them the recheck of written keys, the push above `max_read_ts` and the barrier of an outcome look-up.
 Three removals went unnoticed: a checked duplicate of a hot increment, the cached version of a dropped row, and GC's rejection of a region with an old
 lock. Each has its own test now. The explicit-state model was not extended to increments and groups; the random histories cover the former.
+
+## Retries by the client
+
+The queue above served only the gateway's own reruns. An application that reads, computes and writes sees 40001, and its retry came back as
+a new, young transaction: 64 `pgbench` clients on one row took 30.5 attempts per commit, the slowest 4.7 s, and 6 clients committed nothing
+in 5 s. The session now remembers the conflict, and a transaction that starts with the same statement and parameters inherits its priority
+and queues. That gave 2.0 attempts, a slowest of 1.6 s at a median of 1.3 s, and 47 commits/s instead of 30 (one run each, load average above 100).
+
+Queueing *every* transaction that follows a conflict would be simpler. But a client that goes on to another row would hold a turn that it never
+uses, for 100 ms.
+
+## The storm
+
+Killing real gateways cannot keep 10,000 locks in place: a commit holds its locks for 10 ms, and a group commit makes few transactions of many
+transfers. So a session can pause or abandon its commits, each as a transaction of its own. An abandoned commit sends exactly what a dead gateway
+would have sent. A privilege was considered as the guard, but the setting is useless in production, so it needs a flag of the gateway.
+
+The storm needed one change. The secondary locks of a live transaction expire, since only the primary is extended, and each store's sweeper then
+proposed a conditional rollback four times a second: by calculation 20,000 log entries a second for 1,700 live transactions. The primary's leader
+now answers from its lock table while the lock has not expired.

@@ -51,3 +51,17 @@ resumed 0.52 to 0.72 s after a kill or a pause. The price is the transport's pin
 The chaos test found what this missed: a node cut off from only the leader stalled for the whole partition, since nobody holds an
 election. Followers now relay. A first version stopped loops with the last term that the relay had led, which a restart forgets; it now
 uses the relay's Raft term.
+
+## The limit was in the client
+
+The oracle stood at 1.6 to 1.9 million timestamps a second, and the guess was the leader. But each caller waited in a `select` on three
+channels, one of them the client's own context, whose lock all callers of a gateway took twice per timestamp. `Close` now fails the pending
+batch instead. `BenchmarkOracle`, 100 gateways, two alternating runs at high priority on a busy machine, in millions a second:
+
+| Callers per gateway | Three channels | Two |
+| --- | --- | --- |
+| 200 | 2.21, 2.37 | 4.25, 4.51 |
+| 50 | 1.28, 1.27 | 1.26, 1.39 |
+
+With 50 callers the round trip is the limit: 5,000 callers, each waiting about 4 ms. With all nodes and callers on one core, the change gave
+378,000 against 394,000. Fitting both caller counts there gives 130 µs for a request and 1.9 µs for a caller's wake-up.

@@ -65,7 +65,7 @@ func TestLedgerSurvivesChurnAndRestarts(t *testing.T) {
 	options.StoreCount = 4
 	require.NoError(t, options.ChooseFreePorts())
 	requireSuccess(t, "cluster", "start", "--data-dir", directory, "--stores", "4", "--region-size", "64KiB",
-		"--memory-limit", "4GiB", "--base-port", strconv.Itoa(options.BasePort))
+		"--memory-limit", "4GiB", "--allow-commit-faults", "--base-port", strconv.Itoa(options.BasePort))
 	t.Cleanup(func() { requireSuccess(t, "cluster", "stop", "--data-dir", directory) })
 	cluster, err := localcluster.Open(directory)
 	require.NoError(t, err)
@@ -100,7 +100,10 @@ func TestLedgerSurvivesChurnAndRestarts(t *testing.T) {
 	requireSuccess(t, "cluster", "stop", "--data-dir", directory)
 	requireFailure(t, "--stores is 5, but the cluster in this directory was created with 4", "cluster", "start", "--data-dir", directory, "--stores", "5")
 	requireSuccess(t, "cluster", "start", "--data-dir", directory)
-	requireSuccess(t, append(run, "--duration", "1s")...)
+	requireSuccess(t, append(run, "--duration", "3s", "--storm-locks", "300", "--no-verify")...)
+	output, err := runTessel("workload", "ledger", "verify", "--url", url, reportPath)
+	require.NoError(t, err, output)
+	require.Regexp(t, `storm: [1-9]\d* locks.*abandon_after_primary:\d+ abandon_before_primary:\d+ none:\d+`, output)
 }
 
 func TestFailuresNameTheirCause(t *testing.T) {
