@@ -120,7 +120,7 @@ func (c *Cluster) Start(ctx context.Context, executable string) error {
 			return err
 		}
 		for _, node := range c.Nodes {
-			if err := node.start(executable, c.getArguments(node), cancel); err == nil {
+			if err := node.start(executable, c.getArguments(node), c.getEnvironment(node), cancel); err == nil {
 				started = append(started, node)
 			} else if !errors.Is(err, errAlreadyRunning) {
 				return err
@@ -147,7 +147,7 @@ func (c *Cluster) Restart(executable, name string) error {
 		if err := node.Kill(); err != nil {
 			return err
 		}
-		return node.start(executable, c.getArguments(node), func(error) {})
+		return node.start(executable, c.getArguments(node), c.getEnvironment(node), func(error) {})
 	})
 }
 

@@ -93,7 +93,7 @@ func (n *Node) IsRunning() (bool, error) {
 }
 
 // start runs the node's process in its own session. It calls onExit if the process exits before this one.
-func (n *Node) start(executable string, arguments []string, onExit func(error)) (err error) {
+func (n *Node) start(executable string, arguments, environment []string, onExit func(error)) (err error) {
 	lockFile, err := n.lock()
 	if err != nil {
 		return err
@@ -109,6 +109,7 @@ func (n *Node) start(executable string, arguments []string, onExit func(error)) 
 	defer func() { err = errors.Join(err, logFile.Close()) }()
 	command := exec.Command(executable, arguments...)
 	command.Stdout, command.Stderr, command.ExtraFiles = logFile, logFile, []*os.File{lockFile}
+	command.Env = environment
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)

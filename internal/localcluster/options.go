@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
@@ -104,6 +105,23 @@ func (o Options) buildNodes(directory string) (nodes []*Node) {
 	return nodes
 }
 
+// minProcessorCount is the least GOMAXPROCS of a node, on a machine with as many cores.
+const minProcessorCount = 4
+
+func (c *Cluster) countCoresPerStore() int {
+	return (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
+}
+
+// getEnvironment limits a store or a meta node to twice a store's share of the cores, unless GOMAXPROCS
+// is set. Go's garbage collector occupies every idle processor, so one node could delay all others.
+func (c *Cluster) getEnvironment(node *Node) []string {
+	if node.Role == RoleGateway {
+		return os.Environ()
+	}
+	processorCount := min(max(2*c.countCoresPerStore(), minProcessorCount), runtime.GOMAXPROCS(0))
+	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...) // The last of duplicates counts.
+}
+
 // getArguments returns the command line of the node's process.
 func (c *Cluster) getArguments(node *Node) []string {
 	var metaAddresses []string
@@ -130,8 +148,7 @@ func (c *Cluster) getArguments(node *Node) []string {
 		arguments = append(arguments, "--credentials-dir", c.getCredentialsDirectory().GetNodePath())
 	}
 	if node.Role == RoleStore {
-		threadCount := (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
-		arguments = append(arguments, "--query-threads", strconv.Itoa(threadCount))
+		arguments = append(arguments, "--query-threads", strconv.Itoa(c.countCoresPerStore()))
 	}
 	if node.Role == RoleGateway && c.Options.AllowsCommitFaults {
 		arguments = append(arguments, "--allow-commit-faults")
