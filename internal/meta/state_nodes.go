@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"slices"
@@ -118,7 +119,8 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 
 func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
-	info.Machine, _, _ = net.SplitHostPort(record.Node.Address) // Malformed addresses count as one machine.
+	host, _, _ := net.SplitHostPort(record.Node.Address) // Malformed addresses count as one machine.
+	info.Machine = cmp.Or(record.Node.Machine, host)
 	if record.IsDown {
 		info.State = placement.StoreDown
 	} else if record.Node.IsLive {

@@ -241,13 +241,15 @@ type Node struct {
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Role   NodeRole               `protobuf:"varint,2,opt,name=role,proto3,enum=tessel.NodeRole" json:"role,omitempty"`
 	Name   string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	// The "host:port" at which other nodes reach it. Nodes with the same host share a machine.
+	// The "host:port" at which other nodes reach it.
 	Address string `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
 	Zone    string `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Whether meta has received a heartbeat recently.
 	IsLive bool `protobuf:"varint,6,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
 	// Whether another node has taken over the address, typically after the loss of the disk.
-	IsReplaced    bool `protobuf:"varint,7,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	IsReplaced bool `protobuf:"varint,7,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// Nodes with the same value share a machine. If it is empty, the host of address counts.
+	Machine       string `protobuf:"bytes,8,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +331,13 @@ func (x *Node) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *Node) GetMachine() string {
+	if x != nil {
+		return x.Machine
+	}
+	return ""
 }
 
 // NodeUsage is the resource use of a process.
@@ -2446,7 +2455,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\"\xc1\x01\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\"\xdb\x01\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -2455,7 +2464,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x04zone\x18\x05 \x01(\tR\x04zone\x12\x17\n" +
 	"\ais_live\x18\x06 \x01(\bR\x06isLive\x12\x1f\n" +
 	"\vis_replaced\x18\a \x01(\bR\n" +
-	"isReplaced\"O\n" +
+	"isReplaced\x12\x18\n" +
+	"\amachine\x18\b \x01(\tR\amachine\"O\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +

@@ -14,7 +14,7 @@ const (
 	connectPause     = 2 * time.Second
 )
 
-// keepConnectionsOpen opens the connections for reads and commits to each live store ahead of need. In a
+// keepConnectionsOpen opens the connections for pings, commits and scans to each live store ahead of need. In a
 // large cluster most requests would otherwise be the first to their store for a while, and wait for a dial.
 func (r *Router) keepConnectionsOpen() {
 	for timeutil.Sleep(r.ctx, connectPause) {
@@ -23,8 +23,9 @@ func (r *Router) keepConnectionsOpen() {
 			if !store.IsLive || r.GetStore(store.ID()).hasFailed.Load() {
 				continue
 			}
-			r.transport.Connect(store.Address, transport.ClassDefault)
-			r.transport.Connect(store.Address, transport.ClassBulk)
+			for _, class := range [...]transport.Class{transport.ClassControl, transport.ClassDefault, transport.ClassBulk} {
+				r.transport.Connect(store.Address, class)
+			}
 			if visitedCount++; visitedCount%connectBatchSize == 0 && !timeutil.Sleep(r.ctx, connectInterval) {
 				return
 			}

@@ -46,6 +46,8 @@ type Config struct {
 	Join []string
 	// Zone names the node's failure domain. The replicas of a region are spread over zones.
 	Zone string
+	// Machine names the node's machine, which holds at most one replica of a region. The default is the host of Advertise.
+	Machine string
 	// MemoryLimit is the memory that the node should stay within, in bytes. It sizes caches and budgets.
 	// The default is half of the machine's memory.
 	MemoryLimit int64

@@ -88,7 +88,7 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 	if hostname, err := os.Hostname(); err == nil && isWildcard(address) {
 		name += "-" + hostname
 	}
-	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone}
+	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
 
 	n.client = transport.NewClient(peerNetwork)
 	n.addCleanup(n.client.Close)

@@ -43,13 +43,13 @@ type Options struct {
 	// MetaCount and StoreCount default to 3.
 	MetaCount, StoreCount int
 	GatewayCount          int
-	// ZoneCount, if not 0, assigns the stores to that many zones in turn.
-	ZoneCount          int
-	RegionSize         int64
-	Retention          time.Duration
-	StoreDownTime      time.Duration
-	MaxFanOut          int
-	AllowsCommitFaults bool
+	// ZoneCount, if not 0, assigns the stores to that many zones in turn, and MachineCount to machines.
+	ZoneCount, MachineCount int
+	RegionSize              int64
+	Retention               time.Duration
+	StoreDownTime           time.Duration
+	MaxFanOut               int
+	AllowsCommitFaults      bool
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
@@ -143,6 +143,9 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 	}}
 	if c.options.ZoneCount > 0 {
 		added.config.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1)
+	}
+	if c.options.MachineCount > 0 {
+		added.config.Machine = fmt.Sprintf("machine-%d", index%c.options.MachineCount+1)
 	}
 	c.nodes[name], c.names[role] = added, append(c.names[role], name)
 	c.mutex.Unlock()

@@ -160,3 +160,17 @@ func TestClusterGrowsFromOneStore(t *testing.T) {
 		bank.stop()
 	})
 }
+
+func TestReplicasNeverShareAMachine(t *testing.T) {
+	runCluster(t, testcluster.Options{StoreCount: 12, MachineCount: 4}, func(t *testing.T, cluster *testcluster.Cluster) {
+		splitAccounts(t, cluster, 24)
+		time.Sleep(5 * time.Second)
+		for _, region := range cluster.ListRegions() {
+			machines := map[string]bool{}
+			for _, id := range region.Voters {
+				machines[cluster.Meta.FindStore(id).Machine] = true
+			}
+			require.Len(t, machines, 3, "region %d", region.ID)
+		}
+	})
+}
