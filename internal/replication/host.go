@@ -30,6 +30,10 @@ type Host struct {
 	incarnation uint64
 	// clock is the current tick.
 	clock atomic.Int64
+	// lastReplicaTick is the last tick that all replicas have had.
+	lastReplicaTick atomic.Int64
+	isTickDue       signal
+	peerChanges     workQueue[peerChange]
 	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
 	hasSlowSync atomic.Bool
 	// hasSlowLink is true while the node's latency is far above its peers'. The ticker writes it.
@@ -70,6 +74,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)
+	h.isTickDue = newSignal()
 	h.termStamps.initialize()
 	h.scheduler.initialize()
 	h.floors.initialize()
@@ -93,6 +98,7 @@ func Open(config Config) (*Host, error) {
 	h.startTask(h.logWriter.run)
 	h.startTask(h.runCheckpoints)
 	h.startTask(h.runTicker)
+	h.startTask(h.runReplicaTicker)
 	h.startTask(h.runFloorRefresher)
 	h.startTask(h.runDeferredProposals)
 	return h, nil

@@ -35,8 +35,8 @@ type liveness struct {
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
 	scope atomic.Pointer[callScope]
 
-	// reportDeadline is the tick until which the peer is monitored for a recovery. The ticker owns it.
-	reportDeadline tick
+	// reportDeadline is the tick until which the peer is monitored for a recovery.
+	reportDeadline atomic.Int64
 
 	mutex sync.Mutex
 	// silentTicks counts the ticks in which a heartbeat was expected, since the last one.
@@ -131,14 +131,11 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	for _, p := range h.peers.listPeers() {
 		d.checkPeer(p, now, timeout)
 	}
-	if now%diskProbeTicks == 0 {
-		h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch) }, logCompletion{})
-	}
 }
 
 func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 	h, l := d.host, &p.liveness
-	sharesRegion, wasSuspected := p.regionCount.Load() > 0 || now < l.reportDeadline, !p.isLive()
+	sharesRegion, wasSuspected := p.regionCount.Load() > 0 || now < tick(l.reportDeadline.Load()), !p.isLive()
 	l.mutex.Lock()
 	isMonitored := sharesRegion || now < l.replyDeadline
 	if isMonitored {
@@ -164,9 +161,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			h.metrics.suspicions.Inc()
 			p.renewCallScope()
 		}
-		for _, replica := range h.index.listReplicas() {
-			replica.handlePeerChange(p, hasRestarted)
-		}
+		h.peerChanges.push(peerChange{p, hasRestarted})
 	}
 	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat) {
 		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
@@ -174,7 +169,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			ToNodeId:          uint64(p.nodeID),
 			FromAddress:       h.config.Address,
 			Incarnation:       h.incarnation,
-			IsUsable:          !isSilent && !h.logWriter.isStalled(now),
+			IsUsable:          !isSilent && !h.isStalled(now),
 			ExpectsHeartbeats: sharesRegion,
 			Envelopes:         p.takeBackgroundEnvelopes(),
 			IsDiskSlow:        h.isDiskSlow(nil),
@@ -184,6 +179,17 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			IsLinkSlow:        h.isLinkSlow(nil),
 		})
 	}
+}
+
+// isStalled reports whether the node's syncs or the ticks of its replicas have stopped.
+func (h *Host) isStalled(now tick) bool {
+	return h.logWriter.isStalled(now) || now-tick(h.lastReplicaTick.Load()) > diskStallTicks+maxGraceTicks
+}
+
+// peerChange means that a peer has become live or suspected, or has restarted.
+type peerChange struct {
+	peer         *peer
+	hasRestarted bool
 }
 
 // handlePeerChange wakes the replica if it has to react to a change of the peer's liveness.

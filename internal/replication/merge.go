@@ -26,8 +26,9 @@ import (
 // begin and the forget, so the right region's leader always has the proof of an abort on its own node.
 
 const (
-	// mergeTimeout bounds the preparation of a merge, and then again the time for which a region is frozen.
+	// mergeTimeout bounds the preparation of a merge, and freezeTimeout the time for which a region is frozen.
 	mergeTimeout               = time.Second
+	freezeTimeout              = 600 * time.Millisecond
 	responsivenessPollInterval = 20 * time.Millisecond
 )
 
@@ -103,7 +104,7 @@ func (h *Host) prepareMerge(ctx context.Context, left *protocol.RegionDescriptor
 	if err := h.proposeAdminCommand(ctx, left.ID(), begin); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, mergeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, freezeTimeout)
 	defer cancel()
 	if err := h.proposeAdminCommand(ctx, rightID, &protocol.AdminCommand{Kind: commandFreeze, Epoch: merge.RightEpoch}); err != nil {
 		return err

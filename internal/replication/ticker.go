@@ -94,7 +94,8 @@ func (t *tickRound) takeBudget() bool {
 }
 
 // runTicker ticks at multiples of tickInterval on the wall clock. The heartbeats of all peers then
-// arrive together, and an idle process wakes once for them instead of once for each.
+// arrive together, and an idle process wakes once for them instead of once for each. It takes no mutex
+// of a replica: on a saturated machine, a wait for one would delay the heartbeats by most of a second.
 func (h *Host) runTicker() {
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
@@ -105,7 +106,7 @@ func (h *Host) runTicker() {
 		}
 		now := tick(h.clock.Add(1))
 		detector.checkPeers(now, due)
-		h.tickReplicas(now)
+		h.isTickDue.notify()
 		if now%snapshotSessionTicks == 0 {
 			h.startTask(func() { h.receiver.expireSessions(now) })
 		}
@@ -116,6 +117,22 @@ func (h *Host) runTicker() {
 		case <-timer.C:
 		case <-h.ctx.Done():
 			return
+		}
+	}
+}
+
+// runReplicaTicker ticks the replicas after each tick of the host, and skips the ticks that it is too slow for.
+func (h *Host) runReplicaTicker() {
+	for h.isTickDue.wait(h.ctx) {
+		now := h.getTick()
+		for _, change := range h.peerChanges.takeAll() {
+			for _, replica := range h.index.listReplicas() {
+				replica.handlePeerChange(change.peer, change.hasRestarted)
+			}
+		}
+		h.tickReplicas(now)
+		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
+			h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch) }, logCompletion{})
 		}
 	}
 }
@@ -135,7 +152,7 @@ func (h *Host) tickReplicas(now tick) {
 	h.metrics.awakeReplicas.Set(float64(len(served) + len(unserved)))
 	round.output.flush()
 	for p, replicas := range round.unreported {
-		p.liveness.reportDeadline = now + replyTicks
+		p.liveness.reportDeadline.Store(int64(now + replyTicks))
 		h.requestReports(p, replicas)
 	}
 	for _, state := range round.merges {

@@ -27,7 +27,8 @@ const (
 	zoneCount          = 3
 
 	nodeFailoverBound = 1500 * time.Millisecond
-	zoneFailoverBound = 3 * time.Second
+	// partitionBound applies if clients must discover several unreachable links, one after another.
+	partitionBound = 3 * time.Second
 )
 
 // failover is a fault that leaves every region a majority.
@@ -39,7 +40,7 @@ type failover struct {
 }
 
 func newFailovers() map[string]failover {
-	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, zoneFailoverBound}}
+	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, partitionBound}}
 	targets := map[string]func(*simulation) string{
 		"store":       func(s *simulation) string { return drawItem(s.random, s.ListNames("store")...) },
 		"meta-leader": func(s *simulation) string { return s.GetMetaLeaderName() },
@@ -75,7 +76,11 @@ func newFailovers() map[string]failover {
 	}
 	for targetName, drawTarget := range targets {
 		for faultName, inject := range nodeFaults {
-			failovers[faultName+"-"+targetName] = failover{bound: nodeFailoverBound, inject: func(s *simulation) func() {
+			bound := nodeFailoverBound
+			if faultName == "partial-partition" {
+				bound = partitionBound
+			}
+			failovers[faultName+"-"+targetName] = failover{bound: bound, inject: func(s *simulation) func() {
 				name := drawTarget(s)
 				s.logf("%s %s", faultName, name)
 				return inject(s, name)
