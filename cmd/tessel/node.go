@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,6 +12,8 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/server"
 )
+
+const defaultShutdownTimeout = 30 * time.Second
 
 // newNodeCommand returns the command that runs one node of a role, with the flags that all roles share.
 func newNodeCommand(role, description string, config *server.Config, run func(context.Context, server.Config) error) *cobra.Command {
@@ -39,6 +42,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	flags.StringVar(&credentialsPath, "credentials-dir", "", "copy of the directory DIR/node of 'tessel credentials create'")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow addresses outside loopback without passwords and TLS")
 	command.MarkFlagsMutuallyExclusive("credentials-dir", "insecure")
+	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", defaultShutdownTimeout, "how long SIGTERM waits for leaders to move or transactions to end")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
 	flags.StringVar(&faultPath, "fault-file", "", "file that makes the node's network, disk and clock fail, for chaos runs")
 	cobra.CheckErr(flags.MarkHidden("fault-file"))
@@ -62,6 +66,7 @@ func newStoreCommand() *cobra.Command {
 	command := newNodeCommand("store", "Run a store: region replicas and query fragments", config, server.RunStore)
 	addDataDirFlag(command, &config.DataDir, "directory of the node's state")
 	command.Flags().StringVar(&config.Listen, "listen", server.DefaultStoreListen, "host:port on which to serve other nodes")
+	command.Flags().Var((*byteSize)(&config.MinFreeDisk), "min-free-disk", "free space below which new rows are refused (default: 10% of the disk, at most 2GiB)")
 	command.Flags().IntVar(&config.QueryThreadCount, "query-threads", 0, "number of low-priority threads for large queries (default: one per core)")
 	return command
 }
@@ -70,6 +75,7 @@ func newGatewayCommand() *cobra.Command {
 	config := &server.Config{}
 	command := newNodeCommand("gateway", "Run a gateway: the PostgreSQL protocol, planning and coordination", config, server.RunGateway)
 	command.Flags().StringVar(&config.DataDir, "data-dir", "", "directory for temporary files; a gateway has no lasting state")
+	command.Flags().DurationVar(&config.ShutdownDelay, "shutdown-delay", 0, "how long open connections are served after SIGTERM; set it above the pools' connection lifetime")
 	addCommitFaultsFlag(command, &config.AllowsCommitFaults)
 	command.Flags().IntVar(&config.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through coordinating stores")
 	command.Flags().StringVar(&config.SQLListen, "listen", server.DefaultSQLListen, "host:port on which to serve the PostgreSQL protocol")

@@ -37,6 +37,8 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.Wrap(sqlerror.UniqueViolation, err)
 	case HasType[*txn.SnapshotTooOldError](err), errors.Is(err, metaclient.ErrBelowSafePoint):
 		return sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
+	case HasType[*txn.DiskFullError](err):
+		return sqlerror.Wrap(sqlerror.DiskFull, err).WithHint("Find the store in tessel.nodes, and free or add space. Reads, DELETE, TRUNCATE and DROP still work.")
 	case HasType[*txn.TooLargeError](err):
 		return sqlerror.Wrap(sqlerror.ProgramLimitExceeded, err)
 	case errors.Is(err, txn.ErrAbandoned):

@@ -41,6 +41,7 @@ type Config struct {
 	AllowsCommitFaults bool
 	// Credentials is nil if clients need neither TLS nor a password.
 	Credentials *credentials.Node
+	Shutdown    pgwire.Shutdown
 	Logger      *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
@@ -70,5 +71,5 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 		Logger:             config.Logger,
 		Registerer:         config.Registerer,
 	})
-	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener)
+	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener, config.Shutdown)
 }

@@ -51,8 +51,16 @@ func ReadRecord(db *pebble.DB, key []byte, record interface{ UnmarshalVT([]byte)
 	return true, errors.Join(record.UnmarshalVT(value), closer.Close())
 }
 
+// Conditions is what a node's heartbeats report besides its identity. It is safe for concurrent use.
+type Conditions struct {
+	IsStopping, IsDiskFull atomic.Bool
+	DiskFreeBytes          atomic.Uint64
+}
+
 // Member is a node's membership. Only IsDiskStalled may be called concurrently with Join and Run.
 type Member struct {
+	Conditions Conditions
+
 	node   *protocol.Node
 	engine *replication.Engine
 	meta   *metaclient.Client
@@ -151,8 +159,11 @@ func (m *Member) syncIdentity() error {
 // sendHeartbeat waits for meta as long as ctx lasts.
 func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse, error) {
 	for {
+		node, usage := m.node.CloneVT(), measureUsage()
+		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
+		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
-			Node: m.node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: measureUsage(), IsJoining: !m.hasJoined,
+			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: !m.hasJoined,
 		})
 		switch {
 		case ctx.Err() != nil:

@@ -58,6 +58,10 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 		start = func() (*placement.Operator, error) { return scheduler.ForceMerge(id) }
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE:
 		start = func() (*placement.Operator, error) { return scheduler.ForceMove(id, time.Now()) }
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_REMOVE_REPLICA:
+		start = func() (*placement.Operator, error) {
+			return scheduler.ForceRemoval(id, protocol.Epoch(request.Epoch), protocol.NodeID(request.NodeId))
+		}
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_TRANSFER_LEADER:
 		start = func() (*placement.Operator, error) {
 			for storeID, record := range l.state.nodes {

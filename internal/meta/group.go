@@ -165,3 +165,18 @@ func (l *leader) planGroupRepair(group *protocol.RegionDescriptor) (source, targ
 	}
 	return 0, 0
 }
+
+// HandOverLeadership makes another member lead the group, if this node does and another can.
+func (s *Service) HandOverLeadership(ctx context.Context) {
+	replica := s.host.GetReplica(firstRegionID)
+	if replica == nil {
+		return
+	}
+	for _, member := range replica.Region().Replicas {
+		if member.Node() != s.config.Node.ID() && replica.Status().IsLeader {
+			if err := s.host.TransferLeader(ctx, firstRegionID, member.Node()); err != nil {
+				s.config.Logger.Info("cannot hand over the leadership of the meta group", "error", err)
+			}
+		}
+	}
+}

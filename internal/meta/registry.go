@@ -106,12 +106,15 @@ func (l *leader) getClusterStatus(context.Context, *protocol.GetClusterStatusReq
 	l.state.inspect(func() {
 		response.ChangeCounts = proto.CloneOf(l.state.cluster.ChangeCounts)
 		for id, record := range l.state.nodes {
-			if record.Node.IsReplaced && l.state.fingerprints[id] == 0 && l.replica.Region().FindReplica(id) == nil {
+			member := l.replica.Region().FindReplica(id)
+			hasReplicas := l.state.fingerprints[id] != 0 || (member != nil && member.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER)
+			if !hasReplicas && hasLeftCluster(record.Node) {
 				continue
 			}
 			regionCount, leaderCount := l.state.scheduler.CountRegions(id)
 			response.Nodes = append(response.Nodes, &protocol.NodeStatus{
 				Node: record.Node, Usage: l.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
+				HasReplicas: hasReplicas,
 			})
 		}
 	})
@@ -119,6 +122,11 @@ func (l *leader) getClusterStatus(context.Context, *protocol.GetClusterStatusReq
 		return cmp.Or(cmp.Compare(a.Node.Name, b.Node.Name), cmp.Compare(a.Node.NodeId, b.Node.NodeId))
 	})
 	return response, nil
+}
+
+// hasLeftCluster reports whether a node without replicas is not expected to return.
+func hasLeftCluster(node *protocol.Node) bool {
+	return node.IsReplaced || (!node.IsLive && (node.Role == protocol.NodeRole_NODE_ROLE_META || node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION))
 }
 
 // storeCensus follows the stores that join.
@@ -186,7 +194,7 @@ func (l *leader) findExpiredNodes(census *storeCensus) *protocol.UpdateNodesComm
 			update.SilentNodeIds = append(update.SilentNodeIds, uint64(id))
 		case !node.IsLive && !record.IsDown && silence > downTime:
 			update.DownNodeIds = append(update.DownNodeIds, uint64(id))
-		case node.IsLive && node.Role == protocol.NodeRole_NODE_ROLE_STORE:
+		case node.IsActive() && node.Role == protocol.NodeRole_NODE_ROLE_STORE:
 			if census.liveCount++; record.Copyset == 0 {
 				census.unassignedCount++
 			}

@@ -138,6 +138,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
 	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)
 	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
+	handleAsLeader(s, protocol.SetStoreMode, (*leader).setStoreMode)
 	handleAsLeader(s, protocol.DropSpan, (*leader).dropSpan)
 	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
 }

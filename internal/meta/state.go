@@ -175,6 +175,8 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.cluster.LastRegionId += uint64(kind.AllocateRegionIds)
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
+	case *protocol.MetaCommand_SetStoreMode:
+		result = s.applyStoreMode(kind.SetStoreMode)
 	case *protocol.MetaCommand_CreateFirstRegion:
 		s.applyFirstRegion(kind.CreateFirstRegion)
 	case *protocol.MetaCommand_UpdateRegions:

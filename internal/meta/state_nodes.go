@@ -51,7 +51,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, true
 		})
 	}
-	request.Node.IsLive, request.Node.IsReplaced = true, false
+	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
 	})
@@ -121,10 +121,17 @@ func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
 	host, _, _ := net.SplitHostPort(record.Node.Address) // Malformed addresses count as one machine.
 	info.Machine = cmp.Or(record.Node.Machine, host)
-	if record.IsDown {
+	info.IsDiskFull = record.Node.IsDiskFull
+	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
+	switch {
+	case record.IsDown, isDecommissioning && !record.Node.IsLive:
 		info.State = placement.StoreDown
-	} else if record.Node.IsLive {
+	case isDecommissioning:
+		info.State = placement.StoreDecommissioning
+	case record.Node.IsActive():
 		info.State = placement.StoreLive
+	case record.Node.IsLive:
+		info.State = placement.StoreDraining
 	}
 	return info
 }

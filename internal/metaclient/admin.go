@@ -7,7 +7,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// ChangeError reports a forced region change that was refused or did not complete.
+// ChangeError reports a forced change of a region or store that was refused or did not complete.
 type ChangeError struct {
 	Reason string
 }
@@ -78,8 +78,23 @@ func (c *Client) Scatter(ctx context.Context, span keys.Span) error {
 	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER, Span: protocol.NewSpan(span)})
 }
 
+// RemoveReplica removes the replica on the store from the region, if that is unchanged. Meta then adds another.
+func (c *Client) RemoveReplica(ctx context.Context, region *protocol.RegionDescriptor, storeID protocol.NodeID) error {
+	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{
+		Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_REMOVE_REPLICA, RegionId: region.RegionId, Epoch: region.Epoch, NodeId: uint64(storeID),
+	})
+}
+
+// SetStoreMode starts or ends the drain or the decommissioning of the named store, or fails with a *ChangeError.
+func (c *Client) SetStoreMode(ctx context.Context, name string, mode protocol.StoreMode) error {
+	return convertFailure(Call(ctx, c, protocol.SetStoreMode, &protocol.SetStoreModeRequest{Name: name, Mode: mode}))
+}
+
 func (c *Client) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
-	response, err := Call(ctx, c, protocol.ChangeRegions, request)
+	return convertFailure(Call(ctx, c, protocol.ChangeRegions, request))
+}
+
+func convertFailure(response *protocol.ChangeRegionsResponse, err error) error {
 	if err == nil && response.Failure != "" {
 		return &ChangeError{Reason: response.Failure}
 	}

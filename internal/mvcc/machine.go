@@ -28,6 +28,7 @@ const (
 	StatusOverflow       = protocol.CommandStatus_COMMAND_STATUS_OVERFLOW
 	StatusMissingRow     = protocol.CommandStatus_COMMAND_STATUS_MISSING_ROW
 	StatusIncomplete     = protocol.CommandStatus_COMMAND_STATUS_INCOMPLETE
+	StatusDiskFull       = protocol.CommandStatus_COMMAND_STATUS_DISK_FULL
 	StatusInvalid        = protocol.CommandStatus_COMMAND_STATUS_INVALID
 )
 

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -35,6 +36,8 @@ type connection struct {
 	queuedBytes int
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
+	// isIdle is set from a ReadyForQuery outside a transaction until the next message.
+	isIdle atomic.Bool
 	// fatalError ends the connection.
 	fatalError error
 	// commandComplete is reused for each command tag.
@@ -82,6 +85,9 @@ func (c *connection) serve(ctx context.Context) (err error) {
 	c.sendReadyForQuery()
 	for c.fatalError == nil && c.output.err == nil {
 		message, err := c.receiveMessage()
+		if c.isIdle.Swap(false) && c.server.isDraining.Load() {
+			return newShutdownError()
+		}
 		if _, isTerminate := message.(*pgproto3.Terminate); err != nil || isTerminate {
 			return err
 		}
@@ -129,6 +135,7 @@ func (c *connection) sendReadyForQuery() {
 	})
 	c.output.send(&pgproto3.ReadyForQuery{TxStatus: byte(c.session.GetStatus())})
 	c.flushOutput()
+	c.isIdle.Store(c.session.GetStatus() == session.Idle)
 }
 
 // flushOutput sends all responses. A failure stays in output.err and ends the connection.

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -40,6 +41,9 @@ type Server struct {
 	channelBinding scram.ChannelBinding
 	// startupPermits holds one value for each connection before its session, and one for the next Accept.
 	startupPermits chan struct{}
+	socketCount    atomic.Int64
+	// isDraining makes each connection end between two transactions.
+	isDraining atomic.Bool
 
 	mu sync.Mutex
 	// connections holds the connections that completed startup, by process ID. Guarded by mu.
@@ -58,15 +62,18 @@ func NewServer(engine *session.Engine, secrets *credentials.Node, logger *slog.L
 	return server
 }
 
-// Serve accepts connections until ctx ends. It then closes listener and every
-// connection, and returns nil once their sessions have ended.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+// Serve accepts connections until ctx ends or shutdown starts, and then closes listener. The end
+// of ctx also closes every connection. Serve returns nil once all sessions have ended.
+func (s *Server) Serve(ctx context.Context, listener net.Listener, shutdown Shutdown) error {
 	var handlers sync.WaitGroup
 	defer handlers.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	handlers.Go(func() {
-		<-ctx.Done()
+		select {
+		case <-ctx.Done():
+		case <-shutdown.Start:
+		}
 		_ = listener.Close()
 	})
 	for {
@@ -75,8 +82,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:
-			handlers.Go(func() { s.serveConnection(ctx, socket) })
+			s.socketCount.Add(1)
+			handlers.Go(func() {
+				defer s.socketCount.Add(-1)
+				s.serveConnection(ctx, socket)
+			})
 		case ctx.Err() != nil:
+			return nil
+		case shutdown.hasStarted():
+			s.drainConnections(ctx, shutdown.Delay)
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return fmt.Errorf("accept SQL connection: %w", err)

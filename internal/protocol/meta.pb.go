@@ -71,6 +71,58 @@ func (NodeRole) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{0}
 }
 
+// StoreMode is what an administrator has set for a store. It lasts across restarts.
+type StoreMode int32
+
+const (
+	StoreMode_STORE_MODE_ACTIVE StoreMode = 0
+	// The store gives up its leaders, keeps its replicas and gets no new ones.
+	StoreMode_STORE_MODE_DRAIN StoreMode = 1
+	// The store gives up its replicas.
+	StoreMode_STORE_MODE_DECOMMISSION StoreMode = 2
+)
+
+// Enum value maps for StoreMode.
+var (
+	StoreMode_name = map[int32]string{
+		0: "STORE_MODE_ACTIVE",
+		1: "STORE_MODE_DRAIN",
+		2: "STORE_MODE_DECOMMISSION",
+	}
+	StoreMode_value = map[string]int32{
+		"STORE_MODE_ACTIVE":       0,
+		"STORE_MODE_DRAIN":        1,
+		"STORE_MODE_DECOMMISSION": 2,
+	}
+)
+
+func (x StoreMode) Enum() *StoreMode {
+	p := new(StoreMode)
+	*p = x
+	return p
+}
+
+func (x StoreMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StoreMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_meta_proto_enumTypes[1].Descriptor()
+}
+
+func (StoreMode) Type() protoreflect.EnumType {
+	return &file_meta_proto_enumTypes[1]
+}
+
+func (x StoreMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StoreMode.Descriptor instead.
+func (StoreMode) EnumDescriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{1}
+}
+
 // HeartbeatVerdict tells a node whether it is a member of the cluster.
 type HeartbeatVerdict int32
 
@@ -107,11 +159,11 @@ func (x HeartbeatVerdict) String() string {
 }
 
 func (HeartbeatVerdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[1].Descriptor()
+	return file_meta_proto_enumTypes[2].Descriptor()
 }
 
 func (HeartbeatVerdict) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[1]
+	return &file_meta_proto_enumTypes[2]
 }
 
 func (x HeartbeatVerdict) Number() protoreflect.EnumNumber {
@@ -120,7 +172,7 @@ func (x HeartbeatVerdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeartbeatVerdict.Descriptor instead.
 func (HeartbeatVerdict) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{1}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 // RegionChangeKind is a change that an administrator forces.
@@ -133,6 +185,7 @@ const (
 	RegionChangeKind_REGION_CHANGE_KIND_MOVE            RegionChangeKind = 3
 	RegionChangeKind_REGION_CHANGE_KIND_TRANSFER_LEADER RegionChangeKind = 4
 	RegionChangeKind_REGION_CHANGE_KIND_SCATTER         RegionChangeKind = 5
+	RegionChangeKind_REGION_CHANGE_KIND_REMOVE_REPLICA  RegionChangeKind = 6
 )
 
 // Enum value maps for RegionChangeKind.
@@ -144,6 +197,7 @@ var (
 		3: "REGION_CHANGE_KIND_MOVE",
 		4: "REGION_CHANGE_KIND_TRANSFER_LEADER",
 		5: "REGION_CHANGE_KIND_SCATTER",
+		6: "REGION_CHANGE_KIND_REMOVE_REPLICA",
 	}
 	RegionChangeKind_value = map[string]int32{
 		"REGION_CHANGE_KIND_SPLIT":           0,
@@ -152,6 +206,7 @@ var (
 		"REGION_CHANGE_KIND_MOVE":            3,
 		"REGION_CHANGE_KIND_TRANSFER_LEADER": 4,
 		"REGION_CHANGE_KIND_SCATTER":         5,
+		"REGION_CHANGE_KIND_REMOVE_REPLICA":  6,
 	}
 )
 
@@ -166,11 +221,11 @@ func (x RegionChangeKind) String() string {
 }
 
 func (RegionChangeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[2].Descriptor()
+	return file_meta_proto_enumTypes[3].Descriptor()
 }
 
 func (RegionChangeKind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[2]
+	return &file_meta_proto_enumTypes[3]
 }
 
 func (x RegionChangeKind) Number() protoreflect.EnumNumber {
@@ -179,7 +234,7 @@ func (x RegionChangeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionChangeKind.Descriptor instead.
 func (RegionChangeKind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 // RegionStepKind is a change that the leader of a region makes.
@@ -219,11 +274,11 @@ func (x RegionStepKind) String() string {
 }
 
 func (RegionStepKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[3].Descriptor()
+	return file_meta_proto_enumTypes[4].Descriptor()
 }
 
 func (RegionStepKind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[3]
+	return &file_meta_proto_enumTypes[4]
 }
 
 func (x RegionStepKind) Number() protoreflect.EnumNumber {
@@ -232,7 +287,7 @@ func (x RegionStepKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionStepKind.Descriptor instead.
 func (RegionStepKind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 // Node is an entry of the node directory.
@@ -249,7 +304,12 @@ type Node struct {
 	// Whether another node has taken over the address, typically after the loss of the disk.
 	IsReplaced bool `protobuf:"varint,7,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	// Nodes with the same value share a machine. If it is empty, the host of address counts.
-	Machine       string `protobuf:"bytes,8,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine string    `protobuf:"bytes,8,opt,name=machine,proto3" json:"machine,omitempty"`
+	Mode    StoreMode `protobuf:"varint,9,opt,name=mode,proto3,enum=tessel.StoreMode" json:"mode,omitempty"`
+	// Whether the process has been asked to stop. A store is then drained.
+	IsStopping bool `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// Whether the disk has less than its minimum of free space. The store's regions then refuse new rows.
+	IsDiskFull    bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,11 +400,34 @@ func (x *Node) GetMachine() string {
 	return ""
 }
 
+func (x *Node) GetMode() StoreMode {
+	if x != nil {
+		return x.Mode
+	}
+	return StoreMode_STORE_MODE_ACTIVE
+}
+
+func (x *Node) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *Node) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
 // NodeUsage is the resource use of a process.
 type NodeUsage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CpuSeconds    float64                `protobuf:"fixed64,1,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	MemoryBytes   uint64                 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CpuSeconds  float64                `protobuf:"fixed64,1,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	MemoryBytes uint64                 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	// The free space of the data directory's file system, or 0 if it is unknown.
+	DiskFreeBytes uint64 `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,13 +476,22 @@ func (x *NodeUsage) GetMemoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeUsage) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
 // NodeStatus is a node with its current load.
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Usage         *NodeUsage             `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
-	RegionCount   uint64                 `protobuf:"varint,3,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
-	LeaderCount   uint64                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Usage       *NodeUsage             `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
+	RegionCount uint64                 `protobuf:"varint,3,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
+	LeaderCount uint64                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// Whether the routing table, or the meta group, has a replica on the node. Unlike the counts, it does not anticipate running moves.
+	HasReplicas   bool `protobuf:"varint,8,opt,name=has_replicas,json=hasReplicas,proto3" json:"has_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +552,13 @@ func (x *NodeStatus) GetLeaderCount() uint64 {
 		return x.LeaderCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetHasReplicas() bool {
+	if x != nil {
+		return x.HasReplicas
+	}
+	return false
 }
 
 // RegionStatus is a route with the region's approximate size.
@@ -1732,7 +1831,10 @@ type ChangeRegionsRequest struct {
 	// For SPLIT_AT.
 	SplitKeys [][]byte `protobuf:"bytes,4,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
 	// For SCATTER.
-	Span          *Span `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	Span *Span `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
+	// For REMOVE_REPLICA, which is refused at any other epoch.
+	NodeId        uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Epoch         uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1802,6 +1904,72 @@ func (x *ChangeRegionsRequest) GetSpan() *Span {
 	return nil
 }
 
+func (x *ChangeRegionsRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ChangeRegionsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type SetStoreModeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Mode          StoreMode              `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.StoreMode" json:"mode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStoreModeRequest) Reset() {
+	*x = SetStoreModeRequest{}
+	mi := &file_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStoreModeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStoreModeRequest) ProtoMessage() {}
+
+func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
+func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *SetStoreModeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SetStoreModeRequest) GetMode() StoreMode {
+	if x != nil {
+		return x.Mode
+	}
+	return StoreMode_STORE_MODE_ACTIVE
+}
+
 type ChangeRegionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Why the change was refused or did not complete. Empty on success.
@@ -1812,7 +1980,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1992,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2005,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -1855,7 +2023,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1867,7 +2035,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1880,7 +2048,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 type PingStoreResponse struct {
@@ -1892,7 +2060,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2072,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2085,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -1939,7 +2107,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1951,7 +2119,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1964,7 +2132,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -1999,7 +2167,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2179,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2192,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -2061,7 +2229,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2241,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2254,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2152,7 +2320,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2332,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2345,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -2210,7 +2378,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2222,7 +2390,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2235,7 +2403,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2261,7 +2429,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2441,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2454,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2334,7 +2502,7 @@ type RegionLoad struct {
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2514,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2527,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -2408,7 +2576,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2588,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2601,7 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportLoadRequest) GetNodeId() uint64 {
@@ -2455,7 +2623,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\"\xdb\x01\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\"\xc5\x02\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -2465,17 +2633,25 @@ const file_meta_proto_rawDesc = "" +
 	"\ais_live\x18\x06 \x01(\bR\x06isLive\x12\x1f\n" +
 	"\vis_replaced\x18\a \x01(\bR\n" +
 	"isReplaced\x12\x18\n" +
-	"\amachine\x18\b \x01(\tR\amachine\"O\n" +
+	"\amachine\x18\b \x01(\tR\amachine\x12%\n" +
+	"\x04mode\x18\t \x01(\x0e2\x11.tessel.StoreModeR\x04mode\x12\x1f\n" +
+	"\vis_stopping\x18\n" +
+	" \x01(\bR\n" +
+	"isStopping\x12 \n" +
+	"\fis_disk_full\x18\v \x01(\bR\n" +
+	"isDiskFull\"w\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
-	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\"\x9d\x01\n" +
+	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12&\n" +
+	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\"\xc0\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12'\n" +
 	"\x05usage\x18\x02 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12!\n" +
 	"\fregion_count\x18\x03 \x01(\x04R\vregionCount\x12!\n" +
-	"\fleader_count\x18\x04 \x01(\x04R\vleaderCount\"X\n" +
+	"\fleader_count\x18\x04 \x01(\x04R\vleaderCount\x12!\n" +
+	"\fhas_replicas\x18\b \x01(\bR\vhasReplicas\"X\n" +
 	"\fRegionStatus\x12)\n" +
 	"\x05route\x18\x01 \x01(\v2\x13.tessel.RegionRouteR\x05route\x12\x1d\n" +
 	"\n" +
@@ -2554,14 +2730,19 @@ const file_meta_proto_rawDesc = "" +
 	"\x17GetClusterStatusRequest\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
-	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xbf\x01\n" +
+	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xee\x01\n" +
 	"\x14ChangeRegionsRequest\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.RegionChangeKindR\x04kind\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1b\n" +
 	"\tnode_name\x18\x03 \x01(\tR\bnodeName\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x12 \n" +
-	"\x04span\x18\x05 \x01(\v2\f.tessel.SpanR\x04span\"1\n" +
+	"\x04span\x18\x05 \x01(\v2\f.tessel.SpanR\x04span\x12\x17\n" +
+	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x14\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\"P\n" +
+	"\x13SetStoreModeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
+	"\x04mode\x18\x02 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\"1\n" +
 	"\x15ChangeRegionsResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\"\x12\n" +
 	"\x10PingStoreRequest\";\n" +
@@ -2609,18 +2790,23 @@ const file_meta_proto_rawDesc = "" +
 	"\bNodeRole\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x00\x12\x12\n" +
 	"\x0eNODE_ROLE_META\x10\x01\x12\x15\n" +
-	"\x11NODE_ROLE_GATEWAY\x10\x02*w\n" +
+	"\x11NODE_ROLE_GATEWAY\x10\x02*U\n" +
+	"\tStoreMode\x12\x15\n" +
+	"\x11STORE_MODE_ACTIVE\x10\x00\x12\x14\n" +
+	"\x10STORE_MODE_DRAIN\x10\x01\x12\x1b\n" +
+	"\x17STORE_MODE_DECOMMISSION\x10\x02*w\n" +
 	"\x10HeartbeatVerdict\x12\x1e\n" +
 	"\x1aHEARTBEAT_VERDICT_ACCEPTED\x10\x00\x12#\n" +
 	"\x1fHEARTBEAT_VERDICT_WRONG_CLUSTER\x10\x01\x12\x1e\n" +
-	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02*\xd4\x01\n" +
+	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02*\xfb\x01\n" +
 	"\x10RegionChangeKind\x12\x1c\n" +
 	"\x18REGION_CHANGE_KIND_SPLIT\x10\x00\x12\x1f\n" +
 	"\x1bREGION_CHANGE_KIND_SPLIT_AT\x10\x01\x12\x1c\n" +
 	"\x18REGION_CHANGE_KIND_MERGE\x10\x02\x12\x1b\n" +
 	"\x17REGION_CHANGE_KIND_MOVE\x10\x03\x12&\n" +
 	"\"REGION_CHANGE_KIND_TRANSFER_LEADER\x10\x04\x12\x1e\n" +
-	"\x1aREGION_CHANGE_KIND_SCATTER\x10\x05*\x89\x01\n" +
+	"\x1aREGION_CHANGE_KIND_SCATTER\x10\x05\x12%\n" +
+	"!REGION_CHANGE_KIND_REMOVE_REPLICA\x10\x06*\x89\x01\n" +
 	"\x0eRegionStepKind\x12\x1a\n" +
 	"\x16REGION_STEP_KIND_SPLIT\x10\x00\x12\x1a\n" +
 	"\x16REGION_STEP_KIND_MERGE\x10\x01\x12\x19\n" +
@@ -2639,85 +2825,89 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
-	(HeartbeatVerdict)(0),                // 1: tessel.HeartbeatVerdict
-	(RegionChangeKind)(0),                // 2: tessel.RegionChangeKind
-	(RegionStepKind)(0),                  // 3: tessel.RegionStepKind
-	(*Node)(nil),                         // 4: tessel.Node
-	(*NodeUsage)(nil),                    // 5: tessel.NodeUsage
-	(*NodeStatus)(nil),                   // 6: tessel.NodeStatus
-	(*RegionStatus)(nil),                 // 7: tessel.RegionStatus
-	(*RegionChangeCounts)(nil),           // 8: tessel.RegionChangeCounts
-	(*MetaAck)(nil),                      // 9: tessel.MetaAck
-	(*AwaitLeadershipRequest)(nil),       // 10: tessel.AwaitLeadershipRequest
-	(*AwaitLeadershipResponse)(nil),      // 11: tessel.AwaitLeadershipResponse
-	(*GetTimestampsRequest)(nil),         // 12: tessel.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),        // 13: tessel.GetTimestampsResponse
-	(*WitnessTermRequest)(nil),           // 14: tessel.WitnessTermRequest
-	(*WitnessTermResponse)(nil),          // 15: tessel.WitnessTermResponse
-	(*RaiseCatalogWatermarkRequest)(nil), // 16: tessel.RaiseCatalogWatermarkRequest
-	(*HeartbeatRequest)(nil),             // 17: tessel.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 18: tessel.HeartbeatResponse
-	(*WatchNodesRequest)(nil),            // 19: tessel.WatchNodesRequest
-	(*WatchNodesResponse)(nil),           // 20: tessel.WatchNodesResponse
-	(*WatchRoutesRequest)(nil),           // 21: tessel.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),          // 22: tessel.WatchRoutesResponse
-	(*ListRegionsRequest)(nil),           // 23: tessel.ListRegionsRequest
-	(*ListRegionsResponse)(nil),          // 24: tessel.ListRegionsResponse
-	(*ReportRegionsRequest)(nil),         // 25: tessel.ReportRegionsRequest
-	(*AllocateRegionIDsRequest)(nil),     // 26: tessel.AllocateRegionIDsRequest
-	(*AllocateRegionIDsResponse)(nil),    // 27: tessel.AllocateRegionIDsResponse
-	(*DropSpanRequest)(nil),              // 28: tessel.DropSpanRequest
-	(*GetClusterStatusRequest)(nil),      // 29: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 30: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 31: tessel.ChangeRegionsRequest
-	(*ChangeRegionsResponse)(nil),        // 32: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 33: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 34: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 35: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 36: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 37: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 38: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 39: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 40: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 41: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 42: tessel.ReportLoadRequest
-	(*RegionRoute)(nil),                  // 43: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 44: tessel.RegionDescriptor
-	(*Span)(nil),                         // 45: tessel.Span
+	(StoreMode)(0),                       // 1: tessel.StoreMode
+	(HeartbeatVerdict)(0),                // 2: tessel.HeartbeatVerdict
+	(RegionChangeKind)(0),                // 3: tessel.RegionChangeKind
+	(RegionStepKind)(0),                  // 4: tessel.RegionStepKind
+	(*Node)(nil),                         // 5: tessel.Node
+	(*NodeUsage)(nil),                    // 6: tessel.NodeUsage
+	(*NodeStatus)(nil),                   // 7: tessel.NodeStatus
+	(*RegionStatus)(nil),                 // 8: tessel.RegionStatus
+	(*RegionChangeCounts)(nil),           // 9: tessel.RegionChangeCounts
+	(*MetaAck)(nil),                      // 10: tessel.MetaAck
+	(*AwaitLeadershipRequest)(nil),       // 11: tessel.AwaitLeadershipRequest
+	(*AwaitLeadershipResponse)(nil),      // 12: tessel.AwaitLeadershipResponse
+	(*GetTimestampsRequest)(nil),         // 13: tessel.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),        // 14: tessel.GetTimestampsResponse
+	(*WitnessTermRequest)(nil),           // 15: tessel.WitnessTermRequest
+	(*WitnessTermResponse)(nil),          // 16: tessel.WitnessTermResponse
+	(*RaiseCatalogWatermarkRequest)(nil), // 17: tessel.RaiseCatalogWatermarkRequest
+	(*HeartbeatRequest)(nil),             // 18: tessel.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 19: tessel.HeartbeatResponse
+	(*WatchNodesRequest)(nil),            // 20: tessel.WatchNodesRequest
+	(*WatchNodesResponse)(nil),           // 21: tessel.WatchNodesResponse
+	(*WatchRoutesRequest)(nil),           // 22: tessel.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),          // 23: tessel.WatchRoutesResponse
+	(*ListRegionsRequest)(nil),           // 24: tessel.ListRegionsRequest
+	(*ListRegionsResponse)(nil),          // 25: tessel.ListRegionsResponse
+	(*ReportRegionsRequest)(nil),         // 26: tessel.ReportRegionsRequest
+	(*AllocateRegionIDsRequest)(nil),     // 27: tessel.AllocateRegionIDsRequest
+	(*AllocateRegionIDsResponse)(nil),    // 28: tessel.AllocateRegionIDsResponse
+	(*DropSpanRequest)(nil),              // 29: tessel.DropSpanRequest
+	(*GetClusterStatusRequest)(nil),      // 30: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 31: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 32: tessel.ChangeRegionsRequest
+	(*SetStoreModeRequest)(nil),          // 33: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 34: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 35: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 36: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 37: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 38: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 39: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 40: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 41: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 42: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 43: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 44: tessel.ReportLoadRequest
+	(*RegionRoute)(nil),                  // 45: tessel.RegionRoute
+	(*RegionDescriptor)(nil),             // 46: tessel.RegionDescriptor
+	(*Span)(nil),                         // 47: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
-	4,  // 1: tessel.NodeStatus.node:type_name -> tessel.Node
-	5,  // 2: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	43, // 3: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
-	4,  // 4: tessel.HeartbeatRequest.node:type_name -> tessel.Node
-	5,  // 5: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	1,  // 6: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	44, // 7: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	4,  // 8: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	43, // 9: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	45, // 10: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	7,  // 11: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	7,  // 12: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	45, // 13: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	6,  // 14: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	8,  // 15: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	2,  // 16: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	45, // 17: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	3,  // 18: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	7,  // 19: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	4,  // 20: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	44, // 21: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	41, // 22: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
+	5,  // 2: tessel.NodeStatus.node:type_name -> tessel.Node
+	6,  // 3: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
+	45, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	5,  // 5: tessel.HeartbeatRequest.node:type_name -> tessel.Node
+	6,  // 6: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
+	2,  // 7: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
+	46, // 8: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	5,  // 9: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	45, // 10: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	47, // 11: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 12: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 13: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	47, // 14: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 15: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 16: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 17: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	47, // 18: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	1,  // 19: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 20: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 21: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 22: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	46, // 23: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	43, // 24: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2731,8 +2921,8 @@ func file_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   39,
+			NumEnums:      5,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,6 +29,7 @@ var (
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
+	SetStoreMode          = transport.NewMethod[SetStoreModeRequest, ChangeRegionsResponse]("meta.SetStoreMode", transport.ClassDefault)
 )
 
 // LoadReportInterval is how often a busy store calls ReportLoad.
@@ -59,6 +60,35 @@ func (x *RegionDescriptor) HasUnfinishedChange() bool {
 
 // ID returns the node's ID.
 func (x *Node) ID() NodeID { return NodeID(x.GetNodeId()) }
+
+// IsActive reports whether the node runs and is meant to keep running.
+func (x *Node) IsActive() bool {
+	return x.GetIsLive() && !x.IsStopping && x.Mode == StoreMode_STORE_MODE_ACTIVE
+}
+
+// DescribeState returns the node's state in commands and system tables.
+func (x *NodeStatus) DescribeState() string {
+	switch node := x.Node; {
+	case node.Mode == StoreMode_STORE_MODE_DECOMMISSION && x.HasReplicas:
+		return "decommissioning"
+	case node.Mode == StoreMode_STORE_MODE_DECOMMISSION:
+		return "decommissioned"
+	case !node.IsLive:
+		return "down"
+	case node.IsStopping:
+		return "stopping"
+	case node.Mode == StoreMode_STORE_MODE_DRAIN && x.LeaderCount > 0:
+		return "draining"
+	case node.Mode == StoreMode_STORE_MODE_DRAIN:
+		return "drained"
+	case node.IsDiskFull:
+		return "disk full"
+	case node.Role == NodeRole_NODE_ROLE_META && !x.HasReplicas:
+		return "joining"
+	default:
+		return "active"
+	}
+}
 
 // Label returns the role's name in commands and system tables.
 func (x NodeRole) Label() string {

@@ -531,6 +531,7 @@ type MetaCommand struct {
 	//	*MetaCommand_DropSpan
 	//	*MetaCommand_RaiseSafePoint
 	//	*MetaCommand_RaiseOutcomeHorizon
+	//	*MetaCommand_SetStoreMode
 	Kind          isMetaCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -672,6 +673,15 @@ func (x *MetaCommand) GetRaiseOutcomeHorizon() uint64 {
 	return 0
 }
 
+func (x *MetaCommand) GetSetStoreMode() *SetStoreModeRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_SetStoreMode); ok {
+			return x.SetStoreMode
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -722,6 +732,10 @@ type MetaCommand_RaiseOutcomeHorizon struct {
 	RaiseOutcomeHorizon uint64 `protobuf:"varint,11,opt,name=raise_outcome_horizon,json=raiseOutcomeHorizon,proto3,oneof"`
 }
 
+type MetaCommand_SetStoreMode struct {
+	SetStoreMode *SetStoreModeRequest `protobuf:"bytes,12,opt,name=set_store_mode,json=setStoreMode,proto3,oneof"`
+}
+
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -743,6 +757,8 @@ func (*MetaCommand_DropSpan) isMetaCommand_Kind() {}
 func (*MetaCommand_RaiseSafePoint) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseOutcomeHorizon) isMetaCommand_Kind() {}
+
+func (*MetaCommand_SetStoreMode) isMetaCommand_Kind() {}
 
 var File_meta_state_proto protoreflect.FileDescriptor
 
@@ -791,7 +807,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x87\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcc\x05\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -804,7 +820,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\tdrop_span\x18\t \x01(\v2\x17.tessel.DropSpanRequestH\x00R\bdropSpan\x12*\n" +
 	"\x10raise_safe_point\x18\n" +
 	" \x01(\x04H\x00R\x0eraiseSafePoint\x124\n" +
-	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizonB\x06\n" +
+	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
+	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreModeB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
@@ -837,6 +854,7 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionStatus)(nil),         // 13: tessel.RegionStatus
 	(*HeartbeatRequest)(nil),     // 14: tessel.HeartbeatRequest
 	(*RegionDescriptor)(nil),     // 15: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 16: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
 	9,  // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
@@ -851,11 +869,12 @@ var file_meta_state_proto_depIdxs = []int32{
 	15, // 9: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
 	5,  // 10: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
 	10, // 11: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	16, // 12: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -877,6 +896,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_DropSpan)(nil),
 		(*MetaCommand_RaiseSafePoint)(nil),
 		(*MetaCommand_RaiseOutcomeHorizon)(nil),
+		(*MetaCommand_SetStoreMode)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

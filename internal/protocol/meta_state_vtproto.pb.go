@@ -309,6 +309,15 @@ func (m *MetaCommand_RaiseOutcomeHorizon) CloneVT() isMetaCommand_Kind {
 	return r
 }
 
+func (m *MetaCommand_SetStoreMode) CloneVT() isMetaCommand_Kind {
+	if m == nil {
+		return (*MetaCommand_SetStoreMode)(nil)
+	}
+	r := new(MetaCommand_SetStoreMode)
+	r.SetStoreMode = m.SetStoreMode.CloneVT()
+	return r
+}
+
 func (m *NodeIdentity) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -970,6 +979,25 @@ func (m *MetaCommand_RaiseOutcomeHorizon) MarshalToSizedBufferVT(dAtA []byte) (i
 	dAtA[i] = 0x58
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_SetStoreMode) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_SetStoreMode) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetStoreMode != nil {
+		size, err := m.SetStoreMode.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
 func (m *NodeIdentity) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1274,6 +1302,18 @@ func (m *MetaCommand_RaiseOutcomeHorizon) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.RaiseOutcomeHorizon))
+	return n
+}
+func (m *MetaCommand_SetStoreMode) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetStoreMode != nil {
+		l = m.SetStoreMode.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
@@ -2810,6 +2850,47 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &MetaCommand_RaiseOutcomeHorizon{RaiseOutcomeHorizon: v}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetStoreMode", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*MetaCommand_SetStoreMode); ok {
+				if err := oneof.SetStoreMode.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &SetStoreModeRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &MetaCommand_SetStoreMode{SetStoreMode: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ const (
 	CommandStatus_COMMAND_STATUS_INVALID CommandStatus = 10
 	// The key of an increment has no row.
 	CommandStatus_COMMAND_STATUS_MISSING_ROW CommandStatus = 11
+	// A store of the region is nearly out of disk space, and the prewrite does not only delete.
+	CommandStatus_COMMAND_STATUS_DISK_FULL CommandStatus = 20
 )
 
 // Enum value maps for CommandStatus.
@@ -62,6 +64,7 @@ var (
 		9:  "COMMAND_STATUS_INCOMPLETE",
 		10: "COMMAND_STATUS_INVALID",
 		11: "COMMAND_STATUS_MISSING_ROW",
+		20: "COMMAND_STATUS_DISK_FULL",
 	}
 	CommandStatus_value = map[string]int32{
 		"COMMAND_STATUS_OK":               0,
@@ -76,6 +79,7 @@ var (
 		"COMMAND_STATUS_INCOMPLETE":       9,
 		"COMMAND_STATUS_INVALID":          10,
 		"COMMAND_STATUS_MISSING_ROW":      11,
+		"COMMAND_STATUS_DISK_FULL":        20,
 	}
 )
 
@@ -1936,7 +1940,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"M\n" +
 	"\x16CollectGarbageResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xfd\x02\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\x9b\x03\n" +
 	"\rCommandStatus\x12\x15\n" +
 	"\x11COMMAND_STATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16COMMAND_STATUS_PENDING\x10\x01\x12\x1c\n" +
@@ -1950,7 +1954,8 @@ const file_store_proto_rawDesc = "" +
 	"\x19COMMAND_STATUS_INCOMPLETE\x10\t\x12\x1a\n" +
 	"\x16COMMAND_STATUS_INVALID\x10\n" +
 	"\x12\x1e\n" +
-	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v*N\n" +
+	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v\x12\x1c\n" +
+	"\x18COMMAND_STATUS_DISK_FULL\x10\x14*N\n" +
 	"\bRowState\x12\x15\n" +
 	"\x11ROW_STATE_UNKNOWN\x10\x00\x12\x15\n" +
 	"\x11ROW_STATE_PRESENT\x10\x01\x12\x14\n" +

@@ -54,6 +54,14 @@ type Config struct {
 	// QueryThreadCount is the number of low-priority threads on which a store runs large queries. The default is one per core.
 	QueryThreadCount int
 
+	// MinFreeDisk is the free space in bytes below which a store's disk counts as full. The default is a tenth of the disk, up to 2 GiB.
+	MinFreeDisk int64
+	// ShutdownTimeout bounds the handover of leaders, or the wait for open transactions, after the node's context has ended.
+	// With 0, the node stops at once.
+	ShutdownTimeout time.Duration
+	// ShutdownDelay is how long a stopping gateway serves its open connections before ShutdownTimeout begins.
+	ShutdownDelay time.Duration
+
 	// RegionSize is the size in bytes above which regions split. Only meta nodes use it.
 	RegionSize int64
 	// Retention is how long old versions stay readable. Only meta nodes use it.
@@ -151,6 +159,8 @@ func (c *Config) check(role protocol.NodeRole) error {
 		return fmt.Errorf("the region size is %d bytes, but must be at least %d", c.RegionSize, MinRegionSize)
 	case c.Retention < MinRetention:
 		return fmt.Errorf("the retention is %s, but must be at least %s", c.Retention, MinRetention)
+	case c.ShutdownTimeout < 0 || c.ShutdownDelay < 0:
+		return fmt.Errorf("the shutdown timeout %s and delay %s must not be negative", c.ShutdownTimeout, c.ShutdownDelay)
 	case c.StoreDownTime < 0 || c.InitialStoreCount < 0:
 		return fmt.Errorf("the store down time %s and the initial store count %d must not be negative", c.StoreDownTime, c.InitialStoreCount)
 	}

@@ -7,6 +7,7 @@ import (
 	"tessel/internal/exec/spill"
 	"tessel/internal/gateway"
 	"tessel/internal/membership"
+	"tessel/internal/pgwire"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
@@ -34,12 +35,22 @@ func startGateway(ctx context.Context, node *node) error {
 		return err
 	}
 	node.tasks.Go(func() error { return member.Run(ctx, nil) })
-	node.markReady()
+	stopping, served := make(chan struct{}), make(chan struct{})
+	defer close(served)
+	node.markReady(func(ctx context.Context) {
+		member.Conditions.IsStopping.Store(true)
+		close(stopping)
+		select {
+		case <-served:
+		case <-ctx.Done():
+		}
+	})
 	var spillDirectory *spill.Directory
 	if config.DataDir != "" {
 		spillDirectory = &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit}
 	}
 	return gateway.Serve(ctx, gateway.Config{
+		Shutdown:       pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay},
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
 		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)

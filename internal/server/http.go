@@ -58,7 +58,7 @@ func (n *node) newHTTPHandler() http.Handler {
 	handlers.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	handlers.HandleFunc("GET /ready", func(response http.ResponseWriter, _ *http.Request) {
 		if !n.isReady.Load() {
-			http.Error(response, "the node has not joined its cluster", http.StatusServiceUnavailable)
+			http.Error(response, "the node has not joined its cluster, or is stopping", http.StatusServiceUnavailable)
 		}
 	})
 	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})

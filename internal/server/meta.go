@@ -44,6 +44,6 @@ func startMeta(ctx context.Context, node *node) error {
 	if _, err := member.Join(ctx); err != nil {
 		return err
 	}
-	node.markReady()
+	node.markReady(service.HandOverLeadership)
 	return member.Run(ctx, nil)
 }

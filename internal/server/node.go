@@ -32,6 +32,8 @@ type node struct {
 	// adminHandlers holds the paths of the HTTP port that only its administrator may use.
 	adminHandlers http.ServeMux
 	isReady       atomic.Bool
+	// prepareShutdown is set before isReady.
+	prepareShutdown func(context.Context)
 
 	// tasks holds the goroutines that use the node's components. The first error ends the run.
 	tasks *errgroup.Group
@@ -47,7 +49,7 @@ func runNode(ctx context.Context, config Config, role protocol.NodeRole, start f
 	if config.NewRegistry == nil {
 		config.NewRegistry = prometheus.NewRegistry
 	}
-	tasks, runCtx := errgroup.WithContext(ctx)
+	tasks, runCtx := errgroup.WithContext(context.WithoutCancel(ctx))
 	running := &node{config: config, registry: config.NewRegistry(), tasks: tasks}
 	tasks.Go(func() error {
 		if err := running.open(runCtx, role); err != nil {
@@ -55,6 +57,7 @@ func runNode(ctx context.Context, config Config, role protocol.NodeRole, start f
 		}
 		return start(runCtx, running)
 	})
+	tasks.Go(func() error { return running.awaitShutdown(runCtx, ctx) })
 	err := tasks.Wait()
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		err = nil
@@ -137,8 +140,9 @@ func (n *node) serveTransport(ctx context.Context) *transport.Server {
 	return server
 }
 
-// markReady makes /ready succeed.
-func (n *node) markReady() {
+// markReady makes /ready succeed. prepareShutdown runs before a graceful stop, while the node still serves.
+func (n *node) markReady(prepareShutdown func(context.Context)) {
+	n.prepareShutdown = prepareShutdown
 	n.isReady.Store(true)
 	n.config.Logger.Info("node is ready", "role", n.description.Role.Label(), "node_id", n.description.NodeId, "address", n.description.Address)
 }

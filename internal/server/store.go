@@ -89,6 +89,9 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	node.addCleanup(storeAgent.Close)
-	node.markReady()
+	node.markReady(func(ctx context.Context) {
+		member.Conditions.IsStopping.Store(true)
+		node.awaitLeaderTransfers(ctx, regions.Host())
+	})
 	return member.Run(ctx, storeAgent.HandleHeartbeat)
 }

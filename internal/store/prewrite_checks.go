@@ -3,9 +3,11 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
@@ -52,6 +54,9 @@ func (s *Store) admitInOrder(ctx context.Context, commands []*protocol.RegionCom
 		if commands[index].GetCommand().GetPrewrite() == nil {
 			continue
 		}
+		if key := s.findKeyWithoutDiskSpace(commands[index]); key != nil {
+			return &prewriteFailure{index: index, result: mvcc.Result{Status: mvcc.StatusDiskFull, Key: key}}
+		}
 		if result, err := s.admitPrewrite(ctx, commands[index]); err != nil {
 			return err
 		} else if result.Status != mvcc.StatusOK {
@@ -59,4 +64,25 @@ func (s *Store) admitInOrder(ctx context.Context, commands []*protocol.RegionCom
 		}
 	}
 	return nil
+}
+
+// findKeyWithoutDiskSpace returns the first row that a prewrite would store although the disk of one of the
+// region's replicas is full, or nil. Deletions and changes of the catalog pass, because they free space.
+func (s *Store) findKeyWithoutDiskSpace(command *protocol.RegionCommand) keys.Key {
+	replica := s.host.GetReplica(protocol.RegionID(command.GetRegionId()))
+	if replica == nil || !slices.ContainsFunc(replica.Region().GetReplicas(), s.isDiskFull) {
+		return nil
+	}
+	mutations, _ := mvcc.ParseMutationList(command.GetCommand().GetPrewrite().GetMutations()) // admitPrewrite refuses a malformed list.
+	for i := range mutations.Len() {
+		if mutation := mutations.Get(i); mutation.Kind != mvcc.KindDelete && keys.DecodeTableID(mutation.Key) >= keys.FirstUserTableID {
+			return mutation.Key
+		}
+	}
+	return nil
+}
+
+func (s *Store) isDiskFull(replica *protocol.Replica) bool {
+	node := s.meta.FindStore(replica.Node())
+	return node.GetIsDiskFull() && node.IsLive
 }

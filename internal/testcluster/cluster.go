@@ -50,6 +50,8 @@ type Options struct {
 	StoreDownTime           time.Duration
 	MaxFanOut               int
 	AllowsCommitFaults      bool
+	// ShutdownTimeout, if not 0, makes Stop and Restart graceful.
+	ShutdownTimeout time.Duration
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
@@ -138,7 +140,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 	added := &node{run: run, disk: vfs.NewCrashableMem(), config: server.Config{
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
 		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
-		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount,
+		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount, ShutdownTimeout: c.options.ShutdownTimeout,
 		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults,
 	}}
 	if c.options.ZoneCount > 0 {

@@ -88,7 +88,9 @@ func (r *frameReader) readHandshake(conn net.Conn) error {
 	if _, err := io.ReadFull(r.input, received[:]); err != nil {
 		return err
 	}
-	if string(received[:]) != handshake {
+	if last := len(handshake) - 1; string(received[:last]) == handshake[:last] && received[last] != handshake[last] {
+		return fmt.Errorf("%s uses version %d of the wire format, and this binary version %d", conn.RemoteAddr(), received[last], handshake[last])
+	} else if string(received[:]) != handshake {
 		return fmt.Errorf("handshake %q from %s is not the expected %q", received, conn.RemoteAddr(), handshake)
 	}
 	return nil

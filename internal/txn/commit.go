@@ -219,6 +219,8 @@ func (c *committer) acceptPrewrite(leader *routing.Store, region *routing.Region
 		return &ConflictError{Key: result.GetKey(), priority: c.priority, status: result.GetStatus()}
 	case mvcc.StatusDuplicateKey:
 		return &DuplicateKeyError{Key: result.GetKey()}
+	case mvcc.StatusDiskFull:
+		return &DiskFullError{Key: result.GetKey()}
 	case mvcc.StatusBelowSafePoint:
 		return &SnapshotTooOldError{Timestamp: c.StartTS}
 	default:

@@ -107,6 +107,8 @@ func (g *commitGroup) planRetry(ctx context.Context, err error) (splitCount int,
 		isTransient = conflict.status != mvcc.StatusMissingRow && conflict.status != mvcc.StatusOverflow
 	} else if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
 		failedSpan = keys.PointSpan(duplicate.Key)
+	} else if full, isFull := errors.AsType[*DiskFullError](err); isFull {
+		failedSpan = keys.PointSpan(full.Key)
 	} else if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](err); isUnavailable && g.hasRejectionTimeout() {
 		g.isStalled = true
 		return g.moveWritersFirst(unavailable.Span) % len(g.members), false

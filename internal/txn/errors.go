@@ -42,6 +42,15 @@ type DuplicateKeyError struct {
 
 func (e *DuplicateKeyError) Error() string { return "key " + keys.Format(e.Key) + " already exists" }
 
+// DiskFullError reports a write to a region that has a replica on a nearly full disk.
+type DiskFullError struct {
+	Key keys.Key
+}
+
+func (e *DiskFullError) Error() string {
+	return "cannot write the row: the disk of one of its stores is nearly full"
+}
+
 // UnknownOutcomeError reports a transaction that may or may not have committed. It does not unwrap,
 // so that its cause cannot pass for an error that means "not committed".
 type UnknownOutcomeError struct {

@@ -32,6 +32,12 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 			s.markUnbalanced(store, region.table)
 		}
 	}
+	if region.leader != nil && region.leader.isLeaving() {
+		if successor := selectLeader(region.stores, region.table); successor != nil {
+			s.startOrWait(newOperator(PurposeDrain, newTargetWithLeader(region, region.stores, successor)))
+			return
+		}
+	}
 	if stores := s.planRepair(region); stores != nil {
 		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))
 		return
@@ -77,17 +83,17 @@ func (s *Scheduler) findRegion(route *routing.Region) *region {
 }
 
 // isHealthy reports whether all of the region's stores are live.
-func (r *region) isHealthy() bool { return countLiveStores(r.stores) == len(r.stores) }
+func (r *region) isHealthy() bool { return countStores(r.stores, (*store).isLive) == len(r.stores) }
 
 // isIdle reports whether an optional operator may start on the region.
 func (r *region) isIdle(now time.Time) bool {
 	return r.operator == nil && !r.retryTime.After(now) && r.leader != nil && r.isHealthy()
 }
 
-func countLiveStores(stores []*store) int {
+func countStores(stores []*store, isCounted func(*store) bool) int {
 	count := 0
 	for _, store := range stores {
-		if store.isLive() {
+		if isCounted(store) {
 			count++
 		}
 	}
@@ -98,15 +104,18 @@ func countLiveStores(stores []*store) int {
 // none or none is possible.
 func (s *Scheduler) planRepair(region *region) []*store {
 	stores := region.stores
-	if 2*countLiveStores(stores) <= len(stores) {
+	if 2*(countStores(stores, (*store).isLive)+countStores(stores, (*store).isLeaving)) <= len(stores) {
 		return nil
 	}
 	if len(stores) > ReplicaCount {
 		return removeStore(stores, selectWorstStore(stores, region.table))
 	}
 	kept := stores
-	if index := slices.IndexFunc(stores, func(store *store) bool { return store.State == StoreDown }); index >= 0 {
-		kept = removeStore(stores, stores[index])
+	for _, state := range []StoreState{StoreDown, StoreDecommissioning} {
+		if index := slices.IndexFunc(stores, func(store *store) bool { return store.State == state }); index >= 0 {
+			kept = removeStore(stores, stores[index])
+			break
+		}
 	}
 	if len(kept) < ReplicaCount {
 		if added := s.selectAdditionalStore(region, kept); added != nil {

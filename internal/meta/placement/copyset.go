@@ -100,7 +100,7 @@ func (s *Scheduler) AssignCopysets() map[protocol.NodeID]CopysetID {
 		lastID = max(lastID, store.Copyset)
 		if store.Copyset == 0 && store.isLive() {
 			unassigned = append(unassigned, store)
-		} else if store.Copyset != 0 && store.State != StoreDown {
+		} else if store.Copyset != 0 && store.State != StoreDown && store.State != StoreDecommissioning {
 			members[store.Copyset] = append(members[store.Copyset], store)
 		}
 	}

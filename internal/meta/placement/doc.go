@@ -4,7 +4,8 @@
 //
 // In order of priority, the scheduler
 //
-//  1. keeps ReplicaCount replicas of each region on stores that are not down;
+//  1. keeps ReplicaCount replicas of each region on stores that are neither down nor being
+//     decommissioned, and its leader off draining stores;
 //  2. keeps them within one copyset, on as many machines and zones as that copyset has;
 //  3. merges small neighbors, except hot ones and across the start of a table that still exists;
 //  4. relieves stores whose hot regions far exceed the mean, by leader transfers, moves and splits;

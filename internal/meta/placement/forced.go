@@ -84,6 +84,23 @@ func (s *Scheduler) ForceMove(id protocol.RegionID, now time.Time) (*Operator, e
 	return s.reserve(newOperator(PurposeForced, newTarget(region, best))), nil
 }
 
+// ForceRemoval starts to remove the region's replica on the store. Repair then adds a replica, which is
+// therefore a copy of one of the others.
+func (s *Scheduler) ForceRemoval(id protocol.RegionID, epoch protocol.Epoch, storeID protocol.NodeID) (*Operator, error) {
+	region, err := s.findFreeRegion(id)
+	if err != nil {
+		return nil, err
+	}
+	kept := removeStore(region.stores, s.stores[storeID])
+	switch {
+	case region.Region.Epoch != epoch:
+		return nil, fmt.Errorf("region %d has the epoch %d, not %d", id, region.Region.Epoch, epoch)
+	case countStores(kept, (*store).isLive) < ReplicaCount-1:
+		return nil, fmt.Errorf("region %d has fewer than %d other replicas on active stores", id, ReplicaCount-1)
+	}
+	return s.reserve(newOperator(PurposeForced, newTarget(region, kept))), nil
+}
+
 // ForceLeader starts the transfer of the region's leadership to the store.
 func (s *Scheduler) ForceLeader(id protocol.RegionID, storeID protocol.NodeID, now time.Time) (*Operator, error) {
 	region, err := s.findFreeRegion(id)

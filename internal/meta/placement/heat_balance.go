@@ -138,7 +138,7 @@ func (p *heatPass) listMoves(hot *region, source *store) (placements []placement
 // addCoolestStores extends stores to up to count, by the candidates that share the fewest failure domains with them.
 func (p *heatPass) addCoolestStores(stores, candidates []*store, count int) []*store {
 	for len(stores) < count {
-		if candidates = slices.DeleteFunc(candidates, func(other *store) bool { return slices.Contains(stores, other) }); len(candidates) == 0 {
+		if candidates = slices.DeleteFunc(candidates, func(other *store) bool { return other.IsDiskFull || slices.Contains(stores, other) }); len(candidates) == 0 {
 			break
 		}
 		stores = append(stores, slices.MinFunc(candidates, func(a, b *store) int {

@@ -45,6 +45,7 @@ type Purpose string
 // The purposes of operators.
 const (
 	PurposeRepair         Purpose = "repair"
+	PurposeDrain          Purpose = "drain"
 	PurposeMerge          Purpose = "merge"
 	PurposeBalanceReplica Purpose = "balance_replica"
 	PurposeBalanceLeader  Purpose = "balance_leader"

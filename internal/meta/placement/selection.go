@@ -40,7 +40,7 @@ func sumConflicts(group []*store) int {
 func selectStore(candidates, kept, excluded []*store, table keys.TableID) *store {
 	var best *store
 	for _, candidate := range candidates {
-		if !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
+		if !candidate.IsDiskFull && !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
 			cmp.Compare(countConflicts(candidate, kept), countConflicts(best, kept)),
 			compareLoads(candidate, best, replicaLoad, table),
 		) < 0) {
@@ -54,7 +54,9 @@ func selectStore(candidates, kept, excluded []*store, table keys.TableID) *store
 func selectStores(candidates []*store, table keys.TableID) []*store {
 	var selected []*store
 	for range min(ReplicaCount, len(candidates)) {
-		selected = append(selected, selectStore(candidates, selected, selected, table))
+		if added := selectStore(candidates, selected, selected, table); added != nil {
+			selected = append(selected, added)
+		}
 	}
 	return selected
 }

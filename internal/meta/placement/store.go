@@ -20,6 +20,10 @@ const (
 	StoreLive
 	// StoreDown has been silent for long, or was replaced. Its replicas are rebuilt elsewhere.
 	StoreDown
+	// StoreDraining runs, but is about to stop. It gives up its leaders, keeps its replicas and gets no new ones.
+	StoreDraining
+	// StoreDecommissioning runs, and its replicas move elsewhere.
+	StoreDecommissioning
 )
 
 // StoreInfo describes a store.
@@ -30,6 +34,8 @@ type StoreInfo struct {
 	// Copyset is 0 until the store is assigned to one. Until then it gets no replicas.
 	Copyset CopysetID
 	State   StoreState
+	// IsDiskFull keeps new replicas away.
+	IsDiskFull bool
 }
 
 // loadKind selects one of the quantities that are balanced.
@@ -58,6 +64,9 @@ type store struct {
 }
 
 func (s *store) isLive() bool { return s.State == StoreLive }
+
+// isLeaving reports whether the store still votes, but is to lead nothing.
+func (s *store) isLeaving() bool { return s.State == StoreDraining || s.State == StoreDecommissioning }
 
 // countRegions returns the store's load from table, or from all tables if table is allTables.
 func (s *store) countRegions(kind loadKind, table keys.TableID) int {
@@ -141,7 +150,7 @@ func (s *Scheduler) SetStore(info StoreInfo) {
 	changed.StoreInfo = info
 	s.joinCopyset(changed)
 
-	if info.State == StoreDown || info.Copyset != previous.Copyset {
+	if info.State == StoreDown || changed.isLeaving() || info.Copyset != previous.Copyset {
 		for region := range changed.iterateRegions(replicaLoad, allTables) {
 			s.scheduleCheck(region, urgent)
 		}

@@ -43,15 +43,23 @@ func defineProcedures() map[string]*Procedure {
 			return change(state.Cluster().Meta, state.Context(), protocol.RegionID(arguments[0].Int()))
 		}}
 	}
+	setStoreMode := func(mode protocol.StoreMode) *Procedure {
+		return &Procedure{ArgumentTypes: []types.Type{types.Text}, Run: func(state State, arguments []types.Datum) error {
+			return state.Cluster().Meta.SetStoreMode(state.Context(), arguments[0].Text(), mode)
+		}}
+	}
 	return map[string]*Procedure{
-		"tessel.split_region":    changeRegion((*metaclient.Client).SplitRegion),
-		"tessel.merge_region":    changeRegion((*metaclient.Client).MergeRegion),
-		"tessel.move_region":     changeRegion((*metaclient.Client).MoveRegion),
-		"tessel.transfer_leader": {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: transferLeader},
-		"tessel.split_at":        {ArgumentTypes: []types.Type{types.Text}, KeyValueType: new(types.Text), Run: splitAt},
-		"tessel.split_at_keys":   {ArgumentTypes: []types.Type{types.Text}, KeyValueType: new(types.Text.Array()), Run: splitAtKeys},
-		"tessel.presplit":        {ArgumentTypes: []types.Type{types.Text, types.Int8}, KeyValueType: new(types.Text), Run: presplitTable},
-		"tessel.scatter":         {ArgumentTypes: []types.Type{types.Text}, Run: scatterTable},
+		"tessel.start_drain":        setStoreMode(protocol.StoreMode_STORE_MODE_DRAIN),
+		"tessel.start_decommission": setStoreMode(protocol.StoreMode_STORE_MODE_DECOMMISSION),
+		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
+		"tessel.split_region":       changeRegion((*metaclient.Client).SplitRegion),
+		"tessel.merge_region":       changeRegion((*metaclient.Client).MergeRegion),
+		"tessel.move_region":        changeRegion((*metaclient.Client).MoveRegion),
+		"tessel.transfer_leader":    {ArgumentTypes: []types.Type{types.Int8, types.Text}, Run: transferLeader},
+		"tessel.split_at":           {ArgumentTypes: []types.Type{types.Text}, KeyValueType: new(types.Text), Run: splitAt},
+		"tessel.split_at_keys":      {ArgumentTypes: []types.Type{types.Text}, KeyValueType: new(types.Text.Array()), Run: splitAtKeys},
+		"tessel.presplit":           {ArgumentTypes: []types.Type{types.Text, types.Int8}, KeyValueType: new(types.Text), Run: presplitTable},
+		"tessel.scatter":            {ArgumentTypes: []types.Type{types.Text}, Run: scatterTable},
 	}
 }
 

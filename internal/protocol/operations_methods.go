@@ -1,0 +1,10 @@
+package protocol
+
+import "tessel/internal/transport"
+
+var (
+	// StoreExport writes one file of a backup.
+	StoreExport = transport.NewMethod[ExportRequest, ExportResponse]("store.Export", transport.ClassBulk)
+	// StoreChecksum computes the checksum of a replica, and compares its segments with its rows.
+	StoreChecksum = transport.NewMethod[ChecksumRequest, ChecksumResponse]("store.Checksum", transport.ClassBulk)
+)

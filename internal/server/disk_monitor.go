@@ -1,0 +1,63 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tessel/internal/membership"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const (
+	diskPollInterval = 250 * time.Millisecond
+	// The default of Config.MinFreeDisk leaves room for compactions, and for the writes until all leaders know.
+	minFreeDiskDivisor, maxDefaultMinFreeDisk = 10, 2 << 30
+	// A full disk recovers 1/recoveryMarginDivisor above the minimum, so that its state does not alternate.
+	recoveryMarginDivisor = 4
+	// fullDiskFlushInterval separates the flushes of a full disk. Deletions free space only after a flush
+	// and a compaction, and without new rows the memtable would never fill.
+	fullDiskFlushInterval = 5 * time.Second
+)
+
+// startDiskMonitor keeps the disk's conditions current, from before the first heartbeat.
+func (n *node) startDiskMonitor(ctx context.Context, engine *replication.Engine, conditions *membership.Conditions) {
+	factory := promauto.With(n.registry)
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_disk_free_bytes", Help: "Free space of the data directory's file system."},
+		func() float64 { return float64(conditions.DiskFreeBytes.Load()) })
+	isFullGauge := factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_disk_full", Help: "1 while the free space is below --min-free-disk."})
+	n.measureDisk(conditions, isFullGauge)
+	n.tasks.Go(func() error {
+		for lastFlush := time.Now(); timeutil.Sleep(ctx, diskPollInterval); {
+			if n.measureDisk(conditions, isFullGauge); conditions.IsDiskFull.Load() && time.Since(lastFlush) >= fullDiskFlushInterval {
+				lastFlush = time.Now()
+				if _, err := engine.AsyncFlush(); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// measureDisk changes nothing on a file system that does not report its usage.
+func (n *node) measureDisk(conditions *membership.Conditions, isFullGauge prometheus.Gauge) {
+	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
+	if err != nil {
+		return
+	}
+	conditions.DiskFreeBytes.Store(usage.AvailBytes)
+	minFreeBytes := cmp.Or(uint64(n.config.MinFreeDisk), min(usage.TotalBytes/minFreeDiskDivisor, maxDefaultMinFreeDisk))
+	switch {
+	case usage.AvailBytes < minFreeBytes && !conditions.IsDiskFull.Swap(true):
+		isFullGauge.Set(1)
+		n.config.Logger.Error("the disk is nearly full", "free_bytes", usage.AvailBytes, "min_free_bytes", minFreeBytes)
+	case usage.AvailBytes >= minFreeBytes+minFreeBytes/recoveryMarginDivisor && conditions.IsDiskFull.Swap(false):
+		isFullGauge.Set(0)
+		n.config.Logger.Info("the disk has free space again", "free_bytes", usage.AvailBytes)
+	}
+}

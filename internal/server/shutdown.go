@@ -1,0 +1,55 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const (
+	leaderPollInterval = 100 * time.Millisecond
+	// transferStallTimeout ends the wait for leaders that no other store can take, as when the whole cluster stops.
+	transferStallTimeout = 5 * time.Second
+)
+
+// awaitShutdown waits for the end of stopCtx, lets a ready node prepare, and returns the error that ends the run.
+func (n *node) awaitShutdown(runCtx, stopCtx context.Context) error {
+	select {
+	case <-runCtx.Done():
+		return nil
+	case <-stopCtx.Done():
+	}
+	if timeout := n.config.ShutdownDelay + n.config.ShutdownTimeout; n.isReady.Swap(false) && timeout > 0 {
+		n.config.Logger.Info("node is stopping", "timeout", timeout)
+		ctx, cancel := context.WithTimeout(runCtx, timeout)
+		defer cancel()
+		n.prepareShutdown(ctx)
+	}
+	return stopCtx.Err()
+}
+
+// awaitLeaderTransfers returns when meta has moved all leaders away from host, or has stopped doing so.
+func (n *node) awaitLeaderTransfers(ctx context.Context, host *replication.Host) {
+	leaderCount := countLeaders(host)
+	for lowestCount, lastProgress := leaderCount, time.Now(); time.Since(lastProgress) < transferStallTimeout && timeutil.Sleep(ctx, leaderPollInterval); {
+		if leaderCount = countLeaders(host); leaderCount == 0 {
+			n.config.Logger.Info("handed over all leaders")
+			return
+		} else if leaderCount < lowestCount {
+			lowestCount, lastProgress = leaderCount, time.Now()
+		}
+	}
+	n.config.Logger.Warn("stopping without having handed over all leaders", "leader_count", leaderCount)
+}
+
+func countLeaders(host *replication.Host) (leaderCount int) {
+	for _, replica := range host.FindReplicas(keys.FullSpan()) {
+		if replica.Status().IsLeader {
+			leaderCount++
+		}
+	}
+	return leaderCount
+}
