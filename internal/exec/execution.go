@@ -52,7 +52,7 @@ type execution struct {
 	exchanger     Exchanger
 	virtualTables VirtualTableReader
 	statistics    *Statistics
-	workTables    map[int]*vector.Batch
+	workTables    map[int]workTable
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.
@@ -94,7 +94,7 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	case plan.KindBroadcast:
 		return x.newChunkReader(node, out.newSink())(x.broadcasts[node.Index])
 	case plan.KindWorkTable:
-		return x.emitAll(x.workTables[node.Index], out.newSink())
+		return x.workTables[node.Index](out.newSink())
 	case plan.KindValues:
 		return x.runValues(node, out)
 	case plan.KindVirtualScan:
@@ -149,11 +149,14 @@ func (x *execution) withParameters(firstIndex int, values ...types.Datum) *execu
 	return &scope
 }
 
+// workTable passes all rows of a work table to next, in order.
+type workTable func(next sink) error
+
 // withWorkTable returns a scope in which the work table numbered index holds rows.
-func (x *execution) withWorkTable(index int, rows *vector.Batch) *execution {
+func (x *execution) withWorkTable(index int, rows workTable) *execution {
 	scope := *x
 	scope.environment = new(*x.environment)
-	scope.workTables = map[int]*vector.Batch{}
+	scope.workTables = map[int]workTable{}
 	maps.Copy(scope.workTables, x.workTables)
 	scope.workTables[index] = rows
 	return &scope

@@ -134,18 +134,25 @@ func (x *execution) runApplyInput(node *plan.Node, out consumer) error {
 
 func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	if node.InitPlanKind == plan.InitPlanRows {
-		buffer := x.newRowBuffer(node.Inputs[1], "result of a WITH query")
-		defer buffer.release()
-		if err := x.run(node.Inputs[1], newSerialConsumer(buffer.add)); err != nil {
-			return err
-		}
-		return x.withWorkTable(node.Index, buffer.rows).run(node.Inputs[0], out)
+		return x.runWithStoredRows(node, out)
 	}
 	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
 	if err != nil {
 		return err
 	}
 	return x.withParameters(node.Index, value).run(node.Inputs[0], out)
+}
+
+// runWithStoredRows runs an InitPlan that fills a work table, which may spill.
+func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
+	subquery, rows := node.Inputs[1], newPartitionSet(x.budget)
+	defer rows.Release()
+	writer := x.newChunkWriter(subquery.Types, partitioning{}, rows.Add)
+	if err := getFirstError(x.run(subquery, newSerialConsumer(writer.add)), writer.close()); err != nil {
+		return err
+	}
+	read := func(next sink) error { return rows.Visit(AllPartitions(), 0, x.newChunksReader(subquery, next)) }
+	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
 }
 
 func (x *execution) evaluateSubquery(subquery *plan.Node, kind plan.InitPlanKind) (types.Datum, error) {

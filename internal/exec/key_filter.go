@@ -9,7 +9,7 @@ import (
 	"tessel/internal/vector"
 )
 
-// maxOutputFilterSize is the size of a join's right input, in bytes, up to which its keys filter the left input.
+// maxOutputFilterSize is the size of one input of a join, in bytes, up to which its keys filter the other.
 const maxOutputFilterSize = 1 << 20
 
 // outputFilter removes the rows of a fragment that the join of the next stage cannot match.
@@ -24,20 +24,31 @@ type outputFilter struct {
 // Exchange node leaf, if it is small and at the gateway. Otherwise it returns nil.
 func (s *preparedStage) findFilterSource(leaf *plan.Node) *exchangeInput {
 	for _, node := range s.node.Inputs[0].ListNodes() {
-		if node.Kind != plan.KindJoin || node.Inputs[0] != leaf || !needsRightRows(node.Join.Kind) {
+		if node.Kind != plan.KindJoin {
 			continue
 		}
-		right := node.Inputs[1]
-		for len(right.Inputs) == 1 {
-			right = right.Inputs[0]
+		var source *plan.Node
+		if left, right := skipUnaryNodes(node.Inputs[0]), skipUnaryNodes(node.Inputs[1]); left == leaf && needsRightRows(node.Join.Kind) {
+			source = right
+		} else if right == leaf && node.Join.Kind.CanBroadcast() {
+			source = left
 		}
 		for _, input := range s.inputs {
-			if input.leaf == right && !input.isRetained() && input.rows.Size() <= min(maxOutputFilterSize, input.execution.budget.limit/256) {
+			if input.leaf == source && !input.isRetained() && input.rows.Size() <= min(maxOutputFilterSize, input.execution.budget.limit/256) {
 				return input
 			}
 		}
 	}
 	return nil
+}
+
+// skipUnaryNodes returns the leaf or the binary operator below node, which is in a stage. The operators
+// between them treat each key apart, and add none.
+func skipUnaryNodes(node *plan.Node) *plan.Node {
+	for len(node.Inputs) == 1 {
+		node = node.Inputs[0]
+	}
+	return node
 }
 
 // newOutputFilter returns the filter of the rows of leaf, which is empty if source is nil.

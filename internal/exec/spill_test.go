@@ -38,6 +38,7 @@ func TestSpillingDoesNotChangeResults(t *testing.T) {
 		"top-N":     plan.NewTopN(input, sortKeys, plan.Limit{Offset: newInt(rowCount / 2), Count: newInt(5000)}),
 		"window":    plan.NewWindow(input, plan.Window{PartitionBy: []*expr.Expr{newOperator("%", key, newInt(50))}, OrderBy: sortKeys, Calls: []plan.WindowCall{runningSum}}),
 		"aggregate": plan.NewAggregate(input, plan.Aggregate{GroupBy: []*expr.Expr{id}, Calls: []plan.AggregateCall{newAggregateCall("max", label)}}),
+		"WITH":      plan.NewInitPlan(plan.NewWorkTable(0, input.Types), plan.NewSort(input, sortKeys), plan.InitPlanRows, 0),
 		"full join": newJoin(plan.FullJoin),
 		"anti join": newJoin(plan.AntiJoin),
 	} {

@@ -53,6 +53,12 @@ func listStagedPlans(leftScan, rightScan *plan.Node) map[string]*plan.Node {
 	plans["groups of NULL-extended keys"] = plan.NewAggregate(withTotals, plan.Aggregate{GroupBy: withTotals.ListColumns()[4:5], Calls: sum})
 	few := plan.NewGather(plan.NewFilter(rightScan, newOperator("<", id, newInt(40))))
 	plans["filtered by a small input"] = plan.NewJoin(totals, few, plan.Join{Kind: plan.RightJoin, LeftKeys: prefix, RightKeys: number})
+	plans["filtered by a small left input"] = plan.NewJoin(few, totals, plan.Join{Kind: plan.LeftJoin, LeftKeys: number, RightKeys: prefix, HasSmallLeftInput: true})
+	distinctCalls := append([]plan.AggregateCall{newAggregateCall("sum", number[0])}, sum...)
+	distinctCalls[0].IsDistinct = true
+	plans["distinct values of few groups"] = plan.NewAggregate(withTotals, plan.Aggregate{
+		GroupBy: []*expr.Expr{newOperator("%", id, newInt(3))}, Calls: distinctCalls, HasFewGroups: true,
+	})
 	misestimated := plan.Join{LeftKeys: text, RightKeys: text, HasSmallRightInput: true}
 	plans["large broadcast to a scan"] = plan.NewDistributedAggregate(plan.NewJoin(leftScan, right, misestimated), plan.Aggregate{GroupBy: prefix, Calls: sum})
 	plans["large broadcast to a stage"] = plan.NewJoin(withTotals, right, misestimated)

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
 )
 
 const (
@@ -135,5 +137,47 @@ func TestStoresJoinLargeTablesWithinTheirBudgets(t *testing.T) {
 			require.Contains(t, explained, "Exchange:")
 			require.Equal(t, !strings.Contains(settings, "16kB"), strings.Contains(explained, "Spilled:"), explained)
 		}
+	})
+}
+
+// runWithPausedCursor opens a cursor over a join whose tasks outnumber the stores, fetches one row, calls
+// pause, and returns the error of reading the rest or else the number of all rows.
+func runWithPausedCursor(t *testing.T, f fixture, filter string, pause func()) (rowCount int, err error) {
+	f.first.run("SET tessel.query_memory_limit = '2MB'")
+	f.first.run("BEGIN")
+	defer f.first.run("ROLLBACK")
+	f.first.run("DECLARE pairs CURSOR FOR SELECT a.id FROM events a FULL JOIN (SELECT * FROM events WHERE " + filter + ") b USING (label)")
+	f.first.run("FETCH 1 FROM pairs")
+	pause()
+	results, err := f.first.PgConn().Exec(t.Context(), "FETCH ALL FROM pairs").ReadAll()
+	if err != nil {
+		return 0, err
+	}
+	return 1 + len(results[0].Rows), nil
+}
+
+func TestOutputsAreRenewedAndOnlyRepeatableOnesReplaced(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		loadEvents(f)
+		const volatileFilter = "random() >= 0"
+		restartStore := func() {
+			f.Crash("store-1")
+			f.Restart("store-1")
+		}
+		rowCount, err := runWithPausedCursor(t, f, volatileFilter, func() { time.Sleep(2 * protocol.OutputLifetime) })
+		require.NoError(t, err)
+		require.Equal(t, 16*exchangeKeyCount, rowCount)
+
+		_, err = runWithPausedCursor(t, f, volatileFilter, func() {
+			for _, name := range f.ListNames("store") {
+				f.Crash(name)
+				f.Restart(name)
+			}
+		})
+		require.ErrorContains(t, err, "could differ")
+
+		rowCount, err = runWithPausedCursor(t, f, "id > 0", restartStore)
+		require.NoError(t, err)
+		require.Equal(t, 16*exchangeKeyCount, rowCount)
 	})
 }

@@ -159,4 +159,24 @@ var mutations = []mutation{
 		"index backfill commits above its snapshot", "sql/session/ddl/backfill.go",
 		"transaction.MarkRead()", "", "gateway",
 	},
+	{
+		"lost outputs of an exchange are not produced again", "sql/distributor/exchange.go",
+		"return o.reproduce(ctx, &lost)", "return nil", "gateway",
+	},
+	{
+		"lost outputs stay among the sources of a task", "sql/distributor/exchange.go",
+		"delete(o.shares, id)", "s.spans, s.tasks = nil, nil", "gateway",
+	},
+	{
+		"volatile rows of an exchange are produced again", "exec/stage.go",
+		"request.IsRepeatable = gather.Inputs[0].IsRepeatable()", "request.IsRepeatable = true", "gateway",
+	},
+	{
+		"a NULL-extended column counts as the partitioning key", "plan/distribute.go",
+		"if join.Kind == InnerJoin || join.Kind == RightJoin {", "if join.Kind.HasRightColumns() {", "exec",
+	},
+	{
+		"a key filter drops the unmatched rows of an outer join", "exec/key_filter.go",
+		"left == leaf && needsRightRows(node.Join.Kind)", "left == leaf", "sql/sqltest",
+	},
 }

@@ -27,6 +27,8 @@ type Aggregate struct {
 	Calls   []AggregateCall `cbor:"2,keyasint,omitempty"`
 	// IsPartial allows several output rows per group, which a later aggregate merges.
 	IsPartial bool `cbor:"3,keyasint,omitempty"`
+	// HasFewGroups is the estimate that the groups are too few to spread the work of DISTINCT calls.
+	HasFewGroups bool `cbor:"-"`
 }
 
 // ListTypes returns the output types.
@@ -56,10 +58,10 @@ func splitAggregate(fragment *Node, aggregate Aggregate, collect func(*Node) *No
 		return NewAggregate(collect(fragment), aggregate)
 	}
 	partialResults := collect(NewAggregate(fragment, partial))
-	if !final.hasOneDistinctArgument(len(partial.GroupBy)) {
+	if len(aggregate.GroupBy) > 0 && !aggregate.HasFewGroups || !final.hasOneDistinctArgument(len(partial.GroupBy)) {
 		return NewAggregate(partialResults, final)
 	}
-	// A single group is serial work, so the duplicates are removed by a grouping of their own.
+	// A group is serial work and must fit in memory, so the duplicates are removed by a grouping of their own.
 	_, deduplicate, _ := partial.Split()
 	deduplicate.IsPartial = false
 	for i := range final.Calls {
@@ -68,11 +70,11 @@ func splitAggregate(fragment *Node, aggregate Aggregate, collect func(*Node) *No
 	return NewAggregate(NewAggregate(partialResults, deduplicate), final)
 }
 
-// hasOneDistinctArgument reports whether the final aggregate a has one group, and its
-// DISTINCT calls take only the single partial key, in any order.
+// hasOneDistinctArgument reports whether the partial aggregate has one key more than the final
+// aggregate a, and the DISTINCT calls of a take only that key, in any order.
 func (a *Aggregate) hasOneDistinctArgument(partialKeyCount int) bool {
-	return len(a.GroupBy) == 0 && partialKeyCount == 1 && !slices.ContainsFunc(a.Calls, func(call AggregateCall) bool {
-		return call.IsDistinct && (len(call.Arguments) != 1 || call.Function == ArrayAgg)
+	return partialKeyCount == len(a.GroupBy)+1 && !slices.ContainsFunc(a.Calls, func(call AggregateCall) bool {
+		return call.IsDistinct && (len(call.Arguments) != 1 || call.Arguments[0].Index != len(a.GroupBy) || call.Function == ArrayAgg)
 	})
 }
 

@@ -57,6 +57,8 @@ type Join struct {
 	// HasSmallRightInput is the estimate that a broadcast of the right input costs less than
 	// partitioning both. It implies Kind.CanBroadcast.
 	HasSmallRightInput bool `cbor:"-"`
+	// HasSmallLeftInput is the estimate that the left keys are few enough to filter the right input.
+	HasSmallLeftInput bool `cbor:"-"`
 }
 
 func (j *Join) newNode(kind Kind, left, right *Node) *Node {

@@ -23,7 +23,7 @@ func newBroadcast(input *Node) *Node {
 // partial Aggregate, TopN or Limit at the root. The keys of all leaves correspond by position.
 //
 // NewStage moves the inputs of the leaves to the later inputs of the stage, in the order in
-// which they run: the right input of a join before the left.
+// which they run: the right input of a join before the left, unless that is the small one.
 func NewStage(fragment *Node) *Node {
 	stage := &Node{Kind: KindStage, Types: fragment.Types, Inputs: []*Node{nil}, fragment: &encodedFragment{}}
 	root := stage.extractLeafInputs(fragment)
@@ -64,7 +64,11 @@ func (n *Node) extractLeafInputs(node *Node) *Node {
 		return &copied
 	}
 	copied.Inputs = make([]*Node, len(node.Inputs))
-	for i, input := range slices.Backward(node.Inputs) {
+	inputs := slices.Backward(node.Inputs)
+	if node.Join != nil && node.Join.HasSmallLeftInput {
+		inputs = slices.All(node.Inputs)
+	}
+	for i, input := range inputs {
 		copied.Inputs[i] = n.extractLeafInputs(input)
 	}
 	return &copied
@@ -86,7 +90,7 @@ func (n *Node) ListNodes() []*Node {
 // ListLeaves returns the Exchange and Broadcast nodes of a stage's fragment n, by Index.
 func (n *Node) ListLeaves() []*Node {
 	leaves := slices.DeleteFunc(n.ListNodes(), func(node *Node) bool { return len(node.Inputs) > 0 })
-	slices.Reverse(leaves)
+	slices.SortFunc(leaves, func(a, b *Node) int { return a.Index - b.Index })
 	return leaves
 }
 

@@ -12,11 +12,10 @@ const (
 	// minRunLength rows on average.
 	clusterSampleLength = 64
 	minRunLength        = 4
-	// After a batch whose runs are too short to pay, skippedSearchCount batches are not searched.
-	skippedSearchCount = 15
 )
 
-// Runs divides a batch into sequences of adjacent rows with equal keys. Neighboring runs may have equal keys too.
+// Runs describes the maximal sequences of adjacent rows with equal keys in a batch.
+// Equal keys of different representation, such as 1.0 and 1.00, may be in two runs.
 type Runs struct {
 	// Keys has one row per run.
 	Keys vector.Batch
@@ -28,8 +27,6 @@ type Runs struct {
 	gatheredKeys *vector.Batch
 	// words and sums are scratch space with one element per row and per run.
 	words, sums []int64
-	// skipCount is the number of further batches in which each row counts as a run.
-	skipCount int
 }
 
 // FindRuns evaluates the keys of batch. The result is valid until the next call on t.
@@ -38,16 +35,8 @@ func (t *Table) FindRuns(batch *vector.Batch) (*Runs, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &t.runs
-	if r.skipCount > 0 {
-		r.skipCount--
-		r.starts, r.Keys = vector.ListRows(r.starts, batch.RowCount+1), vector.Batch{Columns: keys, RowCount: batch.RowCount}
-		return r, nil
-	}
-	if r.find(keys, batch.RowCount); r.Keys.RowCount > batch.RowCount-batch.RowCount/8 {
-		r.skipCount = skippedSearchCount
-	}
-	return r, nil
+	t.runs.find(keys, batch.RowCount)
+	return &t.runs, nil
 }
 
 // getSingleWords returns the values of keys if they are one flat column of integers without NULLs.
@@ -216,16 +205,15 @@ func (a *exactSum) addRuns(runs *Runs, values *vector.Vector) (isAdded bool) {
 	if a.numerics != nil || values.Storage() != vector.StorageInts || a.scale != unknownScale && a.scale != values.Scale {
 		return false
 	}
-	limit := math.MaxInt64 / int64(values.Length)
-	if minimum, maximum := vector.FindBounds(values.Ints); minimum < -limit || maximum > limit {
-		return false
-	}
 	// Differences of running totals need no branch at the end of each run.
 	runs.words, runs.sums = vector.ResizeSlice(runs.words, values.Length), vector.ResizeSlice(runs.sums, len(runs.groups))
-	totals, total := runs.words[:len(values.Ints)], int64(0)
+	totals, total, magnitudes := runs.words[:len(values.Ints)], int64(0), int64(0)
 	for row, value := range values.Ints {
 		total += value
-		totals[row] = total
+		totals[row], magnitudes = total, magnitudes|(value^value>>63)
+	}
+	if magnitudes >= math.MaxInt64/int64(values.Length) {
+		return false
 	}
 	total = 0
 	for run, end := range runs.starts[1:] {

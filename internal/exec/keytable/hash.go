@@ -43,10 +43,8 @@ func HashKeys(hashes []uint64, keys []*vector.Vector) {
 			hashWords(hashes, key)
 			continue
 		}
-		if class == types.ClassString && key.IsFlat() && key.Nulls == nil {
-			for row, text := range key.Strings[:len(hashes)] {
-				hashes[row] = mixWord(hashes[row], int64(xxhash.Sum64String(text)))
-			}
+		if class == types.ClassString && !key.IsConstant {
+			hashStrings(hashes, key)
 			continue
 		}
 		for row := range hashes {
@@ -62,6 +60,35 @@ func HashKeys(hashes []uint64, keys []*vector.Vector) {
 				word, encoded = hashDatum(value.Normalize(), class, encoded)
 			}
 			hashes[row] = mixWord(hashes[row], word)
+		}
+	}
+}
+
+// hashStrings extends each hash by one string. It hashes each entry of a short dictionary only once.
+func hashStrings(hashes []uint64, key *vector.Vector) {
+	values := key.Values()
+	hashValue := func(index int) int64 {
+		if values.Nulls != nil && values.Nulls[index] {
+			return nullWord
+		}
+		return int64(xxhash.Sum64String(values.Strings[index]))
+	}
+	switch {
+	case key.Dictionary == nil:
+		for row := range hashes {
+			hashes[row] = mixWord(hashes[row], hashValue(row))
+		}
+	case values.Length > len(hashes)/2:
+		for row, code := range key.Codes[:len(hashes)] {
+			hashes[row] = mixWord(hashes[row], hashValue(int(code)))
+		}
+	default:
+		words := make([]int64, values.Length)
+		for code := range words {
+			words[code] = hashValue(code)
+		}
+		for row, code := range key.Codes[:len(hashes)] {
+			hashes[row] = mixWord(hashes[row], words[code])
 		}
 	}
 }

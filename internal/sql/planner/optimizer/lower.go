@@ -271,6 +271,9 @@ func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r r
 	return input
 }
 
+// minParallelGroupCount is the number of groups from which partitioning by group spreads the work evenly.
+const minParallelGroupCount = 1000
+
 func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregate, r request) stream {
 	indexes, defined := selectColumns(node.Defined, r.columns)
 	aggregate.Calls = selectElements(aggregate.Calls, indexes)
@@ -284,7 +287,7 @@ func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregat
 		input = input.limit(plan.Limit{Count: newBigint(1)}, node.Used)
 	}
 	compiled := plan.Aggregate(compileOperator(l, aggregate, input.layout))
-	if input.isFragment {
+	if compiled.HasFewGroups = node.RowCount < minParallelGroupCount; input.isFragment {
 		return stream{node: plan.NewDistributedAggregate(input.node, compiled), layout: layout}
 	}
 	return stream{node: plan.NewAggregate(input.node, compiled), layout: layout}

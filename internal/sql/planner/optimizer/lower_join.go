@@ -173,6 +173,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	buildCount := j.right.EstimateBuildCount(j.left, j.join.LeftKeys)
 	j.join.HasSmallRightInput = j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		buildCount <= maxBroadcastRowCount && buildCount*minBroadcastRatio <= j.left.RowCount
+	j.join.HasSmallLeftInput = j.join.Kind.CanBroadcast() && j.left.RowCount*minBroadcastRatio <= buildCount
 	if !j.join.HasSmallRightInput {
 		left = left.prune(r.columns).gatherFor(r)
 	}
