@@ -126,7 +126,7 @@ func newAVX2InstructionSet() instructionSet {
 	wide, narrow := buildLayouts(8, 16), buildLayouts(4, 16)
 	set := instructionSet{
 		name: "avx2", prefetch: prefetchAMD64,
-		findCodeBounds: findCodeBoundsAVX2, combineCodes: combineCodesAVX2, gatherCodes: gatherFewCodesAVX2,
+		findIntBounds: findIntBoundsAVX2, findCodeBounds: findCodeBoundsAVX2, combineCodes: combineCodesAVX2, gatherCodes: gatherFewCodesAVX2,
 		selectNotEqual: selectNotEqualAVX2, selectFalse: selectFalseAVX2, addShiftedBytes: addShiftedBytesAVX2,
 		addChecked: addCheckedAVX2, subtractChecked: subtractCheckedAVX2,
 		filterRange: newRangeFilter(filterWideAVX2, filterNarrowAVX2, wide, narrow),

@@ -72,6 +72,9 @@ func unpackNarrowIntsAVX2(data *byte, width uint64, prefetchDistance uint64, con
 func unpackCodesAVX2(data *byte, width uint64, prefetchDistance uint64, constants *[168]byte, selection []uint64, base uint64, output *uint32) int
 
 //go:noescape
+func findIntBoundsAVX2(values []int64, lanes *[16]int64) int
+
+//go:noescape
 func findCodeBoundsAVX2(values []uint32, lanes *[32]uint32) int
 
 //go:noescape

@@ -2530,6 +2530,44 @@ done:
 	MOVQ SI, ret+72(FP)
 	RET
 
+// func findIntBoundsAVX2(values []int64, lanes *[16]int64) int
+// Requires: AVX, AVX2
+TEXT ·findIntBoundsAVX2(SB), NOSPLIT, $0-40
+	XORQ    AX, AX
+	MOVQ    values_base+0(FP), CX
+	VMOVDQU (CX)(AX*8), Y0
+	VMOVDQU (CX)(AX*8), Y1
+	VMOVDQU (CX)(AX*8), Y2
+	VMOVDQU (CX)(AX*8), Y3
+	MOVQ    values_len+8(FP), DX
+	SUBQ    $0x08, DX
+	JL      done
+
+loop:
+	VMOVDQU   (CX)(AX*8), Y4
+	VPCMPGTQ  Y4, Y0, Y5
+	VPCMPGTQ  Y2, Y4, Y6
+	VBLENDVPD Y5, Y4, Y0, Y0
+	VBLENDVPD Y6, Y4, Y2, Y2
+	VMOVDQU   32(CX)(AX*8), Y4
+	VPCMPGTQ  Y4, Y1, Y5
+	VPCMPGTQ  Y3, Y4, Y6
+	VBLENDVPD Y5, Y4, Y1, Y1
+	VBLENDVPD Y6, Y4, Y3, Y3
+	ADDQ      $0x08, AX
+	CMPQ      AX, DX
+	JLE       loop
+
+done:
+	MOVQ    lanes+24(FP), CX
+	VMOVDQU Y0, (CX)
+	VMOVDQU Y1, 32(CX)
+	VMOVDQU Y2, 64(CX)
+	VMOVDQU Y3, 96(CX)
+	MOVQ    AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
 // func findCodeBoundsAVX2(values []uint32, lanes *[32]uint32) int
 // Requires: AVX, AVX2
 TEXT ·findCodeBoundsAVX2(SB), NOSPLIT, $0-40

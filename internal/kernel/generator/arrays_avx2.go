@@ -9,6 +9,7 @@ import (
 )
 
 func generateArrayKernelsAVX2(tables compressTables) {
+	generateFindIntBoundsAVX2()
 	generateFindCodeBoundsAVX2()
 	generatePermuteCodesAVX2()
 	generateCombineCodesAVX2()
@@ -47,6 +48,23 @@ func emitReductionAVX2(values reg.VecVirtual, laneSize int, combine func(a, b, r
 	}
 }
 
+// generateFindIntBoundsAVX2 compares and blends, because AVX2 has no minimum of 64-bit lanes.
+func generateFindIntBoundsAVX2() {
+	loop := declareArrayKernel("findIntBoundsAVX2", "func(values []int64, lanes *[16]int64) int")
+	values := loop.getElement("values", 8)
+	bounds := []reg.VecVirtual{loadAVX2(values), loadAVX2(values), loadAVX2(values), loadAVX2(values)}
+	loop.emit("values", 8, func() {
+		for half := range 2 {
+			current, isBelow, isAbove := loadAVX2(values.Offset(32*half)), build.YMM(), build.YMM()
+			build.VPCMPGTQ(current, bounds[half], isBelow)
+			build.VPCMPGTQ(bounds[2+half], current, isAbove)
+			build.VBLENDVPD(isBelow, current, bounds[half], bounds[half])
+			build.VBLENDVPD(isAbove, current, bounds[2+half], bounds[2+half])
+		}
+	})
+	loop.emitBounds(bounds)
+}
+
 func generateFindCodeBoundsAVX2() {
 	loop := declareArrayKernel("findCodeBoundsAVX2", "func(values []uint32, lanes *[32]uint32) int")
 	values := loop.getElement("values", 4)
@@ -57,11 +75,16 @@ func generateFindCodeBoundsAVX2() {
 			build.VPMAXUD(values.Offset(32*half), bounds[2+half], bounds[2+half])
 		}
 	})
+	loop.emitBounds(bounds)
+}
+
+// emitBounds stores bounds in the parameter lanes, and returns.
+func (l arrayLoop) emitBounds(bounds []reg.VecVirtual) {
 	lanes := operand.Mem{Base: loadParameter("lanes")}
 	for i, bound := range bounds {
 		build.VMOVDQU(bound, lanes.Offset(32*i))
 	}
-	loop.emitReturn()
+	l.emitReturn()
 }
 
 func generatePermuteCodesAVX2() {
