@@ -153,7 +153,8 @@ func (r *Router) delegateBatches(batches []SpanBatch) (groups []SpanGroup) {
 	turn := r.coordinatorTurn.Add(1)
 	for index, members := range subtrees {
 		coordinator := chooseCoordinator(tree.coordinators[index], turn, nil)
-		if coordinator == nil || len(members) < max(min(minDelegatedCount, r.MaxFanOut), 2) {
+		// A coordinator of all batches would have no peer to be compared with, and could not be hedged.
+		if coordinator == nil || len(members) < max(min(minDelegatedCount, r.MaxFanOut), 2) || len(members) == len(batches) {
 			groups = appendDirectGroups(groups, members)
 		} else {
 			groups = append(groups, SpanGroup{Store: coordinator, Batches: members})
@@ -215,7 +216,7 @@ func (r *Router) getTree() *fanOutTree {
 		}
 	}
 	slices.SortFunc(stores, func(a, b *protocol.Node) int { return cmp.Compare(a.NodeId, b.NodeId) })
-	tree := &fanOutTree{directory: directory, coordinators: make([][]*Store, max(int(math.Sqrt(float64(len(stores)))), 1))}
+	tree := &fanOutTree{directory: directory, coordinators: make([][]*Store, max(int(math.Sqrt(float64(len(stores)))), 2))}
 	for _, node := range stores {
 		if node.IsLive && !slices.Contains(tree.zones, node.Zone) {
 			tree.zones = append(tree.zones, node.Zone)
