@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// niceIncrement leaves a thread a tenth of a contended core. It must not starve: the garbage
-	// collector stops all goroutines until each running one has responded. See journal/admission.md.
-	niceIncrement = 10
+	// niceIncrement halves a thread's share of a contended core. A lower share would freeze the node on a
+	// saturated machine: the garbage collector waits for each running goroutine. See journal/admission.md.
+	niceIncrement = 3
 	maxNice       = 19
 	// timeSlice is above the kernel's default. From Linux 6.12 on, a thread that wakes preempts one with
 	// a longer slice at once. Earlier kernels ignore it.
