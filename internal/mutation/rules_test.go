@@ -140,6 +140,30 @@ var mutations = []mutation{
 		"request.DiskCounter < known.GetDiskCounter()", "false", "testcluster",
 	},
 	{
+		"restarted replica skips an unreachable voter", "replication/recovery.go",
+		"(p.isLive() || mayReturn) &&", "(p.isLive() || mayReturn && false) &&", "replication",
+	},
+	{
+		"snapshot ends a recovery", "replication/snapshot_install.go",
+		"= predecessor.recovery, predecessor.voteLimits", "= nil, predecessor.voteLimits", "replication",
+	},
+	{
+		"every region counts as newer than the process", "replication/recovery.go",
+		"return h.config.FirstNewRegionID == 0 || regionID < h.config.FirstNewRegionID", "return false", "replication",
+	},
+	{
+		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",
+		"return findIncrementVersion(iterator, c.group.StartTS)", "return Result{}, nil", "simulation",
+	},
+	{
+		"late increment is added only to the newest version", "mvcc/increment.go",
+		"versions[0].stored == nil || versions[0].commitTS > commitTS {", "versions[0].stored == nil {", "simulation",
+	},
+	{
+		"overflow check ignores the pending increments", "mvcc/version_check.go",
+		"sum = c.locks.sumPendingDeltas(increment.Key)", "", "simulation",
+	},
+	{
 		"segments survive the loss of their range", "segment/journal.go",
 		"t.dropSpan(span)", "_ = t", "scan",
 	},

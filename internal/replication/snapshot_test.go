@@ -94,6 +94,43 @@ func TestH32SnapshotKeepsTermAndVote(t *testing.T) {
 	})
 }
 
+func TestSnapshotKeepsRecoveryAsItWas(t *testing.T) {
+	for _, isRecovering := range []bool{false, true} {
+		runVoters(t, func(t *testing.T, c *testCluster) {
+			c.isolate(2)
+			c.increment(makeKey(0))
+			if isRecovering {
+				c.restart(2)
+			}
+			replaced := c.getHost(2).GetReplica(firstRegionID)
+			require.NoError(t, c.deliverChunk(2, c.captureChunk(firstRegionID, 2)))
+			installed := c.getHost(2).GetReplica(firstRegionID)
+			require.NotSame(t, replaced, installed)
+			require.Equal(t, !isRecovering, installed.ConfirmsTerm(installed.Status().Term))
+		})
+	}
+}
+
+func TestSnapshotOfMissingVoterNeedsRecoveryUnlessRegionIsNew(t *testing.T) {
+	for _, isNew := range []bool{false, true} {
+		runVoters(t, func(t *testing.T, c *testCluster) {
+			c.isolate(2)
+			regions := c.split(makeKey(1))
+			c.configure = func(config *Config) {
+				if config.FirstNewRegionID = regions[1].ID() + 1; isNew {
+					config.FirstNewRegionID--
+				}
+			}
+			c.restart(2)
+			for _, region := range regions {
+				require.NoError(t, c.deliverChunk(2, c.captureChunk(region.ID(), 2)))
+			}
+			child := c.getHost(2).GetReplica(regions[1].ID())
+			require.Equal(t, isNew, child.ConfirmsTerm(child.Status().Term))
+		})
+	}
+}
+
 func TestH33SnapshotOfChildIsRejectedUntilParentSplits(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		resume := c.pause(2, firstRegionID)

@@ -78,6 +78,30 @@ func TestFollowerRelaysForNodesCutOffFromMetaLeader(t *testing.T) {
 	})
 }
 
+func TestCommitsContinueWhileLeaderIsCutOffFromClientOrOracle(t *testing.T) {
+	for name, listHosts := range map[string]func(*testcluster.Cluster) []string{
+		"client": func(*testcluster.Cluster) []string { return []string{"client"} },
+		"oracle": func(cluster *testcluster.Cluster) []string { return cluster.ListNames("meta") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+				bank := startBank(t, cluster)
+				time.Sleep(time.Second)
+				region := cluster.FindRegion(getRowKey(accountTable, 0))
+				target := cluster.GetStoreName(region.Voters[slices.IndexFunc(region.Voters, func(id protocol.NodeID) bool { return id != region.Leader })])
+				// A new leader needs a timestamp from the oracle before its first commit.
+				cluster.Network.Partition([]string{target}, listHosts(cluster))
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_ = cluster.Meta.TransferLeader(ctx, region.ID, target) // Meta may never hear of the result.
+				time.Sleep(4 * time.Second)
+				cluster.Network.Heal()
+				require.Less(t, bank.stop(), failoverBound)
+			})
+		})
+	}
+}
+
 func TestDownStoreIsReplacedAndRejoins(t *testing.T) {
 	runCluster(t, testcluster.Options{StoreCount: 4, StoreDownTime: 5 * time.Second}, func(t *testing.T, cluster *testcluster.Cluster) {
 		bank := startBank(t, cluster)
