@@ -150,7 +150,8 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 	} else if incoming == nil {
 		return true, nil
 	}
-	return r.isCaughtUpLocked(incoming.ReplicaId, maxPromotionLag), nil
+	// The learner follows the log while Config.AwaitLearner delays the end of its snapshot.
+	return r.findMember(incoming.ReplicaId).snapshotIndex == 0 && r.isCaughtUpLocked(incoming.ReplicaId, maxPromotionLag), nil
 }
 
 // isCaughtUpLocked reports whether a member is receiving the log, and lacks at most maxLag bytes of it.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -265,6 +266,20 @@ func TestH50LogIsRetainedDuringRateLimitedSnapshot(t *testing.T) {
 		require.Equal(t, 1, c.sumMetric(selectSnapshots))
 		require.Equal(t, expected, c.read(3, makeKey(largeKeyCount)))
 		c.requireLargeRegion(3, 1)
+	})
+}
+
+func TestMoveWaitsForLearnerThatHasCaughtUp(t *testing.T) {
+	const delay = 3 * time.Second
+	options := clusterOptions{4, 3, func(config *Config) {
+		config.AwaitLearner = func(context.Context, keys.Span) { time.Sleep(delay) }
+	}}
+	runCluster(t, options, func(t *testing.T, c *testCluster) {
+		c.writeLargeRegion()
+		start := time.Now()
+		c.move(makeKey(0), 2, 3)
+		require.GreaterOrEqual(t, time.Since(start), delay)
+		require.Equal(t, 1, c.sumMetric(selectSnapshots))
 	})
 }
 
