@@ -13,7 +13,7 @@ TCP frames with vtprotobuf, plus only what Tessel needs:
 - Cancellation is a frame. Deadlines are not sent: the caller's timeout sends that frame, and a closed connection cancels all its calls.
 - No flow control. Large results are paged by unary calls, and send queues are bounded at 64 MiB.
 - Four connections per node pair (control, Raft, default, bulk) in place of priorities within one.
-- A connection that is in use and silent for about 3.5 s fails. Without that, TCP's retransmission backoff keeps it useless for
+- A connection that is in use and silent for about 9 s fails (at first 3.5 s, which had all clients redial an overloaded store). Without that, TCP's retransmission backoff keeps it useless for
   about as long after a partition as the partition lasted.
 - Handlers run on reused goroutines, whose stacks have already grown.
 

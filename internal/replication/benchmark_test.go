@@ -148,7 +148,7 @@ func BenchmarkIdleRegions(b *testing.B) {
 	heapSize, host := getHeapSize()-startHeapSize, c.getHost(0)
 	startTime := getProcessCPUTime(b)
 	for b.Loop() {
-		reads := newReads(host.FindReplicas(keys.FullSpan()))
+		reads := host.PrepareReads([]keys.Span{keys.FullSpan()})
 		host.PassBarrier(b.Context(), c.getTimestamp(), reads, BarrierOptions{})
 		host.Capture(reads, func() {})
 		for i := range reads {

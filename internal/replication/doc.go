@@ -8,6 +8,7 @@
 //   - After a read at T has passed the barrier (Host.PassBarrier), the replica has applied every
 //     command that was acknowledged before T was issued, and each command that it has not applied
 //     carries a Command.MinCommitTimestamp above T, if it carries one.
+//     BarrierOptions.IsDataOnly waives the second half.
 //   - Host.Capture observes the engine and the in-memory state of many replicas between two batches.
 //
 // A follower read of a replica is two calls:
