@@ -74,7 +74,6 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 	defer r.mutex.Unlock()
 	receiver.nextSnapshotTick, receiver.snapshotIndex = h.getTick()+snapshotRetryTicks, 0
 	if !isComplete {
-		r.notifyProgressLocked() // The receiver may have caught up although its response was lost.
 		return
 	}
 	h.metrics.snapshotsSent.Inc()
