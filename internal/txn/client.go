@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,8 @@ type Client struct {
 	deferred    *deferredResolutions
 	groupQueue  chan *groupMember
 	probeQueue  chan *probe
+	// committingCount is the number of members in the running batches.
+	committingCount atomic.Int64
 
 	// ctx ends at Close.
 	ctx        context.Context

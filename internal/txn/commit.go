@@ -69,7 +69,7 @@ type committer struct {
 	fault     CommitFault
 	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
 	rejectionDeadline time.Time
-	// isBusy predicts that more prewrites will soon follow, which can carry this one's resolutions.
+	// isBusy predicts that more requests will soon follow, which can carry this one's resolutions.
 	isBusy bool
 	// mutations is in key order and not empty, and chunks partitions it.
 	mutations []mvcc.Mutation

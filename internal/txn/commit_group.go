@@ -37,7 +37,7 @@ type commitGroup struct {
 	client  *Client
 	members []*groupMember
 	attempt attempt
-	// isBusy is set if the members came in a batch of several.
+	// isBusy is set if the gateway was committing several write-only transactions when the group began.
 	isBusy bool
 	// isStartTSUsed is set if attempt.startTS may have a rollback record.
 	isStartTSUsed bool

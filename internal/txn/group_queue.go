@@ -104,13 +104,15 @@ func (c *Client) waitForGroup(member *groupMember) error {
 // commitBatch commits members in one or more concurrent groups.
 func (c *Client) commitBatch(members []*groupMember) {
 	observeSince(c.metrics.queueSeconds, members[0].queueTime)
+	isBusy := c.committingCount.Add(int64(len(members))) > 1
+	defer c.committingCount.Add(-int64(len(members)))
 	var running sync.WaitGroup
 	defer running.Wait()
 	partition := partitionMembers(c.router.Snapshot(), members)
 	for i, part := range partition {
 		c.metrics.groupSize.Observe(float64(len(part)))
 		group := c.newCommitGroup(part)
-		if group.isBusy = len(members) > 1; i == len(partition)-1 {
+		if group.isBusy = isBusy; i == len(partition)-1 {
 			group.run(c.ctx)
 		} else {
 			running.Go(func() { group.run(c.ctx) })
