@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"tessel/internal/schema"
 	"tessel/internal/types"
 )
@@ -14,6 +16,7 @@ const (
 	maxCommonValueCount = 100
 	minBucketCount      = 16
 	maxBucketCount      = 100
+	maxWorkerCount      = 4
 	// A common value occurs minCommonCount times in the sample, and minCommonRatio times as often as the average value.
 	minCommonCount = 10
 	minCommonRatio = 1.25
@@ -41,8 +44,21 @@ func ListOrdinals(table *schema.Table) []int {
 // Summarize returns the statistics of the sampled table.
 func (s *Sample) Summarize(table *schema.Table) *Table {
 	summary := &Table{RowCount: s.RowCount, Columns: map[schema.ColumnID]*Column{}}
-	for i := 0; i < len(s.Ordinals) && len(s.Blocks) > 0; i++ {
-		summary.Columns[table.Columns[s.Ordinals[i]].ID] = s.summarizeColumn(i, s.Ordinals[i] == table.PrimaryKey[0])
+	if len(s.Blocks) == 0 {
+		return summary
+	}
+	columns := make([]*Column, len(s.Ordinals))
+	var workers errgroup.Group
+	workers.SetLimit(maxWorkerCount)
+	for i, ordinal := range s.Ordinals {
+		workers.Go(func() error {
+			columns[i] = s.summarizeColumn(i, ordinal == table.PrimaryKey[0])
+			return nil
+		})
+	}
+	_ = workers.Wait() // No worker fails.
+	for i, ordinal := range s.Ordinals {
+		summary.Columns[table.Columns[ordinal].ID] = columns[i]
 	}
 	return summary
 }

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,9 +34,9 @@ const (
 	maxRunCount        = maxPassBytes/entryOverheadBytes/runEntryCount + 1
 	// samplesPerRun keys for each run are sorted to find the boundaries of the runs.
 	samplesPerRun       = 64
-	backfillWorkerCount = 8
+	backfillWorkerCount = 16
 	// runsPerRegion is the number of runs of the first pass that get one region, so that several regions apply them.
-	runsPerRegion = 8
+	runsPerRegion = 4
 	splitTimeout  = 3 * time.Second
 	// maxConflictCount bounds the consecutive conflicts of one run.
 	maxConflictCount = 1000
@@ -162,12 +164,21 @@ func cutRuns(entries []rowcodec.Entry) (runs [][]rowcodec.Entry, boundaries []ke
 	for i := 1; i < len(runs); i++ {
 		boundaries = append(boundaries, sample[i*samplesPerRun])
 	}
-	for _, entry := range entries {
-		i, isBoundary := slices.BinarySearchFunc(boundaries, entry.Key, bytes.Compare)
-		if isBoundary {
-			i++
-		}
-		runs[i] = append(runs[i], entry)
+	runIndexes := make([]int, len(entries))
+	var searches sync.WaitGroup
+	for worker := range backfillWorkerCount {
+		searches.Go(func() {
+			for i := worker * len(entries) / backfillWorkerCount; i < (worker+1)*len(entries)/backfillWorkerCount; i++ {
+				runIndexes[i] = sort.Search(len(boundaries), func(j int) bool { return bytes.Compare(boundaries[j], entries[i].Key) > 0 })
+			}
+		})
+	}
+	searches.Wait()
+	for i := range runs {
+		runs[i] = make([]rowcodec.Entry, 0, runEntryCount*5/4)
+	}
+	for i, entry := range entries {
+		runs[runIndexes[i]] = append(runs[runIndexes[i]], entry)
 	}
 	return runs, boundaries
 }
