@@ -151,7 +151,8 @@ func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded
 	defer a.mutex.Unlock()
 	// A single group is never partitioned, however large it is.
 	groupCount, isInPartition := a.resident.GroupCount(), a.execution.partition != nil
-	isLarge := groupCount >= maxResidentGroupCount && !isInPartition || groupCount > 1 && a.memory.size > a.memory.budget.limit/8
+	isLarge := groupCount >= maxResidentGroupCount && !isInPartition ||
+		groupCount > 1 && (a.memory.size > a.memory.budget.limit/8 || a.memory.shouldSpill(nil))
 	if a.filter.Load() == nil && a.canPartition && isLarge {
 		a.filter.Store(a.buildFilter())
 	}

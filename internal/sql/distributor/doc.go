@@ -10,6 +10,9 @@
 // A request that is much slower than its peers is hedged: other replicas get the same ranges, and the
 // pages of the slower side are dropped whole.
 //
+// In an exchange, stores retain large pages, and tasks on the stores process partitions of them. The
+// gateway knows the key ranges or tasks behind each retained output, and repeats them if it is lost.
+//
 // A store's next page is requested only after its last one has been consumed, so a slow client holds
 // at most one page per store.
 package distributor
