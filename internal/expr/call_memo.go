@@ -3,12 +3,15 @@ package expr
 import (
 	"slices"
 
+	simd "tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
 const (
 	memoSlotCount = 2048
+	// memoWindowSize covers the dates of 11 years on either side of the first one.
+	memoWindowSize = 8192
 	// minMemoizedRowCount is the batch size that justifies allocating a memo.
 	minMemoizedRowCount = 256
 )
@@ -21,6 +24,9 @@ type callMemo struct {
 		argument int64
 		code     uint32
 	}
+	// windowCodes repeats the codes of the arguments from windowStart on, for a SIMD look-up. The last element stays 0.
+	windowStart int64
+	windowCodes [memoWindowSize + 1]uint32
 	// results starts with NULL.
 	results vector.Vector
 	// dictionary is nil, or an immutable copy of results.
@@ -47,23 +53,14 @@ func (n *callNode) evaluateMemoized(index int) (*vector.Vector, error) {
 		n.memo.results.AppendDatum(types.Null)
 	}
 	m, arguments := n.memo, n.values[index].Flatten(&n.flattened[index])
-	m.codes = vector.ResizeSlice(m.codes, arguments.Length)
 	oldResultCount := m.results.Length
-	for row, argument := range arguments.Ints {
-		if arguments.Nulls != nil && arguments.Nulls[row] {
-			m.codes[row] = 0
-			continue
+	if oldResultCount == 1 {
+		m.windowStart = arguments.Ints[0] - memoWindowSize/2
+	}
+	if m.codes = vector.ResizeSlice(m.codes, arguments.Length); !m.findWindowCodes(arguments) {
+		if err := n.computeCodes(arguments); err != nil {
+			return nil, err
 		}
-		slot := &m.slots[uint64(argument)%memoSlotCount]
-		if slot.code == 0 || slot.argument != argument {
-			value, err := n.evaluateRow(row)
-			if err != nil {
-				return nil, err
-			}
-			slot.argument, slot.code = argument, uint32(m.results.Length)
-			m.results.AppendDatum(value)
-		}
-		m.codes[row] = slot.code
 	}
 	if m.results.Length > oldResultCount {
 		m.dictionary = nil
@@ -76,4 +73,40 @@ func (n *callNode) evaluateMemoized(index int) (*vector.Vector, error) {
 	}
 	m.output = vector.Vector{Type: m.results.Type, Length: len(m.codes), Codes: m.codes, Dictionary: m.dictionary}
 	return &m.output, nil
+}
+
+// findWindowCodes sets codes, and reports whether the window has a result for every argument.
+func (m *callMemo) findWindowCodes(arguments *vector.Vector) bool {
+	if arguments.Nulls != nil {
+		return false
+	}
+	simd.ComputeOffsets(m.codes, arguments.Ints, m.windowStart, memoWindowSize)
+	simd.GatherCodes(m.codes, m.windowCodes[:], m.codes, 0)
+	minCode, _ := simd.FindCodeBounds(m.codes)
+	return minCode != 0
+}
+
+// computeCodes sets the memo's codes, and evaluates the call for the arguments that it lacks.
+func (n *callNode) computeCodes(arguments *vector.Vector) error {
+	m := n.memo
+	for row, argument := range arguments.Ints {
+		if arguments.Nulls != nil && arguments.Nulls[row] {
+			m.codes[row] = 0
+			continue
+		}
+		slot := &m.slots[uint64(argument)%memoSlotCount]
+		if slot.code == 0 || slot.argument != argument {
+			value, err := n.evaluateRow(row)
+			if err != nil {
+				return err
+			}
+			slot.argument, slot.code = argument, uint32(m.results.Length)
+			if offset := uint64(argument - m.windowStart); offset < memoWindowSize {
+				m.windowCodes[offset] = slot.code
+			}
+			m.results.AppendDatum(value)
+		}
+		m.codes[row] = slot.code
+	}
+	return nil
 }
