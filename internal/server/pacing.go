@@ -24,7 +24,7 @@ func (n *node) startPacing(ctx context.Context, pacer *transport.Pacer) error {
 		Name: "tessel_pacing_interval_seconds", Help: "Time between the ticks that network writes wait for; 0 unless the machine is overloaded.",
 	}, func() float64 { return pacer.GetInterval().Seconds() })
 	n.tasks.Go(func() error {
-		var previousOverhead, previousTotal float64
+		var previousIdle, previousOverhead, previousTotal float64
 		for timeutil.Sleep(ctx, cpuSampleInterval) {
 			stat, err := proc.Stat()
 			if err != nil {
@@ -32,11 +32,12 @@ func (n *node) startPacing(ctx context.Context, pacer *transport.Pacer) error {
 				continue
 			}
 			cpu := stat.CPUTotal
-			overhead := cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-			total := overhead + cpu.User + cpu.Nice + cpu.Idle + cpu.Iowait
+			idle, overhead := cpu.Idle+cpu.Iowait, cpu.System+cpu.IRQ+cpu.SoftIRQ+cpu.Steal
+			total := idle + overhead + cpu.User + cpu.Nice
+			elapsed := total - previousTotal
 			// The boot time, in seconds, is the same for a machine's nodes and arbitrary across machines.
-			pacer.Adjust((overhead-previousOverhead)/(total-previousTotal), time.Duration(stat.BootTime)*time.Millisecond)
-			previousOverhead, previousTotal = overhead, total
+			pacer.Adjust((idle-previousIdle)/elapsed, (overhead-previousOverhead)/elapsed, time.Duration(stat.BootTime)*time.Millisecond)
+			previousIdle, previousOverhead, previousTotal = idle, overhead, total
 		}
 		return nil
 	})

@@ -7,8 +7,10 @@ import (
 
 const (
 	minPacingInterval, maxPacingInterval = 2 * time.Millisecond, 32 * time.Millisecond
-	// The interval doubles above highOverhead and halves below lowOverhead.
-	lowOverhead, highOverhead = 0.25, 0.40
+	// The interval doubles while the idle share is below minIdleShare, and halves while it is above maxIdleShare.
+	minIdleShare, maxIdleShare = 0.10, 0.25
+	// minOverheadShare distinguishes a machine that is busy with packets from one that is busy with queries.
+	minOverheadShare = 0.35
 )
 
 // Pacer makes a node's writes wait for a shared tick while the machine spends much of its CPU time on
@@ -20,15 +22,15 @@ type Pacer struct {
 	interval, phase atomic.Int64
 }
 
-// Adjust takes the share of the machine's recent CPU time that went to the kernel and the hypervisor.
+// Adjust takes the shares of the machine's recent CPU time that were idle, and that went to the kernel and the hypervisor.
 // Nodes on one machine should pass the same phase, so that they wake the kernel together, and nodes
 // on different machines should not, so that a message does not always just miss the next tick.
-func (p *Pacer) Adjust(overhead float64, phase time.Duration) {
+func (p *Pacer) Adjust(idleShare, overheadShare float64, phase time.Duration) {
 	interval := p.GetInterval()
-	if overhead > highOverhead {
-		interval = min(max(2*interval, minPacingInterval), maxPacingInterval)
-	} else if overhead < lowOverhead {
+	if idleShare > maxIdleShare || overheadShare < minOverheadShare {
 		interval = (interval / 2).Truncate(minPacingInterval)
+	} else if idleShare < minIdleShare {
+		interval = min(max(2*interval, minPacingInterval), maxPacingInterval)
 	}
 	p.phase.Store(int64(phase))
 	p.interval.Store(int64(interval))

@@ -8,14 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestPacerFollowsTheOverhead(t *testing.T) {
+func TestPacerFollowsTheIdleShare(t *testing.T) {
 	var pacer Pacer
 	var intervals []time.Duration
-	for _, overhead := range []float64{0.3, 0.5, 0.5, 0.3, 0.9, 0.9, 0.9, 0.9, 0.1, 0.1, 0.1, 0.1, 0.1} {
-		pacer.Adjust(overhead, 0)
+	for _, idleShare := range []float64{0.2, 0, 0, 0.2, 0, 0, 0, 0, 0.3, 0.3, 0.3, 0.3, 0.3} {
+		pacer.Adjust(idleShare, 0.5, 0)
 		intervals = append(intervals, pacer.GetInterval()/time.Millisecond)
 	}
 	require.Equal(t, []time.Duration{0, 2, 4, 4, 8, 16, 32, 32, 16, 8, 4, 2, 0}, intervals)
+
+	pacer.Adjust(0, 0.1, 0)
+	require.Zero(t, pacer.GetInterval(), "a machine that is busy with queries is not paced")
 }
 
 func TestPacedWritesShareATick(t *testing.T) {
@@ -25,7 +28,7 @@ func TestPacedWritesShareATick(t *testing.T) {
 		pacer.waitForTick()
 		require.Zero(t, time.Since(start))
 
-		pacer.Adjust(1, 500*time.Microsecond)
+		pacer.Adjust(0, 1, 500*time.Microsecond)
 		time.Sleep(time.Millisecond)
 		pacer.waitForTick()
 		require.Equal(t, 1500*time.Microsecond, time.Since(start))
