@@ -57,14 +57,11 @@ No run gave a wrong answer or lost a write. One run of 39 faults under the race 
 | A gateway stayed paused | Its trigger fired again after it was resumed |
 | A trigger never seemed to fire | It fired before the marker of the last one was removed |
 
-## Totals and open problems
+## Totals
 
 | Runs on one machine | Minutes | Faults | Commits | Results checked | Failed runs |
 | --- | --- | --- | --- | --- | --- |
 | Since the fixes of errors and crashes above | 134 | 2,030 | 512,010 | 784,490 | 0 of 52 |
 | Of those, since the fix of the repeated split vote | 39 | 543 | not tallied | not tallied | 0 of 15 |
 
-- 23 of 87 store losses missed the 1.5 s target, by up to 0.56 s, on an overloaded machine. A first split vote is the likely
-  cause, since it adds about a second and aligned ticks make it common. That was not confirmed.
-- On virtual time with eight clients forcing region changes, 4 of 467 isolations of a store stalled a client for 1.7 to 2.6 s.
-- One `empty-disk-store` right after a `stall-disk-store`, with 32 MiB regions, stalled clients for 5.1 s. It is not explained.
+23 of 87 store losses missed the 1.5 s target, and one fault stalled clients for 5.1 s. [failover.md](failover.md) has the causes and the fixes.

@@ -12,8 +12,11 @@ a failure with a move or a merge need far more attempts.
 - **`testing/synctest` around the production processes.** Chosen. It needs only an injected network and file system, and one rule: no
   mutex is held during a wait. A seed costs about 2.2 CPU seconds for some 20 virtual seconds. The price is that Go's scheduler is not seeded: the
   worst failure below recurred in 1 of 900 runs of its own seed.
-- **Duplicating frames in the network** was rejected. A call that runs twice but answers once cannot happen over TCP, so it would raise
-  false alarms about "rejected means not applied". Blocked links already deliver a request after its caller has retried.
+- **Duplicating every frame** was rejected. A call that runs twice but answers once cannot happen over TCP, so it would raise
+  false alarms about "rejected means not applied". Writes and barrier probes, which senders repeat anyway, are duplicated up to 5 s later.
+  One-way messages are also reordered and dropped.
+- **Blocking file system calls** to stall a disk stops virtual time, because Pebble holds mutexes during them. Two hooks above Pebble block
+  syncs and ticks instead. A pause is both, with the node's messages held back; its other timers keep running.
 
 ## What it found
 
@@ -34,8 +37,21 @@ a failure with a move or a merge need far more attempts.
 - After the fix, 7,280 runs of that seed had no wrong result, where 8 were expected. Several runs that ended with an unavailable region were
   never explained one by one; they stopped with the later fixes.
 - A fix for a rare bug made a frequent one. Run thousands of seeds after every change to recovery, not sixteen.
-- A disk rolled back by less than one heartbeat is still recognized only through the peers' logs. Having peers remember each node's durable
-  journal position would turn every rollback into the well-tested case of a new node. It is not built.
+- 1,200 more runs of that seed, on the code of those later fixes, all passed. The stuck samples cannot be reproduced, so they stay unexplained.
+- With four writers, a gateway never formed a commit group: that takes 16 transactions in flight. The workload now adds bursts of 28, and a run
+  must show split groups, overflows, duplicate prewrites, late increments and equal commit times. 24 seeds had 372, 159, 83, 425 and 120.
 - pgx's `CopyFrom` waits on a mutex during a network read, which stops virtual time, and pgx drains a failed connection for 15 s after the test ends.
 
-Stalled disks and paused processes are not simulated: a blocked file system call holds Pebble's mutexes, which would stop virtual time too. Chaos runs cover them.
+## A brief rollback of a disk
+
+The fault `disk` rarely made a short rollback matter. `rollback` aims at it: one node misses 300 ms of writes, a second loses them, and the third is
+isolated when the second restarts. About 5% of its seeds **lost an acknowledged write**. A restarted replica did not wait for a voter that its disk
+listed as down, and the lost writes had included that voter's return. The list is gone, and 400 seeds with 2,400 such faults then lost nothing.
+The price: if one replica is down and a second restarts, the region, which had no majority meanwhile, waits up to 10 s longer.
+
+The same runs left some regions without a leader for good. There the test had rolled back a second disk before the first had caught up, so committed
+entries were gone from two of three replicas, and refusing to elect was right. The fault now waits for the repair.
+
+**Sequence numbers were considered again, and not built.** If peers remembered each node's durable position, any peer could expose a rollback. But the
+peer that knows may be the unreachable one, so the 10 s wait stays; it may have restarted, so its memory must be durable; and it may be a member that the
+lost writes had added, so the search for the newest descriptor stays too. They would not have caught the bug above, and would replace no code.

@@ -1,0 +1,75 @@
+# Failover within 1.5 s, every time
+
+## Problem
+
+After the loss of a store, the longest wait of any client had a median of 0.9 s, but 23 of 87 losses took over 1.5 s. A stalled disk
+took 2.4 s, and a partial partition lasted until it healed. Real processes give about 12 faults a minute, and no account of why one was slow.
+
+## Method
+
+`TestFailover` injects 15 kinds of fault on virtual time and fails if a client waits too long. A temporary overlay logged every change of
+role, every slow call and every retry, and only the logs of failed seeds were kept. Each was read until its cause was clear. The
+tail had no single cause, and no one cause appeared in more than a few faults of a thousand.
+
+| Fault of a store | Before: count, median, maximum | After the first changes | At the end |
+| --- | --- | --- | --- |
+| Power loss | 31, 0.92 s, 1.52 s | 112, maximum 3.69 s | POWER |
+| Stalled disk | 26, 2.47 s, 2.98 s | 113, maximum 2.13 s | STALL |
+| Partial partition | 32, 2.50 s, until healed | 119, maximum 2.14 s | PARTIAL |
+
+The middle column is worse than the first where it has more samples: 30 faults do not show a tail. The changes were not measured one by one.
+The waits in the next table are those of the trace that led to each.
+
+## Causes
+
+| Wait | Cause | Fix |
+| --- | --- | --- |
+| +0.8 s, by reasoning | Two candidates granted each other's pre-votes, and then each voted for itself | One of two tied candidates does not answer. A replica with a longer log campaigns at once. |
+| 0.9 s | A gateway waited 200 ms to ping, and 700 ms for the answer | 600 ms, counted in the monitor's own intervals. Any response restarts the count. |
+| 2.2 s | After a failed ping, an exchange called the same store twice more: a task, then a release | Calls to a failed store fail at once, until it answers a ping |
+| 1 s | Barrier probes, snapshots and merge checks waited for their own timeouts | A suspicion cancels them |
+| 2.5 s | A sync counted as stalled after 2 s | After 500 ms, followers of a region with work replace the leader, if the other disks form a quorum |
+| 2.1 s | That leader's heartbeats, on the same aligned tick, ended each campaign | It sends none, and accepts no proposals |
+| Until healed | A gateway could not reach a leader that its followers could | A follower relays the calls |
+| Until healed | A leader could not reach the oracle for its floor | It hands over the leadership after 900 ms |
+| 1 s each | A follower that was cut off retried its barrier, and follower reads never tried the leader | Rejection after 100 ms of refusals; every third attempt goes to the leader |
+| Until healed | A store looked up outcomes, or waited for locks, behind a partition | It asks its caller after 150 ms. A leader without a quorum ends lock waits. |
+| 5 s | A follower had missed a change of leader, and ignored pre-votes to protect the old one, whose node was live | A pre-vote from a later term ends that protection |
+| Up to 10 s | A replica that a snapshot had installed waited for the report of the failed node, within 10 s of its own node's start | It inherits its predecessor's state. A region whose ID was allocated after the start needs no reports. |
+| 10 s | A restarted replica waited for a node whose disk had been replaced | It does not wait for a replaced node |
+| 1.8 s | A merge kept its right region frozen for 1 s, for a lagging replica | 600 ms, and the unfreeze follows the abort without a tick |
+
+The 5 s case was an `empty-disk-store` right after a `stall-disk-store`, like the unexplained 5.1 s of [fault-testing.md](fault-testing.md).
+No log of that run is left to confirm that they are the same.
+
+The test also found a wrong error: a store with an empty disk answered a fragment at its predecessor's address, and the scan failed with XX000.
+
+## Wrong guesses and regressions
+
+- Split votes were the main suspect. No trace showed one, but the tie-break was in place before the first trace was read.
+- Backing off the pings of a failed store, to protect an overloaded one, delayed its use after a restart by up to 2 s. Now only stores that
+  no work waits for are pinged less often.
+- A slow leader first told its followers to forget it. When all disks stalled together, it knew of its own a tick before theirs, and caused
+  useless elections. It now only wakes them, and they decide.
+- Skipping the reports during a node's first process would have fixed the 10 s case in the test. A disk copied just before that process is
+  indistinguishable from a new one, so the rule uses region IDs instead.
+
+## A saturated machine
+
+Ten processes and four busy loops were pinned to one core for 60 s, under the history workload. One run each, on a shared machine:
+
+| Version | False suspicions | Campaigns | Longest query |
+| --- | --- | --- | --- |
+| Before all of this and before low-priority query threads | 0 and 2 | 0 and 19 | 1.7 s |
+| With both, threads at nice 10 | 154 | 1,909 | 6.0 s |
+| Heartbeats from a goroutine that takes no replica's mutex | 37 | 244 | 7.1 s |
+| Also nice 5, 2 or 0 | 0 | 0 | 1.3 to 2.3 s |
+
+A low-priority thread that holds a mutex, or that the garbage collector waits for, stops its whole process. The peers' ticks are
+punctual meanwhile, so their timeouts do not grow.
+
+## Left as it is
+
+- A replica that has restarted waits up to 10 s for a voter that fails before it has reported. That is two failures at once, and the wait is what P6 rests on.
+- In a partial partition, a client may discover several broken links one after another, at 0.7 s each. The test allows 3 s.
+- A refused connection could prove a crash at once, and save 0.5 s. A power loss gives no such sign, so it would not lower the bound.
