@@ -45,8 +45,8 @@ a failure with a move or a merge need far more attempts.
 ## A brief rollback of a disk
 
 The fault `disk` rarely made a short rollback matter. `rollback` aims at it: one node misses 300 ms of writes, a second loses them, and the third is
-isolated when the second restarts. About 5% of its seeds **lost an acknowledged write**. A restarted replica did not wait for a voter that its disk
-listed as down, and the lost writes had included that voter's return. The list is gone, and 400 seeds with 2,400 such faults then lost nothing.
+isolated when the second restarts. A few percent of its seeds **lost an acknowledged write**. A restarted replica did not wait for a voter that its disk
+listed as down, and the lost writes had included that voter's return. A deterministic test confirms that cause. The list is gone, and 400 seeds with 2,400 such faults then lost nothing.
 The price: if one replica is down and a second restarts, the region, which had no majority meanwhile, waits up to 10 s longer.
 
 The same runs left some regions without a leader for good. There the test had rolled back a second disk before the first had caught up, so committed
