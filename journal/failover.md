@@ -13,9 +13,9 @@ tail had no single cause, and no one cause appeared in more than a few faults of
 
 | Fault of a store | Before: count, median, maximum | After the first changes | At the end |
 | --- | --- | --- | --- |
-| Power loss | 31, 0.92 s, 1.52 s | 112, maximum 3.69 s | POWER |
-| Stalled disk | 26, 2.47 s, 2.98 s | 113, maximum 2.13 s | STALL |
-| Partial partition | 32, 2.50 s, until healed | 119, maximum 2.14 s | PARTIAL |
+| Power loss | 31, 0.92 s, 1.52 s | 112, maximum 3.69 s | 162, maximum 1.03 s |
+| Stalled disk | 26, 2.47 s, 2.98 s | 113, maximum 2.13 s | 174, maximum 1.07 s |
+| Partial partition | 32, 2.50 s, until healed | 119, maximum 2.14 s | 157, maximum 1.56 s |
 
 The middle column is worse than the first where it has more samples: 30 faults do not show a tail. The changes were not measured one by one.
 The waits in the next table are those of the trace that led to each.

@@ -42,8 +42,13 @@ func (l listedRegion) probe(ctx context.Context, conn *pgx.Conn, sql string) err
 }
 
 // loseMajority kills two replicas of a region. A query of it must then fail with an error that
-// names a key range, within its timeout, while regions with a majority answer.
+// names a key range, within its timeout, while regions with a majority answer. That holds even if
+// the catalog loses its majority too, unless a schema change is in flight.
 func (r *runner) loseMajority(ctx context.Context) error {
+	return r.workload.WithoutSchemaChanges(ctx, func() error { return r.killMajorityAndProbe(ctx) })
+}
+
+func (r *runner) killMajorityAndProbe(ctx context.Context) error {
 	return r.withConnection(ctx, func(conn *pgx.Conn) error {
 		if _, err := conn.Exec(ctx, fmt.Sprintf("SET statement_timeout = %d", probeTimeout.Milliseconds())); err != nil {
 			return err
