@@ -23,6 +23,7 @@ func main() {
 func newRootCommand() *cobra.Command {
 	root := newGroupCommand("tessel", "A distributed SQL engine for exact queries over a live ledger",
 		newDemoCommand(), newClusterCommand(), newWorkloadCommand(), newCredentialsCommand(), newVersionCommand(),
+		newNodeOperationsCommand(), newBackupCommand(), newVerifyCommand(),
 		newMetaCommand(), newStoreCommand(), newGatewayCommand())
 	root.Version = formatVersion()
 	root.SilenceUsage, root.SilenceErrors = true, true

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tessel/internal/credentials"
@@ -33,6 +34,8 @@ const (
 type Config struct {
 	Meta   *metaclient.Client
 	Router *routing.Router
+	// FS has the directories of backups.
+	FS vfs.FS
 	// MemoryLimit is the node's limit in bytes.
 	MemoryLimit int64
 	// SpillDirectory is nil if queries may not use temporary files.
@@ -56,13 +59,15 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	cluster := system.Cluster{Meta: config.Meta, Transactions: transactions, Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger)}
+	cluster := system.Cluster{
+		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions,
+		Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger),
+	}
 	background.Go(func() { cluster.Catalog.Run(ctx) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 
 	engine := session.NewEngine(session.Config{
 		Cluster:            cluster,
-		Router:             config.Router,
 		QueryMemory:        &exec.MemoryPool{Limit: config.MemoryLimit / 100 * allQueriesMemoryPercent},
 		AllowsCommitFaults: config.AllowsCommitFaults,
 		SpillDirectory:     config.SpillDirectory,

@@ -32,12 +32,18 @@ type fixture struct {
 	first, second client
 }
 
+// startFixture returns a fixture without tables.
+func startFixture(t *testing.T, options testcluster.Options) fixture {
+	options.GatewayCount = 2
+	cluster := testcluster.Start(t, options)
+	return fixture{cluster, client{cluster.Connect("gateway-1"), t}, client{cluster.Connect("gateway-2"), t}}
+}
+
 // runOnCluster runs test on virtual time.
 func runOnCluster(t *testing.T, test func(*testing.T, fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 2})
-		f := fixture{cluster, client{cluster.Connect("gateway-1"), t}, client{cluster.Connect("gateway-2"), t}}
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
 		f.first.run(accountsSchema)
 		test(t, f)
 	})

@@ -148,6 +148,8 @@ func (r *result) SendNotice(severity session.Severity, notice *sqlerror.Error) {
 	r.send((*pgproto3.NoticeResponse)(newErrorResponse(string(severity), notice)))
 }
 
+func (r *result) Flush() { _ = r.connection.output.flushThrough(r) }
+
 func (r *result) IsSent() bool { return r.isSent }
 
 func (r *result) Reset() { r.setOwn(r.own[:0]) }

@@ -111,6 +111,17 @@ func (s *Store) OpenTable(definition *schema.Table) *Table {
 	return t
 }
 
+// FindLayout returns the definition that the table's segments have, or nil if the store keeps none for it.
+func (s *Store) FindLayout(id keys.TableID) *schema.Table {
+	if t := s.getTable(id); t != nil {
+		return t.definition
+	}
+	return nil
+}
+
+// DropSegments drops the segments that overlap span, also for a restart. They are built again from the rows.
+func (s *Store) DropSegments(span keys.Span) error { return mvcc.InvalidateSpan(s.config.DB, s, span) }
+
 func (s *Store) adoptLayout(definition *schema.Table) *Table {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -50,7 +50,7 @@ func startGateway(ctx context.Context, node *node) error {
 		spillDirectory = &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit}
 	}
 	return gateway.Serve(ctx, gateway.Config{
-		Shutdown:       pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay},
+		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS,
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
 		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)

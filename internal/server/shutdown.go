@@ -45,9 +45,10 @@ func (n *node) awaitLeaderTransfers(ctx context.Context, host *replication.Host)
 	n.config.Logger.Warn("stopping without having handed over all leaders", "leader_count", leaderCount)
 }
 
+// countLeaders omits the regions without another replica.
 func countLeaders(host *replication.Host) (leaderCount int) {
 	for _, replica := range host.FindReplicas(keys.FullSpan()) {
-		if replica.Status().IsLeader {
+		if status := replica.Status(); status.IsLeader && len(status.Region.Replicas) > 1 {
 			leaderCount++
 		}
 	}

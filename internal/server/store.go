@@ -11,6 +11,8 @@ import (
 	"tessel/internal/segment"
 	"tessel/internal/store"
 	"tessel/internal/store/agent"
+	"tessel/internal/store/checksum"
+	"tessel/internal/store/export"
 	"tessel/internal/store/fragment"
 )
 
@@ -81,6 +83,8 @@ func startStore(ctx context.Context, node *node) error {
 		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit},
 	})
+	export.Register(server, regions, config.FS)
+	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{
 		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads,
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,

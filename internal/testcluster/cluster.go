@@ -232,6 +232,9 @@ func (c *Cluster) CrashPartially(name string, loss vfs.CrashCloneCfg) {
 // To them it looks paused, or without power.
 func (c *Cluster) Isolate(name string) { c.Network.Partition([]string{name}, c.ListOtherHosts(name)) }
 
+// GetDisk returns the node's file system, with what it has not synced.
+func (c *Cluster) GetDisk(name string) vfs.FS { return c.getNode(name).disk }
+
 // CopyDisk returns a copy of what the node has synced.
 func (c *Cluster) CopyDisk(name string) *vfs.MemFS {
 	return c.getNode(name).disk.CrashClone(vfs.CrashCloneCfg{})

@@ -3,6 +3,7 @@ package transport
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -14,6 +15,8 @@ const MaxMessageSize = 256 << 20
 
 // handshake opens every connection. Its last byte is the version of the wire format.
 const handshake = "tessel\x00\x01"
+
+var errWireVersion = errors.New("incompatible wire format")
 
 const (
 	frameKindOffset, frameMethodOffset, frameCallIDOffset = 4, 5, 9
@@ -89,7 +92,7 @@ func (r *frameReader) readHandshake(conn net.Conn) error {
 		return err
 	}
 	if last := len(handshake) - 1; string(received[:last]) == handshake[:last] && received[last] != handshake[last] {
-		return fmt.Errorf("%s uses version %d of the wire format, and this binary version %d", conn.RemoteAddr(), received[last], handshake[last])
+		return fmt.Errorf("%w: %s uses version %d, and this binary version %d", errWireVersion, conn.RemoteAddr(), received[last], handshake[last])
 	} else if string(received[:]) != handshake {
 		return fmt.Errorf("handshake %q from %s is not the expected %q", received, conn.RemoteAddr(), handshake)
 	}

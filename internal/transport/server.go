@@ -8,10 +8,14 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 // acceptRetryDelay is the pause after a failed accept, such as one caused by the file descriptor limit.
 const acceptRetryDelay = 100 * time.Millisecond
+
+const refusalLogInterval = 10 * time.Second
 
 type handler func(ctx context.Context, payload []byte) (message, error)
 
@@ -27,11 +31,14 @@ type Server struct {
 	goroutines sync.WaitGroup
 	// idleWorkers hands a call to a goroutine whose stack has already grown.
 	idleWorkers chan func()
+	// refusalLog limits the messages about peers with another wire format, which keep dialing.
+	refusalLog rate.Sometimes
 }
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(logger *slog.Logger) *Server {
 	server := &Server{Pacer: new(Pacer), logger: logger, idleWorkers: make(chan func())}
+	server.refusalLog.Interval = refusalLogInterval
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -50,6 +51,9 @@ func (c *serverConnection) run(conn net.Conn) {
 func (c *serverConnection) readRequests(conn net.Conn) error {
 	reader := newFrameReader(conn, requestBufferSize)
 	if err := reader.readHandshake(conn); err != nil {
+		if errors.Is(err, errWireVersion) {
+			c.server.refusalLog.Do(func() { c.server.logger.Error("refused a connection", "error", err) })
+		}
 		return err
 	}
 	for {

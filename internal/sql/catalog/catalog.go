@@ -143,6 +143,7 @@ func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, ver
 	if err != nil {
 		return nil, err
 	}
+	c.counters.Delete(rowIDCounter) // A restored table may use the hidden keys of this gateway's block.
 	snapshot, previous := newSnapshot(version), c.getNewestSnapshot()
 	for _, row := range rows {
 		relation := previous.byID[getSystemKeyID(row.Key)]

@@ -63,8 +63,12 @@ func (e *Editor) Drop(relation *Relation) error {
 // dropStorage schedules the deletion of the key spans that previous has and next lacks. Either may be nil.
 // The counter of a sequence is kept, because an older transaction may still use it and must not see it restart.
 func (e *Editor) dropStorage(previous, next *Relation) error {
-	for _, id := range subtractStorage(previous, next) {
-		if err := e.transaction.Put(newSystemKey(droppedTableID, id), []byte{formatVersion}); err != nil {
+	return markDropped(e.transaction, subtractStorage(previous, next))
+}
+
+func markDropped(transaction *txn.Transaction, storageIDs []keys.TableID) error {
+	for _, id := range storageIDs {
+		if err := transaction.Put(newSystemKey(droppedTableID, id), []byte{formatVersion}); err != nil {
 			return err
 		}
 	}
@@ -107,10 +111,7 @@ func (c *Catalog) PrepareCommit(ctx context.Context, transaction *txn.Transactio
 // FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of
 // its own. That is an optimization, so a failure is only logged.
 func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
-	select {
-	case c.dropSignal <- struct{}{}:
-	default:
-	}
+	c.signalDrop()
 	var splitKeys []keys.Key
 	for _, relation := range snapshot.ListRelations() {
 		for _, id := range subtractStorage(relation, snapshot.WithoutUncommittedChanges().byID[relation.ID]) {

@@ -65,11 +65,22 @@ func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestam
 	})
 }
 
+func (c *Catalog) signalDrop() {
+	select {
+	case c.dropSignal <- struct{}{}:
+	default:
+	}
+}
+
 // deleteDroppedSpans hands the spans of dropped tables to meta, and deletes their statistics.
 func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
 		rows, err := transaction.Scan(ctx, keys.TableSpan(droppedTableID))
 		if err != nil {
+			return err
+		}
+		// Their spans go to meta in a later round, once this transaction has won against their publication.
+		if err := c.abandonFailedRestorations(ctx, transaction); err != nil {
 			return err
 		}
 		for _, row := range rows {

@@ -23,6 +23,8 @@ const (
 	statisticsHeadersTableID
 	statisticsTableID
 	rolesTableID
+	// restorationsTableID lists the restores that are writing rows.
+	restorationsTableID
 )
 
 // formatVersion starts every value of the system tables.

@@ -9,7 +9,6 @@ import (
 
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
-	"tessel/internal/routing"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
@@ -18,7 +17,6 @@ import (
 // Config holds what the sessions of a gateway share.
 type Config struct {
 	system.Cluster
-	Router *routing.Router
 	// QueryMemoryLimit is the default of tessel.query_memory_limit, in bytes.
 	QueryMemoryLimit int64
 	// QueryMemory is nil, or bounds the sum of the budgets of all queries.

@@ -29,6 +29,8 @@ type ResultWriter interface {
 	Suspend()
 	SendNotice(severity Severity, notice *sqlerror.Error)
 
+	// Flush sends what is buffered. A failure ends the connection.
+	Flush()
 	// IsSent reports whether the client may have received a part of the response.
 	IsSent() bool
 	// Reset discards the unsent part of the response.

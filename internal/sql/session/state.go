@@ -25,6 +25,11 @@ func (x *execution) GetSetting(name string) (settings.Setting, error) {
 	return x.session.getSetting(x.settings, name)
 }
 
+func (x *execution) SendProgress(text string) {
+	x.sendNotice(Notice, sqlerror.New(sqlerror.SuccessfulCompletion, "%s", text))
+	x.writer.Flush()
+}
+
 // ReadVirtualTable implements exec.VirtualTableReader.
 func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string) ([][]types.Datum, error) {
 	return x.Registry().LookupTable(schemaName, tableName).Read(x)

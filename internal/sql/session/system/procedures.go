@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tessel/internal/backup"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
@@ -51,6 +52,10 @@ func defineProcedures() map[string]*Procedure {
 	return map[string]*Procedure{
 		"tessel.start_drain":        setStoreMode(protocol.StoreMode_STORE_MODE_DRAIN),
 		"tessel.start_decommission": setStoreMode(protocol.StoreMode_STORE_MODE_DECOMMISSION),
+		"tessel.create_backup":      defineBackupProcedure(backup.Job.Create),
+		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check),
+		"tessel.restore_backup":     defineBackupProcedure(backup.Job.Restore),
+		"tessel.verify_replicas":    {ArgumentTypes: []types.Type{types.Bool}, Run: verifyReplicas},
 		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
 		"tessel.split_region":       changeRegion((*metaclient.Client).SplitRegion),
 		"tessel.merge_region":       changeRegion((*metaclient.Client).MergeRegion),

@@ -13,8 +13,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
+	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
@@ -24,7 +27,10 @@ import (
 
 // Cluster holds the services of a gateway.
 type Cluster struct {
-	Meta         *metaclient.Client
+	Meta   *metaclient.Client
+	Router *routing.Router
+	// FS has the directories of backups.
+	FS           vfs.FS
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
 }
@@ -42,6 +48,8 @@ type State interface {
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
 	IsSuperuser() bool
 	RequireSuperuser(action string) error
+	// SendProgress sends a notice at once.
+	SendProgress(text string)
 	// NextValue and GetLastValue implement nextval and currval.
 	NextValue(sequence *catalog.Relation) (int64, error)
 	GetLastValue(sequence *catalog.Relation) (int64, error)

@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/klauspost/compress/zstd"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
+)
+
+// storage holds the files of one backup. A missing file is an error that wraps fs.ErrNotExist.
+type storage interface {
+	// prepare creates the location if necessary, and reports whether it holds no file.
+	prepare(ctx context.Context) (isEmpty bool, err error)
+	// write returns once the file is durable.
+	write(ctx context.Context, name string, content []byte) error
+	read(ctx context.Context, name string) ([]byte, error)
+	getSize(ctx context.Context, name string) (int64, error)
+	close()
+}
+
+// Archive is one backup. It is safe for concurrent use.
+type Archive struct {
+	storage storage
+	encoder *zstd.Encoder
+	decoder *zstd.Decoder
+}
+
+// File identifies a data file and its content.
+type File struct {
+	Name      string `json:"name"`
+	SizeBytes int64  `json:"size_bytes"`
+	SHA256    string `json:"sha256"`
+}
+
+// Open returns the backup at location, without accessing it. A directory is one of fileSystem.
+func Open(location *protocol.BackupLocation, fileSystem vfs.FS) (_ *Archive, err error) {
+	archive := &Archive{}
+	switch url := location.GetUrl(); {
+	case strings.HasPrefix(url, bucketScheme):
+		archive.storage, err = openBucket(location)
+	case filepath.IsAbs(url):
+		archive.storage = directory{fs: fileSystem, path: filepath.Clean(url)}
+	default:
+		err = newLocationError("it is neither an absolute path nor an s3:// URL")
+	}
+	if err != nil {
+		return nil, err
+	}
+	// EncodeAll and DecodeAll start no goroutine.
+	if archive.encoder, err = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1)); err != nil {
+		return nil, err
+	}
+	archive.decoder, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0))
+	return archive, err
+}
+
+// newLocationError does not quote the location, which may hold a secret by mistake.
+func newLocationError(reason string) error {
+	return sqlerror.New(sqlerror.InvalidParameterValue, "invalid backup location: %s", reason).
+		WithHint("Use /path/to/directory or s3://BUCKET/PREFIX?endpoint=https://HOST&region=REGION.")
+}
+
+// NewDamageError returns the error for a backup that must not be restored.
+func NewDamageError(format string, arguments ...any) error {
+	return sqlerror.New(sqlerror.DataCorrupted, "the backup is damaged or incomplete: %s", fmt.Sprintf(format, arguments...))
+}
+
+// convertError gives a SQLSTATE to an error of the storage, which may be nil.
+func convertError(ctx context.Context, action, name string, err error) error {
+	switch {
+	case err == nil || ctx.Err() != nil:
+		return errors.Join(ctx.Err(), err)
+	case errors.Is(err, fs.ErrNotExist) && action == "read":
+		return NewDamageError("%s is missing", name)
+	default:
+		return sqlerror.New(sqlerror.IOError, "cannot %s %s of the backup: %v", action, name, err)
+	}
+}
+
+// Close releases the archive's connections.
+func (a *Archive) Close() {
+	a.storage.close()
+	a.decoder.Close()
+}
+
+// Create prepares the location of a new backup, and fails unless it is empty.
+func (a *Archive) Create(ctx context.Context) error {
+	isEmpty, err := a.storage.prepare(ctx)
+	if err == nil && !isEmpty {
+		return sqlerror.New(sqlerror.ObjectInUse, "the backup location is not empty").WithHint("Give each backup a new directory or prefix.")
+	}
+	return convertError(ctx, "create", "the location", err)
+}
+
+func computeChecksum(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+// WriteFile stores content in a new data file.
+func (a *Archive) WriteFile(ctx context.Context, content []byte) (File, error) {
+	compressed := a.encoder.EncodeAll(content, nil)
+	file := File{Name: strings.ToLower(rand.Text()) + ".zst", SizeBytes: int64(len(compressed)), SHA256: computeChecksum(compressed)}
+	return file, convertError(ctx, "write", file.Name, a.storage.write(ctx, file.Name, compressed))
+}
+
+// ReadFile returns the content of a data file, if it has its checksum.
+func (a *Archive) ReadFile(ctx context.Context, file File) ([]byte, error) {
+	compressed, err := a.storage.read(ctx, file.Name)
+	if err != nil {
+		return nil, convertError(ctx, "read", file.Name, err)
+	}
+	if computeChecksum(compressed) != file.SHA256 {
+		return nil, NewDamageError("%s does not have the checksum that the manifest lists", file.Name)
+	}
+	content, err := a.decoder.DecodeAll(compressed, nil)
+	if err != nil {
+		return nil, NewDamageError("%s: %v", file.Name, err)
+	}
+	return content, nil
+}
+
+// CheckSize fails unless the data file exists and has its size.
+func (a *Archive) CheckSize(ctx context.Context, file File) error {
+	sizeBytes, err := a.storage.getSize(ctx, file.Name)
+	if err == nil && sizeBytes != file.SizeBytes {
+		return NewDamageError("%s has %d bytes instead of %d", file.Name, sizeBytes, file.SizeBytes)
+	}
+	return convertError(ctx, "read", file.Name, err)
+}

@@ -1,0 +1,57 @@
+package archive_test
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/backup/archive"
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
+)
+
+func TestInvalidLocationsAreRefusedWithoutBeingQuoted(t *testing.T) {
+	for url, expected := range map[string]string{
+		"":                                       "neither an absolute path",
+		"relative/hunter2":                       "neither an absolute path",
+		"s3://":                                  "names no bucket",
+		"s3://key:hunter2/@bucket":               "names no bucket",
+		"s3://bucket/prefix":                     "needs an endpoint",
+		"s3://bucket?endpoint=host.invalid:9000": "needs an endpoint",
+		"s3://key:hunter2@bucket?endpoint=https://host.invalid":  "no user",
+		"s3://bucket?endpoint=https://key:hunter2@host.invalid":  "no user",
+		"s3://bucket?endpoint=https://host.invalid&key=hunter2":  "no options",
+		"s3://bucket/prefix?endpoint=https://host.invalid:9000/": "AWS_ACCESS_KEY_ID",
+	} {
+		_, err := archive.Open(&protocol.BackupLocation{Url: url}, vfs.NewMem())
+		require.ErrorContains(t, err, expected, url)
+		require.NotContains(t, err.Error(), "hunter2")
+	}
+}
+
+func TestCoverageMustBeExact(t *testing.T) {
+	first, second := keys.TableSpan(100), keys.TableSpan(101)
+	middle := append(keys.TablePrefix(100), 5)
+	left, right := keys.Span{Start: first.Start, End: middle}, keys.Span{Start: middle, End: first.End}
+	check := func(spans ...keys.Span) error {
+		var manifest archive.Manifest
+		for _, span := range spans {
+			manifest.Parts = append(manifest.Parts, archive.Part{Span: span})
+		}
+		return manifest.CheckCoverage([]keys.Span{first, second})
+	}
+	require.NoError(t, check(left, right, second))
+	for description, spans := range map[string][]keys.Span{
+		"gap at the start": {right, second},
+		"gap at the end":   {left, second},
+		"missing table":    {first},
+		"overlap":          {left, first, second},
+		"duplicate":        {left, right, right, second},
+		"across tables":    {{Start: first.Start, End: second.End}},
+		"extra table":      {first, second, keys.TableSpan(102)},
+	} {
+		require.Equal(t, sqlerror.DataCorrupted, sqlerror.GetCode(check(spans...)), description)
+	}
+}

@@ -1,0 +1,65 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// directory is a storage that all nodes reach under the same path.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+func (d directory) prepare(context.Context) (isEmpty bool, err error) {
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return false, err
+	}
+	names, err := d.fs.List(d.path)
+	return len(names) == 0, errors.Join(err, d.syncDirectory(d.fs.PathDir(d.path)))
+}
+
+func (d directory) write(_ context.Context, name string, content []byte) error {
+	file, err := d.fs.Create(d.fs.PathJoin(d.path, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
+		err = syscall.Fchmod(int(descriptor), 0o600)
+	}
+	if err == nil {
+		_, err = file.Write(content)
+	}
+	return errors.Join(err, file.Sync(), file.Close(), d.syncDirectory(d.path))
+}
+
+func (d directory) syncDirectory(path string) error {
+	file, err := d.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (d directory) read(_ context.Context, name string) ([]byte, error) {
+	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
+}
+
+func (d directory) getSize(_ context.Context, name string) (int64, error) {
+	info, err := d.fs.Stat(d.fs.PathJoin(d.path, name))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
+func (directory) close() {}

@@ -1,0 +1,108 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
+)
+
+const (
+	// ManifestName is the name of the manifest's file.
+	ManifestName = "manifest.json"
+	// formatVersion covers the manifest, the data files, and the encoding of the keys and rows in them.
+	formatVersion = 1
+)
+
+// Manifest describes a complete backup.
+type Manifest struct {
+	Timestamp protocol.Timestamp `json:"timestamp"`
+	// Time is the physical part of Timestamp, for people.
+	Time    time.Time `json:"time"`
+	Catalog File      `json:"catalog"`
+	// Parts is in key order, and covers the key spans of the catalog's tables and indexes exactly once.
+	Parts []Part `json:"parts"`
+}
+
+// Part is the rows of a key span within one table or index.
+type Part struct {
+	Span     keys.Span `json:"span"`
+	RowCount int64     `json:"row_count"`
+	// RowBytes is the size of the file's content.
+	RowBytes int64 `json:"row_bytes"`
+	// File is zero if there are no rows.
+	File File `json:"file,omitzero"`
+}
+
+// envelope is the manifest's file. Every later format must keep FormatVersion.
+type envelope struct {
+	FormatVersion int             `json:"format_version"`
+	SHA256        string          `json:"sha256"`
+	Content       json.RawMessage `json:"content"`
+}
+
+// ListStoredParts returns the parts that have a file.
+func (m *Manifest) ListStoredParts() []Part {
+	return slices.DeleteFunc(slices.Clone(m.Parts), func(part Part) bool { return part.RowCount == 0 })
+}
+
+// CheckCoverage fails unless the parts cover each of the sorted spans exactly once, and nothing else.
+func (m *Manifest) CheckCoverage(spans []keys.Span) error {
+	parts := m.Parts
+	for _, rest := range spans {
+		for ; !rest.IsEmpty(); parts = parts[1:] {
+			if len(parts) == 0 || parts[0].Span.IsEmpty() || !slices.Equal(parts[0].Span.Start, rest.Start) || !rest.Contains(parts[0].Span) {
+				return NewDamageError("its files do not cover table %d exactly once", keys.DecodeTableID(rest.Start))
+			}
+			rest.Start = parts[0].Span.End
+		}
+	}
+	if len(parts) > 0 {
+		return NewDamageError("its catalog lacks table %d", keys.DecodeTableID(parts[0].Span.Start))
+	}
+	return nil
+}
+
+// WriteManifest completes the backup.
+func (a *Archive) WriteManifest(ctx context.Context, manifest *Manifest) error {
+	content, err := json.Marshal(manifest)
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(envelope{FormatVersion: formatVersion, SHA256: computeChecksum(content), Content: content})
+	if err != nil {
+		return err
+	}
+	return convertError(ctx, "write", ManifestName, a.storage.write(ctx, ManifestName, encoded))
+}
+
+// ReadManifest returns the manifest, if it is intact and of this format.
+func (a *Archive) ReadManifest(ctx context.Context) (*Manifest, error) {
+	encoded, err := a.storage.read(ctx, ManifestName)
+	if err != nil {
+		return nil, convertError(ctx, "read", ManifestName, err)
+	}
+	var stored envelope
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return nil, NewDamageError("%s: %v", ManifestName, err)
+	}
+	if stored.FormatVersion != formatVersion {
+		return nil, sqlerror.New(sqlerror.FeatureNotSupported,
+			"the backup has format version %d, and this binary reads version %d", stored.FormatVersion, formatVersion)
+	}
+	manifest := &Manifest{}
+	if computeChecksum(stored.Content) != stored.SHA256 || json.Unmarshal(stored.Content, manifest) != nil {
+		return nil, NewDamageError("%s does not have its checksum", ManifestName)
+	}
+	for _, part := range append(manifest.ListStoredParts(), Part{File: manifest.Catalog}) {
+		if !filepath.IsLocal(part.File.Name) {
+			return nil, NewDamageError("%s lists the file %q, which is outside the backup", ManifestName, part.File.Name)
+		}
+	}
+	return manifest, nil
+}

@@ -1,0 +1,169 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	"tessel/internal/backup/archive"
+	"tessel/internal/clustererror"
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
+	"tessel/internal/transport"
+	"tessel/internal/txn"
+)
+
+const (
+	// exportConcurrency is the number of files that each store writes at a time.
+	exportConcurrency = 4
+	// fileConcurrency is the number of files that the gateway works on at a time.
+	fileConcurrency = 16
+
+	sharedLocationHint = "Every store and the gateway must reach the same files at the backup's location."
+)
+
+// Job is one backup, check or restore. Its methods return a summary.
+type Job struct {
+	Meta         *metaclient.Client
+	Router       *routing.Router
+	Transactions *txn.Client
+	Catalog      *catalog.Catalog
+	// FS has the directory that Location may name.
+	FS       vfs.FS
+	Location *protocol.BackupLocation
+	// ReportProgress is called concurrently, and must not block.
+	ReportProgress func(text string)
+}
+
+// Create writes a backup of all relations and roles.
+func (j Job) Create(ctx context.Context) (summary string, err error) {
+	destination, err := archive.Open(j.Location, j.FS)
+	if err != nil {
+		return "", err
+	}
+	defer destination.Close()
+	if err := destination.Create(ctx); err != nil {
+		return "", err
+	}
+	reader, err := j.Transactions.Begin(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer reader.Close()
+	manifest := &archive.Manifest{Timestamp: reader.ReadTS(), Time: reader.ReadTS().Time().UTC()}
+	image, err := j.Catalog.ReadImage(ctx, reader)
+	if err != nil {
+		return "", err
+	}
+	encodedImage, err := image.Encode()
+	if err != nil {
+		return "", err
+	}
+	if manifest.Catalog, err = destination.WriteFile(ctx, encodedImage); err != nil {
+		return "", err
+	}
+	if manifest.Parts, err = j.exportSpans(ctx, reader.ReadTS(), image.ListSpans()); err != nil {
+		return "", err
+	}
+	if err := manifest.CheckCoverage(image.ListSpans()); err != nil {
+		return "", err
+	}
+	if err := j.checkSizes(ctx, destination, manifest); err != nil {
+		return "", sqlerror.From(err).WithHint(sharedLocationHint)
+	}
+	return "backed up " + describeBackup(manifest, image), destination.WriteManifest(ctx, manifest)
+}
+
+// exportSpans has the stores write the rows of spans, and returns the parts in key order.
+func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans []keys.Span) ([]archive.Part, error) {
+	regions, err := j.Meta.ListRegions(ctx, spans...)
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	var parts []archive.Part
+	var regionCount int
+	var rowCount int64
+	recordPart := func(part archive.Part, region *routing.Region) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if parts, rowCount = append(parts, part), rowCount+part.RowCount; slices.Equal(part.Span.End, region.Span.End) {
+			regionCount++
+		}
+		j.ReportProgress(fmt.Sprintf("backed up %d of about %d regions, %s rows", regionCount, max(regionCount, len(regions)), humanize.Comma(rowCount)))
+	}
+	err = j.Router.VisitPieces(ctx, spans, exportConcurrency,
+		func(ctx context.Context, store *routing.Store, region *routing.Region, rest keys.Span) (keys.Span, error) {
+			for !rest.IsEmpty() {
+				span := rest.Intersect(keys.TableSpan(keys.DecodeTableID(rest.Start)))
+				request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Span: protocol.NewSpan(span)}
+				response, err := routing.Call(ctx, store, protocol.StoreExport, request)
+				if clustererror.HasType[*transport.RemoteError](err) {
+					return rest, sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
+				} else if err != nil {
+					return rest, err
+				} else if response.Rejection != nil {
+					j.Router.UpdateRoutes(response.Rejection.Routes)
+					break
+				}
+				recordPart(archive.Part{
+					Span: keys.Span{Start: rest.Start, End: response.EndKey}, RowCount: response.RowCount, RowBytes: response.RowBytes,
+					File: archive.File{Name: response.FileName, SizeBytes: response.FileBytes, SHA256: response.Sha256},
+				}, region)
+				rest.Start = response.EndKey
+			}
+			return rest, nil
+		})
+	slices.SortFunc(parts, func(a, b archive.Part) int { return keys.CompareStarts(a.Span, b.Span) })
+	return parts, err
+}
+
+func (j Job) checkSizes(ctx context.Context, source *archive.Archive, manifest *archive.Manifest) error {
+	return j.visitFiles(ctx, manifest, "found", func(ctx context.Context, part archive.Part) error { return source.CheckSize(ctx, part.File) })
+}
+
+// visitFiles calls visit, concurrently, for each part that has a file. verb describes that in the progress.
+func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb string, visit func(context.Context, archive.Part) error) error {
+	parts := manifest.ListStoredParts()
+	var mutex sync.Mutex
+	visitedCount := 0
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(fileConcurrency)
+	// Each sweep takes every stride-th part, so that concurrent parts lie in different regions.
+	stride := (len(parts) + fileConcurrency - 1) / fileConcurrency
+	for first := range stride {
+		for index := first; index < len(parts) && groupCtx.Err() == nil; index += stride {
+			group.Go(func() error {
+				err := visit(groupCtx, parts[index])
+				mutex.Lock()
+				defer mutex.Unlock()
+				visitedCount++
+				j.ReportProgress(fmt.Sprintf("%s %d of %d files", verb, visitedCount, len(parts)))
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+func describeBackup(manifest *archive.Manifest, image *catalog.Image) string {
+	var rowCount, rowBytes, fileBytes int64
+	for _, part := range manifest.Parts {
+		rowCount, rowBytes, fileBytes = rowCount+part.RowCount, rowBytes+part.RowBytes, fileBytes+part.File.SizeBytes
+	}
+	return fmt.Sprintf("%d relations as of %s: %s rows and index entries, %s, compressed to %s", len(image.Relations),
+		manifest.Time.Format(time.RFC3339Nano), humanize.Comma(rowCount), humanize.IBytes(uint64(rowBytes)), humanize.IBytes(uint64(fileBytes)))
+}

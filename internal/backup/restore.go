@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"context"
+	"time"
+
+	"tessel/internal/backup/archive"
+	"tessel/internal/clustererror"
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/mvcc"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/txn"
+)
+
+const (
+	// initialRegionBytes is the size of the rows between two split keys of a restore.
+	initialRegionBytes = 32 << 20
+	// maxWriteAttemptCount bounds the transactions for one file.
+	maxWriteAttemptCount = 5
+	// abandonTimeout bounds the attempt to delete the rows of a restore that has failed or was canceled.
+	abandonTimeout = 5 * time.Second
+)
+
+// source is a backup whose manifest and catalog are intact, and whose files exist.
+type source struct {
+	*archive.Archive
+	manifest *archive.Manifest
+	image    *catalog.Image
+}
+
+// readBackup calls read with the backup at the job's location, and returns its description.
+func (j Job) readBackup(ctx context.Context, read func(source) error) (description string, err error) {
+	var backup source
+	if backup.Archive, err = archive.Open(j.Location, j.FS); err != nil {
+		return "", err
+	}
+	defer backup.Close()
+	if backup.manifest, err = backup.ReadManifest(ctx); err != nil {
+		return "", err
+	}
+	encodedImage, err := backup.ReadFile(ctx, backup.manifest.Catalog)
+	if err != nil {
+		return "", err
+	}
+	if backup.image, err = catalog.DecodeImage(encodedImage); err != nil {
+		return "", archive.NewDamageError("%v", err)
+	}
+	if err := backup.manifest.CheckCoverage(backup.image.ListSpans()); err != nil {
+		return "", err
+	}
+	if err := j.checkSizes(ctx, backup.Archive, backup.manifest); err != nil {
+		return "", err
+	}
+	return describeBackup(backup.manifest, backup.image), read(backup)
+}
+
+// readRows returns the rows of a part that has a file, if they are what the manifest describes.
+func (s source) readRows(ctx context.Context, part archive.Part) (mvcc.MutationList, error) {
+	content, err := s.ReadFile(ctx, part.File)
+	if err != nil {
+		return mvcc.MutationList{}, err
+	}
+	rows, err := mvcc.ParseMutationList(content)
+	if err != nil || int64(rows.Len()) != part.RowCount || !part.Span.ContainsKey(rows.Get(0).Key) || !part.Span.ContainsKey(rows.Get(rows.Len()-1).Key) {
+		return mvcc.MutationList{}, archive.NewDamageError("%s does not have the rows that the manifest lists", part.File.Name)
+	}
+	return rows, nil
+}
+
+// Check reads the whole backup, and fails if Restore would find it damaged.
+func (j Job) Check(ctx context.Context) (summary string, err error) {
+	description, err := j.readBackup(ctx, func(backup source) error {
+		return j.visitFiles(ctx, backup.manifest, "checked", func(ctx context.Context, part archive.Part) error {
+			_, err := backup.readRows(ctx, part)
+			return err
+		})
+	})
+	return "the backup is intact, with " + description, err
+}
+
+// Restore adds all relations and roles of the backup to the cluster, or none.
+func (j Job) Restore(ctx context.Context) (summary string, err error) {
+	description, err := j.readBackup(ctx, func(backup source) error {
+		restoration, err := j.Catalog.BeginRestoration(ctx, backup.image)
+		if err != nil {
+			return err
+		}
+		defer func() {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+			defer cancel()
+			restoration.Close(ctx)
+		}()
+		if err := j.createRegions(ctx, backup.manifest, restoration); err != nil {
+			return err
+		}
+		if err := j.visitFiles(ctx, backup.manifest, "restored", func(ctx context.Context, part archive.Part) error {
+			rows, err := backup.readRows(ctx, part)
+			if err != nil {
+				return err
+			}
+			return j.writeRowsWithRetries(ctx, rows, restoration)
+		}); err != nil {
+			return err
+		}
+		return restoration.Publish(ctx)
+	})
+	return "restored " + description, err
+}
+
+// createRegions splits and spreads the key spans while they are empty. That affects only speed, so it ignores refusals.
+func (j Job) createRegions(ctx context.Context, manifest *archive.Manifest, restoration *catalog.Restoration) error {
+	var splitKeys []keys.Key
+	var regionBytes int64
+	for _, part := range manifest.Parts {
+		if len(part.Span.Start) == keys.TablePrefixLength || regionBytes >= initialRegionBytes {
+			splitKeys, regionBytes = append(splitKeys, restoration.AppendNewKey(nil, part.Span.Start)), 0
+		}
+		regionBytes += part.RowBytes
+	}
+	if len(splitKeys) == 0 {
+		return nil
+	}
+	j.ReportProgress("creating regions")
+	err := j.Meta.SplitAt(ctx, splitKeys...)
+	if err == nil {
+		err = j.Meta.Scatter(ctx, keys.Span{Start: splitKeys[0], End: keys.Next(splitKeys[len(splitKeys)-1])})
+	}
+	if clustererror.HasType[*metaclient.ChangeError](err) {
+		return nil
+	}
+	return err
+}
+
+// writeRowsWithRetries may repeat even a transaction that has committed, because nothing else writes these keys.
+func (j Job) writeRowsWithRetries(ctx context.Context, rows mvcc.MutationList, restoration *catalog.Restoration) error {
+	for attempt := 1; ; attempt++ {
+		err := j.writeRows(ctx, rows, restoration)
+		isTransient := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err) ||
+			clustererror.HasType[*routing.UnavailableError](err)
+		if !isTransient || attempt == maxWriteAttemptCount || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, restoration *catalog.Restoration) error {
+	transaction, err := j.Transactions.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer transaction.Close()
+	var key keys.Key
+	for i := range rows.Len() {
+		row := rows.Get(i)
+		key = restoration.AppendNewKey(key[:0], row.Key)
+		if err := transaction.Put(key, row.Value); err != nil {
+			return err
+		}
+	}
+	_, err = transaction.Commit(ctx, nil)
+	return err
+}

@@ -1,0 +1,293 @@
+package gateway_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/backup/archive"
+	"tessel/internal/keys"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+const (
+	backupPath    = "/backups/first"
+	createBackup  = "CALL tessel.create_backup('" + backupPath + "', '', '', '')"
+	checkBackup   = "CALL tessel.check_backup('" + backupPath + "', '', '', '')"
+	restoreBackup = "CALL tessel.restore_backup('" + backupPath + "', '', '', '')"
+	countTables   = "SELECT count(*) FROM information_schema.tables WHERE table_schema = 'public'"
+	wideAccounts  = `CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, note text); CREATE INDEX ON accounts (balance);
+		INSERT INTO accounts SELECT i, 100, repeat('x', 50) FROM generate_series(1, 2000) i;
+		CALL tessel.presplit('accounts', 20, '1', '2000')`
+)
+
+// backupVolume is a file system that all nodes mount at /backups.
+type backupVolume struct {
+	*vfs.MemFS
+	// accessDelay, in nanoseconds, precedes the creation and the opening of each file.
+	accessDelay atomic.Int64
+}
+
+type mountedFS struct {
+	vfs.FS
+	volume *backupVolume
+}
+
+func (m mountedFS) choose(path string) vfs.FS {
+	if strings.HasPrefix(path, "/backups") {
+		return m.volume
+	}
+	return m.FS
+}
+
+func (m mountedFS) MkdirAll(path string, mode os.FileMode) error {
+	return m.choose(path).MkdirAll(path, mode)
+}
+func (m mountedFS) List(path string) ([]string, error)     { return m.choose(path).List(path) }
+func (m mountedFS) Stat(path string) (vfs.FileInfo, error) { return m.choose(path).Stat(path) }
+func (m mountedFS) OpenDir(path string) (vfs.File, error)  { return m.choose(path).OpenDir(path) }
+func (m mountedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.choose(path).Create(path, category)
+}
+
+func (m mountedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return m.choose(path).Open(path, options...)
+}
+
+func (v *backupVolume) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	time.Sleep(time.Duration(v.accessDelay.Load()))
+	return v.MemFS.Create(path, category)
+}
+
+func (v *backupVolume) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	time.Sleep(time.Duration(v.accessDelay.Load()))
+	return v.MemFS.Open(path, options...)
+}
+
+// editFile replaces the content of a file of the backup, and returns the function that undoes that.
+func (v *backupVolume) editFile(t *testing.T, name string, edit func([]byte) []byte) (undo func()) {
+	path := backupPath + "/" + name
+	file, err := v.Open(path)
+	require.NoError(t, err)
+	original, err := io.ReadAll(file)
+	require.NoError(t, err)
+	write := func(content []byte) {
+		file, err := v.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(bytes.Clone(content))
+		require.NoError(t, err)
+	}
+	if edited := edit(bytes.Clone(original)); edited != nil {
+		write(edited)
+	} else {
+		require.NoError(t, v.Remove(path))
+	}
+	return func() { write(original) }
+}
+
+// startCluster returns a cluster with two gateways that has the volume mounted.
+func (v *backupVolume) startCluster(t *testing.T, storeCount int) fixture {
+	return startFixture(t, testcluster.Options{
+		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second,
+		WrapFS: func(_ string, fs vfs.FS) vfs.FS { return mountedFS{fs, v} },
+	})
+}
+
+func runWithVolume(t *testing.T, test func(*testing.T, *backupVolume)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { test(t, &backupVolume{MemFS: vfs.NewMem()}) })
+}
+
+// countStoredRows counts the rows of all user tables, whether the catalog refers to them or not.
+func (f fixture) countStoredRows() int {
+	reader, err := f.Transactions.Begin(context.Background())
+	require.NoError(f.first.t, err)
+	defer reader.Close()
+	rows, err := reader.Scan(context.Background(), keys.Span{Start: keys.TablePrefix(keys.FirstUserTableID), End: keys.Max})
+	require.NoError(f.first.t, err)
+	return len(rows)
+}
+
+func TestRestoreBringsBackEveryKindOfObject(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		source, target := volume.startCluster(t, 3), volume.startCluster(t, 1)
+		source.first.run(`CREATE TABLE dropped (id int); INSERT INTO dropped VALUES (1); DROP TABLE dropped;
+			CREATE TABLE payments (id serial PRIMARY KEY, reference text UNIQUE, amount numeric CHECK (amount > 0));
+			CREATE TABLE events (text text); CREATE TABLE empty (id int PRIMARY KEY);
+			CREATE VIEW totals AS SELECT sum(amount) FROM payments; CREATE SEQUENCE tickets START 500;
+			CREATE ROLE auditors; CREATE USER ann PASSWORD 'secret' IN ROLE auditors; CREATE ROLE staff ROLE auditors;
+			GRANT SELECT ON totals TO staff; GRANT SELECT ON events TO PUBLIC`)
+		source.first.run(`TRUNCATE payments`)
+		source.first.run(`INSERT INTO payments (reference, amount) VALUES ('a', 1.50), (NULL, 2), (NULL, 3);
+			INSERT INTO events SELECT 'old' FROM generate_series(1, 10); SELECT nextval('tickets')`)
+		source.first.run(createBackup)
+		source.first.requireError(createBackup, sqlerror.ObjectInUse)
+		source.first.requireError(restoreBackup, sqlerror.DuplicateTable)
+
+		// The target has used the backup's table IDs, and its second gateway holds a block of the backup's hidden keys.
+		target.second.run(`CREATE TABLE kept (text text); CREATE TABLE gone (id int); DROP TABLE gone; CREATE ROLE ann`)
+		target.second.run(`INSERT INTO kept VALUES ('kept')`)
+		target.first.requireError(restoreBackup, sqlerror.DuplicateObject)
+		target.first.run("DROP ROLE ann")
+		target.first.run(restoreBackup)
+		time.Sleep(2 * time.Minute)
+
+		restored := target.second
+		restored.requireResult("SELECT * FROM kept", "kept")
+		restored.requireResult("SELECT * FROM payments ORDER BY id", "1|a|1.50\n2|NULL|2\n3|NULL|3")
+		restored.requireResult("SELECT id FROM payments WHERE reference = 'a'", "1")
+		restored.requireError("INSERT INTO payments (reference, amount) VALUES ('a', 1)", sqlerror.UniqueViolation)
+		restored.requireError("INSERT INTO payments (amount) VALUES (0)", sqlerror.CheckViolation)
+		restored.requireResult("INSERT INTO payments (amount) VALUES (4) RETURNING id > 3, nextval('tickets') > 500", "t|t")
+		restored.requireResult("INSERT INTO events SELECT 'new' FROM generate_series(1, 10); SELECT count(*) FROM events", "20")
+		restored.requireResult("DELETE FROM payments WHERE id = 2; SELECT count(*) FROM payments WHERE reference IS NULL", "2")
+		restored.requireResult("SELECT count(*) FROM empty", "0")
+
+		ann := target.connectAs("ann")
+		ann.requireResult("SELECT sum, (SELECT count(*) FROM events) FROM totals", "8.50|20")
+		for _, sql := range []string{"SELECT * FROM payments", "SELECT * FROM kept", createBackup, checkBackup, restoreBackup,
+			"CALL tessel.verify_replicas(false)", "CALL tessel.start_drain('store-1')"} {
+			ann.requireError(sql, sqlerror.InsufficientPrivilege)
+		}
+		restored.run("DROP TABLE payments CASCADE")
+		restored.requireError("SELECT nextval('payments_id_seq')", sqlerror.UndefinedTable)
+	})
+}
+
+// keepRunning repeats the statements that next returns, on a connection of its own and whatever their results, until stop.
+func (f fixture) keepRunning(next func(i int) string) (stop func()) {
+	connection := f.Connect("gateway-2")
+	var isStopped atomic.Bool
+	var running sync.WaitGroup
+	running.Go(func() {
+		for i := 0; !isStopped.Load(); i++ {
+			_, _ = connection.PgConn().Exec(context.Background(), next(i)).ReadAll()
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+	return func() {
+		isStopped.Store(true)
+		running.Wait()
+	}
+}
+
+func formatTransfer(i int) string {
+	return fmt.Sprintf("UPDATE accounts SET balance = balance - 1 WHERE id = %d; UPDATE accounts SET balance = balance + 1 WHERE id = %d",
+		1+i*37%2000, 1+i*911%2000)
+}
+
+func (f fixture) formatRegionChange(i int) string {
+	regions := f.ListRegions()
+	return fmt.Sprintf("CALL tessel.%s_region(%d)", []string{"split", "merge", "move"}[i%3], regions[i*7%len(regions)].ID)
+}
+
+func TestBackupIsConsistentUnderLoadChurnAndCrashes(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		source, target := volume.startCluster(t, 4), volume.startCluster(t, 5)
+		source.first.run(wideAccounts)
+		stopTransfers, stopChurn := source.keepRunning(formatTransfer), source.keepRunning(source.formatRegionChange)
+		time.Sleep(time.Second)
+		// The backup takes several times the retention.
+		volume.accessDelay.Store(int64(3 * time.Second))
+		var crash sync.WaitGroup
+		crash.Go(func() {
+			time.Sleep(4 * time.Second)
+			source.Crash("store-2")
+		})
+		source.first.run(createBackup)
+		crash.Wait()
+		stopTransfers()
+		stopChurn()
+
+		crash.Go(func() {
+			time.Sleep(6 * time.Second)
+			target.Crash("store-1")
+		})
+		target.first.run(restoreBackup)
+		crash.Wait()
+		target.second.requireResult("SELECT count(*), sum(balance), min(balance) < 100 FROM accounts WHERE note <> ''", "2000|200000|t")
+		require.Equal(t, 4000, target.countStoredRows())
+		// Each row's deletion removes its index entry only if that has the row's balance.
+		target.second.run("DELETE FROM accounts")
+		require.Zero(t, target.countStoredRows())
+	})
+}
+
+func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		f := volume.startCluster(t, 3)
+		f.first.run(wideAccounts)
+		f.first.run(createBackup)
+		f.first.run("DROP TABLE accounts")
+		names, err := volume.List(backupPath)
+		require.NoError(t, err)
+		dataNames := slices.DeleteFunc(names, func(name string) bool { return name == archive.ManifestName })
+		remove := func([]byte) []byte { return nil }
+		truncate := func(content []byte) []byte { return content[:len(content)-1] }
+		flipBit := func(content []byte) []byte {
+			content[len(content)/2] ^= 1
+			return content
+		}
+		for _, name := range append(dataNames[:3:3], archive.ManifestName) {
+			for _, damage := range []func([]byte) []byte{remove, truncate, flipBit} {
+				undo := volume.editFile(t, name, damage)
+				f.first.requireError(checkBackup, sqlerror.DataCorrupted)
+				f.first.requireError(restoreBackup, sqlerror.DataCorrupted)
+				f.second.requireResult(countTables, "0")
+				undo()
+			}
+		}
+		undo := volume.editFile(t, archive.ManifestName, func(content []byte) []byte {
+			return bytes.Replace(content, []byte(`"format_version":1`), []byte(`"format_version":2`), 1)
+		})
+		f.first.requireError(restoreBackup, sqlerror.FeatureNotSupported)
+		undo()
+		f.WaitUntil("the rows of the failed restores are deleted", func() bool { return f.countStoredRows() == 0 })
+		f.first.run(checkBackup)
+		f.first.run(restoreBackup)
+		f.second.requireResult("SELECT count(*) FROM accounts", "2000")
+	})
+}
+
+func TestRowsOfRestoreWhoseGatewayCrashedAreDeleted(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		source, target := volume.startCluster(t, 3), volume.startCluster(t, 3)
+		source.first.run(wideAccounts)
+		source.first.run(createBackup)
+		volume.accessDelay.Store(int64(3 * time.Second))
+		var restore sync.WaitGroup
+		restore.Go(func() { _, _ = target.first.Exec(context.Background(), restoreBackup) })
+		target.WaitUntil("some rows are restored", func() bool { return target.countStoredRows() > 0 })
+		target.Crash("gateway-1")
+		restore.Wait()
+		time.Sleep(2 * time.Minute)
+		target.WaitUntil("the rows are deleted", func() bool { return target.countStoredRows() == 0 })
+		target.second.requireResult(countTables, "0")
+	})
+}
+
+func TestBackupToDirectoriesThatAreNotSharedFails(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, WrapFS: func(_ string, fs vfs.FS) vfs.FS {
+			require.NoError(t, fs.MkdirAll(backupPath, 0o700))
+			return fs
+		}})
+		f.first.run(accountsSchema)
+		f.first.requireError(createBackup, sqlerror.DataCorrupted)
+		f.first.requireError(checkBackup, sqlerror.DataCorrupted)
+	})
+}

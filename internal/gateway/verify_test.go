@@ -1,0 +1,117 @@
+package gateway_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+// verifyReplicas returns the notices of a verification, which must end with the expected code.
+func (f fixture) verifyReplicas(repairs bool, expected sqlerror.Code) string {
+	t := f.first.t
+	t.Helper()
+	var notices strings.Builder
+	config := f.NewConnConfig("gateway-1")
+	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { notices.WriteString(notice.Message + "\n") }
+	connection, err := pgx.ConnectConfig(context.Background(), config)
+	require.NoError(t, err)
+	_, err = connection.Exec(context.Background(), "CALL tessel.verify_replicas($1)", repairs)
+	require.Equal(t, expected, getCode(err), "%v\n%s", err, &notices)
+	require.NoError(t, connection.Close(context.Background()))
+	return notices.String()
+}
+
+// damageRows replaces the note of account 7 on the disk of a store.
+func (f fixture) damageRows(storeName, replacement string) {
+	f.Stop(storeName)
+	testcluster.DamageRows(f.first.t, f.GetDisk(storeName), "/data", "original", replacement)
+	f.Restart(storeName)
+	time.Sleep(5 * time.Second)
+}
+
+func runVerifyTest(t *testing.T, storeCount int, test func(*testing.T, fixture)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second})
+		f.first.run(wideAccounts)
+		f.first.run("UPDATE accounts SET note = 'original' WHERE id = 7")
+		time.Sleep(10 * time.Second)
+		test(t, f)
+	})
+}
+
+func TestVerifyFindsNothingUnderLoadAndChurn(t *testing.T) {
+	runVerifyTest(t, 4, func(t *testing.T, f fixture) {
+		defer f.keepRunning(formatTransfer)()
+		defer f.keepRunning(f.formatRegionChange)()
+		defer f.keepRunning(func(int) string { return "SELECT sum(balance), max(note) FROM accounts" })()
+		defer f.keepRunning(func(i int) string {
+			return []string{"CREATE TABLE t AS SELECT 1.5 AS a", "SELECT * FROM t", "ALTER TABLE t ADD b int DEFAULT 1", "DROP TABLE t"}[i%4]
+		})()
+		var notices string
+		for range 20 {
+			time.Sleep(300 * time.Millisecond)
+			notices += f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+		}
+		require.Regexp(t, `verified \d+ regions and [1-9]\d* segments: all copies agree`, notices)
+	})
+}
+
+func TestVerifyRepairsDivergentLeaderFromTheMajority(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.damageRows("store-2", "diverged")
+		regionID := f.first.run("SELECT region_id FROM tessel.regions WHERE table_name = 'accounts' AND end_key LIKE '%100%' ORDER BY start_key LIMIT 1")
+		readOn := func(storeName string) string {
+			f.first.run("CALL tessel.transfer_leader(" + regionID + ", '" + storeName + "')")
+			time.Sleep(time.Second)
+			return f.first.run("SELECT note FROM accounts WHERE id = 7")
+		}
+		require.Equal(t, "diverged", readOn("store-2"))
+		require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "region "+regionID+": the replica on store-2 differs from the majority")
+		require.Equal(t, "diverged", readOn("store-2"))
+
+		defer f.keepRunning(formatTransfer)()
+		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "all copies agree after the repair")
+		for _, name := range f.ListNames("store") {
+			require.Equal(t, "original", readOn(name))
+		}
+	})
+}
+
+func TestVerifyRepairsNothingWithoutAMajority(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.damageRows("store-1", "diverged")
+		f.Crash("store-3")
+		notices := f.verifyReplicas(true, sqlerror.DataCorrupted)
+		require.Contains(t, notices, "no majority agrees, so none can be repaired; the replica on store-3 was not verified")
+		f.damageRows("store-3", "modified")
+		notices += f.verifyReplicas(true, sqlerror.DataCorrupted)
+		require.Contains(t, notices, "no majority agrees, so none can be repaired\n")
+		require.NotContains(t, notices, "remove")
+	})
+}
+
+func TestVerifyDropsSegmentThatDiffersFromTheRows(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		const scanNotes = "SELECT min(note) FROM accounts"
+		f.first.requireResult(scanNotes, "original")
+		f.first.run("SET tessel.replica_read = 'follower';" + scanNotes + "; RESET tessel.replica_read")
+		time.Sleep(time.Minute)
+		for _, name := range f.ListNames("store") {
+			f.damageRows(name, "modified")
+		}
+		f.first.requireResult(scanNotes, "original")
+		require.Regexp(t, `1 segments on store-\d differ from its rows`, f.verifyReplicas(false, sqlerror.DataCorrupted))
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+		f.first.requireResult(scanNotes, "modified")
+	})
+}

@@ -1,0 +1,90 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/schema"
+	"tessel/internal/txn"
+)
+
+// Image is the catalog at one timestamp, as a backup stores it. It lacks the statistics, which are computed again.
+type Image struct {
+	Relations []Relation
+	Roles     []*Role
+	// Counters has the counters of the sequences and of the hidden keys. Each exceeds the values in the rows of that timestamp.
+	Counters map[keys.TableID]uint64
+}
+
+// ReadImage returns the catalog that reader sees, without the indexes and constraints that are still being built.
+func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Image, error) {
+	snapshot, err := c.GetSnapshot(ctx, reader.ReadTS())
+	if err != nil {
+		return nil, err
+	}
+	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}}
+	counterIDs := []keys.TableID{rowIDCounter}
+	for _, relation := range snapshot.ListRelations() {
+		definition := *relation
+		if relation.Table != nil {
+			table := relation.Table.Clone()
+			table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
+			table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return check.IsValidating })
+			definition.Table = table
+		} else if relation.Sequence != nil {
+			counterIDs = append(counterIDs, relation.Sequence.CounterID)
+		}
+		image.Relations = append(image.Relations, definition)
+	}
+	for _, id := range counterIDs {
+		var value uint64
+		if err := readValue(ctx, reader, newSystemKey(countersTableID, id), &value); err != nil {
+			return nil, err
+		}
+		image.Counters[id] = value
+	}
+	return image, nil
+}
+
+// Encode returns the stored form of the image.
+func (i *Image) Encode() ([]byte, error) { return encodeValue(i) }
+
+// DecodeImage is the inverse of Encode.
+func DecodeImage(encoded []byte) (*Image, error) {
+	image := &Image{}
+	return image, decodeValue(encoded, image)
+}
+
+func (i *Image) listStorageIDs() (ids []keys.TableID) {
+	for _, relation := range i.Relations {
+		ids = append(ids, relation.listStorageIDs()...)
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// ListSpans returns the key span of each table and index, in key order.
+func (i *Image) ListSpans() (spans []keys.Span) {
+	for _, id := range i.listStorageIDs() {
+		spans = append(spans, keys.TableSpan(id))
+	}
+	return spans
+}
+
+// listIDs returns the IDs of all that the image defines, in ascending order.
+func (i *Image) listIDs() []keys.TableID {
+	ids := i.listStorageIDs()
+	for _, relation := range i.Relations {
+		if ids = append(ids, relation.ID); relation.Sequence != nil {
+			ids = append(ids, relation.Sequence.CounterID)
+		}
+	}
+	for _, role := range i.Roles {
+		if !role.IsPredefined() {
+			ids = append(ids, keys.TableID(role.ID))
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}

@@ -1,0 +1,208 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/privilege"
+	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
+)
+
+// Restoration adds the objects of an Image to the catalog, under new IDs. The caller first writes their
+// rows, which nothing refers to yet, and Publish then makes all visible in one transaction.
+type Restoration struct {
+	catalog *Catalog
+	image   *Image
+	// newIDs maps each ID that the image defines.
+	newIDs    map[keys.TableID]keys.TableID
+	recordKey keys.Key
+	hold      metaclient.Hold
+}
+
+// restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
+type restorationRecord struct {
+	// HeldTS holds back the GC safe point. Once that has passed it, the gateway of the restoration has failed.
+	HeldTS     protocol.Timestamp
+	StorageIDs []keys.TableID
+}
+
+// BeginRestoration fails if a name of image is in use. Otherwise the caller must call Close.
+func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restoration, error) {
+	snapshot, err := c.FetchCurrentSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkNamesUnused(image, snapshot); err != nil {
+		return nil, err
+	}
+	// The first new ID names the record.
+	oldIDs := image.listIDs()
+	firstIndex, err := c.reserveValues(ctx, relationIDCounter, uint64(1+len(oldIDs)))
+	if err != nil {
+		return nil, err
+	}
+	recordID := keys.FirstUserTableID + keys.TableID(firstIndex)
+	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{}, recordKey: newSystemKey(restorationsTableID, recordID)}
+	for i, id := range oldIDs {
+		r.newIDs[id] = recordID + 1 + keys.TableID(i)
+	}
+	var record restorationRecord
+	for _, id := range image.listStorageIDs() {
+		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])
+	}
+	err = c.runTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+		r.hold.Release()
+		record.HeldTS = transaction.ReadTS()
+		r.hold, err = c.meta.HoldSafePoint(record.HeldTS)
+		return errors.Join(err, writeValue(transaction, r.recordKey, record))
+	})
+	if err != nil {
+		r.hold.Release()
+		return nil, err
+	}
+	return r, nil
+}
+
+func checkNamesUnused(image *Image, snapshot *Snapshot) error {
+	const hint = "A restore overwrites nothing. Use a new cluster, or drop or rename what exists."
+	for _, relation := range image.Relations {
+		names := []string{relation.Name}
+		if relation.Table != nil {
+			names = append(names, relation.Table.PrimaryKeyName)
+			for _, index := range relation.Table.Indexes {
+				names = append(names, index.Name)
+			}
+		}
+		if index := slices.IndexFunc(names, func(name string) bool { return name != "" && snapshot.HasName(name) }); index >= 0 {
+			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", names[index]).WithHint(hint)
+		}
+	}
+	for _, role := range image.Roles {
+		if !role.IsPredefined() && snapshot.LookupRole(role.Name) != nil {
+			return sqlerror.New(sqlerror.DuplicateObject, "role %q of the backup already exists", role.Name).WithHint(hint)
+		}
+	}
+	return nil
+}
+
+// AppendNewKey appends the key that a key within one of the image's spans has in this cluster.
+func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
+	return append(keys.AppendTablePrefix(buffer, r.newIDs[keys.DecodeTableID(key)]), key[keys.TablePrefixLength:]...)
+}
+
+// Publish makes the relations and roles visible.
+func (r *Restoration) Publish(ctx context.Context) error {
+	// New hidden keys must exceed the restored ones. Gateways discard their blocks when they load the new catalog.
+	if _, err := r.catalog.reserveValues(ctx, rowIDCounter, r.image.Counters[rowIDCounter]); err != nil {
+		return err
+	}
+	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) error {
+		if record, err := editor.transaction.Get(ctx, r.recordKey); err != nil {
+			return err
+		} else if record == nil {
+			return sqlerror.New(sqlerror.TransactionRollback, "the restore was abandoned because its gateway was cut off from the cluster")
+		}
+		if err := checkNamesUnused(r.image, editor.snapshot); err != nil {
+			return err
+		}
+		for _, relation := range r.image.Relations {
+			if err := r.putRelation(editor, relation); err != nil {
+				return err
+			}
+		}
+		// PutRole drops memberships in roles that do not exist yet, which the second pass adds.
+		for _, role := range slices.Repeat(r.image.Roles, 2) {
+			if err := r.putRole(editor, *role); err != nil {
+				return err
+			}
+		}
+		return editor.transaction.Delete(r.recordKey)
+	})
+}
+
+func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
+	relation.ID = r.newIDs[relation.ID]
+	if relation.Table != nil {
+		relation.Table = relation.Table.Clone()
+		relation.Table.ID = r.newIDs[relation.Table.ID]
+		for i := range relation.Table.Indexes {
+			relation.Table.Indexes[i].ID = r.newIDs[relation.Table.Indexes[i].ID]
+		}
+	} else if old := relation.Sequence; old != nil {
+		relation.Sequence = new(*old)
+		relation.Sequence.CounterID, relation.Sequence.OwnerID = r.newIDs[old.CounterID], r.newIDs[old.OwnerID]
+		if err := writeValue(editor.transaction, newSystemKey(countersTableID, relation.Sequence.CounterID), r.image.Counters[old.CounterID]); err != nil {
+			return err
+		}
+	}
+	return editor.Put(relation)
+}
+
+func (r *Restoration) getNewRoleID(id RoleID) RoleID {
+	if keys.TableID(id) < keys.FirstUserTableID {
+		return id
+	}
+	return RoleID(r.newIDs[keys.TableID(id)])
+}
+
+// putRole adds the grants and memberships of old to its new role, which exists already if it is predefined.
+// References to what had been dropped map to the ID 0, which PutRole removes.
+func (r *Restoration) putRole(editor *Editor, old Role) error {
+	role := old
+	role.ID, role.MemberOf, role.Grants = r.getNewRoleID(old.ID), nil, map[keys.TableID]privilege.Set{}
+	if existing := editor.snapshot.roles[role.ID]; existing != nil {
+		role.MemberOf = slices.Clone(existing.MemberOf)
+		maps.Copy(role.Grants, existing.Grants)
+	}
+	for _, id := range old.MemberOf {
+		if newID := r.getNewRoleID(id); !slices.Contains(role.MemberOf, newID) {
+			role.MemberOf = append(role.MemberOf, newID)
+		}
+	}
+	for id, granted := range old.Grants {
+		role.Grants[r.newIDs[id]] = granted
+	}
+	return editor.PutRole(role)
+}
+
+// Close has the rows deleted unless they were published. If it fails, the maintenance of any gateway does so later.
+func (r *Restoration) Close(ctx context.Context) {
+	defer r.hold.Release()
+	err := r.catalog.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		var record restorationRecord
+		if err := readValue(ctx, transaction, r.recordKey, &record); err != nil || record.HeldTS == 0 {
+			return err
+		}
+		return record.abandon(transaction, r.recordKey)
+	})
+	if err != nil {
+		r.catalog.logger.Warn("leaving the end of a restore to the catalog's maintenance", "error", err)
+	}
+	r.catalog.signalDrop()
+}
+
+func (record restorationRecord) abandon(transaction *txn.Transaction, key keys.Key) error {
+	return errors.Join(markDropped(transaction, record.StorageIDs), transaction.Delete(key))
+}
+
+// abandonFailedRestorations marks the rows of the restorations whose gateways have failed as dropped.
+func (c *Catalog) abandonFailedRestorations(ctx context.Context, transaction *txn.Transaction) error {
+	rows, err := transaction.Scan(ctx, keys.TableSpan(restorationsTableID))
+	for _, row := range rows {
+		var record restorationRecord
+		if err := decodeValue(row.Value, &record); err != nil {
+			return err
+		}
+		hold, holdErr := c.meta.HoldSafePoint(record.HeldTS)
+		if hold.Release(); errors.Is(holdErr, metaclient.ErrBelowSafePoint) {
+			err = errors.Join(err, record.abandon(transaction, row.Key))
+		}
+	}
+	return err
+}

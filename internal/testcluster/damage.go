@@ -1,0 +1,43 @@
+package testcluster
+
+import (
+	"bytes"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/replication"
+)
+
+// EditEngine calls edit with the engine in the data directory of a stopped store.
+func EditEngine(t testing.TB, fs vfs.FS, dataDirectory string, edit func(*replication.Engine)) {
+	engine, err := replication.OpenEngine(replication.EngineConfig{
+		FS: fs, Directory: fs.PathJoin(dataDirectory, "store"), Comparer: mvcc.NewComparer(), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	edit(engine)
+	require.NoError(t, engine.Close())
+}
+
+// DamageRows replaces a text by one of the same length in the row versions of a stopped store, as a bug
+// above Pebble's checksums would. Its segments keep the original.
+func DamageRows(t testing.TB, fs vfs.FS, dataDirectory, original, replacement string) {
+	EditEngine(t, fs, dataDirectory, func(engine *replication.Engine) {
+		batch := engine.NewBatch()
+		spans := mvcc.NewEngine(engine.DB, nil).EngineSpans(keys.FullSpan())
+		options := &pebble.IterOptions{LowerBound: spans[len(spans)-1].Start, UpperBound: spans[len(spans)-1].End}
+		require.NoError(t, replication.ScanEngine(engine, options, func(key, value []byte) error {
+			if !bytes.Contains(value, []byte(original)) {
+				return nil
+			}
+			return batch.Set(key, bytes.ReplaceAll(value, []byte(original), []byte(replacement)), nil)
+		}))
+		require.Positive(t, batch.Count(), "records that contain %q", original)
+		require.NoError(t, batch.Commit(pebble.Sync))
+	})
+}

@@ -1,0 +1,257 @@
+// Package verify compares the replicas of each region with each other, and segments with rows, and repairs bad copies.
+//
+// Each voter returns the checksum of its rows at one timestamp. A replica is bad if a majority of the voters agree
+// on another checksum. It is repaired by removing it first, so that it cannot be the source of the snapshot for its
+// successor. The removal names the verified epoch: after a move, the bad copy may have been copied. Without a
+// majority nothing is changed. A bad segment is dropped, and built again from the rows.
+package verify
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	"tessel/internal/clustererror"
+	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn"
+)
+
+const (
+	// regionConcurrency is the number of regions of each leader that are verified at a time.
+	regionConcurrency = 2
+	// maxRoundCount bounds the rounds of verification, each of which follows the repairs of the previous one.
+	maxRoundCount = 8
+	// rebuildTimeout bounds the wait for a region's new replica.
+	rebuildTimeout      = 5 * time.Minute
+	rebuildPollInterval = 100 * time.Millisecond
+)
+
+// Job is one verification of all rows, indexes and system tables.
+type Job struct {
+	Meta         *metaclient.Client
+	Router       *routing.Router
+	Transactions *txn.Client
+	Catalog      *catalog.Catalog
+	// Repairs permits changes.
+	Repairs bool
+	// ReportProgress is called concurrently, and must not block.
+	ReportProgress func(text string)
+	// ReportFinding is called for each problem and each repair, on the goroutine of Run.
+	ReportFinding func(text string)
+}
+
+// finding is what is wrong with one region.
+type finding struct {
+	region   *routing.Region
+	problems []string
+	// badStore, if not 0, has a replica that differs from the majority.
+	badStore protocol.NodeID
+	// hasBadSegments is set if any replica has.
+	hasBadSegments bool
+}
+
+// round verifies some regions once.
+type round struct {
+	Job
+	// liveSpans has the sorted spans of the tables that exist. Replicas delete those of dropped ones at different times.
+	liveSpans           []keys.Span
+	expectedRegionCount int
+
+	mutex                     sync.Mutex
+	findings                  map[protocol.RegionID]finding
+	regionCount, segmentCount int
+}
+
+// Run returns a summary, or an error if a problem remains.
+func (j Job) Run(ctx context.Context) (summary string, err error) {
+	// Its hold keeps the tables that are dropped meanwhile.
+	reader, err := j.Transactions.Begin(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer reader.Close()
+	image, err := j.Catalog.ReadImage(ctx, reader)
+	if err != nil {
+		return "", err
+	}
+	liveSpans := append([]keys.Span{{Start: keys.Min, End: keys.TablePrefix(keys.FirstUserTableID)}}, image.ListSpans()...)
+	pending := []keys.Span{keys.FullSpan()}
+	for roundCount := 1; ; roundCount++ {
+		current := &round{Job: j, liveSpans: liveSpans, findings: map[protocol.RegionID]finding{}}
+		if err := current.verifySpans(ctx, pending); err != nil {
+			return "", err
+		}
+		if roundCount == 1 {
+			summary = fmt.Sprintf("verified %d regions and %d segments: all copies agree", current.regionCount, current.segmentCount)
+		} else if roundCount == 2 {
+			summary += " after the repair"
+		}
+		if len(current.findings) == 0 {
+			return summary, nil
+		}
+		if pending, err = current.handleFindings(ctx, j.Repairs && roundCount < maxRoundCount); err != nil {
+			return "", err
+		}
+	}
+}
+
+func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
+	regions, err := r.Meta.ListRegions(ctx, spans...)
+	if err != nil {
+		return err
+	}
+	for _, status := range regions {
+		r.Router.UpdateRoutes([]*protocol.RegionRoute{status.Route})
+	}
+	r.expectedRegionCount = len(regions)
+	return r.Router.VisitPieces(ctx, spans, regionConcurrency, func(ctx context.Context, _ *routing.Store, region *routing.Region, piece keys.Span) (keys.Span, error) {
+		responses, err := r.fetchChecksums(ctx, region)
+		if err != nil || responses == nil {
+			return piece, err
+		}
+		r.recordResponses(region, responses)
+		return keys.Span{}, nil
+	})
+}
+
+// fetchChecksums returns the response of each voter, which is nil for one that is down. It returns none after a rejection.
+func (r *round) fetchChecksums(ctx context.Context, region *routing.Region) ([]*protocol.ChecksumResponse, error) {
+	// A segment serves no timestamp before its build, so each region gets a new one.
+	readTS, err := r.Meta.GetTimestamp(ctx)
+	if err != nil {
+		return nil, err
+	}
+	request := &protocol.ChecksumRequest{ReadTs: uint64(readTS), Region: region.Route.Region, DropsBadSegments: r.Repairs}
+	first := sort.Search(len(r.liveSpans), func(i int) bool { return slices.Compare(r.liveSpans[i].End, region.Span.Start) > 0 })
+	for spans := r.liveSpans[first:]; len(spans) > 0 && spans[0].Overlaps(region.Span); spans = spans[1:] {
+		request.Spans = append(request.Spans, protocol.NewSpan(spans[0].Intersect(region.Span)))
+	}
+	responses, errs := make([]*protocol.ChecksumResponse, len(region.Voters)), make([]error, len(region.Voters))
+	var calls sync.WaitGroup
+	for i, id := range region.Voters {
+		if node := r.Meta.FindStore(id); node == nil || node.IsLive {
+			calls.Go(func() {
+				responses[i], errs[i] = routing.Call(ctx, r.Router.GetStore(id), protocol.StoreChecksum, request)
+			})
+		}
+	}
+	calls.Wait()
+	for _, response := range responses {
+		if rejection := response.GetRejection(); rejection != nil {
+			r.Router.UpdateRoutes(rejection.Routes)
+			responses = nil
+		}
+	}
+	return responses, errors.Join(errs...)
+}
+
+func (r *round) recordResponses(region *routing.Region, responses []*protocol.ChecksumResponse) {
+	found := r.compareResponses(region, responses)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.regionCount++; len(found.problems) > 0 {
+		r.findings[region.ID] = found
+	}
+	for _, response := range responses {
+		r.segmentCount += int(response.GetSegmentCount())
+	}
+	r.ReportProgress(fmt.Sprintf("verified %d of about %d regions", r.regionCount, max(r.regionCount, r.expectedRegionCount)))
+}
+
+func (r *round) compareResponses(region *routing.Region, responses []*protocol.ChecksumResponse) finding {
+	found := finding{region: region}
+	counts := map[string]int{}
+	var majority *protocol.ChecksumResponse
+	for _, response := range responses {
+		if response != nil {
+			if counts[string(response.Checksum)]++; 2*counts[string(response.Checksum)] > len(responses) {
+				majority = response
+			}
+		}
+	}
+	if majority == nil && len(counts) > 1 {
+		found.problems = append(found.problems, "the replicas differ and no majority agrees, so none can be repaired")
+	}
+	for i, response := range responses {
+		name := r.Meta.FindStore(region.Voters[i]).GetName()
+		if response == nil {
+			found.problems = append(found.problems, fmt.Sprintf("the replica on %s was not verified, because that store is down", name))
+			continue
+		}
+		if majority != nil && !slices.Equal(response.Checksum, majority.Checksum) {
+			found.badStore = region.Voters[i]
+			found.problems = append(found.problems,
+				fmt.Sprintf("the replica on %s differs from the majority (%d rows, expected %d)", name, response.RowCount, majority.RowCount))
+		}
+		if response.BadSegmentCount > 0 {
+			found.hasBadSegments = true
+			found.problems = append(found.problems, fmt.Sprintf("%d segments on %s differ from its rows", response.BadSegmentCount, name))
+		}
+	}
+	return found
+}
+
+// handleFindings reports the findings and, if mayRepair is set, repairs them. It returns the spans to verify
+// again, or an error if it has repaired nothing.
+func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span, error) {
+	var spans []keys.Span
+	isChanged := false
+	for _, id := range slices.Sorted(maps.Keys(r.findings)) {
+		found := r.findings[id]
+		r.ReportFinding(fmt.Sprintf("region %d: %s", id, strings.Join(found.problems, "; ")))
+		if mayRepair && found.badStore != 0 {
+			if err := r.replaceReplica(ctx, found.region, found.badStore); err != nil {
+				return nil, err
+			}
+		}
+		spans, isChanged = append(spans, found.region.Span), isChanged || found.badStore != 0 || found.hasBadSegments
+	}
+	if mayRepair && isChanged {
+		return keys.NewSpanSet(spans...).Spans(), nil
+	}
+	failure := sqlerror.New(sqlerror.DataCorrupted, "%d regions have copies that differ or could not be verified", len(r.findings))
+	if !r.Repairs && isChanged {
+		failure = failure.WithHint("Run tessel verify --repair.")
+	}
+	return nil, failure
+}
+
+// replaceReplica removes the replica and waits until meta has added another. The next round repeats a refused removal.
+func (r *round) replaceReplica(ctx context.Context, region *routing.Region, storeID protocol.NodeID) error {
+	name := r.Meta.FindStore(storeID).GetName()
+	r.ReportProgress(fmt.Sprintf("replacing the replica of region %d on %s", region.ID, name))
+	if err := r.Meta.RemoveReplica(ctx, region.Route.Region, storeID); clustererror.HasType[*metaclient.ChangeError](err) {
+		r.ReportFinding(fmt.Sprintf("region %d: cannot remove the replica on %s: %v", region.ID, name, err))
+		return nil
+	} else if err != nil {
+		return err
+	}
+	r.ReportFinding(fmt.Sprintf("region %d: removed the replica on %s, to be copied again from the majority", region.ID, name))
+	for deadline := time.Now().Add(rebuildTimeout); time.Now().Before(deadline) && timeutil.Sleep(ctx, rebuildPollInterval); {
+		regions, err := r.Meta.ListRegions(ctx, region.Span)
+		if err != nil || !slices.ContainsFunc(regions, isBeingRebuilt) {
+			return err
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "region %d has got no new replica within %s", region.ID, rebuildTimeout)
+}
+
+// isBeingRebuilt reports whether the region has only the two voters that a removal leaves.
+func isBeingRebuilt(status *protocol.RegionStatus) bool {
+	return len(routing.NewRegion(status.Route).Voters) <= 2
+}
