@@ -1,5 +1,7 @@
 # Scans after a store restart
 
+The first remedy was to share one build. It remains for tables without segments. [Stored segments](#stored-segments) removed the cause.
+
 ## Problem
 
 On 6 four-core stores with 2 million transfers, scans of 47 ms took 3 to 6.7 s for about 10 s after a killed store returned.
@@ -55,3 +57,45 @@ B removes the collapse on the slower machines, so it stays. It may cost commits 
 
 A build takes about three times the CPU of a row store scan. If only two scans overlap on a table without segments, the second
 is slower than before, once. That case was not measured.
+
+## Stored segments
+
+A shared build still takes about 1 µs of CPU per row: 4 minutes of one core for a store of 30 GB. Storing a base is easy. The hard part is its overlay, which
+must hold exactly the versions that Pebble has after a crash, although Pebble applies them without a sync.
+
+| Option | Outcome |
+| --- | --- |
+| Find the versions above S in Pebble, with a block filter on `commit_ts` | Not built. With 3% of the rows changed at random, four blocks in five match. A late version may also lie below S |
+| Log versions to a file per segment | Not built. The file and Pebble lose different suffixes, and each invalidation needs a sync before the snapshot that causes it |
+| One Pebble record per version, keyed by segment | Not built. It doubles the random inserts of the write path |
+| A sequential journal in the apply batch, moved to one record per segment each second (chosen) | One sequential insert and one deletion per command. No sync, and no ordering between two files |
+
+Everything except the columns is then in Pebble, which recovers a prefix of its batches. An old disk is just an older prefix. Garbage collection does not
+matter, because the journal holds values. The removal of a replica is a journal record too, committed before the rows change, so it needs no lock against a running checkpoint.
+
+Three orderings had to be right.
+
+- A checkpoint deletes only journal records whose batches have been *observed*, which it determines before it reads the logs. Records may then be both in a log
+  and in the journal. Replaying them is harmless, because what remains of the journal is a suffix of each key's history.
+- Tables without segments are not journaled. A batch that was prepared before a table's first scan can commit after its segments are built, so
+  nothing of that table is stored until all earlier batches have been observed.
+- The records of an idle table are deleted before its journaling stops.
+
+The seeded comparison with the row store now restarts on crashed and old disks, copied also between the commit and the publication of a batch.
+It passed 400 seeds, and catches three of the four mutations by itself.
+
+A store with 104 million rows was started with its files evicted from the page cache. Its first scan took 0.6 s, and later ones 0.06 s. Building the segments of its first 92 million rows had taken 65 s of one core.
+
+## After a move
+
+A new replica has no segments for about a second per 96 MiB. The receiver now delays its answer to the last chunk of a learner's snapshot until they are built, for at most 3 s.
+
+That alone gained nothing: in three alternating runs the slowest scans took 65 to 287 ms without it and 12 to 444 ms with it. The learner had caught up through the log and
+was promoted while the call was still waiting. The leader now also waits for the call to end.
+
+| Six moves of a 95 MB region, each followed at once by a leader transfer to the new replica and a scan | Move | Scan |
+| --- | --- | --- |
+| Without the wait | 2.0 s | 327 to 503 ms |
+| With it | 2.7 to 3.3 s | 2 to 39 ms |
+
+The repair of a lost replica is slower by the same second. A store that has never served a scan of the table does not know its columns, and builds only after the first one.
