@@ -37,3 +37,17 @@ the watermark without a change.
   definitions of uncommitted transactions in fragments, so a rolled-back ID must never mean another table.
 - A writer checks its tables at its oracle commit timestamp. That check first returned a write conflict, which group
   commit would retry for 10 s with the same stale rows. It has its own error now.
+
+## When the catalog's region has no majority
+
+A chaos run killed two replicas of the catalog's region while one client kept changing the schema, and statements on all tables failed. The first
+response paused the schema changes during that fault. That hid a defect: a change raised the watermark before its prewrite, so any `ALTER` or `GRANT`
+that merely *began* during the outage invalidated every gateway's cache until the region returned. An idle gateway also never loaded the last change.
+
+| Option | Outcome |
+| --- | --- |
+| Raise the watermark between the prewrite and the commit timestamp; idle gateways load each change within 2 s | Chosen. The proof only needs the raise to precede the commit timestamp. A change that loses a conflict no longer raises it either. |
+| Send the names of the changed relations with the watermark, and serve the others from the old snapshot | Not built. It would close the remaining window, but every user of a snapshot (views, privileges, system tables, the plan cache) would need a third answer, "unknown", and a missed one is a wrong result. |
+
+What remains is a majority that is lost between the raise and a gateway's load. The gateway then cannot know the schema. The schema changes are back in the
+fault, which accepts only a timely error with the catalog's key range, and only if meta confirms that this range has lost its majority.

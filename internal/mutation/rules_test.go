@@ -2,6 +2,10 @@ package mutation
 
 var mutations = []mutation{
 	{
+		"schema change does not raise the catalog watermark", "txn/commit.go",
+		"committer.afterPrewrite = t.AfterPrewrite", "", "gateway",
+	},
+	{
 		"follower does not wait for the read index", "replication/barrier.go",
 		"case hasQuorum && w.index <= r.appliedIndex:", "case hasQuorum:", "replication",
 	},

@@ -44,7 +44,7 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (pr
 		return 0, nil
 	}
 	mutations := t.buffer.mutations.Items()
-	if t.hasRead.Load() || slices.ContainsFunc(mutations, dependsOnSnapshot) {
+	if t.hasRead.Load() || t.AfterPrewrite != nil || slices.ContainsFunc(mutations, dependsOnSnapshot) {
 		return t.commitOnSnapshot(ctx, mutations, beforeCommit)
 	}
 	return t.commitWriteOnly(ctx, mutations, beforeCommit)
@@ -57,7 +57,9 @@ func (t *Transaction) commitOnSnapshot(
 	if err := t.convertIncrements(ctx, mutations); err != nil {
 		return 0, err
 	}
-	return t.client.newCommitter(t.attempt, mutations).run(ctx, beforeCommit)
+	committer := t.client.newCommitter(t.attempt, mutations)
+	committer.afterPrewrite = t.AfterPrewrite
+	return committer.run(ctx, beforeCommit)
 }
 
 // committer runs the two-phase commit of one transaction.
@@ -67,6 +69,8 @@ type committer struct {
 	priority  protocol.Timestamp
 	startTime time.Time
 	fault     CommitFault
+	// afterPrewrite is Transaction.AfterPrewrite.
+	afterPrewrite func(context.Context) error
 	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
 	rejectionDeadline time.Time
 	// isBusy predicts that more requests will soon follow, which can carry this one's resolutions.
@@ -166,6 +170,11 @@ func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (pro
 			}
 		}
 		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+			return 0, err
+		}
+	}
+	if c.afterPrewrite != nil {
+		if err := c.afterPrewrite(ctx); err != nil {
 			return 0, err
 		}
 	}

@@ -24,6 +24,9 @@ type Transaction struct {
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
+	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
+	// requested. An error rolls the transaction back. Such a transaction never joins a commit group.
+	AfterPrewrite func(context.Context) error
 }
 
 // attempt describes one attempt to commit.

@@ -3,9 +3,10 @@
 //
 // Every transaction that changes the catalog also writes one version key, with its
 // own start timestamp as the value. Such transactions therefore conflict with each
-// other, and the version names the whole catalog. Before it prewrites, the
+// other, and the version names the whole catalog. Once it holds its locks, the
 // transaction raises the cluster's catalog watermark to its start timestamp. The
-// oracle sends the watermark with every timestamp.
+// oracle sends the watermark with every timestamp. Were it raised before the prewrite,
+// a change that cannot reach the catalog's region would invalidate every cache.
 //
 // A cached snapshot of version V, read at R, is the catalog at every T >= R for
 // which the watermark is still V. Suppose that another change C committed in (R, T].

@@ -92,7 +92,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 		if err := edit(ctx, editor); err != nil {
 			return err
 		}
-		return c.PrepareCommit(ctx, transaction)
+		return c.PrepareCommit(transaction)
 	})
 	if err == nil {
 		c.FinishCommit(ctx, editor.snapshot)
@@ -101,11 +101,9 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 }
 
 // PrepareCommit must directly precede the commit of a transaction that has used an Editor.
-func (c *Catalog) PrepareCommit(ctx context.Context, transaction *txn.Transaction) error {
-	if err := writeValue(transaction, getVersionKey(), transaction.ReadTS()); err != nil {
-		return err
-	}
-	return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS())
+func (c *Catalog) PrepareCommit(transaction *txn.Transaction) error {
+	transaction.AfterPrewrite = func(ctx context.Context) error { return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS()) }
+	return writeValue(transaction, getVersionKey(), transaction.ReadTS())
 }
 
 // FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of

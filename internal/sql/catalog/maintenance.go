@@ -7,6 +7,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
@@ -26,6 +27,7 @@ func (c *Catalog) Run(ctx context.Context) {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.maintainStatistics(ctx) })
+	background.Go(func() { c.preloadSnapshots(ctx) })
 	var previousWatermark protocol.Timestamp
 	for {
 		var err error
@@ -51,6 +53,15 @@ func (c *Catalog) Run(ctx context.Context) {
 	}
 }
 
+// preloadSnapshots keeps the cache of an idle gateway current, so that its next statement needs no region of the catalog.
+func (c *Catalog) preloadSnapshots(ctx context.Context) {
+	for timeutil.Sleep(ctx, watermarkInterval) {
+		if _, err := c.GetCurrentSnapshot(ctx); err != nil && ctx.Err() == nil {
+			c.logger.Debug("cannot load the current catalog", "error", err)
+		}
+	}
+}
+
 // repairVersion commits an empty change if the one that raised the watermark has not committed.
 // Until the version equals the watermark again, every transaction reads the version key.
 func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestamp) error {
@@ -59,9 +70,7 @@ func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestam
 		if err != nil || snapshot.version >= watermark {
 			return err
 		}
-		// If this attempt loses against another gateway's, the watermark that it has raised needs the repair.
-		watermark = transaction.ReadTS()
-		return c.PrepareCommit(ctx, transaction)
+		return c.PrepareCommit(transaction)
 	})
 }
 

@@ -108,7 +108,7 @@ func (s *Session) commitWrites(ctx context.Context) error {
 	// The check may run on another goroutine, also after a canceled Commit has returned.
 	snapshot, writtenTables, isProvisional := t.snapshot, t.writtenTables, t.isProvisional
 	if t.snapshot.HasUncommittedChanges() {
-		if err := definitions.PrepareCommit(ctx, t.buffer.Transaction); err != nil {
+		if err := definitions.PrepareCommit(t.buffer.Transaction); err != nil {
 			return err
 		}
 	}

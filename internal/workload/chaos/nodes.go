@@ -44,12 +44,19 @@ func selectRole(role localcluster.Role) selector {
 	}
 }
 
-func (r *runner) findMetaLeader(ctx context.Context) (leader *localcluster.Node, err error) {
+func (r *runner) newTransportClient() (*transport.Client, error) {
 	secrets, err := r.cluster.LoadCredentials()
 	if err != nil {
 		return nil, err
 	}
-	client := transport.NewClient(server.SecureNetwork(transport.TCP{}, secrets, r.logger))
+	return transport.NewClient(server.SecureNetwork(transport.TCP{}, secrets, r.logger)), nil
+}
+
+func (r *runner) findMetaLeader(ctx context.Context) (leader *localcluster.Node, err error) {
+	client, err := r.newTransportClient()
+	if err != nil {
+		return nil, err
+	}
 	defer client.Close()
 	err = r.waitUntil(ctx, "a meta node leads", func(ctx context.Context) (err error) {
 		for _, leader = range r.listNodes(localcluster.RoleMeta) {

@@ -77,12 +77,6 @@ func (w *Workload) startItemClients(ctx context.Context) {
 	step := changer.random.IntN(len(schemaChanges))
 	w.clients.Go(func() {
 		changer.repeatAction(ctx, schemaChangeInterval, func(ctx context.Context) error {
-			select {
-			case w.schemaChangeSlot <- struct{}{}:
-				defer func() { <-w.schemaChangeSlot }()
-			default:
-				return nil
-			}
 			step++
 			return changer.executeOnItems(ctx, schemaChanges[step%len(schemaChanges)])
 		})
@@ -93,23 +87,6 @@ func (w *Workload) startItemClients(ctx context.Context) {
 		})
 	})
 	w.clients.Go(func() { verifier.repeatAction(ctx, itemCheckInterval, verifier.checkItems) })
-}
-
-// WithoutSchemaChanges calls action while no schema change is in flight, and the last one has committed.
-// A gateway that has run one statement since then needs no region of the catalog.
-func (w *Workload) WithoutSchemaChanges(ctx context.Context, action func() error) error {
-	select {
-	case w.schemaChangeSlot <- struct{}{}:
-		defer func() { <-w.schemaChangeSlot }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	changer := w.newSession()
-	defer changer.close()
-	if err := changer.retry(ctx, func(ctx context.Context) error { return changer.execute(ctx, "TRUNCATE history_items") }); err != nil {
-		return err
-	}
-	return action()
 }
 
 // repeatAction runs action until the load ends. After a failure it moves to the next gateway, so

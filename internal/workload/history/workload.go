@@ -87,8 +87,6 @@ type Workload struct {
 	suspensionCount atomic.Int64
 	isBacklogFull   atomic.Bool
 
-	// schemaChangeSlot is held during a schema change, and by WithoutSchemaChanges.
-	schemaChangeSlot    chan struct{}
 	changedRows         chan row
 	unknownTransactions chan *transaction
 
@@ -107,7 +105,6 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	w := &Workload{options: options, recorder: newRecorder(), changedRows: make(chan row), unknownTransactions: make(chan *transaction, maxUnknownCount)}
-	w.schemaChangeSlot = make(chan struct{}, 1)
 	w.recorder.report.Stalls = make([]GatewayStalls, options.GatewayCount)
 	w.checker = newChecker(w.recorder.recordViolation)
 	if err := w.newSession().createTables(ctx); err != nil {
