@@ -50,6 +50,10 @@ Hedging alone does little, because a follower's barrier asks the slow leader. So
 - **Idle regions need no leader**; see [the barrier](barrier-without-leader.md).
 - **A node whose round trips are far above its peers' hands over its leaderships.** This covers regions with writes in flight, and commits.
 
+On 100 machines that rule moved the meta leader about once a minute. The meta leader is always the busiest node, and its load follows the
+leadership. The period matches the round of garbage collection, which called all stores at once; that cause was inferred, not traced. The
+round is now paced. The meta group needs 5 s of high latency instead of 0.6 s, and hands over at most once in 10 minutes.
+
 A hedge made `TestH41TimeoutIsAnErrorAndNotAShortResult` return the complete answer before its timeout, so that test now reads from leaders only.
 
 ## Bugs

@@ -5,14 +5,21 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/timeutil"
 )
 
-// maxGCInterval bounds the pause between two rounds, which is otherwise a quarter of the retention.
-const maxGCInterval = time.Minute
+const (
+	// maxGCInterval bounds the pause between two rounds, which is otherwise a quarter of the retention.
+	maxGCInterval = time.Minute
+	// A round sends gcRequestRate requests a second after the first gcRequestBurst. Requests to thousands
+	// of stores at once would delay timestamps and the group's heartbeats.
+	gcRequestRate, gcRequestBurst = 400, 32
+)
 
 func (s *state) getDroppedSpans() keys.SpanSet {
 	return keys.NewSpanSet(protocol.KeySpans(s.gc.DroppedSpans)...)
@@ -80,8 +87,12 @@ func (l *leader) collectGarbage() error {
 		return nil
 	}
 	l.router.ReplaceRoutes(table)
+	limiter := rate.NewLimiter(gcRequestRate, gcRequestBurst)
 	err = l.router.DispatchSpans(l.ctx, protocol.ReplicaRead_REPLICA_READ_LEADER, []keys.Span{keys.FullSpan()},
 		func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+			if err := limiter.Wait(ctx); err != nil {
+				return nil, err
+			}
 			response, err := routing.Call(ctx, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
 				Spans: protocol.NewSpans(batch.Spans), SafePoint: round.SafePoint, OutcomeHorizon: round.OutcomeHorizon, DroppedSpans: round.DroppedSpans,
 			})

@@ -101,6 +101,8 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		Logger:         config.Logger,
 		Registerer:     config.Registerer,
 		WorkerCount:    2,
+
+		LoadFollowsLeader: true,
 	})
 	if err != nil {
 		return nil, err

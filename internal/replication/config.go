@@ -39,6 +39,9 @@ type Config struct {
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 
+	// LoadFollowsLeader means that most of the node's load goes to whichever node leads, as in the meta group.
+	// High latency is then weak evidence of a slow link.
+	LoadFollowsLeader bool
 	// WorkerCount is the size of the worker pool. The default is GOMAXPROCS, within [2, 16].
 	WorkerCount int
 	// SnapshotRate limits the snapshots that the node sends, in bytes a second. The default is 64 MiB.

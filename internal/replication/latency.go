@@ -19,6 +19,12 @@ const (
 	// It must be so for slowLatencyTicks in a row, and then counts as slow for slowLatencyHoldTicks longer.
 	slowLatencyTicks     = 6
 	slowLatencyHoldTicks = 100
+	// loadedLatencyTicks replaces slowLatencyTicks with Config.LoadFollowsLeader. A busy node's queues drain
+	// within that time, while a slow link delays every heartbeat.
+	loadedLatencyTicks = 50
+	// loadedHandOverTicks is how long such a group then keeps its new leader. If that is slow as well, the
+	// cause is the load, and each further handover would only add the cost of moving the clients.
+	loadedHandOverTicks = 6000
 	// handOverTicks is the interval at which a slow node looks for leaderships.
 	handOverTicks = 3
 )
@@ -44,11 +50,15 @@ type latencyDetector struct {
 	latency time.Duration
 	// slowTicks counts the consecutive ticks with a high latency.
 	slowTicks, holdDeadline tick
+	// handOverTick is the earliest tick at which the node may become slow.
+	handOverTick tick
 }
 
 func (d *latencyDetector) checkLatency(h *Host, now tick) {
 	var roundTrips, peerLatencies []time.Duration
+	isAnySlow := h.isLinkSlow(nil)
 	for _, p := range h.peers.listPeers() {
+		isAnySlow = isAnySlow || h.isLinkSlow(p)
 		p.liveness.mutex.Lock()
 		if link := p.liveness.link; link.roundTrip > 0 && p.isLive() && p.regionCount.Load() > 0 {
 			roundTrips, peerLatencies = append(roundTrips, link.roundTrip), append(peerLatencies, link.peerLatency)
@@ -60,9 +70,15 @@ func (d *latencyDetector) checkLatency(h *Host, now tick) {
 		d.latency = slices.Min(roundTrips)
 	}
 	slices.Sort(peerLatencies)
+	requiredTicks := tick(slowLatencyTicks)
+	if h.config.LoadFollowsLeader {
+		if requiredTicks = loadedLatencyTicks; isAnySlow {
+			d.handOverTick = now + loadedHandOverTicks
+		}
+	}
 	if d.slowTicks++; len(roundTrips) < 2 || d.latency <= slowLatencyFactor*peerLatencies[len(peerLatencies)/2]+slowLatencyMargin {
 		d.slowTicks = 0
-	} else if d.slowTicks >= slowLatencyTicks {
+	} else if d.slowTicks >= requiredTicks && (now >= d.handOverTick || h.isLinkSlow(nil)) {
 		d.holdDeadline = now + slowLatencyHoldTicks
 	}
 	isSlow := now < d.holdDeadline
