@@ -29,6 +29,9 @@ func (s *Store) runSweeper(ctx context.Context) {
 	// Every sweep since watchStart has found a lock whose start_ts is at most watchedTS.
 	var watchedTS protocol.Timestamp
 	var watchStart time.Time
+	// currentTS was requested at currentTime.
+	var currentTS protocol.Timestamp
+	var currentTime time.Time
 	for timeutil.Sleep(ctx, sweepInterval) {
 		if oldestTS := s.rows.FindOldestLock(); oldestTS == 0 || oldestTS > watchedTS {
 			watchedTS, watchStart = oldestTS, time.Now()
@@ -36,8 +39,14 @@ func (s *Store) runSweeper(ctx context.Context) {
 		if time.Since(watchStart) < minSweptLockAge {
 			continue
 		}
-		currentTS, err := s.meta.GetTimestamp(ctx)
+		// In an overload all stores have old locks of live writers. They ask the oracle again only when one is due.
+		if age := time.Since(currentTime); age < txn.LockTTL && len(s.rows.ListExpiredHolders(currentTS.Add(age), s.isLeader)) == 0 {
+			continue
+		}
+		requestTime := time.Now()
+		issuedTS, err := s.meta.GetTimestamp(ctx)
 		if err == nil {
+			currentTS, currentTime = issuedTS, requestTime
 			err = s.resolveHolders(ctx, s.rows.ListExpiredHolders(currentTS, s.isLeader), currentTS)
 		}
 		if err != nil && ctx.Err() == nil {
