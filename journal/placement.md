@@ -57,6 +57,10 @@ Bulk splits use the same idea. `tessel.presplit` scatters 32 regions a store and
 took 13.5 s and 3,000 moves, and the balancer made 3,200 more. Scattering ran at 550 regions a second on 6 stores, which would be 270 s
 for all (extrapolated).
 
+On 270 stores, 15,000 regions then took 13,000 moves, where the seeds needed at most 6,000. The balancer ran meanwhile, and took the stores
+that had already split their seeds for overloaded. It now pauses during a bulk split: 1,350 regions on 90 simulated stores took 240 moves
+instead of 470. Seeds are also limited to 4,096, but at least one a store. Fewer would put long key ranges on few stores.
+
 ## Heartbeats
 
 With 3,000 simulated stores, 1,400 to 1,900 of them were suspected at once. Each suspicion woke 3,000 watchers of the node directory,

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +27,8 @@ const (
 	busyRetryDelay = 5 * time.Millisecond
 	// minBulkConcurrency is the number of regions that one SplitAt or Scatter changes at a time in a small cluster.
 	minBulkConcurrency = 64
+	// maxFailureCount is the number of failed regions after which a round of SplitAt or Scatter ends.
+	maxFailureCount = 32
 	// maxSplitKeyCount bounds the keys of one split, and with it the size of its log entry.
 	maxSplitKeyCount = 512
 	// minSpreadKeyCount is the number of keys from which a SplitAt also spreads its regions.
@@ -33,6 +36,8 @@ const (
 	// A seed is a region that a SplitAt scatters before it splits it further. More seeds mix the key ranges
 	// better, but each costs up to three moves.
 	maxSeedsPerStore, minRegionsPerSeed, seedGrowthFactor = 32, 8, 16
+	// maxSeedCount bounds the moves that the meta leader drives, unless there are more stores than that.
+	maxSeedCount = 4096
 )
 
 func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) (*protocol.ChangeRegionsResponse, error) {
@@ -120,12 +125,19 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error
 	}
 	slices.SortFunc(splitKeys, bytes.Compare)
 	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
-	for _, seeds := range listSeedLevels(splitKeys, l.countStores()) {
+	levels := listSeedLevels(splitKeys, l.countStores())
+	if len(levels) > 0 {
+		// The stores that have split their seeds would look overloaded beside those that are about to.
+		l.state.inspect(l.state.scheduler.PauseBalancing)
+		defer l.state.inspect(l.state.scheduler.ResumeBalancing)
+	}
+	for _, seeds := range levels {
 		if err := l.splitAt(ctx, seeds); err != nil {
 			return err
 		}
-		if err := l.scatter(ctx, keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); err != nil {
-			return err
+		// Among thousands of moves one may fail. Its seed gets a second attempt, and is then left to the balancer.
+		if span := (keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); l.scatter(ctx, span) != nil {
+			l.logFailure("scatter all new regions", l.scatter(ctx, span))
 		}
 	}
 	return l.splitAt(ctx, splitKeys)
@@ -137,7 +149,7 @@ func listSeedLevels(splitKeys []keys.Key, storeCount int) [][]keys.Key {
 	if len(splitKeys) < minSpreadKeyCount {
 		return nil
 	}
-	seedCount := min(max(len(splitKeys)/storeCount/minRegionsPerSeed, 1), maxSeedsPerStore) * storeCount
+	seedCount := max(min(len(splitKeys)/minRegionsPerSeed/storeCount, maxSeedCount/storeCount, maxSeedsPerStore), 1) * storeCount
 	var levels [][]keys.Key
 	for seeds := sampleKeys(splitKeys, seedCount); len(seeds) > 1; seeds = sampleKeys(seeds, len(seeds)/seedGrowthFactor) {
 		levels = append(levels, seeds)
@@ -154,6 +166,7 @@ func (l *leader) countStores() (storeCount int) {
 // splitAt splits in rounds until each of the ascending keys starts a region, and overwrites pending.
 // A region with too many keys is split at evenly spaced ones first, so that the next round runs in parallel.
 func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
+	var roundErr error // A failed round is repeated if it has made progress.
 	for lastProgress := time.Now(); time.Since(lastProgress) < busyTimeout; {
 		table, previousCount := l.cloneTable(), len(pending)
 		keysByRegion := map[protocol.RegionID][]keys.Key{}
@@ -169,15 +182,15 @@ func (l *leader) splitAt(ctx context.Context, pending []keys.Key) error {
 			return nil
 		} else if len(pending) < previousCount {
 			lastProgress = time.Now()
+		} else if roundErr != nil {
+			return roundErr
 		}
 		if len(keysByRegion) == 0 && !timeutil.Sleep(ctx, busyRetryDelay) {
 			return ctx.Err()
 		}
-		if err := l.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
+		roundErr = l.changeEachRegion(ctx, maps.Keys(keysByRegion), func(ctx context.Context, id protocol.RegionID) error {
 			return l.forceSplit(ctx, id, sampleKeys(keysByRegion[id], maxSplitKeyCount))
-		}); err != nil {
-			return err
-		}
+		})
 	}
 	return fmt.Errorf("no region contains the split key %s", keys.Format(pending[0]))
 }
@@ -205,18 +218,24 @@ func (l *leader) scatter(ctx context.Context, span keys.Span) error {
 	})
 }
 
-// changeEachRegion calls change concurrently, and ignores the regions that have merged away.
+// changeEachRegion calls change concurrently, and ignores the regions that have merged away. After an error
+// it lets the running calls finish, and starts further ones until maxFailureCount have failed.
 func (l *leader) changeEachRegion(
 	ctx context.Context, ids iter.Seq[protocol.RegionID], change func(context.Context, protocol.RegionID) error,
 ) error {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
+	var failureCount atomic.Int64
 	group.SetLimit(max(minBulkConcurrency, l.countStores()/2))
 	for id := range ids {
+		if failureCount.Load() >= maxFailureCount {
+			break
+		}
 		group.Go(func() error {
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			if err := change(ctx, id); !errors.Is(err, placement.ErrNoRegion) {
+			if err := change(ctx, id); err != nil && !errors.Is(err, placement.ErrNoRegion) {
+				failureCount.Add(1)
 				return err
 			}
 			return nil

@@ -174,3 +174,23 @@ func TestReplicasNeverShareAMachine(t *testing.T) {
 		}
 	})
 }
+
+func TestBulkSplitMovesOnlyItsSeeds(t *testing.T) {
+	const storeCount, regionsPerStore = 15, 15 // One seed for each store.
+	runCluster(t, testcluster.Options{StoreCount: storeCount, ZoneCount: 3}, func(t *testing.T, cluster *testcluster.Cluster) {
+		var splitKeys []keys.Key
+		for i := range storeCount * regionsPerStore {
+			splitKeys = append(splitKeys, getRowKey(accountTable, i))
+		}
+		require.NoError(t, cluster.Meta.SplitAt(t.Context(), splitKeys...))
+		time.Sleep(5 * time.Second)
+		status := getStatus(t, cluster)
+		require.LessOrEqual(t, int(status.ChangeCounts.MoveCount), 3*storeCount)
+		for _, node := range status.Nodes {
+			if node.Node.Role == protocol.NodeRole_NODE_ROLE_STORE {
+				require.InDelta(t, 3*regionsPerStore, node.RegionCount, 3)
+				require.InDelta(t, regionsPerStore, node.LeaderCount, 3)
+			}
+		}
+	})
+}

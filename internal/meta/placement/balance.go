@@ -37,9 +37,18 @@ func (s *Scheduler) markUnbalanced(store *store, table keys.TableID) {
 	}
 }
 
+// PauseBalancing stops the balancing by count until each call has been matched by ResumeBalancing.
+func (s *Scheduler) PauseBalancing() { s.balancePauseCount++ }
+
+// ResumeBalancing ends one PauseBalancing.
+func (s *Scheduler) ResumeBalancing() { s.balancePauseCount-- }
+
 // balance starts operators for some of the queued scopes. A scope stays queued while limits keep
 // its operators from starting.
 func (s *Scheduler) balance(now time.Time) {
+	if s.balancePauseCount > 0 {
+		return
+	}
 	var scopes []balanceScope
 	for scope := range s.unbalanced {
 		if len(scopes) == maxScopeCount {

@@ -75,7 +75,8 @@ type Scheduler struct {
 	// waiting holds the regions to check when a store is below a limit again.
 	waiting map[limit][]*region
 	// unbalanced holds the scopes to balance.
-	unbalanced map[balanceScope]struct{}
+	unbalanced        map[balanceScope]struct{}
+	balancePauseCount int
 	// hotRegions holds the regions that have a recent load report.
 	hotRegions          map[*region]*heat
 	nextHeatBalanceTime time.Time
