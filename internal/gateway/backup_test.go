@@ -101,7 +101,7 @@ func (v *backupVolume) editFile(t *testing.T, name string, edit func([]byte) []b
 // startCluster returns a cluster with two gateways that has the volume mounted.
 func (v *backupVolume) startCluster(t *testing.T, storeCount int) fixture {
 	return startFixture(t, testcluster.Options{
-		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second,
+		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second, AllowsCommitFaults: true,
 		WrapFS: func(_ string, fs vfs.FS) vfs.FS { return mountedFS{fs, v} },
 	})
 }
@@ -133,6 +133,10 @@ func TestRestoreBringsBackEveryKindOfObject(t *testing.T) {
 		source.first.run(`TRUNCATE payments`)
 		source.first.run(`INSERT INTO payments (reference, amount) VALUES ('a', 1.50), (NULL, 2), (NULL, 3);
 			INSERT INTO events SELECT 'old' FROM generate_series(1, 10); SELECT nextval('tickets')`)
+		source.first.run("ANALYZE payments")
+		const listStatistics = "SELECT attname, null_frac, n_distinct FROM pg_stats WHERE tablename = 'payments' ORDER BY 1"
+		statistics := source.first.run(listStatistics)
+		require.Contains(t, statistics, "reference|0.66")
 		source.first.run(createBackup)
 		source.first.requireError(createBackup, sqlerror.ObjectInUse)
 		source.first.requireError(restoreBackup, sqlerror.DuplicateTable)
@@ -146,6 +150,7 @@ func TestRestoreBringsBackEveryKindOfObject(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 
 		restored := target.second
+		restored.requireResult(listStatistics, statistics)
 		restored.requireResult("SELECT * FROM kept", "kept")
 		restored.requireResult("SELECT * FROM payments ORDER BY id", "1|a|1.50\n2|NULL|2\n3|NULL|3")
 		restored.requireResult("SELECT id FROM payments WHERE reference = 'a'", "1")
@@ -159,7 +164,8 @@ func TestRestoreBringsBackEveryKindOfObject(t *testing.T) {
 		ann := target.connectAs("ann")
 		ann.requireResult("SELECT sum, (SELECT count(*) FROM events) FROM totals", "8.50|20")
 		for _, sql := range []string{"SELECT * FROM payments", "SELECT * FROM kept", createBackup, checkBackup, restoreBackup,
-			"CALL tessel.verify_replicas(false)", "CALL tessel.start_drain('store-1')"} {
+			"CALL tessel.verify_replicas(false)", "CALL tessel.start_drain('store-1')", "CALL tessel.start_decommission('store-1')",
+			"CALL tessel.resume_store('store-1')"} {
 			ann.requireError(sql, sqlerror.InsufficientPrivilege)
 		}
 		restored.run("DROP TABLE payments CASCADE")
@@ -223,6 +229,22 @@ func TestBackupIsConsistentUnderLoadChurnAndCrashes(t *testing.T) {
 		// Each row's deletion removes its index entry only if that has the row's balance.
 		target.second.run("DELETE FROM accounts")
 		require.Zero(t, target.countStoredRows())
+	})
+}
+
+func TestBackupHasCommittedIncrementsThatAreStillLocks(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		source, target := volume.startCluster(t, 3), volume.startCluster(t, 1)
+		source.first.run(wideAccounts + "; DROP INDEX accounts_balance_idx")
+		const transfer = "UPDATE accounts SET balance = balance - %[1]d WHERE id = 1; UPDATE accounts SET balance = balance + %[1]d WHERE id = 2000"
+		source.second.run("SET tessel.commit_fault = abandon_after_primary")
+		source.second.run(fmt.Sprintf(transfer, 7))
+		source.second.run("SET tessel.commit_fault = abandon_before_primary")
+		source.second.requireError(fmt.Sprintf(transfer, 50), sqlerror.TransactionRollback)
+		source.first.run(createBackup)
+		source.first.requireResult("SELECT count(*) FROM tessel.locks WHERE table_name = 'accounts'", "3")
+		target.first.run(restoreBackup)
+		target.first.requireResult("SELECT id, balance FROM accounts WHERE balance <> 100 ORDER BY id", "1|93\n2000|107")
 	})
 }
 

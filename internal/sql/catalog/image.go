@@ -9,12 +9,14 @@ import (
 	"tessel/internal/txn"
 )
 
-// Image is the catalog at one timestamp, as a backup stores it. It lacks the statistics, which are computed again.
+// Image is the catalog at one timestamp, as a backup stores it.
 type Image struct {
 	Relations []Relation
 	Roles     []*Role
 	// Counters has the counters of the sequences and of the hidden keys. Each exceeds the values in the rows of that timestamp.
 	Counters map[keys.TableID]uint64
+	// Statistics has an entry for each analyzed table, by its key prefix.
+	Statistics map[keys.TableID]storedStatistics
 }
 
 // ReadImage returns the catalog that reader sees, without the indexes and constraints that are still being built.
@@ -23,7 +25,7 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	if err != nil {
 		return nil, err
 	}
-	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}}
+	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}}
 	counterIDs := []keys.TableID{rowIDCounter}
 	for _, relation := range snapshot.ListRelations() {
 		definition := *relation
@@ -32,6 +34,12 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 			table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding })
 			table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return check.IsValidating })
 			definition.Table = table
+			var stored storedStatistics
+			if err := readValue(ctx, reader, newSystemKey(statisticsTableID, table.ID), &stored); err != nil {
+				return nil, err
+			} else if stored.Table != nil {
+				image.Statistics[table.ID] = stored
+			}
 		} else if relation.Sequence != nil {
 			counterIDs = append(counterIDs, relation.Sequence.CounterID)
 		}

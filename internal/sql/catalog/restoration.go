@@ -116,6 +116,13 @@ func (r *Restoration) Publish(ctx context.Context) error {
 				return err
 			}
 		}
+		for oldID, stored := range r.image.Statistics {
+			// The timestamps of another cluster are not ordered with this one's.
+			stored.SampleTS = editor.transaction.ReadTS()
+			if err := writeStatistics(editor.transaction, r.newIDs[oldID], stored); err != nil {
+				return err
+			}
+		}
 		// PutRole drops memberships in roles that do not exist yet, which the second pass adds.
 		for _, role := range slices.Repeat(r.image.Roles, 2) {
 			if err := r.putRole(editor, *role); err != nil {

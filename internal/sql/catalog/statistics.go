@@ -61,14 +61,16 @@ func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 		return err
 	}
 	stored := storedStatistics{SampleTS: reader.ReadTS(), SizeBytes: entry.sizeBytes, Table: sample.Summarize(table)}
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
-		return errors.Join(writeValue(transaction, newSystemKey(statisticsTableID, table.ID), stored),
-			writeValue(transaction, newSystemKey(statisticsHeadersTableID, table.ID), statisticsHeader{SampleTS: stored.SampleTS}))
-	})
+	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error { return writeStatistics(transaction, table.ID, stored) })
 	if err == nil {
 		c.estimates.update(table.ID, func(entry *estimateEntry) { entry.stored = stored })
 	}
 	return err
+}
+
+func writeStatistics(transaction *txn.Transaction, id keys.TableID, stored storedStatistics) error {
+	return errors.Join(writeValue(transaction, newSystemKey(statisticsTableID, id), stored),
+		writeValue(transaction, newSystemKey(statisticsHeadersTableID, id), statisticsHeader{SampleTS: stored.SampleTS}))
 }
 
 // maintainStatistics keeps the statistics of the planned tables current until ctx ends.
