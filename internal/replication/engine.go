@@ -26,6 +26,9 @@ const (
 	defaultCacheSize = 64 << 20
 	minMemTableSize  = 1 << 20
 	maxMemTableSize  = 64 << 20
+	// pebbleFormatVersion is fixed, because with FormatNewest a newer library would convert every data
+	// directory, and the previous release could not open it again.
+	pebbleFormatVersion = pebble.FormatValueSeparation
 )
 
 // EngineConfig configures OpenEngine.
@@ -81,7 +84,7 @@ func OpenEngine(config EngineConfig) (*Engine, error) {
 		Comparer:                    config.Comparer,
 		Logger:                      libraryLogger{config.Logger},
 		EventListener:               &pebble.EventListener{DataCorruption: exitOnCorruption},
-		FormatMajorVersion:          pebble.FormatNewest,
+		FormatMajorVersion:          pebbleFormatVersion,
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: stopMemTableCount,
