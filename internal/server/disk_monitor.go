@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -44,6 +45,10 @@ func (n *node) startDiskMonitor(ctx context.Context, engine *replication.Engine,
 	})
 }
 
+func getDefaultMinFreeBytes(usage vfs.DiskUsage) uint64 {
+	return min(usage.TotalBytes/minFreeDiskDivisor, maxDefaultMinFreeDisk)
+}
+
 // measureDisk changes nothing on a file system that does not report its usage.
 func (n *node) measureDisk(conditions *membership.Conditions, isFullGauge prometheus.Gauge) {
 	usage, err := n.config.FS.GetDiskUsage(n.config.DataDir)
@@ -51,7 +56,7 @@ func (n *node) measureDisk(conditions *membership.Conditions, isFullGauge promet
 		return
 	}
 	conditions.DiskFreeBytes.Store(usage.AvailBytes)
-	minFreeBytes := cmp.Or(uint64(n.config.MinFreeDisk), min(usage.TotalBytes/minFreeDiskDivisor, maxDefaultMinFreeDisk))
+	minFreeBytes := cmp.Or(uint64(n.config.MinFreeDisk), getDefaultMinFreeBytes(usage))
 	switch {
 	case usage.AvailBytes < minFreeBytes && !conditions.IsDiskFull.Swap(true):
 		isFullGauge.Set(1)

@@ -47,7 +47,7 @@ func startGateway(ctx context.Context, node *node) error {
 	})
 	var spillDirectory *spill.Directory
 	if config.DataDir != "" {
-		spillDirectory = &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit}
+		spillDirectory = &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit}
 	}
 	return gateway.Serve(ctx, gateway.Config{
 		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS,

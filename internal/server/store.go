@@ -46,7 +46,7 @@ func startStore(ctx context.Context, node *node) error {
 	node.addCleanup(router.Close)
 	segments, err := segment.OpenStore(segment.Config{
 		DB:          engine.DB,
-		FS:          config.FS,
+		FS:          node.newReservingFS(),
 		Directory:   node.getPath(segmentDirectory),
 		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, config.MemoryLimit/100*segmentPercent),
 		Logger:      config.Logger,
@@ -81,9 +81,9 @@ func startStore(ctx context.Context, node *node) error {
 		Scheduler:         node.startScheduler(),
 		QueryMemoryLimit:  config.MemoryLimit / 100 * queryPercent,
 		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
-		SpillDirectory:    &spill.Directory{FS: config.FS, Path: config.DataDir, Limit: spillLimit},
+		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
-	export.Register(server, regions, config.FS)
+	export.Register(server, regions, node.newReservingFS())
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{
 		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads,

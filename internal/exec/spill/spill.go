@@ -5,10 +5,12 @@
 package spill
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"math/rand/v2"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,7 +48,11 @@ type Extent struct {
 func (e Extent) Length() int { return e.length }
 
 func wrapError(err error) error {
-	return sqlerror.Wrap(sqlerror.IOError, fmt.Errorf("temporary file of a query: %w", err))
+	code := sqlerror.IOError
+	if errors.Is(err, syscall.ENOSPC) {
+		code = sqlerror.DiskFull
+	}
+	return sqlerror.Wrap(code, fmt.Errorf("temporary file of a query: %w", err))
 }
 
 // Create returns an empty file, which must be closed.
