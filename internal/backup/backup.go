@@ -24,13 +24,14 @@ import (
 )
 
 const (
-	// exportConcurrency is the number of files that each store writes at a time.
-	exportConcurrency = 4
 	// fileConcurrency is the number of files that the gateway works on at a time.
 	fileConcurrency = 16
 
 	sharedLocationHint = "Every store and the gateway must reach the same files at the backup's location."
 )
+
+// exportLimits has each store write 4 files at a time, each with the rows of up to 512 small regions.
+var exportLimits = routing.VisitLimits{Concurrency: 4, RegionCount: 512}
 
 // Job is one backup, check or restore. Its methods return a summary.
 type Job struct {
@@ -92,39 +93,37 @@ func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans [
 	}
 	var mutex sync.Mutex
 	var parts []archive.Part
-	var regionCount int
-	var rowCount int64
-	recordPart := func(part archive.Part, region *routing.Region) {
+	var regionCount, rowCount int64
+	recordPart := func(covered []keys.Span, response *protocol.ExportResponse) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if parts, rowCount = append(parts, part), rowCount+part.RowCount; slices.Equal(part.Span.End, region.Span.End) {
-			regionCount++
-		}
-		j.ReportProgress(fmt.Sprintf("backed up %d of about %d regions, %s rows", regionCount, max(regionCount, len(regions)), humanize.Comma(rowCount)))
-	}
-	err = j.Router.VisitPieces(ctx, spans, exportConcurrency,
-		func(ctx context.Context, store *routing.Store, region *routing.Region, rest keys.Span) (keys.Span, error) {
-			for !rest.IsEmpty() {
-				span := rest.Intersect(keys.TableSpan(keys.DecodeTableID(rest.Start)))
-				request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Span: protocol.NewSpan(span)}
-				response, err := routing.Call(ctx, store, protocol.StoreExport, request)
-				if clustererror.HasType[*transport.RemoteError](err) {
-					return rest, sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
-				} else if err != nil {
-					return rest, err
-				} else if response.Rejection != nil {
-					j.Router.UpdateRoutes(response.Rejection.Routes)
-					break
-				}
-				recordPart(archive.Part{
-					Span: keys.Span{Start: rest.Start, End: response.EndKey}, RowCount: response.RowCount, RowBytes: response.RowBytes,
-					File: archive.File{Name: response.FileName, SizeBytes: response.FileBytes, SHA256: response.Sha256},
-				}, region)
-				rest.Start = response.EndKey
-			}
-			return rest, nil
+		parts = append(parts, archive.Part{
+			Spans: covered, RowCount: response.RowCount, RowBytes: response.RowBytes,
+			File: archive.File{Name: response.FileName, SizeBytes: response.FileBytes, SHA256: response.Sha256},
 		})
-	slices.SortFunc(parts, func(a, b archive.Part) int { return keys.CompareStarts(a.Span, b.Span) })
+		regionCount, rowCount = regionCount+response.RegionCount, rowCount+response.RowCount
+		j.ReportProgress(fmt.Sprintf("backed up %d of about %d regions, %s rows", regionCount, max(regionCount, int64(len(regions))), humanize.Comma(rowCount)))
+	}
+	err = j.Router.VisitSpans(ctx, spans, exportLimits, func(ctx context.Context, store *routing.Store, spans []keys.Span) (rejected []keys.Span, err error) {
+		for pending := keys.NewSpanSet(spans...); !pending.IsEmpty(); {
+			request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Spans: protocol.NewSpans(pending.Spans())}
+			response, err := routing.Call(ctx, store, protocol.StoreExport, request)
+			if clustererror.HasType[*transport.RemoteError](err) {
+				return nil, sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
+			} else if err != nil {
+				return append(rejected, pending.Spans()...), err
+			}
+			covered, newlyRejected := protocol.KeySpans(response.Spans), protocol.KeySpans(response.Rejection.GetSpans())
+			if len(covered) > 0 {
+				recordPart(covered, response)
+			}
+			j.Router.UpdateRoutes(response.Rejection.GetRoutes())
+			rejected = append(rejected, newlyRejected...)
+			pending = pending.Subtract(keys.NewSpanSet(slices.Concat(covered, newlyRejected)...))
+		}
+		return rejected, nil
+	})
+	slices.SortFunc(parts, func(a, b archive.Part) int { return keys.CompareStarts(a.Spans[0], b.Spans[0]) })
 	return parts, err
 }
 

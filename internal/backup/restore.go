@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
 	"tessel/internal/backup/archive"
@@ -63,7 +65,8 @@ func (s source) readRows(ctx context.Context, part archive.Part) (mvcc.MutationL
 		return mvcc.MutationList{}, err
 	}
 	rows, err := mvcc.ParseMutationList(content)
-	if err != nil || int64(rows.Len()) != part.RowCount || !part.Span.ContainsKey(rows.Get(0).Key) || !part.Span.ContainsKey(rows.Get(rows.Len()-1).Key) {
+	bounds := keys.Span{Start: part.Spans[0].Start, End: part.Spans[len(part.Spans)-1].End}
+	if err != nil || int64(rows.Len()) != part.RowCount || !bounds.ContainsKey(rows.Get(0).Key) || !bounds.ContainsKey(rows.Get(rows.Len()-1).Key) {
 		return mvcc.MutationList{}, archive.NewDamageError("%s does not have the rows that the manifest lists", part.File.Name)
 	}
 	return rows, nil
@@ -92,7 +95,7 @@ func (j Job) Restore(ctx context.Context) (summary string, err error) {
 			defer cancel()
 			restoration.Close(ctx)
 		}()
-		if err := j.createRegions(ctx, backup.manifest, restoration); err != nil {
+		if err := j.createRegions(ctx, backup, restoration); err != nil {
 			return err
 		}
 		if err := j.visitFiles(ctx, backup.manifest, "restored", func(ctx context.Context, part archive.Part) error {
@@ -110,18 +113,19 @@ func (j Job) Restore(ctx context.Context) (summary string, err error) {
 }
 
 // createRegions splits and spreads the key spans while they are empty. That affects only speed, so it ignores refusals.
-func (j Job) createRegions(ctx context.Context, manifest *archive.Manifest, restoration *catalog.Restoration) error {
-	var splitKeys []keys.Key
-	var regionBytes int64
-	for _, part := range manifest.Parts {
-		if len(part.Span.Start) == keys.TablePrefixLength || regionBytes >= initialRegionBytes {
-			splitKeys, regionBytes = append(splitKeys, restoration.AppendNewKey(nil, part.Span.Start)), 0
-		}
-		regionBytes += part.RowBytes
+func (j Job) createRegions(ctx context.Context, backup source, restoration *catalog.Restoration) error {
+	splitKeys := backup.manifest.ListSplitKeys(initialRegionBytes)
+	for _, span := range backup.image.ListSpans() {
+		splitKeys = append(splitKeys, span.Start)
 	}
 	if len(splitKeys) == 0 {
 		return nil
 	}
+	for i, key := range splitKeys {
+		splitKeys[i] = restoration.AppendNewKey(nil, key)
+	}
+	slices.SortFunc(splitKeys, bytes.Compare)
+	splitKeys = slices.CompactFunc(splitKeys, bytes.Equal)
 	j.ReportProgress("creating regions")
 	err := j.Meta.SplitAt(ctx, splitKeys...)
 	if err == nil {

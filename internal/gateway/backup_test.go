@@ -3,6 +3,7 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -77,32 +78,39 @@ func (v *backupVolume) Open(path string, options ...vfs.OpenOption) (vfs.File, e
 	return v.MemFS.Open(path, options...)
 }
 
+func readFile(t *testing.T, fs vfs.FS, path string) []byte {
+	file, err := fs.Open(path)
+	require.NoError(t, err)
+	content, err := io.ReadAll(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	return content
+}
+
+func writeFile(t *testing.T, fs vfs.FS, path string, content []byte) {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(bytes.Clone(content))
+	require.NoError(t, errors.Join(err, file.Close()))
+}
+
 // editFile replaces the content of a file of the backup, and returns the function that undoes that.
 func (v *backupVolume) editFile(t *testing.T, name string, edit func([]byte) []byte) (undo func()) {
 	path := backupPath + "/" + name
-	file, err := v.Open(path)
-	require.NoError(t, err)
-	original, err := io.ReadAll(file)
-	require.NoError(t, err)
-	write := func(content []byte) {
-		file, err := v.Create(path, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.Write(bytes.Clone(content))
-		require.NoError(t, err)
-	}
+	original := readFile(t, v, path)
 	if edited := edit(bytes.Clone(original)); edited != nil {
-		write(edited)
+		writeFile(t, v, path, edited)
 	} else {
 		require.NoError(t, v.Remove(path))
 	}
-	return func() { write(original) }
+	return func() { writeFile(t, v, path, original) }
 }
+
+func (v *backupVolume) mount(_ string, fs vfs.FS) vfs.FS { return mountedFS{fs, v} }
 
 // startCluster returns a cluster with two gateways that has the volume mounted.
 func (v *backupVolume) startCluster(t *testing.T, storeCount int) fixture {
 	return startFixture(t, testcluster.Options{
-		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second, AllowsCommitFaults: true,
-		WrapFS: func(_ string, fs vfs.FS) vfs.FS { return mountedFS{fs, v} },
+		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second, AllowsCommitFaults: true, WrapFS: v.mount,
 	})
 }
 
@@ -245,6 +253,21 @@ func TestBackupHasCommittedIncrementsThatAreStillLocks(t *testing.T) {
 		source.first.requireResult("SELECT count(*) FROM tessel.locks WHERE table_name = 'accounts'", "3")
 		target.first.run(restoreBackup)
 		target.first.requireResult("SELECT id, balance FROM accounts WHERE balance <> 100 ORDER BY id", "1|93\n2000|107")
+	})
+}
+
+func TestFilesOfABackupSpanRegionsAndEndWithinThem(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		source, target := volume.startCluster(t, 1), volume.startCluster(t, 1)
+		source.first.run(`CREATE TABLE notes (id int PRIMARY KEY, text text); CALL tessel.presplit('notes', 60, '0', '2000')`)
+		source.first.run(`INSERT INTO notes SELECT i, repeat(md5(i::text), 320) FROM generate_series(0, 1999) i`)
+		source.first.run(createBackup)
+		names, err := volume.List(backupPath)
+		require.NoError(t, err)
+		// The manifest, the catalog, and two files for each quarter of the regions.
+		require.Len(t, names, 10)
+		target.first.run(restoreBackup)
+		target.first.requireResult("SELECT count(*) FROM notes WHERE text = repeat(md5(id::text), 320)", "2000")
 	})
 }
 

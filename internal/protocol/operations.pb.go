@@ -90,12 +90,13 @@ func (x *BackupLocation) GetSessionToken() string {
 	return ""
 }
 
-// ExportRequest has a store write the first rows of a span into one file of a backup.
+// ExportRequest has a store write the first rows of some spans into one file of a backup.
 type ExportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Location      *BackupLocation        `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
-	ReadTs        uint64                 `protobuf:"varint,2,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	Span          *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location *BackupLocation        `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	ReadTs   uint64                 `protobuf:"varint,2,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	// Sorted and disjoint.
+	Spans         []*Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,25 +145,27 @@ func (x *ExportRequest) GetReadTs() uint64 {
 	return 0
 }
 
-func (x *ExportRequest) GetSpan() *Span {
+func (x *ExportRequest) GetSpans() []*Span {
 	if x != nil {
-		return x.Span
+		return x.Spans
 	}
 	return nil
 }
 
-// ExportResponse has either a rejection of the span's start, or the other fields.
+// ExportResponse describes the file. The requested keys that are neither in spans nor rejected did not fit into it.
 type ExportResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Rejection *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// The file holds the rows from the span's start up to, and without, this key.
-	EndKey []byte `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// The file holds all rows of these sorted spans.
+	Spans []*Span `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	// Empty if there are no such rows.
-	FileName      string `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
-	FileBytes     int64  `protobuf:"varint,4,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
-	RowCount      int64  `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	RowBytes      int64  `protobuf:"varint,6,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
-	Sha256        string `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	FileName  string `protobuf:"bytes,3,opt,name=file_name,json=fileName,proto3" json:"file_name,omitempty"`
+	FileBytes int64  `protobuf:"varint,4,opt,name=file_bytes,json=fileBytes,proto3" json:"file_bytes,omitempty"`
+	RowCount  int64  `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	RowBytes  int64  `protobuf:"varint,6,opt,name=row_bytes,json=rowBytes,proto3" json:"row_bytes,omitempty"`
+	Sha256    string `protobuf:"bytes,7,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	// The number of regions whose requested keys end in this file.
+	RegionCount   int64 `protobuf:"varint,8,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -204,9 +207,9 @@ func (x *ExportResponse) GetRejection() *ReadRejection {
 	return nil
 }
 
-func (x *ExportResponse) GetEndKey() []byte {
+func (x *ExportResponse) GetSpans() []*Span {
 	if x != nil {
-		return x.EndKey
+		return x.Spans
 	}
 	return nil
 }
@@ -244,6 +247,13 @@ func (x *ExportResponse) GetSha256() string {
 		return x.Sha256
 	}
 	return ""
+}
+
+func (x *ExportResponse) GetRegionCount() int64 {
+	if x != nil {
+		return x.RegionCount
+	}
+	return 0
 }
 
 // ChecksumRequest has a store read its replica of one region.
@@ -405,20 +415,21 @@ const file_operations_proto_rawDesc = "" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\"\n" +
 	"\raccess_key_id\x18\x02 \x01(\tR\vaccessKeyId\x12*\n" +
 	"\x11secret_access_key\x18\x03 \x01(\tR\x0fsecretAccessKey\x12#\n" +
-	"\rsession_token\x18\x04 \x01(\tR\fsessionToken\"~\n" +
+	"\rsession_token\x18\x04 \x01(\tR\fsessionToken\"\x80\x01\n" +
 	"\rExportRequest\x122\n" +
 	"\blocation\x18\x01 \x01(\v2\x16.tessel.BackupLocationR\blocation\x12\x17\n" +
-	"\aread_ts\x18\x02 \x01(\x04R\x06readTs\x12 \n" +
-	"\x04span\x18\x03 \x01(\v2\f.tessel.SpanR\x04span\"\xec\x01\n" +
+	"\aread_ts\x18\x02 \x01(\x04R\x06readTs\x12\"\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"\x9a\x02\n" +
 	"\x0eExportResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x17\n" +
-	"\aend_key\x18\x02 \x01(\fR\x06endKey\x12\x1b\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\"\n" +
+	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1b\n" +
 	"\tfile_name\x18\x03 \x01(\tR\bfileName\x12\x1d\n" +
 	"\n" +
 	"file_bytes\x18\x04 \x01(\x03R\tfileBytes\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x06 \x01(\x03R\browBytes\x12\x16\n" +
-	"\x06sha256\x18\a \x01(\tR\x06sha256\"\xae\x01\n" +
+	"\x06sha256\x18\a \x01(\tR\x06sha256\x12!\n" +
+	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xae\x01\n" +
 	"\x0fChecksumRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
@@ -456,16 +467,17 @@ var file_operations_proto_goTypes = []any{
 }
 var file_operations_proto_depIdxs = []int32{
 	0, // 0: tessel.ExportRequest.location:type_name -> tessel.BackupLocation
-	5, // 1: tessel.ExportRequest.span:type_name -> tessel.Span
+	5, // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
 	6, // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
-	5, // 3: tessel.ChecksumRequest.spans:type_name -> tessel.Span
-	7, // 4: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
-	6, // 5: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
+	5, // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
+	7, // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
+	6, // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_operations_proto_init() }

@@ -29,14 +29,15 @@ import (
 )
 
 const (
-	// regionConcurrency is the number of regions of each leader that are verified at a time.
-	regionConcurrency = 2
 	// maxRoundCount bounds the rounds of verification, each of which follows the repairs of the previous one.
 	maxRoundCount = 8
 	// rebuildTimeout bounds the wait for a region's new replica.
 	rebuildTimeout      = 5 * time.Minute
 	rebuildPollInterval = 100 * time.Millisecond
 )
+
+// verificationLimits verifies two regions of each leader at a time.
+var verificationLimits = routing.VisitLimits{Concurrency: 2, RegionCount: 1}
 
 // Job is one verification of all rows, indexes and system tables.
 type Job struct {
@@ -95,10 +96,11 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 		}
 		if roundCount == 1 {
 			summary = fmt.Sprintf("verified %d regions and %d segments: all copies agree", current.regionCount, current.segmentCount)
-		} else if roundCount == 2 {
-			summary += " after the repair"
 		}
 		if len(current.findings) == 0 {
+			if roundCount > 1 {
+				summary += " after the repair"
+			}
 			return summary, nil
 		}
 		if pending, err = current.handleFindings(ctx, j.Repairs && roundCount < maxRoundCount); err != nil {
@@ -116,13 +118,17 @@ func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
 		r.Router.UpdateRoutes([]*protocol.RegionRoute{status.Route})
 	}
 	r.expectedRegionCount = len(regions)
-	return r.Router.VisitPieces(ctx, spans, regionConcurrency, func(ctx context.Context, _ *routing.Store, region *routing.Region, piece keys.Span) (keys.Span, error) {
+	return r.Router.VisitSpans(ctx, spans, verificationLimits, func(ctx context.Context, _ *routing.Store, pieces []keys.Span) ([]keys.Span, error) {
+		region := r.Router.Snapshot().Find(pieces[0].Start)
+		if region == nil || !region.Span.Contains(pieces[0]) {
+			return pieces, nil
+		}
 		responses, err := r.fetchChecksums(ctx, region)
 		if err != nil || responses == nil {
-			return piece, err
+			return pieces, err
 		}
 		r.recordResponses(region, responses)
-		return keys.Span{}, nil
+		return nil, nil
 	})
 }
 

@@ -38,7 +38,7 @@ func TestCoverageMustBeExact(t *testing.T) {
 	check := func(spans ...keys.Span) error {
 		var manifest archive.Manifest
 		for _, span := range spans {
-			manifest.Parts = append(manifest.Parts, archive.Part{Span: span})
+			manifest.Parts = append(manifest.Parts, archive.Part{Spans: []keys.Span{span}})
 		}
 		return manifest.CheckCoverage([]keys.Span{first, second})
 	}
@@ -49,7 +49,7 @@ func TestCoverageMustBeExact(t *testing.T) {
 		"missing table":    {first},
 		"overlap":          {left, first, second},
 		"duplicate":        {left, right, right, second},
-		"across tables":    {{Start: first.Start, End: second.End}},
+		"empty span":       {first, second, {Start: middle, End: middle}},
 		"extra table":      {first, second, keys.TableSpan(102)},
 	} {
 		require.Equal(t, sqlerror.DataCorrupted, sqlerror.GetCode(check(spans...)), description)

@@ -25,14 +25,14 @@ type Manifest struct {
 	// Time is the physical part of Timestamp, for people.
 	Time    time.Time `json:"time"`
 	Catalog File      `json:"catalog"`
-	// Parts is in key order, and covers the key spans of the catalog's tables and indexes exactly once.
+	// Parts is in the order of their first keys, and covers the key spans of the catalog's tables and indexes exactly once.
 	Parts []Part `json:"parts"`
 }
 
-// Part is the rows of a key span within one table or index.
+// Part is the rows of some sorted key spans. The small regions of one store share a part.
 type Part struct {
-	Span     keys.Span `json:"span"`
-	RowCount int64     `json:"row_count"`
+	Spans    []keys.Span `json:"spans"`
+	RowCount int64       `json:"row_count"`
 	// RowBytes is the size of the file's content.
 	RowBytes int64 `json:"row_bytes"`
 	// File is zero if there are no rows.
@@ -51,21 +51,51 @@ func (m *Manifest) ListStoredParts() []Part {
 	return slices.DeleteFunc(slices.Clone(m.Parts), func(part Part) bool { return part.RowCount == 0 })
 }
 
-// CheckCoverage fails unless the parts cover each of the sorted spans exactly once, and nothing else.
+// CheckCoverage fails unless the parts cover each key of spans exactly once, and no other key.
 func (m *Manifest) CheckCoverage(spans []keys.Span) error {
-	parts := m.Parts
-	for _, rest := range spans {
-		for ; !rest.IsEmpty(); parts = parts[1:] {
-			if len(parts) == 0 || parts[0].Span.IsEmpty() || !slices.Equal(parts[0].Span.Start, rest.Start) || !rest.Contains(parts[0].Span) {
-				return NewDamageError("its files do not cover table %d exactly once", keys.DecodeTableID(rest.Start))
-			}
-			rest.Start = parts[0].Span.End
+	var covered []keys.Span
+	for _, part := range m.Parts {
+		if covered = append(covered, part.Spans...); len(part.Spans) == 0 {
+			return NewDamageError("%s lists a part without keys", ManifestName)
 		}
 	}
-	if len(parts) > 0 {
-		return NewDamageError("its catalog lacks table %d", keys.DecodeTableID(parts[0].Span.Start))
+	slices.SortFunc(covered, keys.CompareStarts)
+	for i, span := range covered {
+		if span.IsEmpty() || (i > 0 && span.Overlaps(covered[i-1])) {
+			return NewDamageError("its files cover table %d more than once", keys.DecodeTableID(span.Start))
+		}
+	}
+	expected, actual := keys.NewSpanSet(spans...), keys.NewSpanSet(covered...)
+	if gaps := expected.Subtract(actual); !gaps.IsEmpty() {
+		return NewDamageError("its files do not cover table %d", keys.DecodeTableID(gaps.Spans()[0].Start))
+	}
+	if excess := actual.Subtract(expected); !excess.IsEmpty() {
+		return NewDamageError("its catalog lacks table %d", keys.DecodeTableID(excess.Spans()[0].Start))
 	}
 	return nil
+}
+
+// ListSplitKeys returns starts of spans that have about intervalBytes of rows between them.
+func (m *Manifest) ListSplitKeys(intervalBytes int64) (splitKeys []keys.Key) {
+	type sizedSpan struct {
+		keys.Span
+		rowBytes int64
+	}
+	var spans []sizedSpan
+	for _, part := range m.Parts {
+		for _, span := range part.Spans {
+			spans = append(spans, sizedSpan{span, part.RowBytes / int64(len(part.Spans))})
+		}
+	}
+	slices.SortFunc(spans, func(a, b sizedSpan) int { return keys.CompareStarts(a.Span, b.Span) })
+	var rowBytes int64
+	for _, span := range spans {
+		if rowBytes >= intervalBytes {
+			splitKeys, rowBytes = append(splitKeys, span.Start), 0
+		}
+		rowBytes += span.rowBytes
+	}
+	return splitKeys
 }
 
 // WriteManifest completes the backup.

@@ -1,5 +1,5 @@
-// Package export writes a store's share of a backup. Each request reads a prefix of one span at the
-// backup's timestamp, like any other read, writes it into one file, and names the exact keys that it covers.
+// Package export writes a store's share of a backup. Each request reads some spans at the backup's
+// timestamp, like any other read, writes their first rows into one file, and names the exact keys that it covers.
 package export
 
 import (
@@ -31,7 +31,7 @@ func Register(server *transport.Server, source *store.Store, fileSystem vfs.FS) 
 }
 
 func (s service) exportRows(ctx context.Context, request *protocol.ExportRequest) (*protocol.ExportResponse, error) {
-	response, rows, err := s.readRows(ctx, protocol.Timestamp(request.ReadTs), request.Span.KeySpan())
+	response, rows, err := s.readRows(ctx, protocol.Timestamp(request.ReadTs), protocol.KeySpans(request.Spans))
 	if err != nil || len(rows) == 0 {
 		return response, err
 	}
@@ -45,25 +45,33 @@ func (s service) exportRows(ctx context.Context, request *protocol.ExportRequest
 	return response, err
 }
 
-// readRows returns the first rows of span, up to the end of their region, as an encoded mvcc.MutationList.
-func (s service) readRows(ctx context.Context, readTS protocol.Timestamp, span keys.Span) (_ *protocol.ExportResponse, rows []byte, err error) {
-	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: readTS, Spans: []keys.Span{span}})
+// readRows returns the first rows of the spans that the store can serve, as an encoded mvcc.MutationList.
+func (s service) readRows(ctx context.Context, readTS protocol.Timestamp, spans []keys.Span) (_ *protocol.ExportResponse, rows []byte, err error) {
+	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: readTS, Spans: spans})
 	if err != nil {
 		return nil, nil, err
 	}
 	var iterator mvcc.Iterator
 	defer func() { err = errors.Join(err, iterator.Close(), result.Close()) }()
-	if len(result.Views) == 0 || !bytes.Equal(result.Views[0].View.Span.Start, span.Start) {
-		return &protocol.ExportResponse{Rejection: result.Rejection}, nil, nil
-	}
-	view := result.Views[0]
-	response := &protocol.ExportResponse{EndKey: view.View.Span.End}
-	for iterator.Reset(view.View, view.View.Span, view.Patches, false); iterator.Next(); response.RowCount++ {
-		if len(rows) >= maxFileBytes {
-			response.EndKey = bytes.Clone(iterator.Key())
+	response := &protocol.ExportResponse{Rejection: result.Rejection}
+	for _, view := range result.Views {
+		covered := view.View.Span
+		for iterator.Reset(view.View, covered, view.Patches, false); iterator.Next(); {
+			rows = mvcc.AppendMutation(rows, mvcc.Mutation{Key: iterator.Key(), Value: iterator.Value()})
+			if response.RowCount++; len(rows) >= maxFileBytes {
+				// The next span starts at a row's key, so that a restore can split there.
+				if iterator.Next() {
+					covered.End = bytes.Clone(iterator.Key())
+				}
+				break
+			}
+		}
+		if response.Spans = append(response.Spans, protocol.NewSpan(covered)); covered.Equal(view.View.Span) {
+			response.RegionCount++
+		}
+		if iterator.Err() != nil || len(rows) >= maxFileBytes {
 			break
 		}
-		rows = mvcc.AppendMutation(rows, mvcc.Mutation{Key: iterator.Key(), Value: iterator.Value()})
 	}
 	return response, rows, iterator.Err()
 }
