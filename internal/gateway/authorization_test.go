@@ -125,6 +125,21 @@ func TestRevocationReachesEverySessionOfAnotherGateway(t *testing.T) {
 	})
 }
 
+func TestRevocationStopsTheReadsOfAGatewayWithoutMeta(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE USER teller; GRANT SELECT ON accounts TO teller")
+		open, stale := f.connectAs("teller"), f.connectAs("teller")
+		open.run("BEGIN; " + readBalance)
+		stale.run("SET tessel.max_staleness = '1min'")
+		stale.run(readBalance)
+		f.Network.Partition([]string{"gateway-2"}, f.ListNames("meta"))
+		f.first.run("REVOKE SELECT ON accounts FROM teller")
+		time.Sleep(time.Second)
+		stale.requireError(readBalance, sqlerror.SystemError)
+		open.requireError(readBalance, sqlerror.SystemError)
+	})
+}
+
 // A pipeline of increments starts at a spare timestamp, which may precede the revocation.
 func TestRevocationStopsAWriteOnlyPipeline(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {

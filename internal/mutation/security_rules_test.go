@@ -22,8 +22,8 @@ var securityMutations = []mutation{
 		"x.refreshPrivileges(x.settings.ReadTimestamp != 0)", "x.refreshPrivileges(false)", "gateway",
 	},
 	{
-		"idle gateway never learns of a revocation", "gateway/gateway.go",
-		"cluster.Catalog.TrackWatermark(ctx)", "", "gateway",
+		"gateway trusts a watermark of any age", "sql/catalog/privileges.go",
+		"time.Duration(c.watermarkTime.Load()) < maxWatermarkAge", "time.Duration(c.watermarkTime.Load()) < time.Hour", "gateway",
 	},
 	{
 		"role changes more than its own password", "sql/session/authorization.go",

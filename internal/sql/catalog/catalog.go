@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
@@ -40,6 +41,10 @@ type Catalog struct {
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit chan struct{}
 
+	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
+	watermarkTime atomic.Int64
+	startTime     time.Time
+
 	// counters holds a *counter for each keys.TableID.
 	counters  sync.Map
 	estimates estimateCache
@@ -56,7 +61,7 @@ type cachedVersion struct {
 // New returns a catalog with an empty cache. Run does its background work.
 func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, logger *slog.Logger) *Catalog {
 	c := &Catalog{
-		meta: meta, router: router, transactions: transactions, logger: logger,
+		meta: meta, router: router, transactions: transactions, logger: logger, startTime: time.Now(),
 		loadPermit: make(chan struct{}, 1), dropSignal: make(chan struct{}, 1),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}

@@ -9,8 +9,11 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// watermarkInterval bounds how long a gateway that needs no timestamps takes to notice a change of the catalog.
-const watermarkInterval = time.Second
+const (
+	// maxWatermarkAge bounds how long a gateway that receives no timestamps may miss a change of the catalog.
+	maxWatermarkAge   = time.Second
+	watermarkInterval = maxWatermarkAge / 2
+)
 
 // Privileges is what one role may do according to one snapshot. It is immutable.
 type Privileges struct {
@@ -59,9 +62,11 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 }
 
 // GetCurrentSnapshot returns a catalog with every change that committed before the last timestamp
-// that this gateway has received. It sends no request unless a change is new or in flight.
+// that this gateway has received. It sends no request unless a change is new or in flight, or the
+// watermark is older than maxWatermarkAge.
 func (c *Catalog) GetCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
-	if versions := *c.versions.Load(); len(versions) > 0 && versions[0].version >= c.meta.CatalogWatermark() {
+	isRecent := time.Since(c.startTime)-time.Duration(c.watermarkTime.Load()) < maxWatermarkAge
+	if versions := *c.versions.Load(); isRecent && len(versions) > 0 && versions[0].version >= c.meta.CatalogWatermark() {
 		return versions[0].Snapshot, nil
 	}
 	return c.FetchCurrentSnapshot(ctx)
@@ -80,7 +85,10 @@ func (c *Catalog) FetchCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
 // sessions that never ask for a timestamp.
 func (c *Catalog) TrackWatermark(ctx context.Context) {
 	for timeutil.Sleep(ctx, watermarkInterval) {
-		if _, err := c.meta.GetTimestamp(ctx); err != nil && ctx.Err() == nil {
+		requestTime := time.Since(c.startTime)
+		if _, err := c.meta.GetTimestamp(ctx); err == nil {
+			c.watermarkTime.Store(int64(requestTime))
+		} else if ctx.Err() == nil {
 			c.logger.Debug("cannot refresh the catalog watermark", "error", err)
 		}
 	}
