@@ -6,9 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -40,32 +38,6 @@ type backupVolume struct {
 	*vfs.MemFS
 	// accessDelay, in nanoseconds, precedes the creation and the opening of each file.
 	accessDelay atomic.Int64
-}
-
-type mountedFS struct {
-	vfs.FS
-	volume *backupVolume
-}
-
-func (m mountedFS) choose(path string) vfs.FS {
-	if strings.HasPrefix(path, "/backups") {
-		return m.volume
-	}
-	return m.FS
-}
-
-func (m mountedFS) MkdirAll(path string, mode os.FileMode) error {
-	return m.choose(path).MkdirAll(path, mode)
-}
-func (m mountedFS) List(path string) ([]string, error)     { return m.choose(path).List(path) }
-func (m mountedFS) Stat(path string) (vfs.FileInfo, error) { return m.choose(path).Stat(path) }
-func (m mountedFS) OpenDir(path string) (vfs.File, error)  { return m.choose(path).OpenDir(path) }
-func (m mountedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return m.choose(path).Create(path, category)
-}
-
-func (m mountedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	return m.choose(path).Open(path, options...)
 }
 
 func (v *backupVolume) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -105,12 +77,10 @@ func (v *backupVolume) editFile(t *testing.T, name string, edit func([]byte) []b
 	return func() { writeFile(t, v, path, original) }
 }
 
-func (v *backupVolume) mount(_ string, fs vfs.FS) vfs.FS { return mountedFS{fs, v} }
-
 // startCluster returns a cluster with two gateways that has the volume mounted.
 func (v *backupVolume) startCluster(t *testing.T, storeCount int) fixture {
 	return startFixture(t, testcluster.Options{
-		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second, AllowsCommitFaults: true, WrapFS: v.mount,
+		MetaCount: 1, StoreCount: storeCount, Retention: 2 * time.Second, AllowsCommitFaults: true, BackupVolume: v,
 	})
 }
 

@@ -67,7 +67,7 @@ func TestWriteReleaseArchive(t *testing.T) {
 		t.Skip("needs -release VERSION")
 	}
 	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
-		f := startFixture(t, testcluster.Options{AllowsCommitFaults: true, WrapFS: volume.mount})
+		f := startFixture(t, testcluster.Options{AllowsCommitFaults: true, BackupVolume: volume})
 		for _, sql := range releaseStatements {
 			f.first.run(sql)
 		}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"tessel/internal/keys"
@@ -15,6 +16,9 @@ const (
 	transferStallTimeout = 5 * time.Second
 )
 
+// ErrImmediateStop, as the cause that cancels a node's context, skips the preparation of a graceful stop.
+var ErrImmediateStop = errors.New("the node must stop immediately")
+
 // awaitShutdown waits for the end of stopCtx, lets a ready node prepare, and returns the error that ends the run.
 func (n *node) awaitShutdown(runCtx, stopCtx context.Context) error {
 	select {
@@ -22,7 +26,8 @@ func (n *node) awaitShutdown(runCtx, stopCtx context.Context) error {
 		return nil
 	case <-stopCtx.Done():
 	}
-	if timeout := n.config.ShutdownDelay + n.config.ShutdownTimeout; n.isReady.Swap(false) && timeout > 0 {
+	timeout := n.config.ShutdownDelay + n.config.ShutdownTimeout
+	if n.isReady.Swap(false) && timeout > 0 && !errors.Is(context.Cause(stopCtx), ErrImmediateStop) {
 		n.config.Logger.Info("node is stopping", "timeout", timeout)
 		ctx, cancel := context.WithTimeout(runCtx, timeout)
 		defer cancel()

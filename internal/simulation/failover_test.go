@@ -54,6 +54,10 @@ func newFailovers() map[string]failover {
 			s.Pause(name)
 			return func() { s.Crash(name); s.Network.Heal(); s.Restart(name) }
 		},
+		"stop": func(s *simulation, name string) func() {
+			s.Stop(name)
+			return func() { s.Restart(name) }
+		},
 		"pause": func(s *simulation, name string) func() {
 			s.Pause(name)
 			return func() { s.Network.Heal(); s.Resume(name) }

@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/clustererror"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
@@ -57,9 +59,10 @@ var faults = map[string]func(*simulation){
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
 	"rollback": (*simulation).rollBackDiskBriefly,
 	"pause":    (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).disturbMessages,
+	"restart": (*simulation).restartGracefully, "drain": (*simulation).drainStore,
 }
 
-var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback",
+var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback,restart,drain",
 	"faults to draw from; a repeated name is drawn more often")
 
 // injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
@@ -118,6 +121,36 @@ func (s *simulation) crashGateway() {
 	time.Sleep(drawDuration(s.random, 300*time.Millisecond))
 	s.crashAndRestart(gateway)
 	s.Network.Heal()
+}
+
+func (s *simulation) restartGracefully() {
+	name := drawItem(s.random, s.drawServer(), s.drawServer(), drawItem(s.random, s.ListNames("gateway")...))
+	s.logf("stop %s gracefully", name)
+	s.Stop(name)
+	s.waitDuringFault()
+	s.logf("restart %s", name)
+	s.Restart(name)
+}
+
+// setStoreMode returns whether meta has accepted the mode.
+func (s *simulation) setStoreMode(name string, mode protocol.StoreMode) (isAccepted bool) {
+	s.WaitUntil("meta decides on the mode of "+name, func() bool {
+		err := s.Meta.SetStoreMode(s.t.Context(), name, mode)
+		s.logf("set %s to %s: %v", name, mode, err)
+		isAccepted = err == nil
+		return isAccepted || clustererror.HasType[*metaclient.ChangeError](err)
+	})
+	return isAccepted
+}
+
+// drainStore drains or decommissions a store, injects another fault meanwhile, and resumes the store.
+func (s *simulation) drainStore() {
+	name := drawItem(s.random, s.ListNames("store")...)
+	if s.setStoreMode(name, drawItem(s.random, protocol.StoreMode_STORE_MODE_DRAIN, protocol.StoreMode_STORE_MODE_DECOMMISSION)) {
+		time.Sleep(drawDuration(s.random, time.Second))
+		drawItem(s.random, s.crashNode, s.isolateNode, s.pauseNode, s.waitDuringFault)()
+		s.WaitUntil(name+" is resumed", func() bool { return s.setStoreMode(name, protocol.StoreMode_STORE_MODE_ACTIVE) })
+	}
 }
 
 func (s *simulation) waitAndHeal() {

@@ -16,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,8 @@ const (
 	gatewayCount = 2
 	// recoveryTimeout bounds the time from the end of a fault until the cluster is whole again.
 	recoveryTimeout = 2 * time.Minute
+	shutdownTimeout = 30 * time.Second
+	verifyInterval  = 5 * time.Second
 	// A run of at least minCoverageSeedCount seeds must reach every rare path. It takes further
 	// seeds if it has not, up to maxCoverageSeedCount.
 	minCoverageSeedCount, maxCoverageSeedCount = 16, 256
@@ -60,6 +63,10 @@ var rarePathCounters = []string{
 	"reordered_messages",
 	"duplicated_messages",
 	"duplicated_requests",
+	"restored_backups",
+	"verifications",
+	"checked_grants",
+	"checked_sequence_values",
 }
 
 // runSeeds runs count seeds in parallel, each in a bubble of its own.
@@ -124,6 +131,9 @@ type simulation struct {
 	messages *messageFaults
 	// messageFaultPercent is the share of the messages that is reordered, duplicated or dropped between faults.
 	messageFaultPercent int
+	backupVolume        vfs.FS
+	// restoredBackupCount belongs to runBackups.
+	restoredBackupCount int
 }
 
 func drawItem[Item any](random *rand.Rand, items ...Item) Item { return items[random.IntN(len(items))] }
@@ -134,7 +144,8 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 
 // startSimulation starts a cluster with the stores of options, and draws its other options.
 func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testcluster.Options) *simulation {
-	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed)}
+	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed), backupVolume: vfs.NewMem()}
+	options.BackupVolume, options.ShutdownTimeout = s.backupVolume, shutdownTimeout
 	options.GatewayCount, options.WrapDialed = gatewayCount, s.messages.wrapConn
 	options.RegionSize = drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize)
 	options.MaxFanOut = drawItem(random, 1, 8, 0) // With coordinators and relays, with relays, with neither.
@@ -169,6 +180,9 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 	s.messages.addCounts(counters)
 	counters["commits"], counters["checked_results"] = float64(report.CommitCount), float64(report.CheckedReadCount)
 	counters["unknown_outcomes"] = float64(report.UnknownCommittedCount + report.UnknownAbortedCount)
+	counters["restored_backups"], counters["verifications"] = float64(s.restoredBackupCount), float64(report.VerificationCount)
+	counters["checked_grants"], counters["checked_sequence_values"] = float64(report.CheckedGrantCount), float64(report.CheckedSequenceValueCount)
+	counters["over_budget_results"] = float64(report.OverBudgetReadCount)
 	maps.DeleteFunc(counters, func(_ string, value float64) bool { return value == 0 })
 	return counters
 }
@@ -182,6 +196,10 @@ func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func
 	var churners sync.WaitGroup
 	for stream := range uint64(2) {
 		churners.Go(func() { s.runChurn(churnCtx, rand.New(rand.NewPCG(s.seed, 1+stream))) })
+	}
+	if s.random.IntN(3) == 0 {
+		target := s.startRestoreTarget()
+		churners.Go(func() { s.runBackups(churnCtx, rand.New(rand.NewPCG(s.seed, 3)), target) })
 	}
 	finish := sync.OnceValues(func() (*history.Report, error) {
 		stopChurn()
@@ -201,6 +219,8 @@ func (s *simulation) runUnderLoad(onStall func(history.Stall), injectFaults func
 	require.Positive(t, report.CommitCount)
 	require.Positive(t, report.CheckedReadCount)
 	s.waitForFullReplication()
+	_, err = s.Connect("gateway-1").Exec(t.Context(), "CALL tessel.verify_replicas(false)")
+	require.NoError(t, err)
 	return report
 }
 
@@ -248,7 +268,7 @@ func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	}
 	options := history.NewOptions()
 	options.Seed, options.GatewayCount, options.RowCount = int64(s.seed), len(gateways), drawItem(s.random, 200, 600)
-	options.WriterCount, options.ReaderCount, options.ThinkTime = 4, 3, 100*time.Millisecond
+	options.WriterCount, options.ReaderCount, options.ThinkTime, options.VerifyInterval = 4, 3, 100*time.Millisecond, verifyInterval
 	options.BurstSize, options.OnStall = drawItem(s.random, 0, options.BurstSize), onStall
 	options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {

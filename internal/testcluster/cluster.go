@@ -50,8 +50,10 @@ type Options struct {
 	StoreDownTime           time.Duration
 	MaxFanOut               int
 	AllowsCommitFaults      bool
-	// ShutdownTimeout, if not 0, makes Stop and Restart graceful.
+	// ShutdownTimeout, if not 0, makes Stop and Restart graceful. A crash never is.
 	ShutdownTimeout time.Duration
+	// BackupVolume, if not nil, is shared by all nodes and survives their crashes.
+	BackupVolume vfs.FS
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
@@ -67,7 +69,7 @@ type node struct {
 	// syncGate is closed while the disk is stalled, and tickGate while the node is paused.
 	syncGate, tickGate gate
 	// stop is nil while the node does not run.
-	stop func()
+	stop func(cause error)
 }
 
 // Cluster is a running cluster, which the test's cleanup stops. Its methods may be called
@@ -193,10 +195,13 @@ func (c *Cluster) Restart(name string) {
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	if c.options.BackupVolume != nil {
+		config.FS = mountedFS{config.FS, c.options.BackupVolume}
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
 	hasEnded := make(chan struct{})
-	started.stop = func() {
-		cancel()
+	started.stop = func(cause error) {
+		cancel(cause)
 		<-hasEnded
 	}
 	go func() {
@@ -208,10 +213,12 @@ func (c *Cluster) Restart(name string) {
 }
 
 // Stop shuts the node down, if it runs.
-func (c *Cluster) Stop(name string) {
+func (c *Cluster) Stop(name string) { c.stopNode(name, nil) }
+
+func (c *Cluster) stopNode(name string, cause error) {
 	if stopped := c.getNode(name); stopped.stop != nil {
 		c.Resume(name)
-		stopped.stop()
+		stopped.stop(cause)
 		stopped.stop = nil
 	}
 }
@@ -242,7 +249,7 @@ func (c *Cluster) CopyDisk(name string) *vfs.MemFS {
 
 // ReplaceDisk stops the node and gives it disk: the result of CopyDisk, or nil for an empty one.
 func (c *Cluster) ReplaceDisk(name string, disk *vfs.MemFS) {
-	c.Stop(name)
+	c.stopNode(name, server.ErrImmediateStop)
 	c.getNode(name).disk = cmp.Or(disk, vfs.NewCrashableMem())
 }
 
@@ -283,7 +290,7 @@ func (c *Cluster) WaitUntil(description string, isMet func() bool) {
 func (c *Cluster) stopAll() {
 	for _, role := range []string{"gateway", "store", "meta"} {
 		for _, name := range c.ListNames(role) {
-			c.Stop(name)
+			c.stopNode(name, server.ErrImmediateStop)
 		}
 	}
 }

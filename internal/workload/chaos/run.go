@@ -25,6 +25,7 @@ const (
 	recoveryTimeout = 90 * time.Second
 	pollInterval    = 100 * time.Millisecond
 	minHoldTime     = time.Second
+	verifyInterval  = 5 * time.Second
 	// minStoreCount leaves a store to rebuild replicas on, and regions with a majority when two stores are down.
 	minStoreCount = 5
 )
@@ -120,6 +121,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	}
 	defer func() { err = errors.Join(err, clientLog.Close()) }()
 	options.History.SetURLs(r.cluster.GetSQLURLs())
+	options.History.VerifyInterval = verifyInterval
 	options.History.OnStall, options.History.Logger = r.stalls.addStall, slog.New(slog.NewTextHandler(clientLog, nil))
 	if r.workload, err = history.Start(ctx, options.History); err != nil {
 		return nil, err

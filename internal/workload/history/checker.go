@@ -26,6 +26,12 @@ const (
 	ExpiredLock ViolationKind = "expired lock"
 	// InconsistentSchema is a valid index or constraint that disagrees with the rows of its table.
 	InconsistentSchema ViolationKind = "inconsistent schema"
+	// WrongPrivilege is a statement that contradicts an acknowledged GRANT or REVOKE.
+	WrongPrivilege ViolationKind = "wrong privilege"
+	// WrongSequenceValue is a value that was returned before, or is below the last one on its connection.
+	WrongSequenceValue ViolationKind = "wrong sequence value"
+	// DivergentCopy is a replica or a segment that differs from the other copies of its rows.
+	DivergentCopy ViolationKind = "divergent copy"
 	// UnexpectedError is an error that no fault explains.
 	UnexpectedError ViolationKind = "unexpected error"
 )

@@ -15,7 +15,9 @@ const (
 	// markerPartitionSize separates the markers of consecutive transactions, so that the primary keys lie in several regions.
 	markerPartitionSize  = 1_000_000_000
 	markerPartitionCount = 4
-	maxCounterChange     = 1000
+	// loadTransactionID is the ID of the first transaction, and so the version of the initial rows.
+	loadTransactionID = markerPartitionSize + 1
+	maxCounterChange  = 1000
 	// largeNoteSize makes a large transaction exceed one prewrite request.
 	largeNoteSize = 800
 )
@@ -33,7 +35,8 @@ func (s *session) createTables(ctx context.Context) error {
 		return err
 	}
 	defer s.close()
-	for statement := range strings.SplitSeq("SET statement_timeout = 0;"+schemaSQL, ";") {
+	script := strings.Join([]string{"SET statement_timeout = 0", schemaSQL, sequenceSchemaSQL, formatGrantsSchema(s.auditorPassword)}, ";")
+	for statement := range strings.SplitSeq(script, ";") {
 		if err := s.execute(ctx, statement); err != nil {
 			return err
 		}

@@ -15,7 +15,10 @@
 //   - no row that a REPEATABLE READ transaction writes was committed since its snapshot;
 //   - no increment overflows its column;
 //   - no lock outlives its bound;
-//   - the valid indexes and constraints of a table whose schema keeps changing agree with its rows.
+//   - the valid indexes and constraints of a table whose schema keeps changing agree with its rows;
+//   - a GRANT or REVOKE applies on every gateway once it is acknowledged;
+//   - no value of a sequence is returned twice;
+//   - no replica or segment differs from the other copies of its rows.
 //
 // Every transaction inserts a marker row. When its outcome is unknown, a resolver tries to insert
 // the same marker. If that succeeds, the transaction can never commit. Otherwise it has committed,

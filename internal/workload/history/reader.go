@@ -6,11 +6,15 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
 	"tessel/internal/timeutil"
 )
 
 const (
 	maxPageSize = 3000
+	// wideQueryRadius selects enough rows to exceed most budgets from minMemoryLimit to 16 times that.
+	wideQueryRadius = 600
+	minMemoryLimit  = 64 << 10
 	// maxSnapshotIdleTime is the longest time between two queries of a read-only transaction.
 	maxSnapshotIdleTime = time.Second
 )
@@ -30,7 +34,7 @@ func (s *session) drawPage(maxSize int) page {
 func (s *session) listRowQueries(target row) []weightedQuery {
 	around := idRange{max(target.id-int64(s.drawSize(maxPageSize))+1, 0), target.id + int64(s.drawSize(maxPageSize)) - 1}
 	maxGroupID := min(s.random.Int64N(2*groupCount), groupCount-1)
-	return []weightedQuery{
+	return append(listWideQueries(around), []weightedQuery{
 		{40, newPointQuery(target.id)},
 		{10, newListQuery(append(s.drawIDs(s.drawID), target.id))},
 		{10, newRangeQuery(around)},
@@ -45,10 +49,13 @@ func (s *session) listRowQueries(target row) []weightedQuery {
 		{3, newManyGroupsQuery()},
 		{3, newStagedJoinQuery(s.random.Int64N(2))},
 		{5, newSelfJoinQuery(around)},
-	}
+	}...)
 }
 
-func (s *session) drawQuery(target row) query {
+func (s *session) drawQuery(mode readMode, target row) query {
+	if mode.memoryLimit != 0 && s.random.IntN(4) != 0 {
+		return drawWeighted(s.random, listWideQueries(idRange{target.id - wideQueryRadius, target.id + wideQueryRadius}), getQueryWeight).query
+	}
 	choices := append(s.listRowQueries(target), weightedQuery{2, newMarkerJoinQuery(s.drawRange(maxPageSize))}, weightedQuery{5, newMarkerQuery()},
 		weightedQuery{3, newQuotaQuery()})
 	if s.random.IntN(500) == 0 {
@@ -64,11 +71,17 @@ type readMode struct {
 	age           time.Duration
 	isAtTimestamp bool
 	// forcesExchanges keeps even the smallest intermediate results on the stores.
-	forcesExchanges bool
+	forcesExchanges  bool
+	bypassesSegments bool
+	// memoryLimit, if not 0, is a budget in bytes that makes queries spill, or fail with 53200.
+	memoryLimit int
 }
 
 func (s *session) drawReadMode() readMode {
 	mode := readMode{replica: []string{"any", "leader", "follower"}[s.random.IntN(3)], forcesExchanges: s.random.IntN(2) == 0}
+	if mode.bypassesSegments = s.random.IntN(8) == 0; s.random.IntN(16) == 0 {
+		mode.memoryLimit = minMemoryLimit << s.random.IntN(5)
+	}
 	// An older read might precede the tables.
 	if time.Since(s.loadTime) > maxReadAge && s.random.IntN(4) == 0 {
 		mode.age, mode.isAtTimestamp = time.Duration(1+s.random.Int64N(maxReadAge.Milliseconds()))*time.Millisecond, s.random.IntN(2) == 0
@@ -81,12 +94,16 @@ func (s *session) setReadMode(ctx context.Context, mode readMode) error {
 	if mode.isAtTimestamp {
 		staleness = 0
 	}
-	threshold := "DEFAULT"
+	threshold, memoryLimit := "DEFAULT", "DEFAULT"
+	if mode.memoryLimit != 0 {
+		memoryLimit = fmt.Sprintf("'%dkB'", mode.memoryLimit>>10)
+	}
 	if mode.forcesExchanges {
 		threshold = "1"
 	}
 	return s.execute(ctx, fmt.Sprintf("RESET tessel.read_timestamp; SET tessel.replica_read = '%s'; SET tessel.max_staleness = '%dms'; "+
-		"SET tessel.exchange_threshold = %s", mode.replica, staleness.Milliseconds(), threshold))
+		"SET tessel.exchange_threshold = %s; SET tessel.query_memory_limit = %s; SET tessel.use_segments = %t",
+		mode.replica, staleness.Milliseconds(), threshold, memoryLimit, !mode.bypassesSegments))
 }
 
 func (s *session) setReadTimestamp(ctx context.Context, readTS protocol.Timestamp) error {
@@ -109,7 +126,14 @@ func (s *session) runReader(ctx context.Context) {
 		startTime = time.Now().Add(-setupDuration)
 		isTransaction := s.random.IntN(100) == 0
 		if err == nil {
-			err = s.attempt(ctx, func(ctx context.Context) error { return s.readSnapshot(ctx, mode, isTransaction, s.drawQuery(target)) })
+			err = s.attempt(ctx, func(ctx context.Context) error {
+				err := s.readSnapshot(ctx, mode, isTransaction, s.drawQuery(mode, target))
+				if mode.memoryLimit != 0 && hasCode(err, sqlerror.OutOfMemory) {
+					s.recorder.updateReport(func(report *Report) { report.OverBudgetReadCount++ })
+					return s.rollBack(ctx)
+				}
+				return err
+			})
 		}
 		s.measureStall(s.loadCtx, false, isTransaction, startTime, err)
 	}

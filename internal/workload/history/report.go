@@ -40,6 +40,12 @@ type Report struct {
 	// SkippedReadCount counts the results that could not be checked, because an unknown outcome
 	// around their time was resolved only after the retention had passed.
 	SkippedReadCount int
+	// OverBudgetReadCount counts the queries that failed with 53200 under a memory budget that their client had lowered.
+	OverBudgetReadCount int
+	// CheckedGrantCount counts the reads that followed a GRANT or REVOKE, and CheckedSequenceValueCount the results of nextval.
+	CheckedGrantCount, CheckedSequenceValueCount int
+	// VerificationCount counts the comparisons of all replicas that completed.
+	VerificationCount int
 	// CheckedIndexCount counts the comparisons of an index with its table.
 	CheckedIndexCount int
 	// ErrorCounts is indexed by SQLSTATE, or by "connection".
@@ -53,7 +59,9 @@ type Report struct {
 func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d commits; of the unknown outcomes, %d committed and %d aborted\n", r.CommitCount, r.UnknownCommittedCount, r.UnknownAbortedCount)
-	fmt.Fprintf(&text, "%d results checked, %d skipped; %d indexes checked; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.CheckedIndexCount, r.ErrorCounts)
+	fmt.Fprintf(&text, "%d results checked, %d skipped, %d over a lowered budget; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.OverBudgetReadCount, r.ErrorCounts)
+	fmt.Fprintf(&text, "%d indexes, %d grants and %d sequence values checked; %d verifications of all replicas\n",
+		r.CheckedIndexCount, r.CheckedGrantCount, r.CheckedSequenceValueCount, r.VerificationCount)
 	for index, stalls := range r.Stalls {
 		fmt.Fprintf(&text, "longest stall on gateway %d: commits %s, queries %s\n",
 			index+1, stalls.Commit.Round(time.Millisecond), stalls.Query.Round(time.Millisecond))

@@ -30,6 +30,8 @@ type session struct {
 	clientIndex, gatewayIndex int
 	random                    *rand.Rand
 	conn                      *pgx.Conn
+	// editConfig, if not nil, changes the configuration that Options.Connect uses.
+	editConfig func(*pgx.ConnConfig)
 	// stallStart is the start of the first attempt since the last answer, or zero.
 	stallStart time.Time
 }
@@ -88,6 +90,14 @@ func (s *session) connect(ctx context.Context) (err error) {
 	}
 	if s.conn, err = s.options.Connect(ctx, s.gatewayIndex); err != nil {
 		return err
+	}
+	if s.editConfig != nil {
+		config := s.conn.Config()
+		s.editConfig(config)
+		s.close()
+		if s.conn, err = pgx.ConnectConfig(ctx, config); err != nil {
+			return err
+		}
 	}
 	if err = s.execute(ctx, fmt.Sprintf("SET statement_timeout = %d", s.options.StatementTimeout.Milliseconds())); err != nil {
 		s.close()

@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -39,6 +40,8 @@ type Options struct {
 	ThinkTime time.Duration
 	// StatementTimeout is the server's statement_timeout. A client closes its connection after twice that time.
 	StatementTimeout time.Duration
+	// VerifyInterval, if not 0, is the mean time between two comparisons of all replicas of the cluster.
+	VerifyInterval time.Duration
 	// OnStall, if set, is called concurrently after each answered operation.
 	OnStall func(Stall)
 	// Logger, if set, receives the errors other than conflicts, and the outcomes that were resolved.
@@ -80,6 +83,8 @@ type Workload struct {
 	checker *checker
 	// loadTime is when the initial rows were acknowledged.
 	loadTime time.Time
+	// auditorPassword is secret, because the role outlasts the run.
+	auditorPassword string
 
 	sessionCount     atomic.Uint64
 	transactionCount atomic.Int64
@@ -97,7 +102,7 @@ type Workload struct {
 	resolvers         errgroup.Group
 }
 
-// Start replaces the tables history_rows, history_markers, history_quota and history_items, loads them, and starts the clients.
+// Start replaces the tables, the sequence and the role named history_*, loads the tables, and starts the clients.
 // It tolerates no fault, and ctx bounds only this call. The caller must call Finish.
 func Start(ctx context.Context, options Options) (*Workload, error) {
 	if err := options.validate(); err != nil {
@@ -106,7 +111,7 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	w := &Workload{options: options, recorder: newRecorder(), changedRows: make(chan row), unknownTransactions: make(chan *transaction, maxUnknownCount)}
 	w.recorder.report.Stalls = make([]GatewayStalls, options.GatewayCount)
-	w.checker = newChecker(w.recorder.recordViolation)
+	w.checker, w.auditorPassword = newChecker(w.recorder.recordViolation), rand.Text()
 	if err := w.newSession().createTables(ctx); err != nil {
 		return nil, fmt.Errorf("create the tables: %w", err)
 	}
@@ -132,6 +137,11 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	w.clients.Go(w.newSession().monitorLocks)
 	w.startItemClients(ctx)
+	w.startSequenceClients(ctx)
+	w.clients.Go(func() { w.runGrantClients(ctx) })
+	if options.VerifyInterval > 0 {
+		w.clients.Go(func() { w.newSession().runReplicaVerifier(ctx) })
+	}
 	w.clients.Go(w.runChecker)
 	return w, nil
 }

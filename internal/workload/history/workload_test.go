@@ -83,6 +83,7 @@ func TestUnknownOutcomesAreResolved(t *testing.T) {
 		require.Positive(t, report.UnknownCommittedCount)
 		require.Zero(t, report.SkippedReadCount)
 		require.Positive(t, report.CheckedIndexCount)
+		require.Positive(t, report.CheckedSequenceValueCount)
 		require.Greater(t, report.Stalls[1].Commit, time.Second)
 	})
 }

@@ -30,6 +30,7 @@ func listWriteKinds(block idRange) []writeKind {
 		{name: "pipelined range update", weight: 10, write: (*transaction).queueRangeUpdate},
 		{name: "blind mutations", weight: 80, write: (*transaction).sendBlindMutations},
 		{name: "read-modify-write", weight: 90, write: (*transaction).modifyRows},
+		{name: "select for update", weight: 20, write: (*transaction).lockRows},
 		{name: "range update", weight: 19, write: (*transaction).updateRange},
 		{name: "block replacement", weight: 1, isLarge: true, write: func(t *transaction, ctx context.Context) error { return t.replaceBlock(ctx, block) }},
 	}
@@ -166,6 +167,20 @@ func (t *transaction) modifyRows(ctx context.Context) error {
 	}
 	if t.random.IntN(4) == 0 {
 		_, err = t.readRows(ctx, drawWeighted(t.random, t.listRowQueries(t.mutations[0].row), getQueryWeight).query)
+	}
+	return err
+}
+
+// lockRows reads rows FOR UPDATE at the default isolation level, which must make them conflict like written ones.
+func (t *transaction) lockRows(ctx context.Context) error {
+	if err := t.begin(ctx, ""); err != nil {
+		return err
+	}
+	locking := newListQuery(t.drawIDs(t.drawID))
+	locking.sql += " FOR UPDATE"
+	rows, err := t.readRows(ctx, locking)
+	for _, found := range rows {
+		t.mutations = append(t.mutations, mutation{mutationUpdate, found})
 	}
 	return err
 }
