@@ -424,3 +424,18 @@ func TestRestartStopsWaitingForLostVoter(t *testing.T) {
 		require.Equal(t, expected, c.read(1, makeKey(0)))
 	})
 }
+
+// Raft reports a leader only if it differs from that of the previous Ready.
+func TestFollowerRelearnsLeaderThatItForgotSinceLastReady(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.waitUntilIdle()
+		r := c.getHost(1).FindReplica(makeKey(0))
+		r.mutex.Lock()
+		leader := r.leader
+		r.forgetLeaderLocked()
+		r.inbox.pushEnvelope(envelope{peer: leader.peer, epoch: r.epoch, message: r.newLocalMessage(raftpb.MsgHeartbeat, leader.replicaID, r.term)})
+		r.mutex.Unlock()
+		time.Sleep(networkDelay)
+		require.Equal(t, leader.nodeID, r.Status().LeaderNodeID)
+	})
+}

@@ -143,6 +143,11 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 	r.writeLogLocked(ready.Entries, hasNewVote, completion, output)
 	if ready.SoftState != nil {
 		r.handleNewRoleLocked(ready.SoftState)
+	} else if r.leader == nil {
+		// Raft reports no change if it has forgotten its leader, and heard from it again, since the last Ready.
+		if state := r.raft.BasicStatus().SoftState; state.Lead != raft.None {
+			r.handleNewRoleLocked(&state)
+		}
 	}
 	return committed
 }
