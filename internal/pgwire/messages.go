@@ -109,12 +109,16 @@ func (c *connection) finishExchange() {
 }
 
 func (c *connection) enqueue(portal *session.Portal, rowLimit int, isSimpleQuery bool) {
-	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats}
+	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats, unnamedStatement: c.session.GetUnnamedStatement()}
 	c.output.reserve(writer)
 	c.queue = append(c.queue, session.Request{Portal: portal, RowLimit: rowLimit, Writer: writer})
 }
 
 func (c *connection) handleQuery(sql string) {
+	// After an error in the extended protocol, a query is skipped like any other message.
+	if !c.runQueue(false) {
+		return
+	}
 	portals, err := c.session.ParseQuery(sql)
 	if err != nil {
 		c.reportError(err)
@@ -226,6 +230,9 @@ func (c *connection) handleExecute(message *pgproto3.Execute) error {
 		return err
 	}
 	rowLimit := max(int(int32(message.MaxRows)), 0)
+	if portal.GetColumns() == nil {
+		rowLimit = 0 // JDBC sends a limit of 1 with each write, which must not end its pipeline.
+	}
 	c.enqueue(portal, rowLimit, false)
 	if rowLimit > 0 || !portal.IsDeferrable() || len(c.queue) >= maxQueueLength || c.queuedBytes >= maxQueuedBytes {
 		c.runQueue(false)

@@ -53,11 +53,11 @@ func (o *output) reserve(r *result) {
 	o.results = append(o.results, r)
 }
 
-// discardAfter drops every response that follows r, unless r has itself been dropped.
-func (o *output) discardAfter(r *result) {
+// discardAfter drops every response that follows r, unless r has itself been dropped. It reports whether it did.
+func (o *output) discardAfter(r *result) bool {
 	kept := slices.Index(o.results, r) + 1
 	if kept == 0 {
-		return
+		return false
 	}
 	for _, discarded := range o.results[kept:] {
 		o.resultBytes -= len(discarded.preceding) + len(discarded.own)
@@ -65,6 +65,7 @@ func (o *output) discardAfter(r *result) {
 	}
 	o.results = slices.Delete(o.results, kept, len(o.results))
 	o.tail = o.tail[:0]
+	return true
 }
 
 func (o *output) isFull() bool { return o.resultBytes+len(o.tail) >= flushThresholdBytes }

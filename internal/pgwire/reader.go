@@ -53,6 +53,9 @@ func (r *socketReader) Read(buffer []byte) (int, error) {
 	return r.socket.Read(buffer)
 }
 
+// unread makes the next Read return data first. It must follow a Read.
+func (r *socketReader) unread(data []byte) { r.buffered = append(data, r.buffered...) }
+
 // startWatching arranges for onDisconnect to be called if the client disconnects before the next Read.
 func (r *socketReader) startWatching() {
 	if r.isWatching || r.err != nil {

@@ -29,6 +29,8 @@ type result struct {
 	formats       formatCodes
 	columns       []planner.Column
 	zone          *time.Location
+	// unnamedStatement is as of the statement's message. Its failure skips the Parse messages after it.
+	unnamedStatement *session.Prepared
 }
 
 // formatCodes lists wire formats as Bind does: none for all text, one for all values, or one per value.
@@ -154,7 +156,11 @@ func (r *result) IsSent() bool { return r.isSent }
 
 func (r *result) Reset() { r.setOwn(r.own[:0]) }
 
-func (r *result) DiscardFollowing() { r.connection.output.discardAfter(r) }
+func (r *result) DiscardFollowing() {
+	if r.connection.output.discardAfter(r) {
+		r.connection.session.RestoreUnnamedStatement(r.unnamedStatement)
+	}
+}
 
 func getCopyFormats(isBinary bool, columnCount int) (overall byte, columns []uint16) {
 	if isBinary {

@@ -3,6 +3,8 @@ package pgwire
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
+	"io"
 	"maps"
 	"net"
 	"slices"
@@ -19,6 +21,8 @@ const (
 	startupTimeout = 10 * time.Second
 	// maxStartupMessageBytes bounds a message of a client that has not authenticated.
 	maxStartupMessageBytes = 4 << 10
+	// startupHeaderBytes is the length and the version, or request code, of a first message.
+	startupHeaderBytes = 8
 	// maxEncryptionRequestCount allows one request each for GSSAPI and TLS.
 	maxEncryptionRequestCount = 2
 )
@@ -61,7 +65,7 @@ func (c *connection) isEncrypted() bool {
 // receiveStartup returns the client's startup parameters, or nil after a cancel request.
 func (c *connection) receiveStartup() (map[string]string, error) {
 	for range maxEncryptionRequestCount + 1 {
-		message, err := c.backend.ReceiveStartupMessage()
+		message, err := c.receiveStartupMessage()
 		if err != nil {
 			return nil, convertReceiveError(err)
 		}
@@ -80,6 +84,21 @@ func (c *connection) receiveStartup() (map[string]string, error) {
 		}
 	}
 	return nil, sqlerror.New(sqlerror.ProtocolViolation, "expected a startup message after the encryption requests")
+}
+
+// receiveStartupMessage presents each minor version above 3.0 as 3.2, the only other one that pgproto3
+// decodes. The protocol requires a server to negotiate them all down.
+func (c *connection) receiveStartupMessage() (pgproto3.FrontendMessage, error) {
+	c.useSocket(c.socket)
+	header := make([]byte, startupHeaderBytes)
+	if _, err := io.ReadFull(c.reader, header); err != nil {
+		return nil, err
+	}
+	if version := binary.BigEndian.Uint32(header[4:]); version>>16 == 3 && version != pgproto3.ProtocolVersion30 {
+		binary.BigEndian.PutUint32(header[4:], pgproto3.ProtocolVersion32)
+	}
+	c.reader.unread(header)
+	return c.backend.ReceiveStartupMessage()
 }
 
 // negotiateEncryption accepts the first request for TLS if the server has a certificate, and declines any other.

@@ -96,6 +96,7 @@ func orderNamedArguments(name string, arguments []*pg.Node) []*pg.Node {
 // callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
 func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 	result := must(b.resolver.Call(name, arguments...))
+	b.changesSettings = b.changesSettings || name == "set_config"
 	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
 	}

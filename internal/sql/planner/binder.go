@@ -39,6 +39,7 @@ type binder struct {
 	initPlanColumns logical.ColumnSet
 	dependencies    []*Relation
 	accesses        []Access
+	changesSettings bool
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
 	expansionSize  int

@@ -32,6 +32,7 @@ func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Ty
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
 		bound := b.bindStatement(statement.Node)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
+		bound.ChangesSettings = b.changesSettings
 		if bound.root != nil {
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{

@@ -21,6 +21,8 @@ type Statement struct {
 	// Accesses lists the privileges that the statement needs, apart from those for Locks.
 	// It omits the relations inside views, which are read with the privileges of their owner.
 	Accesses []Access
+	// ChangesSettings is set if the statement may call set_config, also through a view or a default.
+	ChangesSettings bool
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or
 	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
 	Query *plan.Node

@@ -19,7 +19,7 @@ type savepoint struct {
 	writes                    txn.Savepoint
 	// snapshot is nil if the transaction had not read yet.
 	snapshot    *catalog.Snapshot
-	cursorCount int
+	portalCount int
 }
 
 func isBegin(kind pg.TransactionStmtKind) bool {
@@ -93,7 +93,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxNamedObjectCount)
 	}
-	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot, cursorCount: len(t.declaredCursors)}
+	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot, portalCount: t.portalCount}
 	if t.snapshot != nil {
 		added.writes = t.buffer.Transaction.Savepoint()
 	}
@@ -130,10 +130,11 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	t := &s.transaction
 	target := t.savepoints[index]
 	t.savepoints = slices.Delete(t.savepoints, index+1, len(t.savepoints))
-	for _, cursorName := range t.declaredCursors[target.cursorCount:] {
-		s.ClosePortal(cursorName)
+	for portalName, portal := range s.portals {
+		if portal.ordinal >= target.portalCount {
+			s.ClosePortal(portalName)
+		}
 	}
-	t.declaredCursors = t.declaredCursors[:target.cursorCount]
 	t.state, s.settings, t.sessionSettings = stateExplicit, target.settings, target.sessionSettings
 	// The client may have acted on what the undone statements told it.
 	t.forbidRerun()

@@ -21,6 +21,9 @@ const (
 	cursorOptionHold   = 0x20
 )
 
+// errFailedPortal keeps a portal that outlives its error, through a savepoint, from returning a partial result.
+var errFailedPortal = sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a portal that has failed cannot be run again")
+
 // Portal is a prepared statement with its parameter values, or a cursor. It ends with its transaction.
 type Portal struct {
 	// ResultFormats is what the protocol's Bind message asked for.
@@ -28,7 +31,11 @@ type Portal struct {
 
 	prepared   *Prepared
 	parameters []types.Datum
-	hasStarted bool
+	// ordinal orders the portals of a transaction by their creation.
+	ordinal               int
+	hasStarted, hasFailed bool
+	// tag is the result of a statement that has run to completion without a cursor.
+	tag CommandTag
 	// cursor holds the rows that have not been fetched, once a fetch of only a part has begun.
 	cursor *cursor
 }
@@ -46,6 +53,9 @@ type cursor struct {
 
 // Bind creates a portal. It replaces the one with the empty name.
 func (s *Session) Bind(name string, prepared *Prepared, parameters []types.Datum, resultFormats []int16) error {
+	if s.transaction.state == stateFailed && !prepared.statement.isAllowedAfterFailure() {
+		return errFailedTransaction
+	}
 	s.beginImplicitTransaction()
 	if name == "" {
 		s.ClosePortal(name)
@@ -60,7 +70,8 @@ func (s *Session) addPortal(name string, portal *Portal) error {
 	if len(s.portals) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d portals", maxNamedObjectCount)
 	}
-	s.portals[name] = portal
+	s.portals[name], portal.ordinal = portal, s.transaction.portalCount
+	s.transaction.portalCount++
 	return nil
 }
 
@@ -98,6 +109,9 @@ func (p *Portal) GetColumns() []planner.Column {
 // before and after the portal runs.
 func (p *Portal) IsDeferrable() bool {
 	statement := p.prepared.statement
+	if planned := statement.lastPlan.Load(); planned != nil && planned.ChangesSettings {
+		return false // Bind reads a timestamptz in the session's time zone.
+	}
 	return !p.hasStarted && (statement.isData() || isBegin(statement.getTransactionKind()))
 }
 
@@ -154,19 +168,22 @@ func (c *cursor) fetch(ctx context.Context, rowLimit int64, emit func(*vector.Ba
 }
 
 // runPortal runs portal, or continues it, for up to rowLimit rows. It ends the response.
-func (x *execution) runPortal(portal *Portal, rowLimit int) error {
+func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 	hasStarted := portal.hasStarted
 	portal.hasStarted = true
+	defer func() { portal.hasFailed = err != nil }()
 	switch {
-	case hasStarted && portal.cursor == nil && portal.GetColumns() == nil:
+	case portal.hasFailed:
+		return errFailedPortal
+	case hasStarted && portal.cursor == nil && portal.GetColumns() == nil && portal.tag.Command != "":
 		return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "a portal that has completed cannot be run again")
 	case hasStarted && portal.cursor == nil:
-		x.writer.Complete(newCountTag("SELECT", 0))
+		portal.tag.RowCount = 0
+		x.writer.Complete(portal.tag)
 		return nil
 	case !hasStarted && (rowLimit == 0 || portal.GetColumns() == nil):
-		tag, err := x.runStatement()
-		if err == nil {
-			x.writer.Complete(tag)
+		if portal.tag, err = x.runStatement(); err == nil {
+			x.writer.Complete(portal.tag)
 		}
 		return err
 	case !hasStarted:
@@ -200,7 +217,7 @@ func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (
 }
 
 func (x *execution) runDeclare(node *pg.DeclareCursorStmt) error {
-	if err := x.session.requireTransactionBlock("DECLARE CURSOR"); err != nil {
+	if err := x.session.requireTransactionBlock("DECLARE CURSOR"); err != nil && len(x.pipeline) == 1 {
 		return err
 	}
 	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
@@ -210,14 +227,16 @@ func (x *execution) runDeclare(node *pg.DeclareCursorStmt) error {
 	if err := x.session.addPortal(node.Portalname, portal); err != nil {
 		return err
 	}
-	x.session.transaction.declaredCursors = append(x.session.transaction.declaredCursors, node.Portalname)
 	return x.openCursor(portal.cursor, x.runQuery)
 }
 
-func (x *execution) runFetch(node *pg.FetchStmt) (CommandTag, error) {
+func (x *execution) runFetch(node *pg.FetchStmt) (_ CommandTag, err error) {
 	portal, err := x.session.LookupPortal(node.Portalname)
 	if err != nil {
 		return CommandTag{}, err
+	}
+	if portal.hasFailed {
+		return CommandTag{}, errFailedPortal
 	}
 	if portal.cursor == nil {
 		return CommandTag{}, sqlerror.Unsupported("FETCH from a portal that has not been executed with a row limit")
@@ -225,6 +244,7 @@ func (x *execution) runFetch(node *pg.FetchStmt) (CommandTag, error) {
 	if node.Direction != pg.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
 		return CommandTag{}, sqlerror.Unsupported("a FETCH or MOVE that does not go forward")
 	}
+	defer func() { portal.hasFailed = err != nil }()
 	if node.Ismove {
 		rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, discardRows)
 		return newCountTag("MOVE", rowCount), err

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -30,8 +31,10 @@ type Prepared struct {
 	checkedPlan *cachedPlan
 }
 
-// ParseQuery returns a portal for each statement of a simple query.
+// ParseQuery returns a portal for each statement of a simple query, which ends the unnamed statement and portal.
 func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
+	s.ClosePrepared("")
+	s.ClosePortal("")
 	statements, err := s.engine.statements.parse(sql, nil)
 	portals := make([]*Portal, len(statements))
 	for i, statement := range statements {
@@ -40,12 +43,15 @@ func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
 	return portals, err
 }
 
-// Prepare creates a prepared statement. It replaces the one with the empty name.
+// Prepare creates a prepared statement. With the empty name, it removes the previous one even if it fails.
 func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) (err error) {
 	ctx, cancel := s.withStatementTimeout(s.beginWork())
 	defer s.endWork()
 	defer cancel()
 	defer s.finishStatement(ctx, &err)
+	if name == "" {
+		s.ClosePrepared(name)
+	}
 	statements, err := s.engine.statements.parse(sql, declaredTypes)
 	if err != nil {
 		return err
@@ -165,6 +171,20 @@ func (s *Session) LookupPrepared(name string) (*Prepared, error) {
 // ClosePrepared removes the prepared statement called name, if there is one.
 func (s *Session) ClosePrepared(name string) { delete(s.prepared, name) }
 
+func (s *Session) closeNamedStatements() {
+	maps.DeleteFunc(s.prepared, func(name string, _ *Prepared) bool { return name != "" })
+}
+
+// GetUnnamedStatement returns the prepared statement with the empty name, or nil.
+func (s *Session) GetUnnamedStatement() *Prepared { return s.prepared[""] }
+
+// RestoreUnnamedStatement undoes the calls of Prepare with the empty name since GetUnnamedStatement returned prepared.
+func (s *Session) RestoreUnnamedStatement(prepared *Prepared) {
+	if s.ClosePrepared(""); prepared != nil {
+		s.prepared[""] = prepared
+	}
+}
+
 func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 	declaredTypes := make([]types.Type, len(node.Argtypes))
 	for i, typeName := range node.Argtypes {
@@ -236,7 +256,7 @@ func (x *execution) evaluateArguments(arguments []*expr.Expr, parameterTypes []t
 
 func (x *execution) runDeallocate(node *pg.DeallocateStmt) (CommandTag, error) {
 	if node.Isall {
-		clear(x.session.prepared)
+		x.session.closeNamedStatements()
 		return CommandTag{Command: "DEALLOCATE ALL"}, nil
 	}
 	_, err := x.session.LookupPrepared(node.Name)

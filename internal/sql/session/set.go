@@ -210,7 +210,7 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 		if s.GetStatus() != Idle {
 			return tag, sqlerror.New(sqlerror.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
-		clear(s.prepared)
+		s.closeNamedStatements()
 		if err := x.resetSettings(); err != nil {
 			return tag, err
 		}

@@ -36,7 +36,8 @@ type transaction struct {
 	// initialSettings is restored by a rollback. sessionSettings, which lacks SET LOCAL, remains after a commit.
 	initialSettings, sessionSettings *settings.Values
 	savepoints                       []savepoint
-	declaredCursors                  []string
+	// portalCount is the number of portals that the transaction has created.
+	portalCount int
 
 	// buffer.Transaction and snapshot are nil until the first statement that reads.
 	buffer   dml.Buffer

@@ -1,0 +1,214 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/pgtest"
+	"tessel/internal/testcluster"
+)
+
+type messageList = []pgproto3.FrontendMessage
+
+// listMessages flattens its arguments. A string is an execution in the extended protocol.
+func listMessages(parts ...any) (messages messageList) {
+	for _, part := range parts {
+		switch part := part.(type) {
+		case string:
+			messages = append(messages, newExecution(part)...)
+		case messageList:
+			messages = append(messages, part...)
+		default:
+			messages = append(messages, part.(pgproto3.FrontendMessage))
+		}
+	}
+	return messages
+}
+
+// TestProtocolSequencesMatchPostgres sends each sequence at once on a new connection, and compares all
+// responses up to that of a final query. Unlike exchange, it assumes nothing about their number.
+func TestProtocolSequencesMatchPostgres(t *testing.T) {
+	t.Parallel()
+	reference := pgtest.Start(t)
+	cluster := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1})
+	for name, messages := range listProtocolSequences() {
+		t.Run(name, func(t *testing.T) {
+			messages := listMessages(
+				&pgproto3.Query{String: "SET client_min_messages = warning; DROP TABLE IF EXISTS t CASCADE; CREATE TABLE t (id int PRIMARY KEY, name text, at timestamptz, data bytea)"},
+				messages, &pgproto3.Query{String: "SELECT * FROM t ORDER BY id"}, &pgproto3.Query{String: "SELECT 'end'"})
+			assert.Equal(t, recordResponses(t, reference.Connect(t).PgConn().Frontend(), messages),
+				recordResponses(t, cluster.Connect("gateway-1").PgConn().Frontend(), messages))
+		})
+	}
+}
+
+func recordResponses(t *testing.T, frontend *pgproto3.Frontend, messages messageList) (transcript []string) {
+	for _, message := range messages {
+		frontend.Send(message)
+	}
+	require.NoError(t, frontend.Flush())
+	for len(transcript) == 0 || transcript[len(transcript)-1] != formatRow([][]byte{[]byte("end")}) {
+		message, err := frontend.Receive()
+		require.NoError(t, err, transcript)
+		if failure, isError := message.(*pgproto3.ErrorResponse); isError {
+			failure.Where = ""
+		}
+		transcript = append(transcript, describeMessage(message))
+	}
+	return transcript
+}
+
+func listProtocolSequences() map[string]messageList {
+	type (
+		parse    = pgproto3.Parse
+		bind     = pgproto3.Bind
+		describe = pgproto3.Describe
+		execute  = pgproto3.Execute
+	)
+	sync, copyDone := &pgproto3.Sync{}, &pgproto3.CopyDone{}
+	query := func(sql string) *pgproto3.Query { return &pgproto3.Query{String: sql} }
+	copyData := func(data string) *pgproto3.CopyData { return &pgproto3.CopyData{Data: []byte(data)} }
+	binary := func(sql string, values ...string) messageList {
+		messages := newExecution(sql, values...)
+		messages[1].(*bind).ParameterFormatCodes = []int16{1}
+		return messages
+	}
+	// PostgreSQL would evaluate 1/0 when it plans the statement, and so fail in an earlier message.
+	const divisionByZero = "SELECT 1 / i FROM generate_series(0, 0) i"
+	const failingQuery = "SELECT 10 / (5000 - i) * 0 FROM generate_series(1, 9000) i"
+	const binaryCopy = "PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00" + "\x00\x01\x00\x00\x00\x04\x00\x00\x00\x07" + "\xff\xff"
+	return map[string]messageList{
+		"query after a failed execution":   listMessages(divisionByZero, query("INSERT INTO t VALUES (1)"), "INSERT INTO t VALUES (2)", sync),
+		"query commits earlier executions": listMessages("INSERT INTO t VALUES (1)", query("SELECT 1"), "INSERT INTO t VALUES (1)", sync),
+		"query drops the unnamed statement": listMessages(&parse{Query: "INSERT INTO t VALUES (1)"}, sync, query("SELECT 1"),
+			&bind{}, &execute{}, sync),
+		"query drops the unnamed portal": listMessages("BEGIN", &parse{Query: "INSERT INTO t VALUES (1)"}, &bind{}, sync,
+			query("SELECT 1"), &execute{}, sync, query("COMMIT")),
+		"failed parse drops the unnamed statement": listMessages(&parse{Query: "INSERT INTO t VALUES (1)"}, sync,
+			&parse{Query: "INSRT"}, sync, &bind{}, &execute{}, sync),
+		"set_config precedes a later bind": listMessages("SELECT set_config('TimeZone', 'Asia/Tokyo', true)",
+			newExecution("INSERT INTO t (id, at) VALUES (1, $1)", "2024-01-01 00:00"), sync),
+		"set_config in a view precedes a later bind": listMessages(query("CREATE VIEW v AS SELECT set_config('TimeZone', 'Asia/Tokyo', true), count(*) FROM t"), "SELECT * FROM v",
+			newExecution("INSERT INTO t (id, at) VALUES (1, $1)", "2024-01-01 00:00"), sync),
+		"cached literal": listMessages(query("SELECT extract(epoch from '2024-01-01'::timestamptz)::bigint"),
+			query("SET timezone='Asia/Tokyo'"), query("SELECT extract(epoch from '2024-01-01'::timestamptz)::bigint")),
+		"bind in a failed transaction": listMessages(&parse{Name: "s", Query: "SELECT 1"}, sync, query("BEGIN; "+divisionByZero),
+			&bind{PreparedStatement: "s"}, sync, "ROLLBACK", sync),
+		"failed cursor": listMessages(query("BEGIN; DECLARE c CURSOR FOR "+failingQuery+"; SAVEPOINT s"), query("MOVE 8000 c"),
+			query("ROLLBACK TO s"), query("MOVE ALL c"), query("ROLLBACK")),
+		"failed portal": listMessages(query("BEGIN"), &parse{Query: divisionByZero}, &bind{DestinationPortal: "p"},
+			"SAVEPOINT s", &execute{Portal: "p"}, sync,
+			query("ROLLBACK TO s"), &execute{Portal: "p"}, sync, query("ROLLBACK")),
+		"portal after a savepoint": listMessages(query("BEGIN; SAVEPOINT s; INSERT INTO t VALUES (1), (2)"),
+			&parse{Query: "SELECT id FROM t ORDER BY id"}, &bind{DestinationPortal: "p"}, &execute{Portal: "p", MaxRows: 1}, sync,
+			query("ROLLBACK TO s"), &execute{Portal: "p"}, sync, query("ROLLBACK")),
+		"cursor name reused":       listMessages(query("BEGIN; DECLARE c CURSOR FOR SELECT 1; SAVEPOINT s; CLOSE c; DECLARE c CURSOR FOR SELECT 2; ROLLBACK TO s; FETCH c"), query("ROLLBACK")),
+		"cursor in implicit block": listMessages(query("DECLARE c CURSOR FOR SELECT 1; FETCH c")),
+		"completed portals": listMessages("", &execute{}, "INSERT INTO t VALUES (1) RETURNING id", &execute{},
+			"SHOW timezone", &execute{}, sync, "INSERT INTO t VALUES (2)", &execute{}, sync),
+		"row limit without rows": listMessages(&parse{Query: "INSERT INTO t VALUES (1), (2)"}, &bind{}, &execute{MaxRows: 1}, sync),
+		"no columns":             listMessages("SELECT", "SELECT FROM generate_series(1, 2)", sync, query("SELECT")),
+		"too many columns":       listMessages(query("SELECT 1" + strings.Repeat(",1", 70000))),
+		"parameter numbers": listMessages(&parse{Query: "SELECT $2::int"}, &describe{ObjectType: 'S'}, sync,
+			&parse{Query: "SELECT $0"}, sync),
+		"declared parameters": listMessages(&parse{Query: "SELECT 1", ParameterOIDs: []uint32{23}}, &describe{ObjectType: 'S'}, sync,
+			&parse{Query: "SELECT $1 + 1", ParameterOIDs: []uint32{705}}, &describe{ObjectType: 'S'}, sync,
+			&parse{Query: "SELECT 1", ParameterOIDs: []uint32{0}}, &describe{ObjectType: 'S'}, sync,
+			&parse{Query: "BEGIN", ParameterOIDs: []uint32{23}}, &describe{ObjectType: 'S'}, sync,
+			&parse{Query: "SELECT $1"}, &describe{ObjectType: 'S'}, sync),
+		"binary values outlive the receive buffer": listMessages(
+			binary("INSERT INTO t (id, name, data) VALUES (1, $1, $2)", "first", "one"),
+			binary("SELECT length($1::text)", strings.Repeat("x", 7000)), binary("SELECT length($1::text)", strings.Repeat("y", 7000)),
+			sync),
+		"invalid text": listMessages(newExecution("SELECT $1::text", "\xff"), sync, newExecution("SELECT $1::text", "a\x00b"), sync,
+			binary("SELECT $1::text", "\xff"), sync, binary("SELECT $1::text", "a\x00"), sync, query("SELECT '\xff'"),
+			binary("SELECT $1::jsonb", "\x01\"\xff\""), sync, newExecution("SELECT $1::text[]", "{\xff}"), sync),
+		"invalid binary": listMessages(binary("SELECT $1::int", "\x00\x00\x01\x00\x00"), sync, binary("SELECT $1::bool", "\x02"), sync,
+			binary("SELECT $1::timestamptz", "\x7f\xff\xff\xff\xff\xff\xff\x00"), sync, binary("SELECT $1::date", "\x7f\xff\xff\xff"),
+			sync, binary("SELECT $1::numeric", "\x00\x01\x00\x00\x00\x00\x00\x01\x27\x10"), sync,
+			binary("SELECT $1::numeric", "\x00\x02\x00\x00\x00\x00\x00\x01\x00\x01\x16\x2e"), sync,
+			binary("SELECT $1::time", "\x7f\xff\xff\xff\xff\xff\xff\x00"), sync),
+		"copy fails after the end marker": listMessages(query("COPY t (id) FROM STDIN"), copyData("1\n\\.\n"),
+			&pgproto3.CopyFail{Message: "abandoned"}),
+		"binary copy fails after the trailer": listMessages(query("COPY t (id) FROM STDIN (FORMAT binary)"), copyData(binaryCopy),
+			&pgproto3.CopyFail{Message: "abandoned"}),
+		"binary copy has data after the trailer": listMessages(query("COPY t (id) FROM STDIN (FORMAT binary)"),
+			copyData(binaryCopy), copyData("x"), copyDone),
+		"two copies in one query": listMessages(query("COPY t (id) FROM STDIN; COPY t (id) FROM STDIN; COPY t TO STDOUT"),
+			copyData("1\n\\.\n"), copyData("3\n"), copyDone, copyData("2"), copyData("2\n"), copyDone),
+		"extended copy": listMessages("COPY t (id) FROM STDIN", sync, copyData("1\n"), &pgproto3.Flush{}, copyDone, sync,
+			"COPY t (id) FROM STDIN", sync, copyData("x\n"), copyData("2\n"), copyDone, sync, "COPY t TO STDOUT", sync),
+		"copy messages outside a copy": listMessages(copyData("1\n"), copyDone, &pgproto3.CopyFail{}),
+		"copy with invalid text": listMessages(query("COPY t (id, name) FROM STDIN"), copyData("1\t\xff\n"),
+			copyDone, query("COPY t (id, name) FROM STDIN"), copyData("1\t\\xff\n"), copyDone),
+		"parameter status": listMessages(query("BEGIN; SET application_name = 'a'"), query("ROLLBACK"),
+			query("SET timezone = 'Asia/Tokyo'; "+divisionByZero), query("SET default_transaction_read_only = on"), query("RESET ALL")),
+		"commit in a pipeline": listMessages("INSERT INTO t VALUES (1)", "COMMIT", "INSERT INTO t VALUES (2)", divisionByZero, sync),
+		"begin adopts the implicit transaction": listMessages("INSERT INTO t VALUES (1)", "BEGIN", "INSERT INTO t VALUES (2)", sync,
+			"ROLLBACK", sync),
+		"duplicate key before a commit": listMessages(query("INSERT INTO t VALUES (1)"),
+			"BEGIN", "INSERT INTO t VALUES (1)", "INSERT INTO t VALUES (2)", "COMMIT", "INSERT INTO t VALUES (3)", sync, "ROLLBACK", sync),
+		"duplicate key before other messages": listMessages(query("INSERT INTO t VALUES (1)"),
+			"INSERT INTO t VALUES (1)", &parse{Query: "SELECT 5"}, sync, &bind{}, &execute{}, sync),
+		"skipped bind creates no portal": listMessages(query("BEGIN; SAVEPOINT s"), divisionByZero, &parse{Query: "SELECT 5"},
+			&bind{DestinationPortal: "p"}, sync, query("ROLLBACK TO s"), &execute{Portal: "p"}, sync, query("ROLLBACK")),
+		"ddl before parse":         listMessages("ALTER TABLE t ADD COLUMN extra int", "INSERT INTO t (id, extra) VALUES (1, 2) RETURNING *", sync),
+		"select into before parse": listMessages("SELECT 1 AS a INTO u", "SELECT * FROM u", "DROP TABLE u", sync),
+		"setval before parse": listMessages(query("CREATE SEQUENCE q"),
+			"SELECT setval('q', 5)", "SELECT nextval('q')", "DROP SEQUENCE q", sync),
+		"execute a cursor": listMessages(query("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1,3)"),
+			&describe{ObjectType: 'P', Name: "c"}, &execute{Portal: "c", MaxRows: 2}, &execute{Portal: "c"}, sync, query("ROLLBACK")),
+		"show after rollback": listMessages("BEGIN", divisionByZero, sync, "ROLLBACK", "SELECT 1", sync),
+		"deallocate all keeps unnamed": listMessages(&parse{Query: "SELECT 1"}, &parse{Name: "d", Query: "DEALLOCATE ALL"},
+			&bind{PreparedStatement: "d"}, &execute{}, &bind{}, &execute{}, sync),
+		"invalid subtypes": listMessages(&describe{ObjectType: 'X'}, sync, &pgproto3.Close{ObjectType: 'X'}, sync),
+	}
+}
+
+func TestNewerMinorVersionsAreNegotiatedDown(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		config := f.NewConnConfig("gateway-1")
+		for _, minorVersion := range []uint32{1, 2, 9999} {
+			socket, err := config.DialFunc(t.Context(), "tcp", fmt.Sprintf("%s:%d", config.Host, config.Port))
+			require.NoError(t, err)
+			frontend := pgproto3.NewFrontend(socket, socket)
+			frontend.Send(&pgproto3.StartupMessage{
+				ProtocolVersion: pgproto3.ProtocolVersion30 + minorVersion, Parameters: map[string]string{"user": config.User, "_pq_.test": ""},
+			})
+			require.NoError(t, frontend.Flush())
+			message, err := frontend.Receive()
+			require.NoError(t, err)
+			require.Equal(t, &pgproto3.NegotiateProtocolVersion{
+				NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: []string{"_pq_.test"},
+			}, message, minorVersion)
+			require.NoError(t, socket.Close())
+		}
+	})
+}
+
+// JDBC sends a row limit of 1 with each write.
+func TestRowLimitOfWriteKeepsItsPipeline(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const networkDelay = time.Millisecond
+		f.Network.SetDelay(func(_, _ string) time.Duration { return networkDelay })
+		measureLatency := func(rowLimit uint32) time.Duration {
+			var messages messageList
+			for _, id := range []string{"1", "2", "3"} {
+				execution := newExecution("UPDATE accounts SET balance = balance + 1 WHERE id = $1", id)
+				messages = append(append(messages, execution[:3]...), &pgproto3.Execute{MaxRows: rowLimit})
+			}
+			time.Sleep(time.Second)
+			startTime := time.Now()
+			require.Contains(t, exchange(t, f.first.Conn, "", append(messages, &pgproto3.Sync{})...), "UPDATE 1")
+			return time.Since(startTime)
+		}
+		measureLatency(0)
+		require.Equal(t, measureLatency(0), measureLatency(1))
+	})
+}
