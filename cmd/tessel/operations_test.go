@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 	"tessel/internal/testcluster"
 )
 
@@ -120,10 +120,10 @@ func TestFullDiskAndNewerDataDirectory(t *testing.T) {
 	require.NoError(t, cluster.runSQL("INSERT INTO notes VALUES (3)"))
 
 	cluster.stopNode("store-1")
-	testcluster.EditEngine(t, vfs.Default, cluster.getDataDirectory("store-1"), func(engine *replication.Engine) {
+	testcluster.EditEngine(t, vfs.Default, cluster.getDataDirectory("store-1"), func(engine *storage.Engine) {
 		identity, err := (&protocol.NodeIdentity{FormatVersion: 1000, NodeId: 1}).MarshalVT()
 		require.NoError(t, err)
-		require.NoError(t, engine.Set([]byte{replication.NodeLocalPrefix, 'i'}, identity, pebble.Sync))
+		require.NoError(t, engine.Set([]byte{storage.NodeLocalPrefix, 'i'}, identity, pebble.Sync))
 	})
 	requireFailure(t, "the data directory has format version 1000", cluster.listArguments("store-1")...)
 }

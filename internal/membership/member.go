@@ -13,7 +13,7 @@ import (
 
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 	"tessel/internal/timeutil"
 )
 
@@ -30,7 +30,7 @@ const (
 // ErrOldDisk means that the node must discard its data and join under a new ID.
 var ErrOldDisk = errors.New("the data directory is older than the node's last recorded heartbeat")
 
-func identityKey() []byte { return []byte{replication.NodeLocalPrefix, 'i'} }
+func identityKey() []byte { return []byte{storage.NodeLocalPrefix, 'i'} }
 
 // GetHeartbeatInterval returns the time between a node's heartbeats in a cluster of storeCount stores.
 func GetHeartbeatInterval(storeCount int) time.Duration {
@@ -39,17 +39,6 @@ func GetHeartbeatInterval(storeCount int) time.Duration {
 
 // GenerateID returns a random ID for a node or a cluster. It is not 0, and is exact as a JSON number.
 func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
-
-// ReadRecord decodes the value of key into record, and reports whether the key exists.
-func ReadRecord(db *pebble.DB, key []byte, record interface{ UnmarshalVT([]byte) error }) (bool, error) {
-	value, closer, err := db.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	return true, errors.Join(record.UnmarshalVT(value), closer.Close())
-}
 
 // Conditions is what a node's heartbeats report besides its identity. It is safe for concurrent use.
 type Conditions struct {
@@ -62,7 +51,7 @@ type Member struct {
 	Conditions Conditions
 
 	node   *protocol.Node
-	engine *replication.Engine
+	engine *storage.Engine
 	meta   *metaclient.Client
 	logger *slog.Logger
 
@@ -74,12 +63,12 @@ type Member struct {
 
 // Open reads the identity in engine, or creates one, and sets node's ID. A gateway passes a nil engine,
 // and is a new node at each start.
-func Open(node *protocol.Node, engine *replication.Engine, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
+func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
 	member := &Member{node: node, engine: engine, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}}
 	var exists bool
 	var err error
 	if engine != nil {
-		if exists, err = ReadRecord(engine.DB, identityKey(), member.identity); err != nil {
+		if exists, err = storage.ReadRecord(engine, identityKey(), member.identity); err != nil {
 			return nil, fmt.Errorf("read the node's identity: %w", err)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 	"tessel/internal/timeutil"
 )
 
@@ -23,7 +23,7 @@ const (
 )
 
 // initialGroupKey holds the group's first descriptor on the nodes that are in it.
-func initialGroupKey() []byte { return []byte{replication.NodeLocalPrefix, 'g'} }
+func initialGroupKey() []byte { return []byte{storage.NodeLocalPrefix, 'g'} }
 
 func (s *Service) resolvePeer(id protocol.NodeID) (string, bool) {
 	address, ok := s.peerAddresses.Load(id)
@@ -51,9 +51,9 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	s.recordPeer(request.Sender.ID(), request.Sender.GetAddress())
 	group, sender := &protocol.RegionDescriptor{}, &protocol.NodeRecord{}
 	db := s.config.Engine.DB
-	hasGroup, groupErr := membership.ReadRecord(db, initialGroupKey(), group)
-	hasState, stateErr := membership.ReadRecord(db, encodeRecordKey(clusterRecord, 0), &protocol.ClusterRecord{})
-	_, senderErr := membership.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
+	hasGroup, groupErr := storage.ReadRecord(db, initialGroupKey(), group)
+	hasState, stateErr := storage.ReadRecord(db, encodeRecordKey(clusterRecord, 0), &protocol.ClusterRecord{})
+	_, senderErr := storage.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
 	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
 	if hasGroup {
 		response.InitialGroup = group

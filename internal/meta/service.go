@@ -15,6 +15,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/routing"
+	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
 
@@ -39,7 +40,7 @@ type Config struct {
 	// GetClockOffset, if not nil, shifts the wall clock of the oracle.
 	GetClockOffset func() time.Duration
 
-	Engine *replication.Engine
+	Engine *storage.Engine
 	Server *transport.Server
 	Client *transport.Client
 	// Meta is this node's own client of the group.

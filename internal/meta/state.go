@@ -16,6 +16,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/routing"
+	"tessel/internal/storage"
 )
 
 // recordKind is the second byte of a record's engine key. The record's ID follows.
@@ -31,24 +32,24 @@ const (
 var errSingleRegion = errors.New("the meta group does not split or merge")
 
 func encodeRecordKey(kind recordKind, id uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{replication.MinStateMachinePrefix, byte(kind)}, id)
+	return binary.BigEndian.AppendUint64([]byte{storage.MinStateMachinePrefix, byte(kind)}, id)
 }
 
 // stateMachine loads the state of the meta group's only region.
 type stateMachine struct {
-	engine          *replication.Engine
+	engine          *storage.Engine
 	regionSizeBytes uint64
 	peerAddresses   *sync.Map
 }
 
 func (stateMachine) EngineSpans(keys.Span) []keys.Span {
-	return []keys.Span{keys.PrefixSpan([]byte{replication.MinStateMachinePrefix})}
+	return []keys.Span{keys.PrefixSpan([]byte{storage.MinStateMachinePrefix})}
 }
 
 func (m stateMachine) Load(*protocol.RegionDescriptor, []byte) (replication.RegionMachine, error) {
 	loaded := newState(m.regionSizeBytes, m.peerAddresses)
 	span := m.EngineSpans(keys.FullSpan())[0]
-	err := replication.ScanEngine(m.engine, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, func(key, value []byte) error {
+	err := storage.ScanSpan(m.engine, span, func(key, value []byte) error {
 		if err := loaded.loadRecord(recordKind(key[1]), value); err != nil {
 			return fmt.Errorf("load the meta record %x: %w", key, err)
 		}

@@ -14,7 +14,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 )
 
 // Engine holds the data regions of one store, as their replication.StateMachine. It is safe for concurrent use.
@@ -113,5 +113,5 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 
 // visitRecords calls visit for the records of span in one keyspace, in storage order, until it fails.
 func visitRecords(reader pebble.Reader, space keyspace, span keys.Span, visit func(storageKey, value []byte) error) error {
-	return replication.ScanEngine(reader, space.newIterOptions(span), visit)
+	return storage.Scan(reader, space.newIterOptions(span), visit)
 }

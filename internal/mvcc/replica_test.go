@@ -12,6 +12,7 @@ import (
 	"tessel/internal/mvcc/mvcctest"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/storage"
 )
 
 type timestamp = protocol.Timestamp
@@ -27,7 +28,7 @@ type testRegion struct {
 type testStore struct {
 	t        require.TestingT
 	codec    mvcctest.CounterCodec
-	db       *replication.Engine
+	db       *storage.Engine
 	engine   *mvcc.Engine
 	observer mvcc.Observer
 	regions  []*testRegion // In key order.
@@ -35,7 +36,7 @@ type testStore struct {
 }
 
 func newTestStore(t require.TestingT, observer mvcc.Observer) *testStore {
-	db, err := replication.OpenEngine(replication.EngineConfig{
+	db, err := storage.Open(storage.Config{
 		FS: vfs.NewMem(), Directory: "store", Comparer: mvcc.NewComparer(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)

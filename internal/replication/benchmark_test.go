@@ -17,6 +17,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
 
@@ -58,7 +59,7 @@ func startBenchmarkCluster(b *testing.B, regionCount int) (*testCluster, []*prot
 		region.Replicas = append(region.Replicas, &protocol.Replica{ReplicaId: uint64(i + 1), NodeId: uint64(i + 1)})
 	}
 	for i, node := range c.nodes {
-		engine, err := OpenEngine(EngineConfig{FS: vfs.Default, Directory: b.TempDir(), CacheSize: 512 << 20, Logger: discardLogger()})
+		engine, err := storage.Open(storage.Config{FS: vfs.Default, Directory: b.TempDir(), CacheSize: 512 << 20, Logger: discardLogger()})
 		require.NoError(b, err)
 		server, client := transport.NewServer(discardLogger()), transport.NewClient(transport.TCP{})
 		host, err := Open(Config{

@@ -22,6 +22,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 	"tessel/internal/transport"
 	"tessel/internal/transport/memnet"
 )
@@ -138,7 +139,7 @@ func (c *testCluster) start(index int) {
 		}
 		return nil
 	}))
-	engine, err := OpenEngine(EngineConfig{FS: fs, Directory: "engine", CacheSize: 8 << 20, Logger: logger})
+	engine, err := storage.Open(storage.Config{FS: fs, Directory: "engine", CacheSize: 8 << 20, Logger: logger})
 	require.NoError(c.t, err)
 	node.config = Config{
 		NodeID: node.id, Address: node.name + ":1", Engine: engine, StateMachine: counterStore{engine},

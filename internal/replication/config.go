@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
 
@@ -16,7 +17,7 @@ type Config struct {
 	NodeID protocol.NodeID
 	// Address is where other nodes reach Server.
 	Address      string
-	Engine       *Engine
+	Engine       *storage.Engine
 	StateMachine StateMachine
 	Server       *transport.Server
 	Client       *transport.Client

@@ -9,10 +9,14 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // formatVersion is the version of all keys and values below hostPrefix.
 const formatVersion = 2
+
+// hostPrefix starts all keys of this package.
+const hostPrefix = storage.ReplicationPrefix
 
 // The second byte of a key below hostPrefix.
 const (
@@ -69,7 +73,6 @@ func mustSucceed(err error, action string) {
 type record interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
-	UnmarshalVT([]byte) error
 }
 
 func putRecord(batch *pebble.Batch, key []byte, value record) {
@@ -77,17 +80,6 @@ func putRecord(batch *pebble.Batch, key []byte, value record) {
 	copy(operation.Key, key)
 	_, err := value.MarshalToSizedBufferVT(operation.Value)
 	mustSucceed(errors.Join(err, operation.Finish()), "write a record")
-}
-
-// getRecord leaves value unchanged if key is absent.
-func getRecord(engine *Engine, key []byte, value record) error {
-	encoded, closer, err := engine.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return errors.Join(value.UnmarshalVT(encoded), closer.Close())
 }
 
 func deleteLogEntries(batch *pebble.Batch, regionID protocol.RegionID, firstIndex, lastIndex uint64) {
@@ -102,32 +94,12 @@ func commitBatch(batch *pebble.Batch, options *pebble.WriteOptions) {
 	mustSucceed(errors.Join(batch.Commit(options), batch.Close()), "commit a batch")
 }
 
-// scanSpan visits the keys of an engine span in order, until visit returns an error.
-func scanSpan(reader pebble.Reader, span keys.Span, visit func(key, value []byte) error) error {
-	return ScanEngine(reader, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, visit)
-}
-
-// ScanEngine visits the keys that options selects in order, until visit returns an error.
-func ScanEngine(reader pebble.Reader, options *pebble.IterOptions, visit func(key, value []byte) error) error {
-	iterator, err := reader.NewIter(options)
-	if err != nil {
-		return err
-	}
-	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err == nil {
-			err = visit(iterator.Key(), value)
-		}
-	}
-	return errors.Join(err, iterator.Close())
-}
-
 var errTooManyKeys = errors.New("too many keys for point deletions")
 
 // clearSpan adds to batch the deletion of all keys that reader holds in an engine span.
 func clearSpan(reader pebble.Reader, batch *pebble.Batch, span keys.Span) {
 	keyCount := 0
-	err := scanSpan(reader, span, func(key, _ []byte) error {
+	err := storage.ScanSpan(reader, span, func(key, _ []byte) error {
 		if keyCount++; keyCount > maxPointDeletions {
 			return errTooManyKeys
 		}
@@ -176,8 +148,8 @@ func (s *storedReplica) writeTo(batch *pebble.Batch) {
 }
 
 // readStoredReplicas reads all replicas, and the sequences of the journal's records.
-func readStoredReplicas(engine *Engine) (replicas []*storedReplica, sequences []journalSequence, err error) {
-	err = scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, replicaTag}), func(key, value []byte) error {
+func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequences []journalSequence, err error) {
+	err = storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, replicaTag}), func(key, value []byte) error {
 		suffix := key[regionKeyLength]
 		if suffix == appliedStateSuffix {
 			replicas = append(replicas, &storedReplica{
@@ -215,9 +187,9 @@ func putTombstone(batch *pebble.Batch, regionID protocol.RegionID, minReplicaID 
 	mustSucceed(batch.Set(appendRegionKey(nil, tombstoneTag, regionID), value, nil), "write a tombstone")
 }
 
-func readTombstones(engine *Engine) (map[protocol.RegionID]protocol.ReplicaID, error) {
+func readTombstones(engine *storage.Engine) (map[protocol.RegionID]protocol.ReplicaID, error) {
 	tombstones := make(map[protocol.RegionID]protocol.ReplicaID)
-	err := scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, tombstoneTag}), func(key, value []byte) error {
+	err := storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, tombstoneTag}), func(key, value []byte) error {
 		tombstones[protocol.RegionID(binary.BigEndian.Uint64(key[2:]))] = protocol.ReplicaID(binary.BigEndian.Uint64(value))
 		return nil
 	})

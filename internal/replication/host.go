@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 const (
@@ -107,7 +108,7 @@ func Open(config Config) (*Host, error) {
 func (h *Host) loadReplicas() error {
 	engine := h.config.Engine
 	state := &protocol.HostState{}
-	if err := getRecord(engine, []byte{hostPrefix, hostStateTag}, state); err != nil {
+	if _, err := storage.ReadRecord(engine, []byte{hostPrefix, hostStateTag}, state); err != nil {
 		return err
 	} else if state.Incarnation > 0 && state.FormatVersion != formatVersion {
 		return fmt.Errorf("engine has format version %d, expected %d", state.FormatVersion, formatVersion)

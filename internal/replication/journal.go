@@ -10,6 +10,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // The journal makes log entries durable without an engine key for each. One group commit writes one
@@ -40,12 +41,12 @@ func appendJournalOperation(record []byte, regionID protocol.RegionID, previous 
 }
 
 // replayJournal adds the journal's entries to the logs of replicas, and returns the sequences of its records.
-func replayJournal(engine *Engine, replicas []*storedReplica) (sequences []journalSequence, err error) {
+func replayJournal(engine *storage.Engine, replicas []*storedReplica) (sequences []journalSequence, err error) {
 	byRegion := make(map[protocol.RegionID]*storedReplica, len(replicas))
 	for _, replica := range replicas {
 		byRegion[replica.state.Region.ID()] = replica
 	}
-	err = scanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, journalTag}), func(key, record []byte) error {
+	err = storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, journalTag}), func(key, record []byte) error {
 		sequence := binary.BigEndian.Uint64(key[2:])
 		sequences = append(sequences, journalSequence(sequence))
 		input := decoder{input: record}

@@ -11,13 +11,14 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // TestLoadedLogMatchesModel appends, overwrites, truncates and checkpoints a log in random order, and
 // loads it from the engine after each step.
 func TestLoadedLogMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		engine, err := OpenEngine(EngineConfig{FS: vfs.NewMem(), Directory: "engine", CacheSize: 1 << 20, Logger: discardLogger()})
+		engine, err := storage.Open(storage.Config{FS: vfs.NewMem(), Directory: "engine", CacheSize: 1 << 20, Logger: discardLogger()})
 		require.NoError(t, err)
 		defer func() { require.NoError(t, engine.Close()) }()
 		h := &Host{config: Config{NodeID: 1, Engine: engine, Logger: discardLogger()}, metrics: newMetrics(nil), incarnation: 1}

@@ -11,12 +11,13 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // The counter machine stores each key under two prefixes, to exercise several engine spans.
 const (
-	counterPrefix = MinStateMachinePrefix
-	paddingPrefix = MinStateMachinePrefix + 1
+	counterPrefix = storage.MinStateMachinePrefix
+	paddingPrefix = storage.MinStateMachinePrefix + 1
 )
 
 // counter is the value of a key: how often it was incremented, and the last increment's commit timestamp.
@@ -47,7 +48,7 @@ func getCounter(reader pebble.Reader, key keys.Key) (counter, error) {
 }
 
 // counterStore is a StateMachine whose machines mirror their counters in memory.
-type counterStore struct{ engine *Engine }
+type counterStore struct{ engine *storage.Engine }
 
 func (counterStore) EngineSpans(span keys.Span) (spans []keys.Span) {
 	for _, prefix := range []byte{counterPrefix, paddingPrefix} {
@@ -58,7 +59,7 @@ func (counterStore) EngineSpans(span keys.Span) (spans []keys.Span) {
 
 func (s counterStore) Load(region *protocol.RegionDescriptor, machineState []byte) (RegionMachine, error) {
 	machine := &counterMachine{counters: make(map[string]counter), loadedState: machineState}
-	err := scanSpan(s.engine.DB, s.EngineSpans(region.Span())[0], func(key, value []byte) error {
+	err := storage.ScanSpan(s.engine.DB, s.EngineSpans(region.Span())[0], func(key, value []byte) error {
 		machine.counters[string(key[1:])] = decodeCounter(value)
 		return nil
 	})

@@ -14,6 +14,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // A spilled entry is its term, the term of the previous entry, its type and its data.
@@ -240,7 +241,7 @@ func (s *raftStorage) Entries(startIndex, endIndex, maxSize uint64) ([]*raftpb.E
 	firstCachedIndex := s.log.getFirstCachedIndex()
 	if storedEnd := min(endIndex, firstCachedIndex); startIndex < storedEnd {
 		span := keys.Span{Start: appendLogKey(nil, s.regionID, startIndex), End: appendLogKey(nil, s.regionID, storedEnd)}
-		err := scanSpan(s.host.config.Engine.DB, span, func(key, value []byte) error {
+		err := storage.ScanSpan(s.host.config.Engine.DB, span, func(key, value []byte) error {
 			index := binary.BigEndian.Uint64(key[regionKeyLength+1:])
 			entryType := raftpb.EntryType(value[entryTypeOffset])
 			return addEntry(newEntry(binary.BigEndian.Uint64(value), index, entryType, bytes.Clone(value[entryHeaderSize:])))

@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 const (
@@ -146,7 +147,7 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		PreVote:                   true,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    libraryLogger{h.config.Logger},
+		Logger:                    raftLogger{storage.Logger{Destination: h.config.Logger}},
 	})
 	mustSucceed(err, "create a Raft group")
 	return r

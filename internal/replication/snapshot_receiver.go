@@ -14,6 +14,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 const (
@@ -50,13 +51,13 @@ type snapshotSession struct {
 // initialize completes an installation that a crash interrupted, and deletes all other staged files.
 func (s *snapshotReceiver) initialize(host *Host) error {
 	engine := host.config.Engine
-	fs := engine.options.FS
-	s.host, s.directory, s.sessions = host, fs.PathJoin(engine.directory, "snapshots"), make(map[uint64]*snapshotSession)
+	fs := engine.Options.FS
+	s.host, s.directory, s.sessions = host, fs.PathJoin(engine.Directory, "snapshots"), make(map[uint64]*snapshotSession)
 	s.lastSessionID = host.incarnation << 32
 	pending := &protocol.PendingIngestion{}
-	if err := errors.Join(fs.MkdirAll(s.directory, 0o755), syncDirectory(fs, engine.directory)); err != nil {
+	if err := errors.Join(fs.MkdirAll(s.directory, 0o755), syncDirectory(fs, engine.Directory)); err != nil {
 		return err
-	} else if err := getRecord(engine, []byte{hostPrefix, ingestionTag}, pending); err != nil {
+	} else if _, err := storage.ReadRecord(engine, []byte{hostPrefix, ingestionTag}, pending); err != nil {
 		return err
 	}
 	names, err := fs.List(s.directory)
@@ -81,7 +82,7 @@ func syncDirectory(fs vfs.FS, path string) error {
 }
 
 func (s *snapshotReceiver) getPath(name string) string {
-	return s.host.config.Engine.options.FS.PathJoin(s.directory, name)
+	return s.host.config.Engine.Options.FS.PathJoin(s.directory, name)
 }
 
 // ingestFiles completes the pending ingestion.
@@ -101,7 +102,7 @@ func (s *snapshotReceiver) ingestFiles(names []string) error {
 
 func (s *snapshotReceiver) removeFiles(names []string) {
 	for _, name := range names {
-		if err := s.host.config.Engine.options.FS.RemoveAll(s.getPath(name)); err != nil {
+		if err := s.host.config.Engine.Options.FS.RemoveAll(s.getPath(name)); err != nil {
 			s.host.config.Logger.Warn("cannot remove a staged snapshot file", "error", err)
 		}
 	}
@@ -131,7 +132,7 @@ func (s *snapshotReceiver) handleChunk(ctx context.Context, chunk *protocol.Snap
 		session.deadline, s.sessions[session.id] = h.getTick()+snapshotSessionTicks, session
 		return &protocol.SnapshotChunkResponse{SessionId: session.id}, nil
 	}
-	if err = errors.Join(err, session.closeFile(), syncDirectory(h.config.Engine.options.FS, s.directory)); err == nil {
+	if err = errors.Join(err, session.closeFile(), syncDirectory(h.config.Engine.Options.FS, s.directory)); err == nil {
 		err = h.installSnapshot(ctx, session.header, nil, session.fileNames)
 	}
 	s.removeFiles(session.fileNames)
@@ -167,12 +168,12 @@ func (s *snapshotReceiver) stageRecord(session *snapshotSession, spanIndex uint6
 		}
 		engine := s.host.config.Engine
 		name := fmt.Sprintf("%d-%d.sst", session.id, len(session.fileNames))
-		file, err := engine.options.FS.Create(s.getPath(name), vfs.WriteCategoryUnspecified)
+		file, err := engine.Options.FS.Create(s.getPath(name), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		session.fileNames, session.spanIndex = append(session.fileNames, name), spanIndex
-		options := engine.options.MakeWriterOptions(0, engine.TableFormat())
+		options := engine.Options.MakeWriterOptions(0, engine.TableFormat())
 		session.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), options)
 	}
 	return session.writer.Set(key, value)
@@ -209,7 +210,7 @@ func (h *Host) visitRecords(
 	header *protocol.SnapshotHeader, records []byte, visit func(spanIndex uint64, key, value []byte) error,
 ) error {
 	spans := h.config.StateMachine.EngineSpans(header.State.Region.Span())
-	compare := h.config.Engine.options.Comparer.Compare
+	compare := h.config.Engine.Options.Comparer.Compare
 	for input := (decoder{input: records}); len(input.input) > 0; {
 		spanIndex, key, value := input.readUvarint(), input.readBytes(), input.readBytes()
 		if input.err != nil {

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 const (
@@ -110,7 +111,7 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.SnapshotHeader, view *pebble.Snapshot) error {
 	chunk := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), Header: header}
 	for spanIndex, span := range s.host.config.StateMachine.EngineSpans(header.State.Region.Span()) {
-		err := scanSpan(view, span, func(key, value []byte) error {
+		err := storage.ScanSpan(view, span, func(key, value []byte) error {
 			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
 			if len(chunk.Records) < snapshotChunkSize {
 				return nil

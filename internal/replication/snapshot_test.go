@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/storage"
 )
 
 // largeKeyCount keys with largePaddingSize make a snapshot of several chunks.
@@ -48,7 +49,7 @@ func (c *testCluster) captureChunk(regionID protocol.RegionID, index int) *proto
 	header, view := r.captureSnapshot(receiver)
 	chunk := &protocol.SnapshotChunk{Header: header, IsLast: true}
 	for spanIndex, span := range (counterStore{}).EngineSpans(header.State.Region.Span()) {
-		require.NoError(c.t, scanSpan(view, span, func(key, value []byte) error {
+		require.NoError(c.t, storage.ScanSpan(view, span, func(key, value []byte) error {
 			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
 			return nil
 		}))
@@ -236,10 +237,11 @@ func TestH43InstallationSurvivesCrashAtEveryStep(t *testing.T) {
 }
 
 func hasPendingIngestion(t *testing.T, disk *vfs.MemFS) bool {
-	db, err := pebble.Open("engine", &pebble.Options{FS: disk, ReadOnly: true, Logger: libraryLogger{discardLogger()}})
+	db, err := pebble.Open("engine", &pebble.Options{FS: disk, ReadOnly: true, Logger: storage.Logger{Destination: discardLogger()}})
 	require.NoError(t, err)
 	pending := &protocol.PendingIngestion{}
-	require.NoError(t, getRecord(&Engine{DB: db}, []byte{hostPrefix, ingestionTag}, pending))
+	_, err = storage.ReadRecord(db, []byte{hostPrefix, ingestionTag}, pending)
+	require.NoError(t, err)
 	require.NoError(t, db.Close())
 	return len(pending.FileNames) > 0
 }
@@ -301,7 +303,7 @@ func TestH50InterruptedSnapshotIsSentAgain(t *testing.T) {
 func TestLogIsSpilledForLaggingReplicaAndThenDeleted(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		countKeys := func(index int, prefix []byte) (count int) {
-			require.NoError(t, scanSpan(c.nodes[index].config.Engine.DB, keys.PrefixSpan(prefix), func(_, _ []byte) error {
+			require.NoError(t, storage.ScanSpan(c.nodes[index].config.Engine.DB, keys.PrefixSpan(prefix), func(_, _ []byte) error {
 				count++
 				return nil
 			}))

@@ -11,7 +11,7 @@ import (
 type StateMachine interface {
 	// EngineSpans returns the disjoint engine key ranges that hold the data of span, in the same
 	// number and order for every span. Disjoint spans must have disjoint engine ranges, all at or
-	// above MinStateMachinePrefix. Snapshots copy these ranges, and the removal of a replica clears them.
+	// above storage.MinStateMachinePrefix. Snapshots copy these ranges, and the removal of a replica clears them.
 	EngineSpans(span keys.Span) []keys.Span
 	// Load builds the in-memory state of a replica from the engine: at Open, at Bootstrap and after
 	// a snapshot. Calls for different replicas may be concurrent.

@@ -101,7 +101,7 @@ func (h *Host) runTicker() {
 	defer timer.Stop()
 	detector := failureDetector{host: h}
 	for due := time.Now(); ; {
-		if beforeTick := h.config.Engine.hooks.BeforeTick; beforeTick != nil {
+		if beforeTick := h.config.Engine.Hooks.BeforeTick; beforeTick != nil {
 			beforeTick()
 		}
 		now := tick(h.clock.Add(1))

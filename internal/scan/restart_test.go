@@ -6,14 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
-	"tessel/internal/replication"
 	"tessel/internal/rowcodec"
+	"tessel/internal/storage"
 	"tessel/internal/types"
 )
 
@@ -42,8 +41,8 @@ func (c counters) listFiles() []string {
 }
 
 func (c counters) countRecords() (count int) {
-	span := keys.PrefixSpan([]byte{replication.NodeLocalPrefix})
-	require.NoError(c, replication.ScanEngine(c.db, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, func(_, _ []byte) error {
+	span := keys.PrefixSpan([]byte{storage.NodeLocalPrefix})
+	require.NoError(c, storage.ScanSpan(c.db, span, func(_, _ []byte) error {
 		count++
 		return nil
 	}))
@@ -151,7 +150,7 @@ func TestRestartBypassesDamagedFiles(t *testing.T) {
 func TestRestartDiscardsOtherFormatVersion(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
 		waitForCheckpoints()
-		require.NoError(t, c.db.Set([]byte{replication.NodeLocalPrefix, 's', 200, 't'}, nil, nil))
+		require.NoError(t, c.db.Set([]byte{storage.NodeLocalPrefix, 's', 200, 't'}, nil, nil))
 		require.Equal(t, Statistics{RowStoreRowCount: counterRowCount}, c.requireValuesAfterRestart(c.copyCompleteDisk(), listChangedValues(0)))
 		waitForCheckpoints()
 		require.Equal(t, Statistics{SegmentRowCount: counterRowCount}, c.requireValuesAfterRestart(c.copyCompleteDisk(), listChangedValues(0)))

@@ -9,7 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"tessel/internal/keys"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 )
 
 // checkpointInterval is short enough that most journal records are deleted in the memtable.
@@ -85,7 +85,7 @@ func (c *checkpointer) deleteJournalPrefix(endSequence uint64) error {
 	}
 	options := &pebble.IterOptions{LowerBound: appendJournalKey(nil, c.firstSequence), UpperBound: appendJournalKey(nil, endSequence)}
 	// Each key is set once, so the deletion and the record cancel out when they meet.
-	return replication.ScanEngine(c.store.config.DB, options, func(key, _ []byte) error { return c.batch.SingleDelete(key, nil) })
+	return storage.Scan(c.store.config.DB, options, func(key, _ []byte) error { return c.batch.SingleDelete(key, nil) })
 }
 
 func (c *checkpointer) storeTables(endSequence uint64) error {

@@ -9,7 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -40,11 +40,11 @@ var errInvalidRecord = errors.New("a record of column segments has an invalid en
 
 // getRecordSpan returns the keys of the records of every format version.
 func getRecordSpan() keys.Span {
-	return keys.PrefixSpan([]byte{replication.NodeLocalPrefix, recordOwnerTag})
+	return keys.PrefixSpan([]byte{storage.NodeLocalPrefix, recordOwnerTag})
 }
 
 func appendRecordPrefix(buffer []byte, tag byte) []byte {
-	return append(buffer, replication.NodeLocalPrefix, recordOwnerTag, formatVersion, tag)
+	return append(buffer, storage.NodeLocalPrefix, recordOwnerTag, formatVersion, tag)
 }
 
 func appendJournalKey(buffer []byte, sequence uint64) []byte {

@@ -11,8 +11,8 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
-	"tessel/internal/replication"
 	"tessel/internal/schema"
+	"tessel/internal/storage"
 )
 
 // restorer reads the records of a store in key order.
@@ -40,7 +40,7 @@ func (s *Store) restoreSegments() error {
 		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), number))
 	}
 	db, span := s.config.DB, getRecordSpan()
-	err = replication.ScanEngine(db, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, r.restoreRecord)
+	err = storage.ScanSpan(db, span, r.restoreRecord)
 	r.finishTable()
 	if errors.Is(err, errInvalidRecord) {
 		s.config.Logger.Warn("discarding the stored column segments", "error", err)

@@ -13,7 +13,7 @@ import (
 
 	"tessel/internal/credentials"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
 
@@ -94,7 +94,7 @@ type Config struct {
 	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
 	GetClockOffset func() time.Duration
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
-	Hooks replication.Hooks
+	Hooks storage.Hooks
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
 	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tessel/internal/membership"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 	"tessel/internal/timeutil"
 )
 
@@ -26,7 +26,7 @@ const (
 )
 
 // startDiskMonitor keeps the disk's conditions current, from before the first heartbeat.
-func (n *node) startDiskMonitor(ctx context.Context, engine *replication.Engine, conditions *membership.Conditions) {
+func (n *node) startDiskMonitor(ctx context.Context, engine *storage.Engine, conditions *membership.Conditions) {
 	factory := promauto.With(n.registry)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tessel_disk_free_bytes", Help: "Free space of the data directory's file system."},
 		func() float64 { return float64(conditions.DiskFreeBytes.Load()) })

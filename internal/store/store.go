@@ -14,6 +14,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/routing"
+	"tessel/internal/storage"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
 )
@@ -24,7 +25,7 @@ type Config struct {
 	// Address is where other nodes reach Server.
 	Address string
 	// Engine must have been opened with mvcc.NewComparer.
-	Engine *replication.Engine
+	Engine *storage.Engine
 	Server *transport.Server
 	Client *transport.Client
 	Meta   *metaclient.Client
@@ -41,7 +42,7 @@ type Config struct {
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
 	host         *replication.Host
-	engine       *replication.Engine
+	engine       *storage.Engine
 	bulkSlots    chan struct{}
 	rows         *mvcc.Engine
 	meta         *metaclient.Client

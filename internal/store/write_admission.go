@@ -6,6 +6,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/storage"
 )
 
 // minBulkSlotCount is the number of chunks that keeps the network and the disk of a small node busy.
@@ -23,7 +24,7 @@ type proposeFunc func(context.Context, []replication.Proposal) []replication.Res
 func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	commands := request.GetCommands()
 	if len(commands) > 0 && commands[0].GetCommand().GetPrewrite() != nil {
-		s.waitForBacklog(ctx, replication.BacklogLimit{MemTableCount: 5, SublevelCount: 40})
+		s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40})
 	}
 	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
 	return &protocol.WriteResponse{Results: results}, err
@@ -43,11 +44,11 @@ func (s *Store) proposeBulk(ctx context.Context, proposals []replication.Proposa
 	case <-ctx.Done():
 		return nil
 	}
-	s.waitForBacklog(ctx, replication.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
+	s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
 	return s.host.ProposeAll(ctx, proposals)
 }
 
-func (s *Store) waitForBacklog(ctx context.Context, limit replication.BacklogLimit) {
+func (s *Store) waitForBacklog(ctx context.Context, limit storage.BacklogLimit) {
 	if s.engine.WaitForBacklog(ctx, limit) {
 		s.metrics.backlogWaits.Inc()
 	}

@@ -27,8 +27,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/replication"
 	"tessel/internal/server"
+	"tessel/internal/storage"
 	"tessel/internal/transport/memnet"
 )
 
@@ -191,7 +191,7 @@ func (c *Cluster) Restart(name string) {
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
 	config.Network, config.NewRegistry = started.network, c.newRegistry
-	config.Hooks = replication.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen}
+	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}

@@ -11,12 +11,12 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
-	"tessel/internal/replication"
+	"tessel/internal/storage"
 )
 
 // EditEngine calls edit with the engine in the data directory of a stopped store.
-func EditEngine(t testing.TB, fs vfs.FS, dataDirectory string, edit func(*replication.Engine)) {
-	engine, err := replication.OpenEngine(replication.EngineConfig{
+func EditEngine(t testing.TB, fs vfs.FS, dataDirectory string, edit func(*storage.Engine)) {
+	engine, err := storage.Open(storage.Config{
 		FS: fs, Directory: fs.PathJoin(dataDirectory, "store"), Comparer: mvcc.NewComparer(), Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
@@ -27,11 +27,11 @@ func EditEngine(t testing.TB, fs vfs.FS, dataDirectory string, edit func(*replic
 // DamageRows replaces a text by one of the same length in the row versions of a stopped store, as a bug
 // above Pebble's checksums would. Its segments keep the original.
 func DamageRows(t testing.TB, fs vfs.FS, dataDirectory, original, replacement string) {
-	EditEngine(t, fs, dataDirectory, func(engine *replication.Engine) {
+	EditEngine(t, fs, dataDirectory, func(engine *storage.Engine) {
 		batch := engine.NewBatch()
 		spans := mvcc.NewEngine(engine.DB, nil).EngineSpans(keys.FullSpan())
 		options := &pebble.IterOptions{LowerBound: spans[len(spans)-1].Start, UpperBound: spans[len(spans)-1].End}
-		require.NoError(t, replication.ScanEngine(engine, options, func(key, value []byte) error {
+		require.NoError(t, storage.Scan(engine, options, func(key, value []byte) error {
 			if !bytes.Contains(value, []byte(original)) {
 				return nil
 			}

@@ -1,4 +1,4 @@
-package replication
+package storage
 
 import (
 	"context"
@@ -48,7 +48,7 @@ func (e *Engine) isBehind(limit BacklogLimit) bool {
 	if time.Since(b.sampleTime) >= backlogSampleInterval {
 		metrics := e.Metrics()
 		b.sampleTime = time.Now()
-		b.memTableCount, b.sublevelCount = int(metrics.MemTable.Size/e.options.MemTableSize), int(metrics.Levels[0].Sublevels)
+		b.memTableCount, b.sublevelCount = int(metrics.MemTable.Size/e.Options.MemTableSize), int(metrics.Levels[0].Sublevels)
 	}
 	return b.memTableCount >= limit.MemTableCount || b.sublevelCount >= limit.SublevelCount
 }

@@ -1,4 +1,4 @@
-package replication
+package storage
 
 import (
 	"errors"
@@ -27,7 +27,7 @@ func TestCorruptSSTableEndsTheProcessDespiteRecover(t *testing.T) {
 		return
 	}
 
-	engine, err := OpenEngine(EngineConfig{FS: vfs.Default, Directory: directory, Logger: slog.Default()})
+	engine, err := Open(Config{FS: vfs.Default, Directory: directory, Logger: slog.Default()})
 	require.NoError(t, err)
 	key := []byte{MinStateMachinePrefix}
 	require.NoError(t, engine.Set(key, key, pebble.Sync))
@@ -45,11 +45,11 @@ func TestCorruptSSTableEndsTheProcessDespiteRecover(t *testing.T) {
 
 func TestWritersWaitBeforePebbleStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		engine, err := OpenEngine(EngineConfig{FS: vfs.NewMem(), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
+		engine, err := Open(Config{FS: vfs.NewMem(), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
 		require.NoError(t, engine.Close())
-		engine.options.DisableAutomaticCompactions = true
-		engine.DB, err = pebble.Open(engine.directory, engine.options)
+		engine.Options.DisableAutomaticCompactions = true
+		engine.DB, err = pebble.Open(engine.Directory, engine.Options)
 		require.NoError(t, err)
 		defer func() { require.NoError(t, engine.Close()) }()
 

@@ -1,4 +1,4 @@
-package replication
+package storage
 
 import (
 	"cmp"
@@ -14,9 +14,9 @@ import (
 
 // The first byte of an engine key tells who owns it.
 const (
-	// hostPrefix starts the keys of this package: region states, Raft logs and tombstones.
-	hostPrefix byte = 0x01
-	// NodeLocalPrefix starts the caller's keys that are not replicated, such as the node's identity.
+	// ReplicationPrefix starts the keys of package replication: region states, Raft logs and tombstones.
+	ReplicationPrefix byte = 0x01
+	// NodeLocalPrefix starts the other keys that are not replicated, such as the node's identity.
 	NodeLocalPrefix byte = 0x02
 	// MinStateMachinePrefix is the lowest first byte of a state machine's keys.
 	MinStateMachinePrefix byte = 0x10
@@ -31,8 +31,8 @@ const (
 	pebbleFormatVersion = pebble.FormatValueSeparation
 )
 
-// EngineConfig configures OpenEngine.
-type EngineConfig struct {
+// Config configures Open.
+type Config struct {
 	FS        vfs.FS
 	Directory string
 	// CacheSize bounds the block cache and the memtables together, in bytes. The default is 64 MiB.
@@ -48,23 +48,24 @@ type EngineConfig struct {
 type Hooks struct {
 	// BeforeSync precedes each synced write that the node's progress depends on.
 	BeforeSync func()
-	// BeforeTick precedes each tick of the host.
+	// BeforeTick precedes each tick of the replication host.
 	BeforeTick func()
 }
 
 // Engine is a node's Pebble database.
 type Engine struct {
 	*pebble.DB
-	options   *pebble.Options
-	directory string
-	hooks     Hooks
+	// Options, Directory and Hooks are those of Open, and do not change.
+	Options   *pebble.Options
+	Directory string
+	Hooks     Hooks
 	backlog   backlog
 }
 
 // WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
 func (e *Engine) WaitBeforeSync() {
-	if e.hooks.BeforeSync != nil {
-		e.hooks.BeforeSync()
+	if e.Hooks.BeforeSync != nil {
+		e.Hooks.BeforeSync()
 	}
 }
 
@@ -75,14 +76,14 @@ func exitOnCorruption(info pebble.DataCorruptionInfo) {
 	select {}
 }
 
-// OpenEngine opens or creates the database in config.Directory.
-func OpenEngine(config EngineConfig) (*Engine, error) {
+// Open opens or creates the database in config.Directory.
+func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
 	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
 		FS:                          config.FS,
 		Comparer:                    config.Comparer,
-		Logger:                      libraryLogger{config.Logger},
+		Logger:                      Logger{config.Logger},
 		EventListener:               &pebble.EventListener{DataCorruption: exitOnCorruption},
 		FormatMajorVersion:          pebbleFormatVersion,
 		CacheSize:                   cacheSize,
@@ -101,5 +102,5 @@ func OpenEngine(config EngineConfig) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	return &Engine{DB: db, options: options, directory: config.Directory, hooks: config.Hooks}, nil
+	return &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks}, nil
 }
