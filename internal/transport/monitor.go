@@ -15,9 +15,8 @@ const (
 	monitorInterval = 500 * time.Millisecond
 	// pingTicks is the silence after which a connection that is in use sends a ping.
 	pingTicks = 4
-	// pongTicks is how long a ping may be unanswered before the connection fails. Otherwise TCP's
-	// retransmission backoff would keep the connection unusable long after a partition has healed.
-	// It is long, so that a peer that is merely slow is not dialed again.
+	// pongTicks is how long a ping may be unanswered before the connection fails. It is long, so that a
+	// peer that is merely slow is not dialed again.
 	pongTicks = 14
 	// keepAliveTicks is the silence after which an unused connection sends a ping. Tunnels and
 	// firewalls drop the state of a silent path, and its next packet is then late or lost.

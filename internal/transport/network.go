@@ -2,7 +2,21 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"net"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// retransmissionTimeout is how long the kernel retransmits before it aborts a connection. Its backoff
+	// would otherwise keep one direction blocked after a partition for as long as the partition lasted,
+	// while the peer looks healthy on its other connections. A busy process still acknowledges packets.
+	retransmissionTimeout = 3 * time.Second
+	// serverKeepAliveIdle is longer than the interval of a client's pings, so only a lost client is probed.
+	serverKeepAliveIdle = 3 * keepAliveTicks * monitorInterval
 )
 
 // Network creates connections. Tests replace TCP with package memnet.
@@ -14,10 +28,23 @@ type Network interface {
 // TCP is the operating system's network.
 type TCP struct{}
 
-// Listen listens on the "host:port" address.
-func (TCP) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+// Listen listens on the "host:port" address. Accepted sockets inherit the listener's options.
+func (TCP) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: serverKeepAliveIdle, Control: limitRetransmissions}
+	config.SetMultipathTCP(false) // Multipath TCP has no TCP_USER_TIMEOUT.
+	return config.Listen(context.Background(), "tcp", address)
+}
 
-// Dial connects to the "host:port" address.
+// Dial connects to the "host:port" address. The client's pings replace TCP's keep-alive probes.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return new(net.Dialer).DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{KeepAlive: -1, Control: limitRetransmissions}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func limitRetransmissions(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
+	})
+	return errors.Join(err, optionErr)
 }

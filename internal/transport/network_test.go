@@ -1,0 +1,36 @@
+package transport
+
+import (
+	"net"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestBothEndsLimitRetransmissions(t *testing.T) {
+	listener, err := TCP{}.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	dialed, err := TCP{}.Dial(t.Context(), listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	accepted, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, conn := range map[string]net.Conn{"dialed": dialed, "accepted": accepted} {
+		t.Cleanup(func() { _ = conn.Close() })
+		file, err := conn.(*net.TCPConn).File()
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = file.Close() })
+		timeout, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+		if expected := int(retransmissionTimeout.Milliseconds()); err != nil || timeout != expected {
+			t.Errorf("TCP_USER_TIMEOUT of the %s socket is %d (error: %v), expected %d", name, timeout, err, expected)
+		}
+	}
+}
