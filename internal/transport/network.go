@@ -2,12 +2,8 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const (
@@ -39,12 +35,4 @@ func (TCP) Listen(address string) (net.Listener, error) {
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: limitRetransmissions}
 	return dialer.DialContext(ctx, "tcp", address)
-}
-
-func limitRetransmissions(_, _ string, socket syscall.RawConn) error {
-	var optionErr error
-	err := socket.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(retransmissionTimeout.Milliseconds()))
-	})
-	return errors.Join(err, optionErr)
 }
