@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -32,7 +33,7 @@ type Client struct {
 	goroutines sync.WaitGroup
 
 	leader       atomic.Pointer[leadership]
-	hasSuspicion chan struct{}
+	hasSuspicion syncutil.Signal
 	timestamps   timestampBatcher
 	holds        holdRegistry
 	directory    atomic.Pointer[Directory]
@@ -41,7 +42,7 @@ type Client struct {
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
 func New(transportClient *transport.Client, addresses []string) *Client {
-	client := &Client{transport: transportClient, hasSuspicion: make(chan struct{}, 1)}
+	client := &Client{transport: transportClient, hasSuspicion: syncutil.NewSignal()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.replaceLeadership(nil, leadership{})
 	client.timestamps.hasPending = make(chan struct{}, 1)

@@ -60,10 +60,7 @@ func (c *Client) watchLeadership(address string) {
 }
 
 func (c *Client) suspectLeader() {
-	select {
-	case c.hasSuspicion <- struct{}{}:
-	default:
-	}
+	c.hasSuspicion.Notify()
 }
 
 // switchRelays sends the calls through the next meta node whenever the current one is unreachable.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 // A barrier at T, which the oracle issued before the barrier began, has three parts:
@@ -89,7 +90,7 @@ type barrierRound struct {
 	// minPeerLatency is the lowest probeLatency of the peers that the last sendProbes asked.
 	minPeerLatency time.Duration
 	pendingCount   atomic.Int64
-	done           signal
+	done           syncutil.Signal
 	// probes collects the probes until sendProbes.
 	probes []peerProbes
 }
@@ -215,7 +216,7 @@ func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID
 
 // startBarrierRound sets Err on the reads that no further round can help.
 func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKind, asksOneMember bool) (*barrierRound, []barrierWait) {
-	round := &barrierRound{readTS: readTS, asksOneMember: asksOneMember, done: newSignal()}
+	round := &barrierRound{readTS: readTS, asksOneMember: asksOneMember, done: syncutil.NewSignal()}
 	round.pendingCount.Store(int64(len(reads)))
 	waits := make([]barrierWait, len(reads))
 	for i, read := range reads {
@@ -340,6 +341,6 @@ func (s *readState) failWaits() {
 
 func (w *barrierWait) finish(outcome int32) {
 	if w.outcome.CompareAndSwap(waitPending, outcome) && w.round.pendingCount.Add(-1) == 0 {
-		w.round.done.notify()
+		w.round.done.Notify()
 	}
 }

@@ -23,6 +23,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 	"tessel/internal/transport/memnet"
 )
@@ -149,7 +150,7 @@ func (c *testCluster) start(index int) {
 		GetTimestamp: func(ctx context.Context) (protocol.Timestamp, error) {
 			timestamp := c.getTimestamp()
 			if gate := c.oracleGate.Load(); gate != nil {
-				signal(*gate).wait(ctx)
+				syncutil.Signal(*gate).Wait(ctx)
 			}
 			return timestamp, ctx.Err()
 		},

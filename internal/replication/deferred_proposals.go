@@ -13,7 +13,7 @@ const deferralInterval = 20 * time.Millisecond
 // on the wall clock. Their appends then share frames, and on every node an fsync.
 func (h *Host) runDeferredProposals() {
 	output := dispatcher{host: h}
-	for h.deferred.nonEmpty.wait(h.ctx) {
+	for h.deferred.nonEmpty.Wait(h.ctx) {
 		if !timeutil.Sleep(h.ctx, deferralInterval-time.Duration(time.Now().UnixNano())%deferralInterval) {
 			return
 		}

@@ -36,7 +36,7 @@ func runWithShortLog(t *testing.T, test func(t *testing.T, c *testCluster)) {
 func (c *testCluster) pause(index int, regionID protocol.RegionID) (resume func()) {
 	time.Sleep(settleTime)
 	r := c.getHost(index).GetReplica(regionID)
-	require.NoError(c.t, r.ownership.acquire(c.t.Context()))
+	require.NoError(c.t, r.ownership.Acquire(c.t.Context()))
 	return sync.OnceFunc(r.releaseOwnership)
 }
 

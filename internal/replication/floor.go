@@ -48,7 +48,7 @@ func (r *Replica) tickFloorLocked(now tick) {
 // runFloorRefresher serves all waiting replicas with one oracle timestamp.
 func (h *Host) runFloorRefresher() {
 	output := dispatcher{host: h}
-	for h.floors.nonEmpty.wait(h.ctx) {
+	for h.floors.nonEmpty.Wait(h.ctx) {
 		requests := h.floors.takeAll()
 		if len(requests) == 0 {
 			continue

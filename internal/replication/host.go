@@ -14,6 +14,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -33,7 +34,7 @@ type Host struct {
 	clock atomic.Int64
 	// lastReplicaTick is the last tick that all replicas have had.
 	lastReplicaTick atomic.Int64
-	isTickDue       signal
+	isTickDue       syncutil.Signal
 	peerChanges     workQueue[peerChange]
 	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
 	hasSlowSync atomic.Bool
@@ -57,7 +58,7 @@ type Host struct {
 	sender     snapshotSender
 	receiver   snapshotReceiver
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
-	lifecycle semaphore
+	lifecycle syncutil.Semaphore
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -71,11 +72,11 @@ func Open(config Config) (*Host, error) {
 	config.WorkerCount = cmp.Or(config.WorkerCount, min(max(runtime.GOMAXPROCS(0), 2), 16))
 	config.SnapshotRate = cmp.Or(config.SnapshotRate, defaultSnapshotRate)
 	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
-	h := &Host{config: config, lifecycle: newSemaphore(), startTime: time.Now()}
+	h := &Host{config: config, lifecycle: syncutil.NewSemaphore(1), startTime: time.Now()}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)
-	h.isTickDue = newSignal()
+	h.isTickDue = syncutil.NewSignal()
 	h.termStamps.initialize()
 	h.scheduler.initialize()
 	h.floors.initialize()
@@ -176,10 +177,10 @@ func (h *Host) Bootstrap(region *protocol.RegionDescriptor) error {
 	if self == nil {
 		return fmt.Errorf("region %d has no replica on node %d", region.ID(), h.config.NodeID)
 	}
-	if err := h.lifecycle.acquire(h.ctx); err != nil {
+	if err := h.lifecycle.Acquire(h.ctx); err != nil {
 		return errClosed
 	}
-	defer h.lifecycle.release()
+	defer h.lifecycle.Release()
 	if len(h.FindReplicas(region.Span())) > 0 || h.index.getMinReplicaID(region.ID()) > 0 {
 		return nil
 	}

@@ -125,7 +125,7 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	if hasDiskChanged || due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
 		d.lastHeartbeat = now
 	} else {
-		h.logWriter.nonEmpty.notify() // The next heartbeats carry the acknowledgements of background entries.
+		h.logWriter.nonEmpty.Notify() // The next heartbeats carry the acknowledgements of background entries.
 	}
 	d.checkLatency(h, now)
 	for _, p := range h.peers.listPeers() {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/syncutil"
+
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -17,8 +19,8 @@ import (
 // synced. So a crash keeps a prefix of the applied batches, and the log of everything after it.
 type logWriter struct {
 	host            *Host
-	nonEmpty        signal
-	isCheckpointDue signal
+	nonEmpty        syncutil.Signal
+	isCheckpointDue syncutil.Signal
 	// syncStart is the tick at which the current sync began, or 0.
 	syncStart atomic.Int64
 
@@ -39,13 +41,13 @@ type logCompletion struct {
 	// replica is told of the completion, and receives local.
 	replica *Replica
 	local   []*raftpb.Message
-	done    signal
+	done    syncutil.Signal
 	// isBackground lets the write wait for the next sync, instead of starting one.
 	isBackground bool
 }
 
 func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
-	w.host, w.nonEmpty, w.isCheckpointDue, w.batch = host, newSignal(), newSignal(), host.config.Engine.NewBatch()
+	w.host, w.nonEmpty, w.isCheckpointDue, w.batch = host, syncutil.NewSignal(), syncutil.NewSignal(), host.config.Engine.NewBatch()
 	w.sequence = journalSequence(host.incarnation << sequenceBits)
 	w.checkpoint = checkpoint{sequences, make(map[*Replica]uint64)}
 }
@@ -64,7 +66,7 @@ func (w *logWriter) sealRecordLocked() {
 	mustSucceed(w.batch.Set(makeJournalKey(w.sequence), w.record, nil), "write a journal record")
 	w.checkpoint.sequences = append(w.checkpoint.sequences, w.sequence)
 	if w.journalSize += len(w.record); w.journalSize >= checkpointSize {
-		w.isCheckpointDue.notify()
+		w.isCheckpointDue.Notify()
 	}
 	if w.sequence, w.record = w.sequence+1, w.record[:0]; cap(w.record) > maxAppendSize {
 		w.record = nil
@@ -100,13 +102,13 @@ func (w *logWriter) write(addWrites func(*logWriter), completion logCompletion) 
 	w.completions = append(w.completions, completion)
 	w.mutex.Unlock()
 	if !completion.isBackground {
-		w.nonEmpty.notify()
+		w.nonEmpty.Notify()
 	}
 }
 
 // sync waits until all earlier log writes and all batches committed to the engine are durable.
 func (w *logWriter) sync(ctx context.Context) error {
-	done := newSignal()
+	done := syncutil.NewSignal()
 	w.write(func(w *logWriter) {
 		mustSucceed(w.batch.LogData(nil, nil), "request a sync")
 	}, logCompletion{done: done})
@@ -134,7 +136,7 @@ func (w *logWriter) run() {
 	h := w.host
 	output := dispatcher{host: h}
 	var completions []logCompletion
-	for w.nonEmpty.wait(h.ctx) {
+	for w.nonEmpty.Wait(h.ctx) {
 		batch := h.config.Engine.NewBatch()
 		w.mutex.Lock()
 		w.sealRecordLocked()
@@ -157,7 +159,7 @@ func (w *logWriter) run() {
 			if replica := completion.replica; replica != nil && replica.inbox.pushLogCompletion(completion.local) {
 				output.schedule(replica)
 			}
-			completion.done.notify()
+			completion.done.Notify()
 		}
 		clear(completions)
 		output.flush()

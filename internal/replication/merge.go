@@ -172,7 +172,7 @@ func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
 	r, h := a.replica, a.replica.host
 	right := h.GetReplica(protocol.RegionID(command.Merge.RightRegionId))
 	if right != nil {
-		if right.ownership.acquire(h.ctx) != nil {
+		if right.ownership.Acquire(h.ctx) != nil {
 			r.stop()
 			return false
 		}

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -114,7 +115,7 @@ func (h *Host) proposeAndWait(ctx context.Context, proposal queuedProposal) (any
 // ProposeAll is Propose for many proposals at once. The results are in the order of proposals.
 func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
 	var mutex sync.Mutex
-	results, pendingCount, done := make([]Result, len(proposals)), len(proposals), newSignal()
+	results, pendingCount, done := make([]Result, len(proposals)), len(proposals), syncutil.NewSignal()
 	output := dispatcher{host: h}
 	for i, proposal := range proposals {
 		results[i].Err = ErrOutcomeUnknown
@@ -123,7 +124,7 @@ func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
 			defer mutex.Unlock()
 			results[i] = result
 			if pendingCount--; pendingCount == 0 {
-				done.notify()
+				done.Notify()
 			}
 		}})
 		if replica != nil {
@@ -131,7 +132,7 @@ func (h *Host) ProposeAll(ctx context.Context, proposals []Proposal) []Result {
 		}
 	}
 	output.flush()
-	if len(proposals) == 0 || done.wait(ctx) {
+	if len(proposals) == 0 || done.Wait(ctx) {
 		return results
 	}
 	mutex.Lock()

@@ -54,11 +54,11 @@ func (r *Replica) startRemovalLocked(isMerged bool) {
 
 // removeReplica destroys r and its data, unless it was replaced or a local merge still needs it.
 func (h *Host) removeReplica(ctx context.Context, r *Replica, isMerged bool) error {
-	if err := h.lifecycle.acquire(ctx); err != nil {
+	if err := h.lifecycle.Acquire(ctx); err != nil {
 		return err
 	}
-	defer h.lifecycle.release()
-	if err := r.ownership.acquire(ctx); err != nil {
+	defer h.lifecycle.Release()
+	if err := r.ownership.Acquire(ctx); err != nil {
 		return err
 	}
 	defer r.releaseOwnership()
@@ -129,7 +129,7 @@ func (h *Host) acquireOverlapping(ctx context.Context, span keys.Span) ([]*Repli
 	for {
 		replicas := h.FindReplicas(span)
 		for i, r := range replicas {
-			if err := r.ownership.acquire(ctx); err != nil {
+			if err := r.ownership.Acquire(ctx); err != nil {
 				releaseAll(replicas[:i])
 				return nil, err
 			}

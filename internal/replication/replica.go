@@ -12,6 +12,7 @@ import (
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -100,7 +101,7 @@ type Replica struct {
 	// journalStart is the sequence of the first journal record that may hold entries of this replica.
 	journalStart journalSequence
 	// ownership is held by the worker that processes the replica, or by whoever destroys it.
-	ownership       semaphore
+	ownership       syncutil.Semaphore
 	schedulingState atomic.Int32
 	inbox           inbox
 }
@@ -113,7 +114,7 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		replicaID:    protocol.ReplicaID(stored.vote.ReplicaId),
 		machine:      machine,
 		sequence:     h.replicaCount.Add(1),
-		ownership:    newSemaphore(),
+		ownership:    syncutil.NewSemaphore(1),
 		appliedIndex: stored.applied.AppliedIndex,
 		attributes: Attributes{
 			GCSafePoint:    protocol.Timestamp(stored.applied.GcSafePoint),

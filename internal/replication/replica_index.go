@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 // mergedTombstone is the lowest allowed replica ID of a region that no longer exists.
@@ -197,18 +198,18 @@ func (h *Host) FindRoutes(span keys.Span) []*protocol.RegionRoute {
 type changeFeed struct {
 	mutex    sync.Mutex
 	replicas map[protocol.RegionID]*Replica
-	nonEmpty signal
+	nonEmpty syncutil.Signal
 }
 
 func (f *changeFeed) initialize() {
-	f.replicas, f.nonEmpty = make(map[protocol.RegionID]*Replica), newSignal()
+	f.replicas, f.nonEmpty = make(map[protocol.RegionID]*Replica), syncutil.NewSignal()
 }
 
 func (f *changeFeed) add(replica *Replica) {
 	f.mutex.Lock()
 	f.replicas[replica.regionID] = replica
 	f.mutex.Unlock()
-	f.nonEmpty.notify()
+	f.nonEmpty.Notify()
 }
 
 // Changes receives a value when TakeChanges has something to return. It is for one consumer.

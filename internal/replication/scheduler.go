@@ -100,7 +100,7 @@ func (r *Replica) schedule() {
 
 // releaseOwnership ends an ownership that was taken outside a worker, and resumes the work it blocked.
 func (r *Replica) releaseOwnership() {
-	r.ownership.release()
+	r.ownership.Release()
 	r.schedule()
 }
 
@@ -112,9 +112,9 @@ func (h *Host) runWorker() {
 			replica := w.batch[0]
 			w.batch[0], w.batch = nil, w.batch[1:]
 			replica.schedulingState.Store(running)
-			if replica.ownership.tryAcquire() {
+			if replica.ownership.TryAcquire() {
 				w.process(replica)
-				replica.ownership.release()
+				replica.ownership.Release()
 			}
 			if replica.schedulingState.Swap(unscheduled) == runningWithNewWork {
 				w.output.schedule(replica)

@@ -51,10 +51,10 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	if err := h.visitRecords(header, records, func(uint64, []byte, []byte) error { return nil }); err != nil {
 		return err
 	}
-	if err := h.lifecycle.acquire(ctx); err != nil {
+	if err := h.lifecycle.Acquire(ctx); err != nil {
 		return err
 	}
-	defer h.lifecycle.release()
+	defer h.lifecycle.Release()
 	replaced, err := h.acquireOverlapping(ctx, region.Span())
 	if err != nil {
 		return err

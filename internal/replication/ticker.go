@@ -106,7 +106,7 @@ func (h *Host) runTicker() {
 		}
 		now := tick(h.clock.Add(1))
 		detector.checkPeers(now, due)
-		h.isTickDue.notify()
+		h.isTickDue.Notify()
 		if now%snapshotSessionTicks == 0 {
 			h.startTask(func() { h.receiver.expireSessions(now) })
 		}
@@ -123,7 +123,7 @@ func (h *Host) runTicker() {
 
 // runReplicaTicker ticks the replicas after each tick of the host, and skips the ticks that it is too slow for.
 func (h *Host) runReplicaTicker() {
-	for h.isTickDue.wait(h.ctx) {
+	for h.isTickDue.Wait(h.ctx) {
 		now := h.getTick()
 		for _, change := range h.peerChanges.takeAll() {
 			for _, replica := range h.index.listReplicas() {

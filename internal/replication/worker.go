@@ -62,7 +62,7 @@ func (w *worker) process(r *Replica) {
 		r.schedule()
 	}
 	if r.pendingWriteCount > 0 && r.commitIndex > r.appliedIndex {
-		r.host.logWriter.nonEmpty.notify() // A committed entry may be in a background write.
+		r.host.logWriter.nonEmpty.Notify() // A committed entry may be in a background write.
 	}
 	r.mutex.Unlock()
 }

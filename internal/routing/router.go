@@ -10,6 +10,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -39,7 +40,7 @@ type Router struct {
 	tree            atomic.Pointer[fanOutTree]
 	coordinatorTurn atomic.Uint64
 	// wideScanSlots is the semaphore of admitScan.
-	wideScanSlots chan struct{}
+	wideScanSlots syncutil.Semaphore
 	// hedgeDebt is the cost of the hedges that later requests have not earned back.
 	hedgeDebt atomic.Int64
 
@@ -49,7 +50,7 @@ type Router struct {
 
 // NewRouter returns a router that looks up routes at meta when it needs them.
 func NewRouter(meta *metaclient.Client, transportClient *transport.Client) *Router {
-	router := &Router{MaxFanOut: DefaultMaxFanOut, wideScanSlots: make(chan struct{}, maxWideScanCount), meta: meta, transport: transportClient}
+	router := &Router{MaxFanOut: DefaultMaxFanOut, wideScanSlots: syncutil.NewSemaphore(maxWideScanCount), meta: meta, transport: transportClient}
 	router.ctx, router.cancel = context.WithCancel(context.Background())
 	router.snapshot.Store(&Table{})
 	router.goroutines.Go(router.monitorStores)

@@ -98,12 +98,10 @@ func (r *Router) admitScan(ctx context.Context, spans []keys.Span) (releaseSlot 
 	if r.countWideScanRegions(spans) == 0 {
 		return func() {}, nil
 	}
-	select {
-	case r.wideScanSlots <- struct{}{}:
-		return sync.OnceFunc(func() { <-r.wideScanSlots }), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := r.wideScanSlots.Acquire(ctx); err != nil {
+		return nil, err
 	}
+	return sync.OnceFunc(r.wideScanSlots.Release), nil
 }
 
 // countWideScanRegions estimates the regions of the sorted spans. It returns 0 unless both they and the

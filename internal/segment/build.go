@@ -75,11 +75,9 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 	if len(tasks) == 0 {
 		return false
 	}
-	select {
-	case s.foregroundBuildSlot <- struct{}{}:
-		defer func() { <-s.foregroundBuildSlot }()
+	if s.foregroundBuildSlot.Acquire(ctx) == nil {
+		defer s.foregroundBuildSlot.Release()
 		s.runBuildTasks(ctx, engine, workerCount, tasks)
-	case <-ctx.Done():
 	}
 	return true
 }

@@ -17,6 +17,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/schema"
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -51,8 +52,8 @@ type Store struct {
 	metrics metrics
 	// engine is nil until Run is called.
 	engine atomic.Pointer[mvcc.Engine]
-	// foregroundBuildSlot is a semaphore of size 1 for Table.BuildRegions.
-	foregroundBuildSlot chan struct{}
+	// foregroundBuildSlot admits one call of Table.BuildRegions at a time.
+	foregroundBuildSlot syncutil.Semaphore
 
 	mutex  sync.RWMutex
 	tables map[keys.TableID]*Table
@@ -88,7 +89,7 @@ type Store struct {
 // change of that database's rows. It builds no segment until Run is called.
 func OpenStore(config Config) (*Store, error) {
 	config.TargetRowCount = cmp.Or(config.TargetRowCount, defaultTargetRowCount)
-	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: make(chan struct{}, 1)}
+	s := &Store{config: config, tables: map[keys.TableID]*Table{}, foregroundBuildSlot: syncutil.NewSemaphore(1)}
 	s.metrics, s.checkpointer = newMetrics(s), checkpointer{store: s, tables: map[*Table]*storedTable{}}
 	s.clock.Store(int64(initialClock))
 	if err := s.restoreSegments(); err != nil {

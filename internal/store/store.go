@@ -15,6 +15,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
 )
@@ -43,7 +44,7 @@ type Config struct {
 type Store struct {
 	host         *replication.Host
 	engine       *storage.Engine
-	bulkSlots    chan struct{}
+	bulkSlots    syncutil.Semaphore
 	rows         *mvcc.Engine
 	meta         *metaclient.Client
 	transactions *txn.Client

@@ -7,13 +7,14 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 )
 
 // minBulkSlotCount is the number of chunks that keeps the network and the disk of a small node busy.
 const minBulkSlotCount = 2
 
-func newBulkSlots() chan struct{} {
-	return make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, minBulkSlotCount))
+func newBulkSlots() syncutil.Semaphore {
+	return syncutil.NewSemaphore(max(runtime.GOMAXPROCS(0)/2, minBulkSlotCount))
 }
 
 // proposeFunc is replication.Host.ProposeAll, possibly after a wait.
@@ -38,12 +39,10 @@ func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequ
 // proposeBulk bounds the chunks of large transactions in the logs, which all other commands queue behind.
 // A slot is never held during a wait for a lock. After ctx has ended, it returns no results.
 func (s *Store) proposeBulk(ctx context.Context, proposals []replication.Proposal) []replication.Result {
-	select {
-	case s.bulkSlots <- struct{}{}:
-		defer func() { <-s.bulkSlots }()
-	case <-ctx.Done():
+	if err := s.bulkSlots.Acquire(ctx); err != nil {
 		return nil
 	}
+	defer s.bulkSlots.Release()
 	s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
 	return s.host.ProposeAll(ctx, proposals)
 }

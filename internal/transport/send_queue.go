@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"sync"
+
+	"tessel/internal/syncutil"
 )
 
 const (
@@ -19,7 +21,7 @@ var errQueueFull = errors.New("send queue is full")
 
 // sendQueue collects the frames of one connection, so that one system call writes many of them.
 type sendQueue struct {
-	wakeWriter chan struct{}
+	wakeWriter syncutil.Signal
 
 	mutex  sync.Mutex
 	frames []byte
@@ -27,7 +29,7 @@ type sendQueue struct {
 	drained chan struct{}
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wakeWriter: make(chan struct{}, 1)} }
+func newSendQueue() *sendQueue { return &sendQueue{wakeWriter: syncutil.NewSignal()} }
 
 // tryPush queues a frame. With errQueueFull, it returns a channel that closes when there is room.
 func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan struct{}, err error) {
@@ -45,10 +47,7 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 		return q.drained, errQueueFull
 	}
 	if len(q.frames) == 0 {
-		select {
-		case q.wakeWriter <- struct{}{}:
-		default:
-		}
+		q.wakeWriter.Notify()
 	}
 	q.frames, err = appendFrame(q.frames, header, payload, size)
 	return nil, err

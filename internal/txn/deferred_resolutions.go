@@ -7,6 +7,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
 
@@ -18,7 +19,7 @@ const deferralInterval = 25 * time.Millisecond
 // Nothing is acknowledged. After a loss or a change of the region, the locks are left to the sweeper or
 // to the next writer that meets them.
 type deferredResolutions struct {
-	nonEmpty chan struct{}
+	nonEmpty syncutil.Signal
 
 	mutex   sync.Mutex
 	byStore map[*routing.Store]*storeResolutions
@@ -37,7 +38,7 @@ type lockedRegion struct {
 }
 
 func newDeferredResolutions() *deferredResolutions {
-	return &deferredResolutions{nonEmpty: make(chan struct{}, 1), byStore: map[*routing.Store]*storeResolutions{}}
+	return &deferredResolutions{nonEmpty: syncutil.NewSignal(), byStore: map[*routing.Store]*storeResolutions{}}
 }
 
 func (d *deferredResolutions) add(regions []lockedRegion, resolution *protocol.Resolution) {
@@ -52,10 +53,7 @@ func (d *deferredResolutions) add(regions []lockedRegion, resolution *protocol.R
 		pending.batch.RegionIds = append(pending.batch.RegionIds, uint64(locked.region.ID))
 		pending.batch.Resolutions = append(pending.batch.Resolutions, resolution)
 	}
-	select {
-	case d.nonEmpty <- struct{}{}:
-	default:
-	}
+	d.nonEmpty.Notify()
 }
 
 // sendTo sends the resolutions for store, if there are any.

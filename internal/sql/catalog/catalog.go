@@ -15,6 +15,7 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/txn"
 )
 
@@ -39,7 +40,7 @@ type Catalog struct {
 	versions atomic.Pointer[[]cachedVersion]
 	mu       sync.Mutex
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
-	loadPermit chan struct{}
+	loadPermit syncutil.Semaphore
 
 	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
 	watermarkTime atomic.Int64
@@ -49,7 +50,7 @@ type Catalog struct {
 	counters  sync.Map
 	estimates estimateCache
 	// dropSignal wakes the deletion of dropped spans.
-	dropSignal chan struct{}
+	dropSignal syncutil.Signal
 }
 
 // cachedVersion is a snapshot that is the catalog at every time in [firstRead, lastRead].
@@ -62,7 +63,7 @@ type cachedVersion struct {
 func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, logger *slog.Logger) *Catalog {
 	c := &Catalog{
 		meta: meta, router: router, transactions: transactions, logger: logger, startTime: time.Now(),
-		loadPermit: make(chan struct{}, 1), dropSignal: make(chan struct{}, 1),
+		loadPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
@@ -96,12 +97,10 @@ func (c *Catalog) GetSnapshot(ctx context.Context, readTS protocol.Timestamp) (*
 	if snapshot := c.recordRead(version, readTS, nil); snapshot != nil {
 		return snapshot, nil
 	}
-	select {
-	case c.loadPermit <- struct{}{}:
-		defer func() { <-c.loadPermit }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	if err := c.loadPermit.Acquire(ctx); err != nil {
+		return nil, err
 	}
+	defer c.loadPermit.Release()
 	if snapshot := c.recordRead(version, readTS, nil); snapshot != nil {
 		return snapshot, nil
 	}

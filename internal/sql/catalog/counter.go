@@ -9,6 +9,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
+	"tessel/internal/syncutil"
 	"tessel/internal/txn"
 )
 
@@ -30,7 +31,7 @@ const (
 // counter is a gateway's reserved block [next, end) of one stored counter.
 type counter struct {
 	// permit guards the other fields. It is held while a block is reserved.
-	permit       chan struct{}
+	permit       syncutil.Semaphore
 	next, end    uint64
 	blockSize    uint64
 	reservedTime time.Time
@@ -63,15 +64,13 @@ func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint
 func (c *Catalog) takeValue(ctx context.Context, id keys.TableID) (uint64, error) {
 	entry, isFound := c.counters.Load(id)
 	if !isFound {
-		entry, _ = c.counters.LoadOrStore(id, &counter{permit: make(chan struct{}, 1)})
+		entry, _ = c.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1)})
 	}
 	block := entry.(*counter)
-	select {
-	case block.permit <- struct{}{}:
-		defer func() { <-block.permit }()
-	case <-ctx.Done():
-		return 0, ctx.Err()
+	if err := block.permit.Acquire(ctx); err != nil {
+		return 0, err
 	}
+	defer block.permit.Release()
 	if block.next == block.end {
 		size := uint64(minBlockSize)
 		if time.Since(block.reservedTime) < blockGrowthTime {

@@ -75,10 +75,7 @@ func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestam
 }
 
 func (c *Catalog) signalDrop() {
-	select {
-	case c.dropSignal <- struct{}{}:
-	default:
-	}
+	c.dropSignal.Notify()
 }
 
 // deleteDroppedSpans hands the spans of dropped tables to meta, and deletes their statistics.

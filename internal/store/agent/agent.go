@@ -11,6 +11,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -48,12 +49,12 @@ type Agent struct {
 	// lastMatchTime is when fingerprint last equaled meta's, or an audit was last requested. Only
 	// HandleHeartbeat uses it.
 	lastMatchTime time.Time
-	auditRequests chan struct{}
+	auditRequests syncutil.Signal
 }
 
 // Start starts the agent of a store that has joined the cluster with the response joined.
 func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
-	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: make(chan struct{}, 1)}
+	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
 	if err := agent.HandleHeartbeat(joined); err != nil {
 		return nil, err
 	}

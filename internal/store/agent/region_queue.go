@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 type queueState uint8
@@ -18,7 +19,7 @@ const (
 // regionQueue is a first-in, first-out queue that holds each region at most once, and gives it to one
 // consumer at a time.
 type regionQueue struct {
-	isReady chan struct{}
+	isReady syncutil.Signal
 
 	mutex  sync.Mutex
 	queued []protocol.RegionID
@@ -26,7 +27,7 @@ type regionQueue struct {
 }
 
 func newRegionQueue() *regionQueue {
-	return &regionQueue{isReady: make(chan struct{}, 1), states: map[protocol.RegionID]queueState{}}
+	return &regionQueue{isReady: syncutil.NewSignal(), states: map[protocol.RegionID]queueState{}}
 }
 
 // add queues the region, at once or when its consumer releases it.
@@ -43,7 +44,7 @@ func (q *regionQueue) add(id protocol.RegionID) {
 func (q *regionQueue) push(id protocol.RegionID) {
 	q.states[id] = stateQueued
 	q.queued = append(q.queued, id)
-	notify(q.isReady)
+	q.isReady.Notify()
 }
 
 // take waits for up to maxCount regions, which the caller must release. It returns none once ctx has ended.
@@ -60,7 +61,7 @@ func (q *regionQueue) take(ctx context.Context, maxCount int) []protocol.RegionI
 	count := min(maxCount, len(q.queued))
 	taken := q.queued[:count:count]
 	if q.queued = q.queued[count:]; len(q.queued) > 0 {
-		notify(q.isReady)
+		q.isReady.Notify()
 	}
 	for _, id := range taken {
 		q.states[id] = stateTaken
@@ -78,13 +79,5 @@ func (q *regionQueue) release(ids []protocol.RegionID, hasFailed bool) {
 		} else {
 			delete(q.states, id)
 		}
-	}
-}
-
-// notify fills a channel of capacity 1 without blocking.
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

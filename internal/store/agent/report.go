@@ -63,7 +63,7 @@ func (a *Agent) compareFingerprint(expected uint64) {
 		a.lastMatchTime = time.Now()
 	} else if time.Since(a.lastMatchTime) >= interval {
 		a.lastMatchTime = time.Now()
-		notify(a.auditRequests)
+		a.auditRequests.Notify()
 	}
 }
 

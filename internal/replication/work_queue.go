@@ -1,72 +1,26 @@
 package replication
 
 import (
-	"context"
 	"sync"
+
+	"tessel/internal/syncutil"
 )
-
-// semaphore is a lock that may be held while waiting, and whose acquisition can be canceled.
-type semaphore chan struct{}
-
-func newSemaphore() semaphore { return make(semaphore, 1) }
-
-func (s semaphore) acquire(ctx context.Context) error {
-	select {
-	case s <- struct{}{}:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s semaphore) tryAcquire() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
-	}
-}
-
-func (s semaphore) release() { <-s }
-
-// signal wakes one waiter, now or when it next waits. A nil signal does nothing.
-type signal chan struct{}
-
-func newSignal() signal { return make(signal, 1) }
-
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
-
-// wait returns false if ctx ended first.
-func (s signal) wait(ctx context.Context) bool {
-	select {
-	case <-s:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // workQueue collects items for one consumer, which takes all of them at once. Producers bound it by
 // adding each replica at most once. The zero value does not signal.
 type workQueue[T any] struct {
 	mutex    sync.Mutex
 	items    []T
-	nonEmpty signal
+	nonEmpty syncutil.Signal
 }
 
-func (q *workQueue[T]) initialize() { q.nonEmpty = newSignal() }
+func (q *workQueue[T]) initialize() { q.nonEmpty = syncutil.NewSignal() }
 
 func (q *workQueue[T]) push(items ...T) {
 	q.mutex.Lock()
 	q.items = append(q.items, items...)
 	q.mutex.Unlock()
-	q.nonEmpty.notify()
+	q.nonEmpty.Notify()
 }
 
 func (q *workQueue[T]) takeAll() []T {
