@@ -18,26 +18,47 @@ class Query:
     statements: list[str]
 
 
+@dataclasses.dataclass
+class Result:
+    """The mean CPU time of one query's statements."""
+
+    name: str
+    group: str
+    tessel_ms: float
+    duckdb_ms: float
+
+    @property
+    def ratio(self) -> float:
+        return self.duckdb_ms / self.tessel_ms
+
+
 def is_same_value(actual: str, expected: object) -> bool:
+    if isinstance(expected, bool):
+        return actual == ("t" if expected else "f")
     try:
         return math.isclose(float(actual), float(str(expected)), rel_tol=1e-11)
     except ValueError:
         return actual == ("" if expected is None else str(expected))
 
 
-def measure_duckdb(cluster: Cluster, database: duckdb.DuckDBPyConnection, statements: list[str]) -> float:
-    """Returns the mean CPU seconds of a statement in the faster of two runs, and checks one answer against Tessel's."""
-    expected = database.execute(statements[0]).fetchall()
-    actual = [line.split("|") for line in cluster.run_sql(statements[:1]).splitlines()]
+def check_answer(cluster: Cluster, statement: str, expected: list[tuple[object, ...]]) -> None:
+    actual = [line.split("|") for line in cluster.run_sql([statement]).splitlines()]
     if len(actual) != len(expected) or not all(all(map(is_same_value, *rows)) for rows in zip(actual, expected)):
-        raise SystemExit(f"Tessel returned {actual[:3]} and DuckDB {expected[:3]} for: {statements[0]}")
-    run_seconds = []
-    for _ in range(2):
-        start_cpu = time.process_time()
-        for statement in statements:
-            database.execute(statement).fetchall()
-        run_seconds.append(time.process_time() - start_cpu)
-    return min(run_seconds) / len(statements)
+        raise SystemExit(f"Tessel returned {actual[:3]} and DuckDB {expected[:3]} for: {statement}")
+
+
+def measure_duckdb(cluster: Cluster, database: duckdb.DuckDBPyConnection, statements: list[str]) -> float:
+    """Returns the mean CPU seconds of a statement in its fastest run, and checks every answer against Tessel's."""
+    total_seconds = 0.0
+    for statement in statements:
+        run_seconds = []
+        for _ in range(2 if len(statements) > 1 else 3):
+            start_cpu = time.process_time()
+            expected = database.execute(statement).fetchall()
+            run_seconds.append(time.process_time() - start_cpu)
+        total_seconds += min(run_seconds)
+        check_answer(cluster, statement, expected)
+    return total_seconds / len(statements)
 
 
 def measure_tessel(cluster: Cluster, statements: list[str], seconds: float) -> tuple[float, float, float]:

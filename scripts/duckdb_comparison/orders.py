@@ -1,18 +1,15 @@
 """Queries over data unlike the ledger's: random UUID keys, text keys, NULLs, wide numerics and random updates."""
 
 import argparse
-import concurrent.futures
 import pathlib
-import re
 
 import duckdb
 
 from .cluster import Cluster
+from .generated import build_pgbench_command, copy_tables, read_queries
 from .measurement import Query
 
-DIRECTORY = pathlib.Path(__file__).parent
 CUSTOMER_COUNT = 50_000
-COPY_ROW_COUNT = 100_000
 SCHEMA = [
     "DROP TABLE IF EXISTS orders, customers",
     "CREATE TABLE customers (name text PRIMARY KEY, tier text NOT NULL, city text, credit_limit numeric(12,2))",
@@ -45,16 +42,9 @@ UPDATES = [f"UPDATE orders SET status = 'returned', price = price + 1 WHERE quan
 def load_tables(cluster: Cluster, database: duckdb.DuckDBPyConnection, directory: pathlib.Path, options: argparse.Namespace) -> None:
     """Generates the rows in DuckDB and copies them to Tessel."""
     database.execute(f"CREATE TABLE customers AS {CUSTOMERS}")
-    database.execute(f"CREATE TABLE orders AS {ORDERS}", [options.orders])
+    database.execute(f"CREATE TABLE orders AS {ORDERS}", [options.rows])
     cluster.run_sql(SCHEMA)
-    copies = []
-    for table, row_count in (("customers", CUSTOMER_COUNT), ("orders", options.orders)):
-        for first_row in range(0, row_count, COPY_ROW_COUNT):
-            path = directory / f"{table}-{first_row}.csv"
-            database.execute(f"COPY (FROM {table} WHERE rowid // {COPY_ROW_COUNT} = {first_row // COPY_ROW_COUNT}) TO '{path}' (HEADER false)")
-            copies.append([f"\\copy {table} FROM '{path}' csv"])
-    with concurrent.futures.ThreadPoolExecutor(max_workers=4) as pool:
-        list(pool.map(cluster.run_sql, copies))
+    copy_tables(cluster, database, directory, ["customers", "orders"])
     cluster.run_sql([*UPDATES, "ANALYZE"])
     for update in UPDATES:
         database.execute(update)
@@ -62,11 +52,8 @@ def load_tables(cluster: Cluster, database: duckdb.DuckDBPyConnection, directory
 
 
 def list_queries(_: Cluster) -> list[Query]:
-    matches = re.findall(r"-- name: (\w+); group: (\w+)\n(.*?);", (DIRECTORY / "orders_queries.sql").read_text(), re.DOTALL)
-    return [Query(name, group, [statement]) for name, group, statement in matches]
+    return read_queries("orders_queries.sql")
 
 
 def list_write_commands(cluster: Cluster, options: argparse.Namespace) -> list[list[str]]:
-    script_path = str(DIRECTORY / "orders_update.sql")
-    rate_options = ["--client=32", f"--rate={options.write_rate}", "--time=3600", "--max-tries=10"]
-    return [["pgbench", "--no-vacuum", *rate_options, f"--define=order_count={options.orders}", f"--file={script_path}", cluster.url]]
+    return [build_pgbench_command(cluster, "orders_update.sql", options.write_rate, options.rows)]

@@ -1,2 +1,2 @@
-\set number random(0, :order_count - 1)
+\set number random(0, :row_count - 1)
 UPDATE orders SET status = 'paid', tokens = tokens + 1.5 WHERE order_id = md5(:number || '')::uuid;
