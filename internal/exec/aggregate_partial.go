@@ -16,6 +16,8 @@ const (
 	maxPartialTableSize  = 32 << 20
 	// minSampledGroupCount is the table size from which a worker checks whether keys recur.
 	minSampledGroupCount = 1 << 10
+	// minRowsPerAddedGroup is the ratio in one batch that shows without a sample that keys recur.
+	minRowsPerAddedGroup = 2
 	// maxMergedGroupCount is the size up to which a worker's last table is merged with
 	// those of the other workers. A larger merge would be a long serial step.
 	maxMergedGroupCount = 1 << 13
@@ -45,7 +47,7 @@ type partialAggregator struct {
 	// table is nil until it has a row.
 	table  *aggregate.Table
 	memory reservation
-	// isTableStable is true if the latest batch added no group to table.
+	// isTableStable is true if few rows of the latest batch added a group to table.
 	isTableStable bool
 	// hasEmitted is set once the result is known to be large.
 	hasEmitted bool
@@ -90,7 +92,8 @@ func (a *partialAggregator) addToTable(batch *vector.Batch) error {
 	if err := table.Add(batch); err != nil {
 		return err
 	}
-	if a.isTableStable = table.GroupCount() == oldGroupCount; a.isTableStable {
+	addedCount := table.GroupCount() - oldGroupCount
+	if a.isTableStable = addedCount*minRowsPerAddedGroup <= batch.RowCount; addedCount == 0 {
 		return nil
 	}
 	if a.runTable == nil && table.GroupCount() >= minSampledGroupCount {

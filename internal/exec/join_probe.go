@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"slices"
+
 	"tessel/internal/exec/keytable"
 	"tessel/internal/expr"
 	"tessel/internal/kernel"
@@ -179,12 +181,24 @@ func (p *joinProber) gatherPairs(pairs rowPairs) *vector.Batch {
 	// With unique right keys, as many pairs as left rows are those rows in order.
 	if p.offsets != nil || len(pairs.left) != left.RowCount {
 		left = p.left
-		left.Gather(p.batch, pairs.left)
+		p.gatherUsed(left, p.batch, pairs.left, 0)
 	}
-	p.right.Gather(&p.columns, pairs.right)
+	p.gatherUsed(p.right, &p.columns, pairs.right, len(left.Columns))
 	p.output.Columns = append(append(p.output.Columns[:0], left.Columns...), p.right.Columns...)
 	p.output.RowCount = len(pairs.left)
 	return &p.output
+}
+
+// gatherUsed is Batch.Gather for the input whose first column has the index firstIndex in a pair.
+func (p *joinProber) gatherUsed(target, source *vector.Batch, rows []uint32, firstIndex int) {
+	for i, column := range target.Columns {
+		if slices.Contains(p.join.UnusedColumns, firstIndex+i) {
+			column.SetConstant(types.Null, len(rows))
+		} else {
+			column.Gather(source.Columns[i], rows)
+		}
+	}
+	target.RowCount = len(rows)
 }
 
 func (p *joinProber) emitPairs(pairs rowPairs) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tessel/internal/exec/keytable"
+	"tessel/internal/exec/rowsort"
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/types"
@@ -89,7 +90,7 @@ func (t *joinTable) build() error {
 	if t.keys.BuildFilter(); t.keys.Count() < t.rowCount {
 		t.offsetBuffer = vector.ResizeSlice(t.offsetBuffer, t.keys.Count()+1)
 		clear(t.offsetBuffer)
-		t.offsets, t.rowsByKey = t.offsetBuffer, sortByBucket(t.rowsByKey, t.offsetBuffer, t.ids)
+		t.offsets, t.rowsByKey = t.offsetBuffer, rowsort.SortByBucket(t.rowsByKey, t.offsetBuffer, t.ids)
 	}
 	if !join.Kind.CanBroadcast() {
 		t.isMatched = make([]bool, t.rowCount+1)

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tessel/internal/exec/keytable"
+	"tessel/internal/exec/rowsort"
 	"tessel/internal/expr"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -105,7 +106,15 @@ func (p *partitioner) addByRange(batch *vector.Batch, key *vector.Vector) error 
 
 // buffer adds rows whose partitions have been appended.
 func (p *partitioner) buffer(batch *vector.Batch) error {
-	p.buffered.Append(batch)
+	for i, column := range p.buffered.Columns {
+		// A dictionary is encoded with each chunk, which pays only if it is short.
+		if source := batch.Columns[i]; column.Dictionary != nil || source.Dictionary != nil && source.Dictionary.Length <= maxBufferedRowCount/PartitionCount {
+			column.AppendCoded(source)
+		} else {
+			column.Append(source)
+		}
+	}
+	p.buffered.RowCount += batch.RowCount
 	if p.bufferedSize += batch.MemorySize(); p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
 		return nil
 	}
@@ -117,7 +126,7 @@ func (p *partitioner) flush() error {
 		return nil
 	}
 	var offsets [PartitionCount + 1]uint32
-	p.sortedRows, p.encoded = sortByBucket(p.sortedRows, offsets[:], p.partitions), p.encoded[:0]
+	p.sortedRows, p.encoded = rowsort.SortByBucket(p.sortedRows, offsets[:], p.partitions), p.encoded[:0]
 	for partition := range PartitionCount {
 		if rows := p.sortedRows[offsets[partition]:offsets[partition+1]]; len(rows) > 0 {
 			p.gathered.Gather(&p.buffered, rows)
@@ -135,23 +144,4 @@ func (p *partitioner) close() error {
 	partitionBufferPool.Put(p.partitionBuffers)
 	p.partitionBuffers = nil
 	return err
-}
-
-// sortByBucket is a stable counting sort of the indexes of buckets, in the capacity
-// of buffer. It fills offsets, which is zeroed and has one element more than there
-// are buckets, so that bucket i is at [offsets[i], offsets[i+1]) in the result.
-func sortByBucket[T uint8 | uint32](buffer, offsets []uint32, buckets []T) []uint32 {
-	for _, bucket := range buckets {
-		offsets[bucket]++
-	}
-	for i := 1; i < len(offsets); i++ {
-		offsets[i] += offsets[i-1]
-	}
-	sorted := vector.ResizeSlice(buffer, len(buckets))
-	for index := len(buckets) - 1; index >= 0; index-- {
-		offset := &offsets[buckets[index]]
-		*offset--
-		sorted[*offset] = uint32(index)
-	}
-	return sorted
 }

@@ -27,6 +27,20 @@ func (r *registry) defineComparisonKeys() {
 	r.jsonKey = r.defineHidden(func() {
 		r.define("comparison_key(jsonb) bytea", func(_ *Call, arguments []datum) (datum, error) { return computeJSONKey(arguments[0]) })
 	})["comparison_key"][0]
+	r.scaledOperand = r.defineHidden(func() {
+		r.define("scaled_operand(numeric, int4) numeric", func(_ *Call, arguments []datum) (datum, error) {
+			value, scale := arguments[0].Numeric(), int(arguments[1].Int())
+			floor := value.Rescale(scale, types.RoundFloor)
+			return types.NewNumeric(floor.Add(types.NumericFromFixed(5*toInt(floor.Compare(value) != 0), scale+1))), nil
+		})
+	})["scaled_operand"][0]
+}
+
+// NewScaledOperand returns a numeric with scale+1 fractional digits that compares as e does with every
+// numeric of at most scale digits. Unlike a quotient, it usually fits the fixed-point kernels.
+func NewScaledOperand(e *Expr, scale int) *Expr {
+	arguments := []*Expr{e, NewConstant(types.NewInt(int64(scale)), types.Int4)}
+	return &Expr{Kind: KindCall, Type: types.NumericType, Function: builtins.scaledOperand, Arguments: arguments}
 }
 
 // NewComparisonKey returns an expression whose datums types.Compare orders as SQL

@@ -73,7 +73,7 @@ type Call struct {
 	cachedValue any
 	zoneCache   *zoneCache
 	// repeatedInts holds constant arguments, repeated for every row.
-	repeatedInts [2][]int64
+	repeatedInts [2]repeatedInt
 }
 
 // getCached returns build(key), and reuses the result while key stays the same.

@@ -9,8 +9,8 @@ func (r *registry) defineConditional() {
 		}
 		return arguments[0], nil
 	}, acceptingNull)
-	r.define("greatest(anyelement, anyelement...) anyelement", selectExtreme(Greater), acceptingNull)
-	r.define("least(anyelement, anyelement...) anyelement", selectExtreme(Less), acceptingNull)
+	r.define("greatest(anyelement, anyelement...) anyelement", selectExtreme(Greater), acceptingNull, withKernel(newExtremeKernel(true)))
+	r.define("least(anyelement, anyelement...) anyelement", selectExtreme(Less), acceptingNull, withKernel(newExtremeKernel(false)))
 	r.define("num_nulls num_nonnulls(any, any...) int4", func(call *Call, arguments []datum) (datum, error) {
 		var count int64
 		for _, argument := range arguments {

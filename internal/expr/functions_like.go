@@ -4,13 +4,14 @@ import (
 	"regexp"
 	"strings"
 	"unicode/utf8"
+	"unsafe"
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
-// matcher reports whether a string matches a compiled pattern.
+// matcher reports whether a string matches a compiled pattern. It does not retain text, and is not safe for concurrent use.
 type matcher func(environment *Environment, text string) (bool, error)
 
 // defineMatching registers a pattern operator, its case-insensitive variant (*)
@@ -52,7 +53,12 @@ func (r *registry) defineLike() {
 func compileLike(pattern string, ignoresCase bool) (matcher, error) {
 	if ignoresCase {
 		matches, err := compileLike(toLower(pattern), false)
-		return func(environment *Environment, text string) (bool, error) { return matches(environment, toLower(text)) }, err
+		var lowered []byte
+		return func(environment *Environment, text string) (bool, error) {
+			lowered = append(lowered[:0], text...)
+			convertCase(lowered, 'A')
+			return matches(environment, unsafe.String(unsafe.SliceData(lowered), len(lowered)))
+		}, err
 	}
 	// Text has no zero bytes and is valid UTF-8, so these bytes can mark wildcards.
 	const anySequence, anyCharacter = "\x00", "\xFF"

@@ -106,8 +106,15 @@ func compileRegexpMatcher(pattern string, ignoresCase bool) (matcher, error) {
 	if err != nil {
 		return nil, err
 	}
+	automaton, err := newAutomaton(compiled)
+	if err != nil {
+		return nil, err
+	}
 	return func(environment *Environment, text string) (bool, error) {
 		if len(text)*len(pattern) <= stepsPerReport {
+			if isMatch, isDecided := automaton.match(text); isDecided {
+				return isMatch, nil
+			}
 			return compiled.MatchString(text), nil
 		}
 		reader := &monitoredReader{text: strings.NewReader(text), environment: environment, stepsPerRune: len(pattern)}

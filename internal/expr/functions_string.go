@@ -95,7 +95,7 @@ func capitalizeWords(text string) string {
 }
 
 func (r *registry) defineStrings() {
-	r.define("length char_length character_length(text) int4", liftStringMeasure(utf8.RuneCountInString), withKernel(newMeasureKernel(utf8.RuneCountInString)))
+	r.define("length char_length character_length(text) int4", liftStringMeasure(countCharacters), withKernel(newMeasureKernel(countCharacters)))
 	r.define("octet_length(text) int4; length octet_length(bytea) int4", liftStringMeasure(func(text string) int { return len(text) }))
 	r.define("bit_length(text) int4; bit_length(bytea) int4", liftStringMeasure(func(text string) int { return 8 * len(text) }))
 	r.define("ascii(text) int4", liftStringMeasure(func(text string) int {
@@ -111,30 +111,30 @@ func (r *registry) defineStrings() {
 		}
 		return types.Null, sqlerror.New(sqlerror.ProgramLimitExceeded, "requested character %d is not valid", arguments[0].Int())
 	})
-	r.define("lower(text) text", liftString(toLower), withKernel(newCaseKernel(lowerCharacter)))
+	r.define("lower(text) text", liftString(toLower), withKernel(newCaseKernel('A')))
 	r.define("upper(text) text", liftString(func(text string) string { return strings.Map(upperCharacter, text) }),
-		withKernel(newCaseKernel(upperCharacter)))
+		withKernel(newCaseKernel('a')))
 	r.define("initcap(text) text", liftString(capitalizeWords))
 	r.define("reverse(text) text", liftString(func(text string) string {
 		characters := []rune(text)
 		slices.Reverse(characters)
 		return string(characters)
 	}))
-	r.define("btrim(text, text?) text", liftTrim(strings.TrimFunc))
-	r.define("ltrim(text, text?) text", liftTrim(strings.TrimLeftFunc))
-	r.define("rtrim(text, text?) text", liftTrim(strings.TrimRightFunc))
+	r.define("btrim(text, text?) text", liftTrim(strings.TrimFunc), returningSubstring)
+	r.define("ltrim(text, text?) text", liftTrim(strings.TrimLeftFunc), returningSubstring)
+	r.define("rtrim(text, text?) text", liftTrim(strings.TrimRightFunc), returningSubstring)
 	r.define("^@ starts_with(text, text) bool", func(_ *Call, arguments []datum) (datum, error) {
 		return types.NewBool(strings.HasPrefix(arguments[0].Text(), arguments[1].Text())), nil
 	})
 	r.define("strpos position(text, text) int4", func(_ *Call, arguments []datum) (datum, error) {
 		before, _, isFound := strings.Cut(arguments[0].Text(), arguments[1].Text())
-		return types.NewInt(toInt(isFound) * int64(utf8.RuneCountInString(before)+1)), nil
+		return types.NewInt(toInt(isFound) * int64(countCharacters(before)+1)), nil
 	})
-	r.define("substr substring(text, int4, int4?) text", takeSubstring)
+	r.define("substr substring(text, int4, int4?) text", takeSubstring, returningSubstring)
 	r.define("overlay(text, text, int4, int4?) text", overlayString)
-	r.define("left right(text, int4) text", takeEnd)
+	r.define("left right(text, int4) text", takeEnd, returningSubstring)
 	r.define("lpad rpad(text, int4, text?) text", padString)
-	r.define("split_part(text, text, int4) text", splitPart)
+	r.define("split_part(text, text, int4) text", splitPart, returningSubstring)
 	r.define("replace(text, text, text) text", replaceAll)
 	r.define("translate(text, text, text) text", translateCharacters)
 	r.define("repeat(text, int4) text", func(_ *Call, arguments []datum) (datum, error) {
@@ -174,7 +174,7 @@ func overlayString(_ *Call, arguments []datum) (datum, error) {
 	if start < 1 {
 		return types.Null, sqlerror.New(sqlerror.SubstringError, "the start of overlay must be positive, not %d", start)
 	}
-	length := getOptional(arguments, 3, types.NewInt(int64(utf8.RuneCountInString(inserted)))).Int()
+	length := getOptional(arguments, 3, types.NewInt(int64(countCharacters(inserted)))).Int()
 	end, err := checkInt(types.Int4, start+length, true)
 	before, _ := types.SplitAtCharacter(text, int(start-1))
 	_, after := types.SplitAtCharacter(text, int(end.Int()-1))
@@ -184,7 +184,7 @@ func overlayString(_ *Call, arguments []datum) (datum, error) {
 // takeEnd implements left and right. A negative count omits characters from the other end.
 func takeEnd(call *Call, arguments []datum) (datum, error) {
 	text, count := arguments[0].Text(), int(arguments[1].Int())
-	length := utf8.RuneCountInString(text)
+	length := countCharacters(text)
 	if count < 0 {
 		count += length
 	}
@@ -202,8 +202,8 @@ func padString(call *Call, arguments []datum) (datum, error) {
 		return types.Null, err
 	}
 	text, _ := types.SplitAtCharacter(arguments[0].Text(), length)
-	missingCount := max(length-utf8.RuneCountInString(text), 0)
-	padding, _ := types.SplitAtCharacter(strings.Repeat(fill, missingCount/max(utf8.RuneCountInString(fill), 1)+1), missingCount)
+	missingCount := max(length-countCharacters(text), 0)
+	padding, _ := types.SplitAtCharacter(strings.Repeat(fill, missingCount/max(countCharacters(fill), 1)+1), missingCount)
 	if call.Expr.Function.Name == "lpad" {
 		return types.NewString(padding + text), nil
 	}
@@ -222,12 +222,14 @@ func splitPart(_ *Call, arguments []datum) (datum, error) {
 	if position < 0 {
 		position += strings.Count(rest, delimiter) + 2
 	}
-	for part := range strings.SplitSeq(rest, delimiter) {
-		if position--; position == 0 {
-			return types.NewString(part), nil
-		}
+	var part string
+	for ; position > 0 && rest != ""; position-- {
+		part, rest, _ = strings.Cut(rest, delimiter)
 	}
-	return types.NewString(""), nil
+	if position != 0 {
+		part = ""
+	}
+	return types.NewString(part), nil
 }
 
 func replaceAll(_ *Call, arguments []datum) (datum, error) {

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"slices"
 
 	simd "tessel/internal/kernel"
 	"tessel/internal/types"
@@ -30,47 +31,47 @@ func newOperand[T any](source *vector.Vector, values []T) operand[T] {
 
 func (o operand[T]) get(row int) T { return o.values[row&o.mask] }
 
-// scaleInts sets results to values * 10^digits and reports whether that is exact.
-func scaleInts(results, values []int64, digits int) bool {
-	if digits < 0 || digits > types.MaxFixedScale {
-		return false
+// repeatedInt presents a constant to the kernels that take arrays.
+type repeatedInt []int64
+
+func (r *repeatedInt) get(value int64, length int) []int64 {
+	if len(*r) < length || (*r)[0] != value {
+		*r = vector.ResizeSlice(*r, length)
+		vector.FillSlice(*r, value)
 	}
-	factor := types.PowerOfTen(digits)
-	limit := math.MaxInt64 / factor
-	for i, value := range values {
-		results[i] = value * factor
-		if value > limit || value < -limit {
-			return false
-		}
-	}
-	return true
+	return (*r)[:length]
 }
 
-// alignInts returns two integer or fixed-point arguments at their greater scale.
-// It may use the memory of scratch for an operand.
-func alignInts(arguments []*vector.Vector, scratch []int64) (a, b operand[int64], scale int, ok bool) {
-	left, right := arguments[0], arguments[1]
-	if left.Storage() != vector.StorageInts || right.Storage() != vector.StorageInts {
-		return a, b, 0, false
+// expandInts returns one integer for each row of the flat or constant argument at index.
+func (c *Call) expandInts(arguments []*vector.Vector, index int) []int64 {
+	if argument := arguments[index]; argument.IsConstant {
+		return c.repeatedInts[index].get(argument.Ints[0], argument.Length)
 	}
-	a, b = newOperand(left, left.Ints), newOperand(right, right.Ints)
-	if left.Scale == right.Scale {
-		return a, b, left.Scale, true
-	}
-	narrow := &a
-	if right.Scale < left.Scale {
-		narrow = &b
-	}
-	scale = max(left.Scale, right.Scale)
-	ok = scaleInts(scratch, narrow.values, scale-min(left.Scale, right.Scale))
-	if narrow.mask == 0 {
-		// scratch is also the result, so a constant must not stay in its first element.
-		for i := range scratch {
-			scratch[i] = scratch[0]
+	return arguments[index].Ints
+}
+
+// alignInts returns one value for each row of two integer or fixed-point arguments, at their
+// greater scale. It may use the memory of scratch for an operand.
+func (c *Call) alignInts(arguments []*vector.Vector, scratch []int64) (operands [2][]int64, scale int, ok bool) {
+	scale = max(arguments[0].Scale, arguments[1].Scale)
+	for i, argument := range arguments {
+		switch digitCount := scale - argument.Scale; {
+		case argument.Storage() != vector.StorageInts || digitCount > types.MaxFixedScale:
+			ok = false
+		case digitCount == 0:
+			operands[i], ok = c.expandInts(arguments, i), true
+		case argument.IsConstant:
+			var value int64
+			value, ok = types.MultiplyInts(argument.Ints[0], types.PowerOfTen(digitCount))
+			operands[i] = c.repeatedInts[i].get(value, len(scratch))
+		default:
+			operands[i], ok = scratch, simd.MultiplyInts(scratch, argument.Ints, c.repeatedInts[i].get(types.PowerOfTen(digitCount), len(scratch)))
+		}
+		if !ok {
+			break
 		}
 	}
-	*narrow = operand[int64]{values: scratch, mask: -1}
-	return a, b, scale, ok
+	return operands, scale, ok
 }
 
 // isInRange reports whether all values of result fit its type.
@@ -93,36 +94,37 @@ func subtractFixed(call *Call, arguments []*vector.Vector, result *vector.Vector
 
 // combineFixed applies combine to two arguments at their greater scale.
 func combineFixed(call *Call, arguments []*vector.Vector, result *vector.Vector, combine func(output, left, right []int64) bool) bool {
-	a, b, scale, ok := alignInts(arguments, result.Ints)
-	if !ok {
-		return false
-	}
-	operands := [2][]int64{a.values, b.values}
-	for i, values := range operands {
-		if len(values) < result.Length {
-			call.repeatedInts[i] = vector.ResizeSlice(call.repeatedInts[i], result.Length)
-			operands[i] = call.repeatedInts[i]
-			vector.FillSlice(operands[i], values[0])
-		}
-	}
+	operands, scale, ok := call.alignInts(arguments, result.Ints)
 	result.Scale = scale
-	return combine(result.Ints, operands[0], operands[1]) && isInRange(result)
+	return ok && combine(result.Ints, operands[0], operands[1]) && isInRange(result)
 }
 
-func multiplyFixed(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+func multiplyFixed(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	left, right := arguments[0], arguments[1]
 	result.Scale = left.Scale + right.Scale
 	if left.Storage() != vector.StorageInts || right.Storage() != vector.StorageInts || result.Scale > types.MaxNumericScale {
 		return false
 	}
-	a, b, results := newOperand(left, left.Ints), newOperand(right, right.Ints), result.Ints
-	for i := range results {
-		var ok bool
-		if results[i], ok = types.MultiplyInts(a.get(i), b.get(i)); !ok {
+	return simd.MultiplyInts(result.Ints, call.expandInts(arguments, 0), call.expandInts(arguments, 1)) && isInRange(result)
+}
+
+// newExtremeKernel implements GREATEST or LEAST of two integers, or of two numerics of one scale, without NULLs.
+func newExtremeKernel(isGreatest bool) kernel {
+	return func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+		isUnsuitable := func(argument *vector.Vector) bool {
+			return argument.Storage() != vector.StorageInts || argument.Nulls != nil || argument.Scale != arguments[0].Scale
+		}
+		if len(arguments) != 2 || slices.ContainsFunc(arguments, isUnsuitable) {
 			return false
 		}
+		// The complement reverses the order.
+		left, right, inversion := call.expandInts(arguments, 0), call.expandInts(arguments, 1), -toInt(isGreatest)
+		for i := range result.Ints {
+			result.Ints[i] = min(left[i]^inversion, right[i]^inversion) ^ inversion
+		}
+		result.Scale = arguments[0].Scale
+		return true
 	}
-	return isInRange(result)
 }
 
 func divideInts(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {

@@ -17,9 +17,9 @@ func compareVectors(call *Call, arguments []*vector.Vector, result *vector.Vecto
 	}
 	switch left.Storage() {
 	case vector.StorageInts:
-		a, b, _, ok := alignInts(arguments, results)
+		operands, _, ok := call.alignInts(arguments, results)
 		if ok {
-			compareInts(comparison, a, b, results)
+			compareInts(comparison, operands[0], operands[1], results)
 		}
 		return ok
 	case vector.StorageFloats:
@@ -42,19 +42,20 @@ func compareVectors(call *Call, arguments []*vector.Vector, result *vector.Vecto
 }
 
 // compareInts expresses all six operators by = or <, a swap and a negation.
-func compareInts(comparison Comparison, a, b operand[int64], results []int64) {
+func compareInts(comparison Comparison, a, b, results []int64) {
 	negation := toInt(comparison == NotEqual || comparison == LessOrEqual || comparison == GreaterOrEqual)
 	if comparison == Greater || comparison == LessOrEqual {
 		a, b = b, a
 	}
+	a, b = a[:len(results)], b[:len(results)]
 	if comparison == Equal || comparison == NotEqual {
 		for i := range results {
-			results[i] = toInt(a.get(i) == b.get(i)) ^ negation
+			results[i] = toInt(a[i] == b[i]) ^ negation
 		}
 		return
 	}
 	for i := range results {
-		results[i] = toInt(a.get(i) < b.get(i)) ^ negation
+		results[i] = toInt(a[i] < b[i]) ^ negation
 	}
 }
 

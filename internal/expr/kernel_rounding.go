@@ -49,14 +49,14 @@ func fuseFloorOfQuotient(e *Expr) *Expr {
 	return &Expr{Kind: KindCall, Type: e.Type, Function: fused, Arguments: e.Arguments[0].Arguments}
 }
 
-func floorQuotients(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+func floorQuotients(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	// Divide is wrong by less than |a/b| / 10^16, and a/b is an integer or at least
 	// 1/b from one. So rounding cannot cross an integer while |a| is below limit.
 	const limit = 1e16
 	results := result.Ints
-	a, b, _, ok := alignInts(arguments, results)
+	operands, _, ok := call.alignInts(arguments, results)
 	for i := 0; ok && i < len(results); i++ {
-		dividend, divisor := a.get(i), b.get(i)
+		dividend, divisor := operands[0][i], operands[1][i]
 		if ok = divisor > 0 && dividend < limit && dividend > -limit; ok {
 			results[i], _ = types.FloorDivide(dividend, divisor)
 		}

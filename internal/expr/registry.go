@@ -12,8 +12,10 @@ type registry struct {
 	byName map[string][]*Function
 	byKey  map[string]*Function
 	// jsonKey computes the comparison key of a jsonb value.
-	jsonKey  *Function
-	internal map[string][]*Function
+	jsonKey *Function
+	// scaledOperand is the function of NewScaledOperand.
+	scaledOperand *Function
+	internal      map[string][]*Function
 }
 
 var builtins = newRegistry()

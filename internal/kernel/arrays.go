@@ -78,7 +78,7 @@ func ComputeOffsets(output []uint32, values []int64, base int64, limit uint32) {
 	}
 }
 
-// CombineCodes sets output[i] to high[i]*factor + low[i]. output may be high.
+// CombineCodes sets output[i] to high[i]*factor + low[i]. output may be either input.
 func CombineCodes(output, high, low []uint32, factor uint32) {
 	output, low = output[:len(high)], low[:len(high)]
 	done := 0

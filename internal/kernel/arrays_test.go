@@ -156,11 +156,11 @@ func TestCheckedArithmetic(t *testing.T) {
 	checkWithArrays(t, func(t *rapid.T, in arrayInputs) {
 		right, output := slices.Clone(in.ints), make([]int64, len(in.ints))
 		slices.Reverse(right)
-		right[in.random.IntN(len(right))] = []int64{0, math.MinInt64, math.MaxInt64}[in.random.IntN(3)]
+		right[in.random.IntN(len(right))] = []int64{0, math.MinInt64, math.MaxInt64, -1 << in.random.IntN(64)}[in.random.IntN(4)]
 		for _, test := range []struct {
 			compute   func(output, left, right []int64) bool
 			reference func(result, a, b *big.Int) *big.Int
-		}{{AddInts, (*big.Int).Add}, {SubtractInts, (*big.Int).Sub}} {
+		}{{AddInts, (*big.Int).Add}, {SubtractInts, (*big.Int).Sub}, {MultiplyInts, (*big.Int).Mul}} {
 			isExact, areAllInRange := test.compute(output, in.ints, right), true
 			for i, value := range in.ints {
 				expected := test.reference(new(big.Int), big.NewInt(value), big.NewInt(right[i]))

@@ -103,7 +103,7 @@ func newAVX512InstructionSet() instructionSet {
 		gatherCodes: gatherCodesAVX512, gatherInts: gatherIntsAVX512,
 		computeOffsets: computeOffsetsAVX512, combineCodes: combineCodesAVX512,
 		selectNotEqual: selectNotEqualAVX512, selectFalse: selectFalseAVX512, convertBits: convertBitsAVX512,
-		addChecked: addCheckedAVX2, subtractChecked: subtractCheckedAVX2,
+		addChecked: addCheckedAVX2, subtractChecked: subtractCheckedAVX2, multiply: multiplyAVX512,
 		selectInRange: selectInRangeAVX512, extractBytes: extractBytesAVX512, addShiftedBytes: addShiftedBytesAVX512,
 		filterRange: newRangeFilter(filterWideAVX512, filterNarrowAVX512, wide, narrow),
 		unpackInts: func(p Packed, selection Selection, base int64, output []int64) int {

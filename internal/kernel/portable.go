@@ -32,6 +32,7 @@ type instructionSet struct {
 	convertBits                 func(output []bool, bits []uint32) int
 	extractBytes                func(output []byte, values []int64, base int64, shift uint64) int
 	addShiftedBytes             func(sums []int64, values []byte, shift uint64) int
+	multiply                    func(output, left, right []int64) int
 	addChecked, subtractChecked func(output, left, right []int64) (done int, overflowMask uint32)
 	// sumGroups and countGroups are indexed by the number of groups. The element after
 	// the sums receives the OR of the magnitudes, or of the magnitudes less 1.

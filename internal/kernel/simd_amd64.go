@@ -120,4 +120,7 @@ func addCheckedAVX2(output []int64, left []int64, right []int64) (done int, over
 func subtractCheckedAVX2(output []int64, left []int64, right []int64) (done int, overflowMask uint32)
 
 //go:noescape
+func multiplyAVX512(output []int64, left []int64, right []int64) int
+
+//go:noescape
 func prefetchAMD64(data []byte)

@@ -3184,6 +3184,30 @@ done:
 	VZEROUPPER
 	RET
 
+// func multiplyAVX512(output []int64, left []int64, right []int64) int
+// Requires: AVX, AVX512DQ, AVX512F
+TEXT ·multiplyAVX512(SB), NOSPLIT, $0-80
+	XORQ AX, AX
+	MOVQ output_base+0(FP), CX
+	MOVQ left_base+24(FP), DX
+	MOVQ right_base+48(FP), BX
+	MOVQ output_len+8(FP), SI
+	SUBQ $0x08, SI
+	JL   done
+
+loop:
+	VMOVDQU32 (DX)(AX*8), Z0
+	VPMULLQ   (BX)(AX*8), Z0, Z0
+	VMOVDQU64 Z0, (CX)(AX*8)
+	ADDQ      $0x08, AX
+	CMPQ      AX, SI
+	JLE       loop
+
+done:
+	MOVQ AX, ret+72(FP)
+	VZEROUPPER
+	RET
+
 // func prefetchAMD64(data []byte)
 // Requires: MMX+
 TEXT ·prefetchAMD64(SB), NOSPLIT, $0-24

@@ -52,6 +52,8 @@ type Join struct {
 	// IsNullAware makes a MarkJoin compute IN, and an AntiJoin NOT IN. The join has
 	// exactly one key, and neither Condition nor MarkCondition.
 	IsNullAware bool `cbor:"6,keyasint,omitempty"`
+	// UnusedColumns lists columns of Condition that neither the conditions nor later operators read. The join may output NULL for them.
+	UnusedColumns []int `cbor:"7,keyasint,omitempty"`
 	// LookupKeyCount is positive for a lookup join; see NewLookupJoin.
 	LookupKeyCount int `cbor:"-"`
 	// HasSmallRightInput is the estimate that a broadcast of the right input costs less than

@@ -37,6 +37,20 @@ func (v *Vector) AppendRange(source *Vector, start, end int) {
 	}
 }
 
+// AppendCoded is Append, except that v has a dictionary for as long as all its rows have come with the same one.
+func (v *Vector) AppendCoded(source *Vector) {
+	if source.Dictionary != nil && (v.Length == 0 || v.Dictionary == source.Dictionary) {
+		v.Codes, v.Dictionary = append(v.Codes, source.Codes...), source.Dictionary
+		v.Length = len(v.Codes)
+		return
+	}
+	if codes, dictionary := v.Codes, v.Dictionary; dictionary != nil {
+		v.Reset(v.Type)
+		v.AppendRows(dictionary, codes)
+	}
+	v.Append(source)
+}
+
 // appendConverted adds rows [start, end) of source, whose physical values v cannot hold unchanged.
 func (v *Vector) appendConverted(source *Vector, start, end int) {
 	for ; start < end && v.Storage() != StorageDatums; start++ {

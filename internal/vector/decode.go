@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"tessel/internal/kernel"
 	"tessel/internal/types"
@@ -68,6 +69,7 @@ func (d *decoder) readBytes(size int) []byte {
 }
 
 func (d *decoder) readColumn(column *Vector, rowCount int) {
+	previous := column.Dictionary
 	column.Reset(column.Type)
 	flags := d.readCount(flagConstant | flagDictionary | flagNulls | flagDatums)
 	switch {
@@ -77,6 +79,10 @@ func (d *decoder) readColumn(column *Vector, rowCount int) {
 	case flags&flagDictionary != 0:
 		column.Dictionary = New(column.Type)
 		d.readValues(column.Dictionary, flags, d.readCount(rowCount))
+		// Consumers keep their work on a dictionary until the pointer changes.
+		if previous != nil && len(previous.Strings) > 0 && slices.Equal(previous.Strings, column.Dictionary.Strings) && slices.Equal(previous.Nulls, column.Dictionary.Nulls) {
+			column.Dictionary = previous
+		}
 		column.Codes = ResizeSlice(column.Codes, rowCount)
 		d.ints = d.readPacked(d.ints, rowCount)
 		for row, code := range d.ints {

@@ -2,6 +2,7 @@ package vector
 
 import (
 	"math/big"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,6 +95,35 @@ func TestCopiesPreserveValues(t *testing.T) {
 			require.Equal(t, expected, listValues(target))
 		}
 	})
+}
+
+func TestAppendCodedRetainsOnlyACommonDictionary(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		valueType := rapid.SampledFrom(testTypes).Draw(t, "type")
+		first, firstValues := drawVector(t, valueType, 5)
+		second, secondValues := drawVector(t, valueType, 3)
+		target := New(valueType)
+		target.AppendCoded(first)
+		target.AppendCoded(first)
+		require.Same(t, first.Dictionary, target.Dictionary)
+		target.AppendCoded(second)
+		target.AppendCoded(first)
+		require.Equal(t, slices.Concat(firstValues, firstValues, secondValues, firstValues), listValues(target))
+	})
+}
+
+func TestDecodeReusesOnlyAnEqualDictionary(t *testing.T) {
+	decoded := NewBatch([]types.Type{types.Text})
+	decodeEntry := func(entry types.Datum) *Vector {
+		column := &Vector{Type: types.Text, Length: 2, Codes: []uint32{0, 0}, Dictionary: New(types.Text)}
+		column.Dictionary.AppendDatum(entry)
+		_, err := decoded.Decode((&Batch{Columns: []*Vector{column}, RowCount: 2}).AppendEncoded(nil))
+		require.NoError(t, err)
+		require.Equal(t, entry, decoded.Columns[0].Get(1))
+		return decoded.Columns[0].Dictionary
+	}
+	require.Same(t, decodeEntry(types.NewString("a")), decodeEntry(types.NewString("a")))
+	require.NotSame(t, decodeEntry(types.NewString("")), decodeEntry(types.Null))
 }
 
 func TestEncodingRoundTripsAndRejectsDamage(t *testing.T) {

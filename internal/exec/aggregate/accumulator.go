@@ -49,6 +49,8 @@ func newAccumulator(call *plan.AggregateCall) accumulator {
 		return &fold{combine: func(a, b types.Datum) (types.Datum, error) { return types.NewInt(a.Int() | b.Int()), nil }}
 	case plan.VarPop, plan.VarSamp, plan.StddevPop, plan.StddevSamp, plan.Spread:
 		return newVariance(call)
+	case plan.PercentileCont, plan.PercentileDisc:
+		return newPercentile(call)
 	default:
 		return newCollector(call)
 	}

@@ -1,14 +1,12 @@
 package aggregate
 
 import (
-	"math"
 	"slices"
 	"strings"
 	"unsafe"
 
 	"tessel/internal/exec/rowsort"
 	"tessel/internal/plan"
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -66,21 +64,8 @@ func (a *collector) getResult(group int, _ int64) (types.Datum, error) {
 		return concatenate(arguments[0], &values, rows), nil
 	case plan.ArrayAgg:
 		return types.NewArray(values.ListDatums()), nil
-	case plan.Mode:
-		return findMode(&values), nil
 	}
-	fraction := arguments[0].Get(int(rows[0]))
-	if !arguments[0].Type.IsArray || fraction.IsNull() {
-		return a.findPercentile(&values, fraction)
-	}
-	results := fraction.Elements()
-	for i := range results {
-		var err error
-		if results[i], err = a.findPercentile(&values, results[i]); err != nil {
-			return types.Null, err
-		}
-	}
-	return types.NewArray(results), nil
+	return findMode(&values), nil
 }
 
 // concatenate joins the given rows of texts. delimiters has one value per element of rows.
@@ -107,40 +92,4 @@ func findMode(values *vector.Vector) (mode types.Datum) {
 		}
 	}
 	return mode
-}
-
-func (a *collector) findPercentile(values *vector.Vector, fractionDatum types.Datum) (types.Datum, error) {
-	fraction := fractionDatum.Float()
-	switch {
-	case fractionDatum.IsNull():
-		return types.Null, nil
-	case math.IsNaN(fraction) || fraction < 0 || fraction > 1:
-		return types.Null, sqlerror.New(sqlerror.NumericValueOutOfRange, "percentile value %g is not between 0 and 1", fraction)
-	case a.call.Function == plan.PercentileDisc:
-		return values.Get(max(int(math.Ceil(fraction*float64(values.Length)))-1, 0)), nil
-	}
-	row, weight := math.Modf(fraction * float64(values.Length-1))
-	low := values.Get(int(row))
-	if weight == 0 {
-		return low, nil
-	}
-	high := values.Get(int(row) + 1)
-	if values.Type.Class() == types.ClassFloat {
-		return types.NewFloat(low.Float() + weight*(high.Float()-low.Float())), nil
-	}
-	interpolated, err := interpolateIntervals(low.Interval(), high.Interval(), weight)
-	return types.NewInterval(interpolated), err
-}
-
-func interpolateIntervals(low, high types.Interval, weight float64) (result types.Interval, err error) {
-	if result, err = low.Negate(); err != nil {
-		return result, err
-	}
-	if result, err = high.Add(result); err != nil {
-		return result, err
-	}
-	if result, err = result.Multiply(weight); err != nil {
-		return result, err
-	}
-	return low.Add(result)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 
+	"tessel/internal/kernel"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -89,6 +90,12 @@ func (c *column) convertToWords(source, scratch *vector.Vector, shouldIntern boo
 		c.scale, c.hasScale = source.Scale, true
 	}
 	hasColumnScale := source.Storage() == vector.StorageInts && source.Scale == c.scale
+	if hasColumnScale && source.Length > 0 {
+		if minimum, maximum := kernel.FindIntBounds(source.Ints); isNumericWord(minimum) && isNumericWord(maximum) {
+			copy(scratch.Ints, source.Ints)
+			return scratch
+		}
+	}
 	for row := range scratch.Ints {
 		switch {
 		case source.Nulls != nil && source.Nulls[row]:
@@ -188,6 +195,17 @@ func (c *column) updateExtent(added *vector.Vector) {
 		// The words of strings only ascend. Others may exceed either end.
 		c.extent.base -= int64((c.extent.nullOffset() - 1 - span) / 2)
 	}
+}
+
+// computeOffsets sets offsets to those of the flat words, and reports whether all are in range and none is NULL.
+func (c *column) computeOffsets(offsets []uint32, words *vector.Vector) (isInRange bool) {
+	if words.Nulls != nil {
+		return false
+	}
+	nullOffset := uint32(c.packing.nullOffset())
+	kernel.ComputeOffsets(offsets, words.Ints[:len(offsets)], c.packing.base, nullOffset)
+	_, maxOffset := kernel.FindCodeBounds(offsets)
+	return maxOffset < nullOffset
 }
 
 // pack merges the packed offset of each flat word into packed, or outOfRange if it

@@ -36,68 +36,71 @@ func hashWords(hashes []uint64, words *vector.Vector) {
 // in any layout and in any process, so the hashes can partition rows.
 func HashKeys(hashes []uint64, keys []*vector.Vector) {
 	clear(hashes)
-	var encoded []byte
 	for _, key := range keys {
-		class := key.Type.Class()
-		if class == types.ClassInt && !key.IsConstant {
+		if key.Type.Class() == types.ClassInt && !key.IsConstant {
 			hashWords(hashes, key)
 			continue
 		}
-		if class == types.ClassString && !key.IsConstant {
-			hashStrings(hashes, key)
-			continue
-		}
-		for row := range hashes {
-			var word int64
-			switch value := key.Get(row); {
-			case value.IsNull():
-				word = nullWord
-			case class == types.ClassInt:
-				word = value.Int()
-			case class == types.ClassString:
-				word = int64(xxhash.Sum64String(value.Text()))
-			default:
-				word, encoded = hashDatum(value.Normalize(), class, encoded)
+		values := key.Values()
+		hashValue := newValueHasher(values)
+		switch {
+		case key.IsConstant:
+			for row, word := 0, hashValue(0); row < len(hashes); row++ {
+				hashes[row] = mixWord(hashes[row], word)
 			}
-			hashes[row] = mixWord(hashes[row], word)
+		case key.Dictionary == nil:
+			for row := range hashes {
+				hashes[row] = mixWord(hashes[row], hashValue(row))
+			}
+		case values.Length > len(hashes)/2:
+			for row, code := range key.Codes[:len(hashes)] {
+				hashes[row] = mixWord(hashes[row], hashValue(int(code)))
+			}
+		default:
+			words := make([]int64, values.Length)
+			for code := range words {
+				words[code] = hashValue(code)
+			}
+			for row, code := range key.Codes[:len(hashes)] {
+				hashes[row] = mixWord(hashes[row], words[code])
+			}
 		}
 	}
 }
 
-// hashStrings extends each hash by one string. It hashes each entry of a short dictionary only once.
-func hashStrings(hashes []uint64, key *vector.Vector) {
-	values := key.Values()
-	hashValue := func(index int) int64 {
-		if values.Nulls != nil && values.Nulls[index] {
+// newValueHasher returns the function that gives the word of a physical value of values.
+func newValueHasher(values *vector.Vector) func(index int) int64 {
+	class, storage := values.Type.Class(), values.Storage()
+	var encoded []byte
+	return func(index int) (word int64) {
+		switch {
+		case values.Nulls != nil && values.Nulls[index]:
 			return nullWord
+		case storage == vector.StorageStrings:
+			return int64(xxhash.Sum64String(values.Strings[index]))
+		case class == types.ClassInt:
+			return values.Ints[index]
+		case storage == vector.StorageInts:
+			return hashFixed(values.Ints[index], values.Scale)
 		}
-		return int64(xxhash.Sum64String(values.Strings[index]))
+		word, encoded = hashDatum(values.Get(index).Normalize(), class, encoded)
+		return word
 	}
-	switch {
-	case key.Dictionary == nil:
-		for row := range hashes {
-			hashes[row] = mixWord(hashes[row], hashValue(row))
-		}
-	case values.Length > len(hashes)/2:
-		for row, code := range key.Codes[:len(hashes)] {
-			hashes[row] = mixWord(hashes[row], hashValue(int(code)))
-		}
-	default:
-		words := make([]int64, values.Length)
-		for code := range words {
-			words[code] = hashValue(code)
-		}
-		for row, code := range key.Codes[:len(hashes)] {
-			hashes[row] = mixWord(hashes[row], words[code])
-		}
+}
+
+// hashFixed returns a hash that trailing fractional zeros do not change.
+func hashFixed(coefficient int64, scale int) int64 {
+	for scale > 0 && coefficient%10 == 0 {
+		coefficient, scale = coefficient/10, scale-1
 	}
+	return int64(mixWord(uint64(scale)<<56, coefficient))
 }
 
 // hashDatum returns the hash of a normalized value, and buffer for reuse.
 func hashDatum(value types.Datum, class types.Class, buffer []byte) (int64, []byte) {
 	if class == types.ClassNumeric {
 		if coefficient, scale, isFixed := value.Numeric().Fixed(); isFixed {
-			return int64(mixWord(uint64(scale)<<56, coefficient)), buffer
+			return hashFixed(coefficient, scale), buffer
 		}
 	}
 	buffer = types.AppendDatum(buffer[:0], value)

@@ -28,6 +28,8 @@ type columnReader struct {
 	// are valid if layoutVersion equals that of the table.
 	packedEntries []uint64
 	entryUnion    uint64
+	// narrowEntries has the low halves of packedEntries.
+	narrowEntries []uint32
 	layoutVersion int
 }
 
@@ -56,6 +58,10 @@ func (r *columnReader) packEntries(c *column, layoutVersion int) []uint64 {
 		r.packedEntries = vector.ResizeSlice(r.packedEntries, r.dictionaryWords.Length)
 		clear(r.packedEntries)
 		r.entryUnion, r.layoutVersion = c.pack(r.packedEntries, r.dictionaryWords), layoutVersion
+		r.narrowEntries = vector.ResizeSlice(r.narrowEntries, len(r.packedEntries))
+		for i, entry := range r.packedEntries {
+			r.narrowEntries[i] = uint32(entry)
+		}
 	}
 	return r.packedEntries
 }
@@ -63,12 +69,12 @@ func (r *columnReader) packEntries(c *column, layoutVersion int) []uint64 {
 // Prober looks up keys in a Table. Any number of probers may run concurrently,
 // but they are invalid once the table is modified.
 type Prober struct {
-	table     *Table
-	readers   []columnReader
-	codeCache codeCache
-	packed    []uint64
-	ids       []uint32
-	probes    []probe
+	table        *Table
+	readers      []columnReader
+	codeCache    codeCache
+	packed       []uint64
+	ids, offsets []uint32
+	probes       []probe
 	// filterSkipCount is the number of further batches that do not use the filter of the table.
 	filterSkipCount int
 	// prefetched is the result of hashedIndex.prefetch, which keeps its loads from being eliminated.
@@ -132,12 +138,12 @@ func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
 
 func (p *Prober) findWords(keys []*vector.Vector, rowCount int) []uint32 {
 	p.read(keys, rowCount, false)
-	if p.findSingleWords() {
+	if p.findSingleWords() || p.findDirect() {
 		return p.ids
 	}
 	p.pack()
 	if p.table.isDirect {
-		findDirect(p.ids, p.packed, p.table.direct)
+		findPacked(p.ids, p.packed, p.table.direct)
 	} else {
 		p.findHashed()
 	}
@@ -160,7 +166,38 @@ func (p *Prober) findSingleWords() (isDone bool) {
 	return true
 }
 
-func findDirect(ids []uint32, packed []uint64, direct []uint32) {
+// findDirect fills offsets with the packed keys and ids with their entries of a direct index, in SIMD passes
+// over 32-bit lanes. It declines a flat column with NULLs, and a word that is out of range.
+func (p *Prober) findDirect() (isDone bool) {
+	t, rowCount := p.table, len(p.ids)
+	if !t.isDirect || len(t.direct) > math.MaxInt32 || rowCount == 0 || len(p.readers) == 0 {
+		return false
+	}
+	p.offsets = vector.ResizeSlice(p.offsets, rowCount)
+	for i := range p.readers {
+		r, c := &p.readers[i], &t.columns[i]
+		// ids is free until the last pass.
+		parts, factor := p.ids, uint32(1)
+		if i == 0 {
+			parts = p.offsets
+		}
+		if r.words.Dictionary != nil {
+			if r.packEntries(c, t.layoutVersion); r.entryUnion&outOfRange != 0 {
+				return false
+			}
+			kernel.GatherCodes(parts, r.narrowEntries, r.words.Codes[:rowCount], 0)
+		} else if factor <<= c.shift; !c.computeOffsets(parts, r.words) {
+			return false
+		}
+		if i > 0 {
+			kernel.CombineCodes(p.offsets, parts, p.offsets, factor)
+		}
+	}
+	kernel.GatherCodes(p.ids, t.direct, p.offsets, referenceToID)
+	return true
+}
+
+func findPacked(ids []uint32, packed []uint64, direct []uint32) {
 	last := uint64(len(direct) - 1)
 	for row, key := range packed[:len(ids)] {
 		ids[row] = direct[min(key, last)] - 1

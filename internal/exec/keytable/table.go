@@ -114,6 +114,36 @@ func (t *Table) Insert(keys []*vector.Vector, rowCount int) []uint32 {
 func (t *Table) insertWords(keys []*vector.Vector, rowCount int) []uint32 {
 	p := t.inserter
 	p.read(keys, rowCount, true)
+	if t.newRows = t.newRows[:0]; p.findDirect() {
+		t.insertMissing(p.ids, p.offsets)
+	} else {
+		t.insertPacked(rowCount)
+	}
+	if len(t.newRows) > 0 {
+		t.storeNewKeys(keys)
+	}
+	return p.ids
+}
+
+// insertMissing adds the keys for which Prober.findDirect has found no ID.
+func (t *Table) insertMissing(ids, offsets []uint32) {
+	if _, maxID := kernel.FindCodeBounds(ids); maxID != NotFound {
+		return
+	}
+	for row, id := range ids {
+		if id == NotFound {
+			reference := &t.direct[offsets[row]]
+			if *reference == 0 {
+				*reference = t.addKey(row)
+			}
+			ids[row] = *reference - 1
+		}
+	}
+}
+
+// insertPacked adds the keys that the inserter has read, and rebuilds the index if they do not fit.
+func (t *Table) insertPacked(rowCount int) {
+	p := t.inserter
 	if !p.pack() || !t.isDirect && t.count+rowCount > t.hashed.getCapacity() {
 		for i := range t.columns {
 			t.columns[i].updateExtent(p.readers[i].words.Values())
@@ -121,16 +151,11 @@ func (t *Table) insertWords(keys []*vector.Vector, rowCount int) []uint32 {
 		t.rebuild(rowCount)
 		p.pack()
 	}
-	t.newRows = t.newRows[:0]
 	if t.isDirect {
 		t.insertDirect(p.ids, p.packed)
 	} else {
 		t.insertHashed()
 	}
-	if len(t.newRows) > 0 {
-		t.storeNewKeys(keys)
-	}
-	return p.ids
 }
 
 func (t *Table) storeNewKeys(keys []*vector.Vector) {

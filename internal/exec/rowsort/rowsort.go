@@ -187,3 +187,22 @@ func (s *sorter) sortEntries(entries []entry) {
 	}
 	copy(entries, source)
 }
+
+// SortByBucket is a stable counting sort of the indexes of buckets, in the capacity
+// of buffer. It fills offsets, which is zeroed and has one element more than there
+// are buckets, so that bucket i is at [offsets[i], offsets[i+1]) in the result.
+func SortByBucket[T uint8 | uint32](buffer, offsets []uint32, buckets []T) []uint32 {
+	for _, bucket := range buckets {
+		offsets[bucket]++
+	}
+	for i := 1; i < len(offsets); i++ {
+		offsets[i] += offsets[i-1]
+	}
+	sorted := vector.ResizeSlice(buffer, len(buckets))
+	for index := len(buckets) - 1; index >= 0; index-- {
+		offset := &offsets[buckets[index]]
+		*offset--
+		sorted[*offset] = uint32(index)
+	}
+	return sorted
+}

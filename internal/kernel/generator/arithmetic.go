@@ -34,3 +34,15 @@ func generateCheckedKernels() {
 		loop.emitReturn()
 	}
 }
+
+// generateMultiplication emits AVX-512 only: AVX2 has no 64-bit multiplication.
+func generateMultiplication() {
+	loop := declareArrayKernel("multiplyAVX512", "func(output, left, right []int64) int")
+	output, left, right := loop.getElement("output", 8), loop.getElement("left", 8), loop.getElement("right", 8)
+	loop.emit("output", 8, func() {
+		products := loadVector(left, build.ZMM())
+		build.VPMULLQ(right, products, products)
+		build.VMOVDQU64(products, output)
+	})
+	loop.emitReturn()
+}

@@ -35,6 +35,7 @@ func main() {
 	generateByteKernels()
 	generatePackKernels()
 	generateCheckedKernels()
+	generateMultiplication()
 	generatePrefetch()
 	build.Generate()
 }

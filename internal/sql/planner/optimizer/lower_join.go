@@ -144,6 +144,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	if keepsLeftRows && !r.columns.Intersects(node.Outputs.Subtract(j.left.Outputs)) {
 		return l.lower(j.left, r)
 	}
+	needed := r.columns
 	r = r.withColumns(node.Used)
 	if node.IsCorrelatedJoin() {
 		return l.lowerApply(j, r)
@@ -170,6 +171,16 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	}
 	left := l.lower(j.left, r)
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
+	var operandColumns, operands []*expr.Expr
+	if j.right.RowCount*minBroadcastRatio <= j.left.RowCount {
+		operandColumns, operands = l.precomputeOperands(&j)
+	}
+	needed = needed.Union(logical.CollectColumns(j.join.Condition, j.join.MarkCondition))
+	if len(operands) > 0 {
+		right.node = newProject(right.node, slices.Concat(right.node.ListColumns(), l.newCompiler(right.layout).ApplyAll(operands)))
+		right.layout = slices.Concat(right.layout, operandColumns)
+		right = right.prune(needed.Union(logical.CollectColumns(j.join.RightKeys...)))
+	}
 	buildCount := j.right.EstimateBuildCount(j.left, j.join.LeftKeys)
 	j.join.HasSmallRightInput = j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		buildCount <= maxBroadcastRowCount && buildCount*minBroadcastRatio <= j.left.RowCount
@@ -178,6 +189,11 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 		left = left.prune(r.columns).gatherFor(r)
 	}
 	join, layout := l.compileJoin(j, left, right)
+	for i, column := range slices.Concat(left.layout, right.layout) {
+		if !needed.Contains(column.Index) {
+			join.UnusedColumns = append(join.UnusedColumns, i)
+		}
+	}
 	left.node, left.layout = plan.NewJoin(left.node, right.node, join), layout
 	return left
 }

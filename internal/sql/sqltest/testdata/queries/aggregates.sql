@@ -27,3 +27,6 @@ SELECT id FROM a LIMIT 0;
 SELECT count(*) FROM (SELECT FROM b LIMIT 5 OFFSET 19) x;
 SELECT first, second, count(*) FROM (SELECT k AS first, k AS second FROM b) x GROUP BY ROLLUP (first, second);
 SELECT DISTINCT k, k, k + 1, k + 1 FROM b ORDER BY k + 1, k;
+SELECT k, percentile_disc(ARRAY[0, 0.3, NULL, 1]) WITHIN GROUP (ORDER BY n), percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY t DESC) FROM b GROUP BY k;
+SELECT f, percentile_disc(0.9) WITHIN GROUP (ORDER BY coalesce(s::float8, 'NaN')), percentile_disc(0.4) WITHIN GROUP (ORDER BY n / 7), percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2024-01-01') FROM a GROUP BY f;
+SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY body) FROM documents;

@@ -28,3 +28,8 @@ SELECT a.id, total FROM a JOIN totals USING (k) WHERE row_count > 4;
 SELECT * FROM totals x, totals y WHERE x.k < y.k;
 SELECT a.id FROM a JOIN b ON a.id = b.id WHERE a.k = 5 FOR UPDATE OF a;
 SELECT f, generate_series(9, 1, -1) FROM a WHERE id < 0 ORDER BY f;
+SELECT b.id, b.k, x.f FROM b  JOIN (SELECT f, avg(n) AS mean, max(s) AS top FROM a GROUP BY f) x ON x.f = b.f AND b.n > x.mean WHERE x.f IS NOT FALSE;
+SELECT b.id, b.k, x.f FROM b LEFT JOIN (SELECT f, avg(n) AS mean, max(s) AS top FROM a GROUP BY f) x ON x.f = b.f AND x.mean * 1.501 - x.top <= b.n WHERE x.f IS NOT FALSE;
+SELECT b.id, b.k, x.f FROM b  JOIN (SELECT f, avg(n) AS mean, max(s) AS top FROM a GROUP BY f) x ON x.f = b.f AND b.id <> x.top * 1.5 WHERE x.f IS NOT FALSE;
+SELECT b.id, b.k, x.f FROM b  JOIN (SELECT f, avg(n) AS mean, max(s) AS top FROM a GROUP BY f) x ON x.f = b.f AND b.k = x.top * 0.5 + 1 WHERE x.f IS NOT FALSE;
+SELECT id, k FROM b WHERE n >= (SELECT -0.333 * min(id) + avg(n) FROM a WHERE a.f = b.f);
