@@ -29,15 +29,15 @@ import (
 )
 
 const (
+	// Each leader's regions are verified about concurrentBytes at a time. Small ones wait mostly for round trips.
+	concurrentBytes                = 32 << 20
+	minConcurrency, maxConcurrency = 2, 32
 	// maxRoundCount bounds the rounds of verification, each of which follows the repairs of the previous one.
 	maxRoundCount = 8
 	// rebuildTimeout bounds the wait for a region's new replica.
 	rebuildTimeout      = 5 * time.Minute
 	rebuildPollInterval = 100 * time.Millisecond
 )
-
-// verificationLimits verifies two regions of each leader at a time.
-var verificationLimits = routing.VisitLimits{Concurrency: 2, RegionCount: 1}
 
 // Job is one verification of all rows, indexes and system tables.
 type Job struct {
@@ -114,11 +114,15 @@ func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
 	if err != nil {
 		return err
 	}
+	var totalBytes uint64
 	for _, status := range regions {
 		r.Router.UpdateRoutes([]*protocol.RegionRoute{status.Route})
+		totalBytes += status.SizeBytes
 	}
+	concurrency := min(max(concurrentBytes*uint64(len(regions))/(totalBytes+1), minConcurrency), maxConcurrency)
+	limits := routing.VisitLimits{Concurrency: int(concurrency), RegionCount: 1}
 	r.expectedRegionCount = len(regions)
-	return r.Router.VisitSpans(ctx, spans, verificationLimits, func(ctx context.Context, _ *routing.Store, pieces []keys.Span) ([]keys.Span, error) {
+	return r.Router.VisitSpans(ctx, spans, limits, func(ctx context.Context, _ *routing.Store, pieces []keys.Span) ([]keys.Span, error) {
 		region := r.Router.Snapshot().Find(pieces[0].Start)
 		if region == nil || !region.Span.Contains(pieces[0]) {
 			return pieces, nil
