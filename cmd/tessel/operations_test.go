@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -73,6 +74,25 @@ func TestRollingRestartFailsNoQuery(t *testing.T) {
 	require.Contains(t, cluster.readLog("store-2"), "handed over all leaders")
 }
 
+func TestStoreIsReadyOnlyAfterItHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	cluster := startProcessCluster(t, 1, 3)
+	require.NoError(t, cluster.runSQL("CREATE TABLE notes (id int PRIMARY KEY)"))
+	cluster.stopNode("store-3")
+	require.NoError(t, cluster.runSQL("INSERT INTO notes VALUES (1)"))
+	cluster.killNode("store-1")
+	cluster.killNode("store-2")
+	require.NoError(t, os.Remove(cluster.getDataDirectory("store-3")+".log"))
+	cluster.startNode("store-3")
+	waitForLog(t, cluster.getDataDirectory("store-3")+".log", "node is ready")
+	require.Never(t, func() bool {
+		return getHTTPStatus(t, "http://"+cluster.getAddress("store-3"+httpSuffix)+"/ready") == http.StatusOK
+	}, time.Second, processPollInterval)
+	cluster.startNode("store-1")
+	cluster.startNode("store-2")
+	cluster.waitUntilReady("store-3")
+}
+
 func TestResizeFailsNoQuery(t *testing.T) {
 	t.Parallel()
 	cluster := startProcessCluster(t, 3, 3)
@@ -101,6 +121,7 @@ func TestResizeFailsNoQuery(t *testing.T) {
 	cluster.restartNode("meta-1")
 	cluster.restartNode("meta-2")
 	cluster.waitForStatus(`meta-2 +meta +active.*\nmeta-4 +meta +active.*\nstore-2`)
+	cluster.waitUntilReady("meta-4")
 	// The two new members form a majority.
 	cluster.stopNode("meta-2")
 	require.Equal(t, "1000", cluster.queryText("SELECT count(*) FROM wallets"))

@@ -141,6 +141,7 @@ func (c securedCluster) testHTTP(t *testing.T) {
 	require.NoError(t, err)
 	const allowed, denied = http.StatusOK, http.StatusUnauthorized
 	for _, node := range c.Nodes {
+		waitUntilServing(t, node.HTTPURL+"/ready")
 		for user, expected := range map[*url.Userinfo][]int{
 			nil: {allowed, allowed, denied, denied, denied},
 			url.UserPassword("admin", secrets.HTTPMetricsPassword):   {allowed, allowed, denied, denied, denied},

@@ -36,17 +36,22 @@ const (
 // backupVolume is a file system that all nodes mount at /backups.
 type backupVolume struct {
 	*vfs.MemFS
-	// accessDelay, in nanoseconds, precedes the creation and the opening of each file.
-	accessDelay atomic.Int64
+	// accessDelay, in nanoseconds, is the least delay before the creation and the opening of each file.
+	accessDelay, accessCount atomic.Int64
+}
+
+// delayAccess lengthens the delays by different amounts, so that concurrent accesses end at different times.
+func (v *backupVolume) delayAccess() {
+	time.Sleep(time.Duration(v.accessDelay.Load() * (4 + v.accessCount.Add(1)%4) / 4))
 }
 
 func (v *backupVolume) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	time.Sleep(time.Duration(v.accessDelay.Load()))
+	v.delayAccess()
 	return v.MemFS.Create(path, category)
 }
 
 func (v *backupVolume) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	time.Sleep(time.Duration(v.accessDelay.Load()))
+	v.delayAccess()
 	return v.MemFS.Open(path, options...)
 }
 
@@ -197,7 +202,7 @@ func TestBackupIsConsistentUnderLoadChurnAndCrashes(t *testing.T) {
 		stopChurn()
 
 		crash.Go(func() {
-			time.Sleep(6 * time.Second)
+			target.WaitUntil("some rows are restored", func() bool { return target.countStoredRows() > 0 })
 			target.Crash("store-1")
 		})
 		target.first.run(restoreBackup)
@@ -286,11 +291,31 @@ func TestRowsOfRestoreWhoseGatewayCrashedAreDeleted(t *testing.T) {
 		var restore sync.WaitGroup
 		restore.Go(func() { _, _ = target.first.Exec(context.Background(), restoreBackup) })
 		target.WaitUntil("some rows are restored", func() bool { return target.countStoredRows() > 0 })
+		target.second.requireResult(countTables, "0")
 		target.Crash("gateway-1")
 		restore.Wait()
 		time.Sleep(2 * time.Minute)
 		target.WaitUntil("the rows are deleted", func() bool { return target.countStoredRows() == 0 })
 		target.second.requireResult(countTables, "0")
+	})
+}
+
+func TestJobsReportProgressAndEndWithTheirConnection(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		source, target := volume.startCluster(t, 3), volume.startCluster(t, 3)
+		source.first.run(wideAccounts)
+		volume.accessDelay.Store(int64(3 * time.Second))
+		require.Regexp(t, `(?s)backed up \d+ of about \d+ regions.*backed up 1 relations`, source.collectNotices(createBackup, sqlerror.SuccessfulCompletion))
+
+		var restore sync.WaitGroup
+		restore.Go(func() { _, _ = target.first.Exec(context.Background(), restoreBackup) })
+		target.WaitUntil("some rows are restored", func() bool { return target.countStoredRows() > 0 })
+		require.NoError(t, target.first.PgConn().Conn().Close())
+		restore.Wait()
+		time.Sleep(2 * time.Minute)
+		target.second.requireResult(countTables, "0")
+		require.Zero(t, target.countStoredRows())
+		require.Regexp(t, `(?s)restored \d+ of \d+ files.*restored 1 relations`, target.collectNotices(restoreBackup, sqlerror.SuccessfulCompletion))
 	})
 }
 

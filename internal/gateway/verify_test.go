@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,8 +16,13 @@ import (
 	"tessel/internal/testcluster"
 )
 
-// verifyReplicas returns the notices of a verification, which must end with the expected code.
-func (f fixture) verifyReplicas(repairs bool, expected sqlerror.Code) string {
+func (f fixture) verifyReplicas(repairs bool, expected sqlerror.Code) (notices string) {
+	f.first.t.Helper()
+	return f.collectNotices(fmt.Sprintf("CALL tessel.verify_replicas(%t)", repairs), expected)
+}
+
+// collectNotices returns the notices of a statement, which must end with the expected code.
+func (f fixture) collectNotices(sql string, expected sqlerror.Code) string {
 	t := f.first.t
 	t.Helper()
 	var notices strings.Builder
@@ -24,7 +30,7 @@ func (f fixture) verifyReplicas(repairs bool, expected sqlerror.Code) string {
 	config.OnNotice = func(_ *pgconn.PgConn, notice *pgconn.Notice) { notices.WriteString(notice.Message + "\n") }
 	connection, err := pgx.ConnectConfig(context.Background(), config)
 	require.NoError(t, err)
-	_, err = connection.Exec(context.Background(), "CALL tessel.verify_replicas($1)", repairs)
+	_, err = connection.Exec(context.Background(), sql)
 	require.Equal(t, expected, getCode(err), "%v\n%s", err, &notices)
 	require.NoError(t, connection.Close(context.Background()))
 	return notices.String()

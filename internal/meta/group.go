@@ -166,6 +166,16 @@ func (l *leader) planGroupRepair(group *protocol.RegionDescriptor) (source, targ
 	return 0, 0
 }
 
+// IsVoter reports whether this node counts in the group's quorums and knows its leader.
+func (s *Service) IsVoter() bool {
+	replica := s.host.GetReplica(firstRegionID)
+	if replica == nil {
+		return false
+	}
+	status := replica.Status()
+	return !status.IsRecovering && status.LeaderNodeID != 0 && slices.Contains(listSettledVoters(status.Region), s.config.Node.ID())
+}
+
 // HandOverLeadership makes another member lead the group, if this node does and another can.
 func (s *Service) HandOverLeadership(ctx context.Context) {
 	replica := s.host.GetReplica(firstRegionID)

@@ -223,6 +223,8 @@ type Status struct {
 	Term         uint64
 	IsLeader     bool
 	IsFrozen     bool
+	// IsRecovering means that the replica has restarted, and counts in no quorum yet.
+	IsRecovering bool
 	// IsRemoved means that this handle is obsolete. After a snapshot, GetReplica returns its successor.
 	IsRemoved    bool
 	AppliedIndex uint64
@@ -247,6 +249,7 @@ func (r *Replica) getStatusLocked() Status {
 		Term:         r.term,
 		IsLeader:     r.isLeader(),
 		IsFrozen:     r.state.IsFrozen,
+		IsRecovering: r.recovery != nil,
 		IsRemoved:    r.isStopped,
 		AppliedIndex: r.appliedIndex,
 		Attributes:   r.attributes,

@@ -59,6 +59,8 @@ func (n *node) newHTTPHandler() http.Handler {
 	handlers.HandleFunc("GET /ready", func(response http.ResponseWriter, _ *http.Request) {
 		if !n.isReady.Load() {
 			http.Error(response, "the node has not joined its cluster, or is stopping", http.StatusServiceUnavailable)
+		} else if n.isCatchingUp.Load() {
+			http.Error(response, "some replicas of the node have not caught up since its start", http.StatusServiceUnavailable)
 		}
 	})
 	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})

@@ -44,6 +44,7 @@ func startMeta(ctx context.Context, node *node) error {
 	if _, err := member.Join(ctx); err != nil {
 		return err
 	}
+	node.delayReadiness(ctx, service.IsVoter)
 	node.markReady(service.HandOverLeadership)
 	return member.Run(ctx, nil)
 }

@@ -32,6 +32,8 @@ type node struct {
 	// adminHandlers holds the paths of the HTTP port that only its administrator may use.
 	adminHandlers http.ServeMux
 	isReady       atomic.Bool
+	// isCatchingUp makes /ready fail although isReady is set.
+	isCatchingUp atomic.Bool
 	// prepareShutdown is set before isReady.
 	prepareShutdown func(context.Context)
 

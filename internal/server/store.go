@@ -93,6 +93,7 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	node.addCleanup(storeAgent.Close)
+	node.delayReadiness(ctx, node.newCatchUpCheck(ctx, regions.Host()))
 	node.markReady(func(ctx context.Context) {
 		member.Conditions.IsStopping.Store(true)
 		node.awaitLeaderTransfers(ctx, regions.Host())

@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const catchUpPollInterval = 200 * time.Millisecond
+
+// delayReadiness makes /ready fail until hasCaughtUp returns true, so that a rolling restart does not stop
+// the next node while this one cannot stand in for it. It must precede markReady.
+func (n *node) delayReadiness(ctx context.Context, hasCaughtUp func() bool) {
+	if n.config.HTTPListen == "" {
+		return
+	}
+	n.isCatchingUp.Store(true)
+	n.tasks.Go(func() error {
+		for timeutil.Sleep(ctx, catchUpPollInterval) {
+			if hasCaughtUp() {
+				n.isCatchingUp.Store(false)
+				n.config.Logger.Info("all replicas have caught up")
+				break
+			}
+		}
+		return nil
+	})
+}
+
+// newCatchUpCheck returns a function that reports whether each replica of host counts in
+// quorums, and has applied what was committed before the function's first call.
+func (n *node) newCatchUpCheck(ctx context.Context, host *replication.Host) func() bool {
+	pending := []keys.Span{keys.FullSpan()}
+	var readTS protocol.Timestamp
+	return func() bool {
+		if readTS == 0 {
+			if readTS, _ = n.meta.GetTimestamp(ctx); readTS == 0 {
+				return false
+			}
+		}
+		reads := host.PrepareReads(pending)
+		if slices.ContainsFunc(reads, func(read replication.Read) bool { return read.Replica.Status().IsRecovering }) {
+			return false
+		}
+		host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IsDataOnly: true})
+		pending = nil
+		for _, read := range reads {
+			if read.Err != nil {
+				pending = append(pending, read.Region.Span())
+			}
+		}
+		pending = keys.NewSpanSet(pending...).Spans()
+		return len(pending) == 0
+	}
+}
