@@ -3,6 +3,9 @@ package replication
 import (
 	"sync"
 
+	"tessel/internal/protocol"
+	"tessel/internal/transport"
+
 	"go.etcd.io/raft/v3/raftpb"
 )
 
@@ -64,6 +67,56 @@ func (b *inbox) close() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.envelopes, b.isClosed = nil, true
+}
+
+func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyPath) {
+	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil {
+		return
+	}
+	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
+	if path != nil && source.nodeID < h.config.NodeID {
+		source.outboxMutex.Lock()
+		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
+		source.outboxMutex.Unlock()
+	}
+	h.receiveEnvelopes(source, batch.Envelopes)
+}
+
+func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
+	output := dispatcher{host: h}
+	defer output.flush()
+	for input := (decoder{input: envelopes}); len(input.input) > 0; {
+		e := input.readEnvelope()
+		if input.err != nil {
+			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", input.err)
+			return
+		}
+		e.peer = source
+		replica := h.GetReplica(e.regionID)
+		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
+			output.schedule(replica)
+		} else {
+			h.answerForMissingReplica(&e, &output)
+		}
+	}
+}
+
+// answerForMissingReplica handles a message for a replica that the node does not have. A message never
+// creates a replica, so no replica votes before it holds the region's data.
+func (h *Host) answerForMissingReplica(request *envelope, output *dispatcher) {
+	switch request.message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote:
+	default:
+		return
+	}
+	kind := replicaMissing
+	if minReplicaID := h.index.getMinReplicaID(request.regionID); minReplicaID == mergedTombstone {
+		kind = regionMerged
+	} else if request.message.GetTo() < uint64(minReplicaID) {
+		return
+	}
+	notice := newNotice(kind, request)
+	output.send(&notice)
 }
 
 // stepLocalLocked passes a message to Raft. Raft's errors concern messages from unknown or removed

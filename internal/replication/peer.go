@@ -1,12 +1,9 @@
 package replication
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
@@ -119,106 +116,4 @@ func (p *peer) flushLocked() {
 	if p.outbox = p.outbox[:0]; cap(p.outbox) > 2*maxOutboxSize {
 		p.outbox = nil
 	}
-}
-
-// dispatcher lets one goroutine send messages and schedule replicas in batches. Nothing is certain
-// to happen before flush.
-type dispatcher struct {
-	host         *Host
-	peers        []*peer
-	replicas     []*Replica
-	messageCount int
-}
-
-func (d *dispatcher) send(e *envelope) {
-	p := e.peer
-	p.outboxMutex.Lock()
-	if p.outbox = e.appendTo(p.outbox); len(p.outbox) >= maxOutboxSize {
-		p.flushLocked()
-	}
-	p.outboxMutex.Unlock()
-	if d.messageCount++; !e.isBackground {
-		d.addPeer(p)
-	}
-}
-
-// addPeer makes flush send the outbox of p.
-func (d *dispatcher) addPeer(p *peer) {
-	if !slices.Contains(d.peers, p) {
-		d.peers = append(d.peers, p)
-	}
-}
-
-func (d *dispatcher) schedule(replica *Replica) {
-	if replica.markScheduled() {
-		d.replicas = append(d.replicas, replica)
-	}
-}
-
-func (d *dispatcher) flush() {
-	for _, p := range d.peers {
-		p.outboxMutex.Lock()
-		if len(p.outbox) > 0 {
-			p.flushLocked()
-		}
-		p.outboxMutex.Unlock()
-	}
-	if len(d.replicas) > 0 {
-		d.host.scheduler.push(d.replicas...)
-		clear(d.replicas)
-	}
-	if d.messageCount > 0 {
-		d.host.metrics.messages.Add(float64(d.messageCount))
-	}
-	d.peers, d.replicas, d.messageCount = d.peers[:0], d.replicas[:0], 0
-}
-
-func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyPath) {
-	if protocol.NodeID(batch.ToNodeId) != h.config.NodeID || h.ctx.Err() != nil {
-		return
-	}
-	source := h.peers.getPeer(protocol.NodeID(batch.FromNodeId))
-	if path != nil && source.nodeID < h.config.NodeID {
-		source.outboxMutex.Lock()
-		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
-		source.outboxMutex.Unlock()
-	}
-	h.receiveEnvelopes(source, batch.Envelopes)
-}
-
-func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
-	output := dispatcher{host: h}
-	defer output.flush()
-	for input := (decoder{input: envelopes}); len(input.input) > 0; {
-		e := input.readEnvelope()
-		if input.err != nil {
-			h.config.Logger.Error("dropped a malformed Raft batch", "from_node_id", source.nodeID, "error", input.err)
-			return
-		}
-		e.peer = source
-		replica := h.GetReplica(e.regionID)
-		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
-			output.schedule(replica)
-		} else {
-			h.answerForMissingReplica(&e, &output)
-		}
-	}
-}
-
-// answerForMissingReplica handles a message for a replica that the node does not have. A message never
-// creates a replica, so no replica votes before it holds the region's data.
-func (h *Host) answerForMissingReplica(request *envelope, output *dispatcher) {
-	switch request.message.GetType() {
-	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgPreVote:
-	default:
-		return
-	}
-	kind := replicaMissing
-	if minReplicaID := h.index.getMinReplicaID(request.regionID); minReplicaID == mergedTombstone {
-		kind = regionMerged
-	} else if request.message.GetTo() < uint64(minReplicaID) {
-		return
-	}
-	notice := newNotice(kind, request)
-	output.send(&notice)
 }

@@ -130,11 +130,6 @@ func (a *applier) createChild(
 	return child
 }
 
-// newLocalMessage returns a message to this replica that stands for something it learned outside Raft.
-func (r *Replica) newLocalMessage(messageType raftpb.MessageType, from, term uint64) *raftpb.Message {
-	return newMessage(messageValues{messageType: messageType, from: from, to: uint64(r.replicaID), term: term})
-}
-
 // replaceDesignatedVote turns the designated leader's vote request into the vote that the split entry
 // has cast. The vote is delivered after a sync, so a replica that applies the split again after a
 // crash has never acted as the leader.

@@ -5,24 +5,15 @@ import (
 	"context"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tessel/internal/exec"
-	"tessel/internal/expr"
-	"tessel/internal/plan"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/session/ddl"
-	"tessel/internal/sql/session/system"
 	"tessel/internal/sqlerror"
-	"tessel/internal/types"
 )
-
-const explainColumnName = "QUERY PLAN"
 
 // editCatalog runs edit as a part of the transaction, if the role may run the statement.
 func (x *execution) editCatalog(command string, edit func(*catalog.Editor) error) error {
@@ -146,136 +137,4 @@ func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, er
 	}
 	tag, err = x.runPlan(planned, nil)
 	return newCountTag("SELECT", tag.RowCount), err
-}
-
-// runVacuum has nothing to reclaim, because stores collect garbage continuously. Like ANALYZE, it refreshes the statistics.
-func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
-	tag := CommandTag{Command: "ANALYZE"}
-	if node.IsVacuumcmd {
-		tag.Command = "VACUUM"
-	}
-	if err := x.acquireSnapshot(); err != nil {
-		return tag, err
-	}
-	if err := x.RequireSuperuser("run " + tag.Command); err != nil {
-		return tag, err
-	}
-	var relations []*catalog.Relation
-	for _, target := range node.Rels {
-		relation, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table")
-		if err != nil {
-			return tag, err
-		}
-		relations = append(relations, relation)
-	}
-	if relations == nil {
-		relations = x.snapshot.ListRelations()
-	}
-	for _, relation := range relations {
-		if relation.Table == nil || x.snapshot.IsNewTable(relation) {
-			continue
-		}
-		if err := x.Cluster().Catalog.Analyze(x.ctx, relation.Table); err != nil {
-			return tag, err
-		}
-	}
-	return tag, nil
-}
-
-// bindCall resolves a procedure and its arguments. Key values are converted to text.
-func (s *Session) bindCall(ctx context.Context, node *pg.CallStmt, declaredTypes []types.Type) (*system.Procedure, []*expr.Expr, []types.Type, error) {
-	call := node.Funccall
-	procedure, err := s.engine.registry.LookupProcedure(parser.ListNames(call.Funcname), len(call.Args))
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	argumentTypes := slices.Clone(procedure.ArgumentTypes)
-	for len(argumentTypes) < len(call.Args) {
-		argumentTypes = append(argumentTypes, *procedure.KeyValueType)
-	}
-	arguments, parameterTypes, err := s.bindArguments(ctx, call.Args, argumentTypes, declaredTypes)
-	return procedure, arguments, parameterTypes, err
-}
-
-func (x *execution) runCall(node *pg.CallStmt) error {
-	procedure, arguments, parameterTypes, err := x.session.bindCall(x.ctx, node, x.prepared.ParameterTypes)
-	if err != nil {
-		return err
-	}
-	values, err := x.evaluateArguments(arguments, parameterTypes)
-	if err != nil {
-		return err
-	}
-	if err := x.RequireSuperuser("call a procedure"); err != nil {
-		return err
-	}
-	if index := slices.IndexFunc(values, types.Datum.IsNull); index >= 0 {
-		return sqlerror.New(sqlerror.NullValueNotAllowed, "argument %d of the procedure must not be NULL", index+1)
-	}
-	return procedure.Run(x, values)
-}
-
-// parseExplainOptions reports whether the statement is to be run.
-func parseExplainOptions(options []*pg.Node) (isAnalyzed bool, err error) {
-	for _, node := range options {
-		option := node.GetDefElem()
-		text := parser.FormatOption(option.Arg)
-		if option.Defname == "format" && text == "text" {
-			continue
-		}
-		// The output is always as detailed as it can be, and has no costs.
-		value, err := types.ParseText(types.Bool, text, time.UTC)
-		if err != nil || !slices.Contains([]string{"analyze", "verbose", "costs", "timing", "summary"}, option.Defname) {
-			return false, sqlerror.Unsupported("the EXPLAIN option %s %s", strings.ToUpper(option.Defname), text)
-		}
-		if option.Defname == "analyze" {
-			isAnalyzed = value.Bool()
-		}
-	}
-	return isAnalyzed, nil
-}
-
-func (x *execution) runExplain(node *pg.ExplainStmt) error {
-	isAnalyzed, err := parseExplainOptions(node.Options)
-	if err != nil {
-		return err
-	}
-	planned, err := x.getPlan()
-	if err != nil {
-		return err
-	}
-	var annotate func(*plan.Node) []string
-	var summary []string
-	if isAnalyzed {
-		statistics, startTime := &exec.Statistics{}, time.Now()
-		x.sink, annotate = discardRows, statistics.Annotate
-		if _, err := x.runPlan(planned, statistics); err != nil {
-			return err
-		}
-		x.sink = nil
-		summary = []string{
-			fmt.Sprintf("Read Timestamp: %d", x.session.lastReadTS),
-			fmt.Sprintf("Execution Time: %.3f ms", float64(time.Since(startTime))/float64(time.Millisecond)),
-		}
-	}
-	lines := append(explainPlan(planned, annotate), summary...)
-	return x.returnTextRows(listTextColumns(explainColumnName), slices.Collect(slices.Chunk(lines, 1)))
-}
-
-func explainPlan(planned *cachedPlan, annotate func(*plan.Node) []string) (lines []string) {
-	var indent string
-	if write := planned.Write; write != nil {
-		command := writeCommands[write.Kind]
-		lines, indent = []string{command[:1] + strings.ToLower(command[1:]) + " on " + write.Table.Name}, "  "
-		if write.Point != nil {
-			return append(lines, indent+"By primary key")
-		}
-		if write.Rows != nil {
-			return append(lines, fmt.Sprintf("%sValues: %d rows", indent, len(write.Rows)))
-		}
-	}
-	for _, line := range plan.Explain(planned.Query, annotate) {
-		lines = append(lines, indent+line)
-	}
-	return lines
 }

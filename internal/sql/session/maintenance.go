@@ -1,0 +1,83 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/expr"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/session/ddl"
+	"tessel/internal/sql/session/system"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// runVacuum has nothing to reclaim, because stores collect garbage continuously. Like ANALYZE, it refreshes the statistics.
+func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
+	tag := CommandTag{Command: "ANALYZE"}
+	if node.IsVacuumcmd {
+		tag.Command = "VACUUM"
+	}
+	if err := x.acquireSnapshot(); err != nil {
+		return tag, err
+	}
+	if err := x.RequireSuperuser("run " + tag.Command); err != nil {
+		return tag, err
+	}
+	var relations []*catalog.Relation
+	for _, target := range node.Rels {
+		relation, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table")
+		if err != nil {
+			return tag, err
+		}
+		relations = append(relations, relation)
+	}
+	if relations == nil {
+		relations = x.snapshot.ListRelations()
+	}
+	for _, relation := range relations {
+		if relation.Table == nil || x.snapshot.IsNewTable(relation) {
+			continue
+		}
+		if err := x.Cluster().Catalog.Analyze(x.ctx, relation.Table); err != nil {
+			return tag, err
+		}
+	}
+	return tag, nil
+}
+
+// bindCall resolves a procedure and its arguments. Key values are converted to text.
+func (s *Session) bindCall(ctx context.Context, node *pg.CallStmt, declaredTypes []types.Type) (*system.Procedure, []*expr.Expr, []types.Type, error) {
+	call := node.Funccall
+	procedure, err := s.engine.registry.LookupProcedure(parser.ListNames(call.Funcname), len(call.Args))
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	argumentTypes := slices.Clone(procedure.ArgumentTypes)
+	for len(argumentTypes) < len(call.Args) {
+		argumentTypes = append(argumentTypes, *procedure.KeyValueType)
+	}
+	arguments, parameterTypes, err := s.bindArguments(ctx, call.Args, argumentTypes, declaredTypes)
+	return procedure, arguments, parameterTypes, err
+}
+
+func (x *execution) runCall(node *pg.CallStmt) error {
+	procedure, arguments, parameterTypes, err := x.session.bindCall(x.ctx, node, x.prepared.ParameterTypes)
+	if err != nil {
+		return err
+	}
+	values, err := x.evaluateArguments(arguments, parameterTypes)
+	if err != nil {
+		return err
+	}
+	if err := x.RequireSuperuser("call a procedure"); err != nil {
+		return err
+	}
+	if index := slices.IndexFunc(values, types.Datum.IsNull); index >= 0 {
+		return sqlerror.New(sqlerror.NullValueNotAllowed, "argument %d of the procedure must not be NULL", index+1)
+	}
+	return procedure.Run(x, values)
+}
