@@ -67,8 +67,8 @@ func (x *execution) joinOnce(node *plan.Node, next sink, runLeft, runRight func(
 	return x.probeAll(table, newSerialConsumer(next), runLeft)
 }
 
-// supplyBatch returns the function that passes batch to a consumer.
-func supplyBatch(batch *vector.Batch) func(consumer) error {
+// newBatchProducer returns the function that passes batch to a consumer.
+func newBatchProducer(batch *vector.Batch) func(consumer) error {
 	return func(out consumer) error { return out.newSink()(batch) }
 }
 
@@ -82,7 +82,7 @@ func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
 			return err
 		}
 		spans := listPrefixSpans(codec, &vector.Batch{Columns: columns, RowCount: batch.RowCount})
-		return x.joinOnce(node, next, supplyBatch(batch), func(out consumer) error {
+		return x.joinOnce(node, next, newBatchProducer(batch), func(out consumer) error {
 			out, stopTimer := x.statistics.observe(right, out)
 			defer stopTimer()
 			return x.readSpans(right, spans, out)
@@ -112,7 +112,7 @@ func (x *execution) runApply(node *plan.Node, out consumer) error {
 		for row := 0; row < batch.RowCount && err == nil; row++ {
 			scope := x.withParameters(node.Index, arguments.GetRow(row, nil)...)
 			release := scope.startMonitor()
-			err = scope.joinOnce(node, next, supplyBatch(batch.Slice(row, row+1)), func(out consumer) error {
+			err = scope.joinOnce(node, next, newBatchProducer(batch.Slice(row, row+1)), func(out consumer) error {
 				return scope.runApplyInput(node, out)
 			})
 			release()

@@ -72,8 +72,8 @@ func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, 
 // leaves, on as many goroutines as the budget has memory for.
 func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out consumer) error {
 	runs, maxSize := listRuns(inputs, x.budget)
-	affordableCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
-	workerCount := min(getMaxWorkerCount(), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), affordableCount)
+	memoryLimitedCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
+	workerCount := min(getMaxWorkerCount(), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), memoryLimitedCount)
 	if workerCount <= 1 || x.partition != nil {
 		runRange := x.newPartitionRunner(root, inputs, out.newSink())
 		for _, partitions := range runs {

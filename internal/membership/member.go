@@ -30,7 +30,7 @@ const (
 // ErrOldDisk means that the node must discard its data and join under a new ID.
 var ErrOldDisk = errors.New("the data directory is older than the node's last recorded heartbeat")
 
-func identityKey() []byte { return []byte{storage.NodeLocalPrefix, 'i'} }
+func makeIdentityKey() []byte { return []byte{storage.NodeLocalPrefix, 'i'} }
 
 // GetHeartbeatInterval returns the time between a node's heartbeats in a cluster of storeCount stores.
 func GetHeartbeatInterval(storeCount int) time.Duration {
@@ -68,7 +68,7 @@ func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, 
 	var exists bool
 	var err error
 	if engine != nil {
-		if exists, err = storage.ReadRecord(engine, identityKey(), member.identity); err != nil {
+		if exists, err = storage.ReadRecord(engine, makeIdentityKey(), member.identity); err != nil {
 			return nil, fmt.Errorf("read the node's identity: %w", err)
 		}
 	}
@@ -137,7 +137,7 @@ func (m *Member) syncIdentity() error {
 	value, err := m.identity.MarshalVT()
 	if err == nil {
 		m.engine.WaitBeforeSync()
-		err = m.engine.Set(identityKey(), value, pebble.Sync)
+		err = m.engine.Set(makeIdentityKey(), value, pebble.Sync)
 	}
 	if err != nil {
 		return fmt.Errorf("write the node's identity: %w", err)

@@ -22,8 +22,8 @@ const (
 	groupRepairInterval = 250 * time.Millisecond
 )
 
-// initialGroupKey holds the group's first descriptor on the nodes that are in it.
-func initialGroupKey() []byte { return []byte{storage.NodeLocalPrefix, 'g'} }
+// makeInitialGroupKey returns the key of the group's first descriptor on the nodes that are in it.
+func makeInitialGroupKey() []byte { return []byte{storage.NodeLocalPrefix, 'g'} }
 
 func (s *Service) resolvePeer(id protocol.NodeID) (string, bool) {
 	address, ok := s.peerAddresses.Load(id)
@@ -51,7 +51,7 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	s.recordPeer(request.Sender.ID(), request.Sender.GetAddress())
 	group, sender := &protocol.RegionDescriptor{}, &protocol.NodeRecord{}
 	db := s.config.Engine.DB
-	hasGroup, groupErr := storage.ReadRecord(db, initialGroupKey(), group)
+	hasGroup, groupErr := storage.ReadRecord(db, makeInitialGroupKey(), group)
 	hasState, stateErr := storage.ReadRecord(db, encodeRecordKey(clusterRecord, 0), &protocol.ClusterRecord{})
 	_, senderErr := storage.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
 	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
@@ -127,7 +127,7 @@ func (s *Service) saveInitialGroup(group *protocol.RegionDescriptor) error {
 	if err != nil {
 		return err
 	}
-	return s.config.Engine.Set(initialGroupKey(), value, pebble.Sync)
+	return s.config.Engine.Set(makeInitialGroupKey(), value, pebble.Sync)
 }
 
 // runGroupRepair gives a replica of the meta group to each registered meta node that has none.

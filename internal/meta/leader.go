@@ -30,7 +30,7 @@ type leader struct {
 	liveness   livenessTracker
 	heartbeats heartbeatGate
 	// operatorEnds fires after Scheduler.Finish.
-	operatorEnds signal
+	operatorEnds broadcast
 }
 
 // startLeader starts to serve in term. The returned function stops and waits for that.

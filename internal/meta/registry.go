@@ -129,8 +129,8 @@ func hasLeftCluster(node *protocol.Node) bool {
 	return node.IsReplaced || (!node.IsLive && (node.Role == protocol.NodeRole_NODE_ROLE_META || node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION))
 }
 
-// storeCensus follows the stores that join.
-type storeCensus struct {
+// storeCounts follows the stores that join.
+type storeCounts struct {
 	liveCount, unassignedCount int
 	// lastJoinTime is when liveCount last grew. lastSettledTime is when unassignedCount was last 0.
 	lastJoinTime, lastSettledTime time.Time
@@ -138,13 +138,13 @@ type storeCensus struct {
 
 // runRegistry expires silent nodes, assigns copysets and creates the first region.
 func (l *leader) runRegistry() {
-	census := storeCensus{lastJoinTime: time.Now(), lastSettledTime: time.Now()}
+	counts := storeCounts{lastJoinTime: time.Now(), lastSettledTime: time.Now()}
 	for timeutil.Sleep(l.ctx, registryInterval) {
 		var update *protocol.UpdateNodesCommand
 		var initialStores []protocol.NodeID
 		l.state.inspect(func() {
-			update = l.findExpiredNodes(&census)
-			if isDue := l.isAssignmentDue(census); isDue && census.unassignedCount > 0 {
+			update = l.findExpiredNodes(&counts)
+			if isDue := l.isAssignmentDue(counts); isDue && counts.unassignedCount > 0 {
 				for id, copyset := range l.state.scheduler.AssignCopysets() {
 					update.Copysets[uint64(id)] = uint32(copyset)
 				}
@@ -177,11 +177,11 @@ func (l *leader) updateNodes(update *protocol.UpdateNodesCommand) error {
 	return nil
 }
 
-// findExpiredNodes also updates census. The state is locked.
-func (l *leader) findExpiredNodes(census *storeCensus) *protocol.UpdateNodesCommand {
+// findExpiredNodes also updates counts. The state is locked.
+func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesCommand {
 	update := &protocol.UpdateNodesCommand{Copysets: map[uint64]uint32{}}
-	now, previousCount := time.Now(), census.liveCount
-	census.liveCount, census.unassignedCount = 0, 0
+	now, previousCount := time.Now(), counts.liveCount
+	counts.liveCount, counts.unassignedCount = 0, 0
 	livenessTimeout := 2*membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) + livenessMargin
 	for id, record := range l.state.nodes {
 		node, silence := record.Node, now.Sub(l.liveness.findLast(id).time)
@@ -195,29 +195,29 @@ func (l *leader) findExpiredNodes(census *storeCensus) *protocol.UpdateNodesComm
 		case !node.IsLive && !record.IsDown && silence > downTime:
 			update.DownNodeIds = append(update.DownNodeIds, uint64(id))
 		case node.IsActive() && node.Role == protocol.NodeRole_NODE_ROLE_STORE:
-			if census.liveCount++; record.Copyset == 0 {
-				census.unassignedCount++
+			if counts.liveCount++; record.Copyset == 0 {
+				counts.unassignedCount++
 			}
 		}
 	}
-	if census.liveCount > previousCount {
-		census.lastJoinTime = now
+	if counts.liveCount > previousCount {
+		counts.lastJoinTime = now
 	}
-	if census.unassignedCount == 0 {
-		census.lastSettledTime = now
+	if counts.unassignedCount == 0 {
+		counts.lastSettledTime = now
 	}
 	return update
 }
 
 // isAssignmentDue reports whether the stores that have joined are to be put to use. The state is locked.
-func (l *leader) isAssignmentDue(census storeCensus) bool {
-	quietTime := time.Since(census.lastJoinTime)
+func (l *leader) isAssignmentDue(counts storeCounts) bool {
+	quietTime := time.Since(counts.lastJoinTime)
 	switch {
 	case !l.state.hasRegions() && l.config.InitialStoreCount > 0:
-		return census.liveCount >= l.config.InitialStoreCount
-	case !l.state.hasRegions() && census.liveCount < placement.ReplicaCount:
+		return counts.liveCount >= l.config.InitialStoreCount
+	case !l.state.hasRegions() && counts.liveCount < placement.ReplicaCount:
 		return quietTime >= smallClusterDelay
 	default:
-		return quietTime >= joinSettleTime || time.Since(census.lastSettledTime) >= maxJoinDelay
+		return quietTime >= joinSettleTime || time.Since(counts.lastSettledTime) >= maxJoinDelay
 	}
 }

@@ -63,7 +63,7 @@ type Service struct {
 
 	// serving is nil unless this node leads and is ready for requests.
 	serving       atomic.Pointer[leader]
-	leaderChanges signal
+	leaderChanges broadcast
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup

@@ -62,7 +62,7 @@ func (s *state) findStoreByName(name string) (*protocol.Node, error) {
 
 // checkDrain fails if a region would lose its majority when the store stops.
 func (s *state) checkDrain(store *protocol.Node) error {
-	endangeredCount := 0
+	unavailableCount := 0
 	for _, record := range s.regions {
 		voters := listSettledVoters(record.Status.Route.Region)
 		if !slices.Contains(voters, store.ID()) {
@@ -71,11 +71,11 @@ func (s *state) checkDrain(store *protocol.Node) error {
 		voterCount := len(voters)
 		remaining := slices.DeleteFunc(voters, func(id protocol.NodeID) bool { return id == store.ID() || !s.nodes[id].GetNode().IsActive() })
 		if 2*len(remaining) <= voterCount {
-			endangeredCount++
+			unavailableCount++
 		}
 	}
-	if endangeredCount > 0 {
-		return fmt.Errorf("cannot drain %s: without it, %d regions would have no majority of replicas on active stores", store.Name, endangeredCount)
+	if unavailableCount > 0 {
+		return fmt.Errorf("cannot drain %s: without it, %d regions would have no majority of replicas on active stores", store.Name, unavailableCount)
 	}
 	return nil
 }

@@ -40,7 +40,7 @@ func TestTransactionModel(t *testing.T) {
 			return base
 		}}
 	}
-	put, group, rest := attemptSpec{delta: 3, isExclusive: true}, attemptSpec{delta: 1, leaverDelta: 2}, attemptSpec{delta: 1, isRetry: true}
+	put, group, rest := attemptSpec{delta: 3, isExclusive: true}, attemptSpec{delta: 1, secondMemberDelta: 2}, attemptSpec{delta: 1, isRetry: true}
 	checkScenarios(t, []scenario[transactionState]{
 		newScenario("group and put", transactionModel{attempts: []attemptSpec{group, rest, put}, hasReader: true, hasCollector: true}, nil),
 		newScenario("increments and put", transactionModel{attempts: []attemptSpec{{delta: 1}, {delta: -2}, put}, hasReader: true}, nil),
@@ -62,8 +62,8 @@ type attemptSpec struct {
 	delta int8
 	// isExclusive makes it read the row at its start_ts and put the sum. Otherwise it increments.
 	isExclusive bool
-	// leaverDelta, if not 0, makes it a commit group with a second member, which may fail at any time.
-	leaverDelta int8
+	// secondMemberDelta, if not 0, makes it a commit group with a second member, which may fail at any time.
+	secondMemberDelta int8
 	// isRetry makes it the rest of the preceding group, which begins if that has failed.
 	isRetry bool
 }
@@ -75,7 +75,7 @@ type transactionModel struct {
 }
 
 func (m transactionModel) getDelta(index int) int8 {
-	return m.attempts[index].delta + m.attempts[index].leaverDelta
+	return m.attempts[index].delta + m.attempts[index].secondMemberDelta
 }
 
 type phase uint8
@@ -160,7 +160,7 @@ func (m transactionModel) visitGatewaySteps(state transactionState, index int, v
 		visit(newStep("prewrite", index), next)
 	case current.phase == locked && current.oracleCommitTS == 0:
 		current.oracleCommitTS = next.oracle.issueTimestamp()
-		if spec.leaverDelta == 0 {
+		if spec.secondMemberDelta == 0 {
 			current.phase = committing
 		}
 		visit(newStep("get the commit timestamp of", index), next)
@@ -168,7 +168,7 @@ func (m transactionModel) visitGatewaySteps(state transactionState, index int, v
 		current.phase = committing
 		visit(newStep("claim the members of", index), next)
 	}
-	if next = state; spec.leaverDelta != 0 && (current.phase == prewriting || current.phase == locked) {
+	if next = state; spec.secondMemberDelta != 0 && (current.phase == prewriting || current.phase == locked) {
 		if current.hasMemberFailed {
 			current.phase = abandoned
 			visit(newStep("abandon", index), next)

@@ -44,13 +44,13 @@ func (r *Replica) hasLiveLeaderLocked() bool {
 	if r.isLeader() {
 		return r.hasLiveQuorumLocked()
 	}
-	return r.leader != nil && r.leader.peer.isLive() && !r.isOutpacedLocked(r.leader.peer) &&
+	return r.leader != nil && r.leader.peer.isLive() && !r.isDiskStragglerLocked(r.leader.peer) &&
 		(r.timers.isIdle || r.host.getTick()-r.timers.lastContact < leaderSilenceTicks)
 }
 
-// isOutpacedLocked reports whether the disk of p, or the local one if p is nil, is slow while those of
+// isDiskStragglerLocked reports whether the disk of p, or the local one if p is nil, is slow while those of
 // a live quorum are not. If most disks are slow, a change of leader would not help.
-func (r *Replica) isOutpacedLocked(p *peer) bool {
+func (r *Replica) isDiskStragglerLocked(p *peer) bool {
 	if !r.host.isDiskSlow(p) {
 		return false
 	}
@@ -110,7 +110,7 @@ func (r *Replica) tickFollowerLocked(round *tickRound) {
 }
 
 func (r *Replica) isFitToLeadLocked() bool {
-	return r.hasLiveQuorumLocked() && !r.isOutpacedLocked(nil) && !r.host.logWriter.isStalled(r.host.getTick())
+	return r.hasLiveQuorumLocked() && !r.isDiskStragglerLocked(nil) && !r.host.logWriter.isStalled(r.host.getTick())
 }
 
 func (r *Replica) mayCampaignLocked() bool {
@@ -136,7 +136,7 @@ func (r *Replica) campaignLocked(output *dispatcher) {
 	}
 }
 
-// wakeFollowersLocked replaces the heartbeats of a leader that is outpaced, each of which would end a campaign.
+// wakeFollowersLocked replaces the heartbeats of a leader whose disk is a straggler, each of which would end a campaign.
 func (r *Replica) wakeFollowersLocked(output *dispatcher) {
 	for _, m := range r.members {
 		if m.peer != nil {

@@ -201,7 +201,7 @@ func (r *Replica) checkProposalLocked(proposal *queuedProposal) error {
 		err = r.checkServing(proposal.Epoch)
 	}
 	mayLead := r.isLeader() || r.role == raft.StateCandidate || r.election.isDesignated
-	if err == nil && (!mayLead || !r.hasLiveQuorumLocked() || r.isOutpacedLocked(nil)) {
+	if err == nil && (!mayLead || !r.hasLiveQuorumLocked() || r.isDiskStragglerLocked(nil)) {
 		if r.election.isUrgent = true; mayLead {
 			r.wakeLocked()
 		}

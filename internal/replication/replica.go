@@ -265,7 +265,7 @@ func (r *Replica) getStatusLocked() Status {
 func (r *Replica) IsActiveLeader() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.isLeader() && r.hasLiveQuorumLocked() && !r.isOutpacedLocked(nil)
+	return r.isLeader() && r.hasLiveQuorumLocked() && !r.isDiskStragglerLocked(nil)
 }
 
 // Region returns the replica's current descriptor, without locking.

@@ -182,7 +182,7 @@ func (r *Replica) tick(round *tickRound) bool {
 		if isComplete {
 			round.output.schedule(r)
 		}
-	case r.isLeader() && r.isOutpacedLocked(nil):
+	case r.isLeader() && r.isDiskStragglerLocked(nil):
 		r.wakeFollowersLocked(&round.output)
 	case r.isLeader():
 		r.tickLeaderLocked(round)

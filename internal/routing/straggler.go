@@ -16,8 +16,8 @@ const (
 	// Reads avoid a slow store for minAvoidance, and twice as long each time that it is still slow afterwards.
 	minAvoidance = 250 * time.Millisecond
 	maxAvoidance = 32 * time.Second
-	// relapseMargin is added to the last avoidance to give the time within which a store counts as still slow.
-	relapseMargin = time.Second
+	// recurrenceMargin is added to the last avoidance to give the time within which a store counts as still slow.
+	recurrenceMargin = time.Second
 
 	// Each request earns one credit and a hedge costs hedgeCost, so hedges add at most 5% to an overload.
 	hedgeCost    = 20
@@ -104,7 +104,7 @@ func (s *Store) MarkSlow() {
 	now, duration := time.Now(), minAvoidance
 	if last := s.avoidance.Load(); last != nil && now.Before(last.end) {
 		return
-	} else if last != nil && now.Sub(last.end) < last.duration+relapseMargin {
+	} else if last != nil && now.Sub(last.end) < last.duration+recurrenceMargin {
 		duration = min(2*last.duration, maxAvoidance)
 	}
 	s.avoidance.Store(&avoidance{end: now.Add(duration), duration: duration})

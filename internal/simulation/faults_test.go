@@ -58,7 +58,7 @@ var faults = map[string]func(*simulation){
 	"isolate": (*simulation).isolateNode, "split": (*simulation).splitNetwork, "block": (*simulation).blockRandomLinks,
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
 	"rollback": (*simulation).rollBackDiskBriefly,
-	"pause":    (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).disturbMessages,
+	"pause":    (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).injectMessageFaults,
 	"restart": (*simulation).restartGracefully, "drain": (*simulation).drainStore,
 }
 
@@ -188,8 +188,8 @@ func (s *simulation) stallDisk() {
 	s.Resume(name)
 }
 
-// disturbMessages affects far more messages than the seed's constant share.
-func (s *simulation) disturbMessages() {
+// injectMessageFaults affects far more messages than the seed's constant share.
+func (s *simulation) injectMessageFaults() {
 	s.logf("reorder, duplicate and drop messages")
 	s.messages.setPercent(30)
 	s.waitDuringFault()

@@ -27,7 +27,7 @@ const (
 	maxConflictBackoff   = 64 * time.Millisecond
 )
 
-// errMemberLeft fails an attempt of which a member was canceled or vetoed.
+// errMemberLeft fails an attempt of which a member was canceled or failed its beforeCommit.
 var errMemberLeft = errors.New("a member has left the commit group")
 
 // commitGroup commits its members as one transaction. After a failure it splits off the members that
@@ -63,7 +63,7 @@ func (c *Client) newCommitGroup(members []*groupMember) commitGroup {
 func (g commitGroup) run(ctx context.Context) {
 	var subgroups sync.WaitGroup
 	defer subgroups.Wait()
-	for g.removeLeavers(); len(g.members) > 0; g.removeLeavers() {
+	for g.removeFailedMembers(); len(g.members) > 0; g.removeFailedMembers() {
 		commitTS, err := g.commit(ctx)
 		g.isStartTSUsed = true
 		splitCount, isFinal := g.planRetry(ctx, err)
@@ -87,9 +87,9 @@ func (g commitGroup) run(ctx context.Context) {
 	}
 }
 
-func (g *commitGroup) removeLeavers() {
+func (g *commitGroup) removeFailedMembers() {
 	g.members = slices.DeleteFunc(g.members, func(member *groupMember) bool {
-		err := cmp.Or(member.vetoErr, member.ctx.Err())
+		err := cmp.Or(member.beforeCommitErr, member.ctx.Err())
 		if err != nil {
 			member.finish(0, err)
 		}
@@ -161,7 +161,7 @@ func (g *commitGroup) commit(ctx context.Context) (protocol.Timestamp, error) {
 func (g *commitGroup) claimMembers(ctx context.Context, oracleCommitTS protocol.Timestamp) (err error) {
 	for _, member := range g.members {
 		if member.beforeCommit != nil {
-			if member.vetoErr = member.beforeCommit(ctx, oracleCommitTS); member.vetoErr != nil {
+			if member.beforeCommitErr = member.beforeCommit(ctx, oracleCommitTS); member.beforeCommitErr != nil {
 				err = errMemberLeft
 			}
 		}

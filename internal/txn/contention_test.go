@@ -130,7 +130,7 @@ func TestExpectRowsSeesAcknowledgedWrites(t *testing.T) {
 func TestFailingMembersOfACommitGroupFailAlone(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		const memberCount = 40
-		errVetoed := errors.New("vetoed")
+		errRefused := errors.New("refused")
 		f.Commit(f.BeginPut(f.Transactions, math.MaxInt64-1, 5))
 		errs := make([]error, memberCount)
 		var members sync.WaitGroup
@@ -146,7 +146,7 @@ func TestFailingMembersOfACommitGroupFailAlone(t *testing.T) {
 			case 20:
 				require.NoError(f.T, transaction.Increment(txntest.EncodeKey(5), f.EncodeDeltas(2)))
 			case 25:
-				verdict = errVetoed
+				verdict = errRefused
 			case 30, 31:
 				require.NoError(f.T, transaction.Insert(txntest.EncodeKey(7), f.EncodeRow(7)))
 			}
@@ -159,7 +159,7 @@ func TestFailingMembersOfACommitGroupFailAlone(t *testing.T) {
 		require.ErrorAs(f.T, errs[10], new(*txn.DuplicateKeyError))
 		require.ErrorAs(f.T, errs[15], new(*txn.ConflictError))
 		require.Equal(f.T, sqlerror.NumericValueOutOfRange, requireErrorType[*sqlerror.Error](f.T, errs[20]).Code)
-		require.ErrorIs(f.T, errs[25], errVetoed)
+		require.ErrorIs(f.T, errs[25], errRefused)
 		require.ErrorAs(f.T, errors.Join(errs[30], errs[31]), new(*txn.DuplicateKeyError))
 		f.RequireCounters(f.GetTimestamp(), 100, math.MaxInt64-1, 7, 100+memberCount-5)
 	})

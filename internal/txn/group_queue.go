@@ -31,8 +31,8 @@ type groupMember struct {
 	sizeBytes    int
 	beforeCommit BeforeCommit
 	queueTime    time.Time
-	// vetoErr is what beforeCommit returned. It belongs to the member's group.
-	vetoErr error
+	// beforeCommitErr is what beforeCommit returned. It belongs to the member's group.
+	beforeCommitErr error
 	// isClaimed is set by the group while its commit may be in flight, or by the member after ctx has ended.
 	isClaimed atomic.Bool
 

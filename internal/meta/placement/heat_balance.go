@@ -20,20 +20,20 @@ const (
 	// minHeatAge keeps a burst from moving a region. loadMoveDelay lets the reports of its former stores expire.
 	minHeatAge    = protocol.LoadReportInterval * 9 / 10
 	loadMoveDelay = loadReportLifetime + protocol.LoadReportInterval
-	// heatBalanceInterval separates two passes, and maxRelievedCount bounds the stores of one.
+	// heatBalanceInterval separates two passes, and maxSourceCount bounds the stores of one.
 	heatBalanceInterval = time.Second
-	maxRelievedCount    = 32
+	maxSourceCount      = 32
 )
 
-// heatPass relieves overloaded stores. Each move lowers the highest load among the stores that it
+// heatPass reduces the load of overloaded stores. Each move lowers the highest load among the stores that it
 // changes, so a steady load causes finitely many. Each split divides a load of at least
 // minOverload/splitShareDivisor, and its parts stay too hot to merge.
 type heatPass struct {
 	scheduler *Scheduler
 	now       time.Time
 	loads     map[*store]int
-	// coolest is the copyset with the lowest mean load.
-	coolest *copyset
+	// leastLoaded is the copyset with the lowest mean load.
+	leastLoaded *copyset
 }
 
 // placement is a set of stores for a region, with its leader.
@@ -59,9 +59,9 @@ func (s *Scheduler) balanceHeat(now time.Time) {
 	}
 	meanLoad := pass.getMeanLoad(s.listEligibleStores())
 	sources := slices.SortedFunc(maps.Keys(pass.loads), func(a, b *store) int { return pass.compareStores(b, a) })
-	for _, source := range sources[:min(len(sources), maxRelievedCount)] {
+	for _, source := range sources[:min(len(sources), maxSourceCount)] {
 		if pass.loads[source] >= max(minOverload, meanLoad+meanLoad/overloadDivisor) && s.runningCount < maxRunningCount {
-			pass.relieve(source, regionsByStore[source])
+			pass.reduceLoad(source, regionsByStore[source])
 		}
 	}
 }
@@ -78,8 +78,8 @@ func (p *heatPass) getMeanLoad(stores []*store) int {
 	return sum / max(len(stores), 1)
 }
 
-// relieve starts at most one operator for the hot regions of source: a leader transfer, else a move, else a split.
-func (p *heatPass) relieve(source *store, regions []*region) {
+// reduceLoad starts at most one operator for the hot regions of source: a leader transfer, else a move, else a split.
+func (p *heatPass) reduceLoad(source *store, regions []*region) {
 	s := p.scheduler
 	getLoad := func(hot *region) int { return s.hotRegions[hot].getLoad(hot.leader == source) }
 	slices.SortFunc(regions, func(a, b *region) int { return cmp.Compare(getLoad(b), getLoad(a)) })
@@ -87,7 +87,7 @@ func (p *heatPass) relieve(source *store, regions []*region) {
 	regions = slices.DeleteFunc(regions, func(hot *region) bool {
 		return !hot.isIdle(p.now) || hot.pinEnd.After(p.now) || s.hotRegions[hot].age < minHeatAge
 	})
-	p.coolest = slices.MinFunc(slices.Collect(maps.Values(s.copysets)), func(a, b *copyset) int {
+	p.leastLoaded = slices.MinFunc(slices.Collect(maps.Values(s.copysets)), func(a, b *copyset) int {
 		return cmp.Compare(p.getMeanLoad(a.stores), p.getMeanLoad(b.stores))
 	})
 	for _, listPlacements := range []func(*region, *store) []placement{p.listTransfers, p.listMoves} {
@@ -116,14 +116,14 @@ func (p *heatPass) listTransfers(hot *region, source *store) []placement {
 	return []placement{{hot.stores, slices.MinFunc(hot.stores, p.compareStores)}}
 }
 
-// listMoves returns the placement that replaces source within the region's copyset, and that in the coolest copyset.
+// listMoves returns the placement that replaces source within the region's copyset, and that in the least loaded copyset.
 func (p *heatPass) listMoves(hot *region, source *store) (placements []placement) {
 	home := findHomeCopyset(hot.stores)
 	for _, target := range []struct {
 		members *copyset
 		kept    []*store
-	}{{home, removeStore(hot.stores, source)}, {p.coolest, nil}} {
-		stores := p.addCoolestStores(target.kept, removeStore(target.members.listStores(), source), len(hot.stores))
+	}{{home, removeStore(hot.stores, source)}, {p.leastLoaded, nil}} {
+		stores := p.addLeastLoadedStores(target.kept, removeStore(target.members.listStores(), source), len(hot.stores))
 		if len(stores) == len(hot.stores) && sumConflicts(stores) <= sumConflicts(hot.stores) {
 			leader := hot.leader
 			if !slices.Contains(stores, leader) {
@@ -135,8 +135,8 @@ func (p *heatPass) listMoves(hot *region, source *store) (placements []placement
 	return placements
 }
 
-// addCoolestStores extends stores to up to count, by the candidates that share the fewest failure domains with them.
-func (p *heatPass) addCoolestStores(stores, candidates []*store, count int) []*store {
+// addLeastLoadedStores extends stores to up to count, by the candidates that share the fewest failure domains with them.
+func (p *heatPass) addLeastLoadedStores(stores, candidates []*store, count int) []*store {
 	for len(stores) < count {
 		if candidates = slices.DeleteFunc(candidates, func(other *store) bool { return other.IsDiskFull || slices.Contains(stores, other) }); len(candidates) == 0 {
 			break

@@ -153,7 +153,7 @@ func (s *stage) acceptResult(ctx context.Context, result taskResult) (lostStores
 	response := result.response
 	switch {
 	case result.err != nil:
-		return blameStore(result.err)
+		return extractLostStores(result.err)
 	case len(response.LostStoreIds) > 0:
 		for _, id := range response.LostStoreIds {
 			lostStores = append(lostStores, protocol.NodeID(id))
@@ -170,8 +170,8 @@ func (s *stage) acceptResult(ctx context.Context, result taskResult) (lostStores
 	return nil, s.deliver(response.Page)
 }
 
-// blameStore returns the store of a *routing.StoreError, and any other error as it is.
-func blameStore(err error) (lostStores []protocol.NodeID, _ error) {
+// extractLostStores returns the store of a *routing.StoreError, and any other error as it is.
+func extractLostStores(err error) (lostStores []protocol.NodeID, _ error) {
 	if storeErr, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError {
 		return []protocol.NodeID{storeErr.NodeID}, nil
 	}
@@ -188,7 +188,7 @@ func (s *stage) fetchResult(ctx context.Context, result taskResult) (lostStores 
 	// Only an error of the fetch may be retried: after it, the query has seen some of the rows.
 	err = s.request.DeliverFetched(result.response.Page, func(add func([]byte) error) error {
 		err := routing.FetchPartitions(ctx, result.store, request, add)
-		lostStores, _ = blameStore(err)
+		lostStores, _ = extractLostStores(err)
 		return err
 	})
 	if lostStores != nil {

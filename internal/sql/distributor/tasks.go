@@ -80,8 +80,8 @@ func (d *distribution) listStores() []*routing.Store {
 // number follows the size of the data, and the messages do not grow with the square of the stores.
 func (d *distribution) countTasks(threshold, taskSize int64) int {
 	size, storeCount := d.total.sum(), int64(len(d.byStore))
-	worthwhileCount := min(size/threshold, size*fetchesPerThreshold/threshold/storeCount, storeCount)
-	return int(min(max(worthwhileCount, size/taskSize+1), exec.PartitionCount))
+	costLimitedCount := min(size/threshold, size*fetchesPerThreshold/threshold/storeCount, storeCount)
+	return int(min(max(costLimitedCount, size/taskSize+1), exec.PartitionCount))
 }
 
 // createTasks divides the partitions that have rows among at most count tasks of similar size. The

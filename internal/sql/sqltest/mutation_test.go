@@ -19,15 +19,15 @@ var (
 	tokenPattern   = regexp.MustCompile(`'[^']*'|[\w$.]+|[<>=:|~]+|\S`)
 )
 
-// mutateTokens replaces a short run of tokens by one from donor.
-func mutateTokens(random *rand.Rand, tokens, donor []string) []string {
+// mutateTokens replaces a short run of tokens by one from source.
+func mutateTokens(random *rand.Rand, tokens, source []string) []string {
 	drawRun := func(tokens []string) (start, end int) {
 		start = random.IntN(len(tokens))
 		return start, min(start+[]int{0, 1, 1, 1, 1, 2, 3, 4, 6}[random.IntN(9)], len(tokens))
 	}
 	start, end := drawRun(tokens)
-	donorStart, donorEnd := drawRun(donor)
-	return slices.Concat(tokens[:start], donor[donorStart:donorEnd], tokens[end:])
+	sourceStart, sourceEnd := drawRun(source)
+	return slices.Concat(tokens[:start], source[sourceStart:sourceEnd], tokens[end:])
 }
 
 // TestMutatedQueriesFailCleanly checks that odd statements cause no panic or internal error.

@@ -180,8 +180,8 @@ func (s *session) readSnapshot(ctx context.Context, mode readMode, isTransaction
 	return s.execute(ctx, "COMMIT")
 }
 
-// readEverything compares all rows with the model, at the leaders and at followers.
-func (s *session) readEverything(ctx context.Context) error {
+// readAllTables compares all rows with the model, at the leaders and at followers.
+func (s *session) readAllTables(ctx context.Context) error {
 	defer s.close()
 	for _, mode := range []readMode{{replica: "leader"}, {replica: "follower"}} {
 		for _, sent := range []query{newRangeQuery(allIDs), newMarkerQuery(), newQuotaQuery()} {

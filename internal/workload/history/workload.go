@@ -168,7 +168,7 @@ func (w *Workload) Finish(ctx context.Context) (*Report, error) {
 	if err = errors.Join(err, w.resolvers.Wait()); err == nil {
 		verifier := w.newSession()
 		defer verifier.close()
-		err = errors.Join(w.newSession().readEverything(ctx), verifier.retry(ctx, verifier.checkItems))
+		err = errors.Join(w.newSession().readAllTables(ctx), verifier.retry(ctx, verifier.checkItems))
 	}
 	// After an error some outcomes may be missing, so the events that follow them cannot be checked.
 	if w.checkEvents(); err == nil {

@@ -5,14 +5,14 @@ import (
 	"sync"
 )
 
-// signal wakes all goroutines that wait for a condition. The zero value is ready to use.
-type signal struct {
+// broadcast wakes all goroutines that wait for a condition. The zero value is ready to use.
+type broadcast struct {
 	mutex sync.Mutex
 	// fired is nil while nobody waits.
 	fired chan struct{}
 }
 
-func (s *signal) fire() {
+func (s *broadcast) fire() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.fired != nil {
@@ -22,7 +22,7 @@ func (s *signal) fire() {
 }
 
 // subscribe returns a channel that the next fire closes.
-func (s *signal) subscribe() <-chan struct{} {
+func (s *broadcast) subscribe() <-chan struct{} {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.fired == nil {
@@ -32,7 +32,7 @@ func (s *signal) subscribe() <-chan struct{} {
 }
 
 // waitUntil evaluates isMet now and after each fire, until it returns true or ctx ends.
-func (s *signal) waitUntil(ctx context.Context, isMet func() bool) error {
+func (s *broadcast) waitUntil(ctx context.Context, isMet func() bool) error {
 	for {
 		fired := s.subscribe()
 		if isMet() {
