@@ -262,7 +262,9 @@ func TestLargeTransactionIsResolvedInBoundedSteps(t *testing.T) {
 
 	s.commit(transaction, 20)
 	require.Len(t, s.readAll(20), rowCount)
+	lockCount := s.countLocks()
 	require.Equal(t, mvcc.StatusIncomplete, s.apply(transaction.PrimaryKey, newResolve(newResolution(transaction, 20))).Status)
+	require.Equal(t, lockCount-chunkRowCount, s.countLocks(), "narrow rows must count more than their bytes")
 	for s.apply(transaction.PrimaryKey, newResolve(newResolution(transaction, 20))).Status == mvcc.StatusIncomplete {
 		require.Len(t, s.readAll(20), rowCount)
 	}

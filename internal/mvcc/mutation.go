@@ -20,7 +20,11 @@ const (
 	KindIncrement
 )
 
-const mustNotExistFlag = 0x80
+const (
+	mustNotExistFlag = 0x80
+	// mutationOverheadBytes stands for the memory and the CPU time that a mutation takes at any size.
+	mutationOverheadBytes = 64
+)
 
 // Mutation is one transaction's change of one key.
 type Mutation struct {
@@ -36,6 +40,9 @@ type Mutation struct {
 func (m Mutation) GetEncodedSize() int {
 	return 1 + 2*binary.MaxVarintLen32 + len(m.Key) + len(m.Value)
 }
+
+// GetChargedSize returns the bytes that m counts toward the limits of a transaction and of its chunks.
+func (m Mutation) GetChargedSize() int { return len(m.Key) + len(m.Value) + mutationOverheadBytes }
 
 // AppendMutation appends m to an encoded MutationList. Keys must be appended in ascending order.
 func AppendMutation(encoded []byte, m Mutation) []byte {
@@ -86,6 +93,11 @@ func cutField(buffer []byte) (field, rest []byte, isValid bool) {
 
 // Len returns the number of mutations.
 func (l MutationList) Len() int { return len(l.offsets) }
+
+// estimateChargedSize returns an upper bound of the sum of GetChargedSize.
+func (l MutationList) estimateChargedSize() int {
+	return len(l.encoded) + l.Len()*mutationOverheadBytes
+}
 
 // Get returns the mutation at index. Its key and value point into the list.
 func (l MutationList) Get(index int) Mutation {

@@ -8,7 +8,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// MaxResolveBytes is the size of mutations after which one command resolves no further lock group.
+// MaxResolveBytes is the charged size of the lock groups that one command resolves, unless its first is larger.
 // It bounds how long a large transaction delays the region's other commands and its read barriers.
 const MaxResolveBytes = 512 << 10
 
@@ -107,13 +107,14 @@ func (m *machine) applyResolve(resolutions []*protocol.Resolution) (Result, erro
 			if group.isResolved.Load() {
 				continue
 			}
-			if resolvedBytes >= MaxResolveBytes {
+			groupBytes := group.mutations.estimateChargedSize()
+			if resolvedBytes > 0 && resolvedBytes+groupBytes > MaxResolveBytes {
 				return Result{Status: StatusIncomplete}, nil
 			}
 			if err := m.resolveGroup(group, protocol.Timestamp(resolution.GetCommitTs())); err != nil {
 				return Result{}, err
 			}
-			resolvedBytes += len(group.mutations.encoded)
+			resolvedBytes += groupBytes
 		}
 	}
 	return Result{}, nil

@@ -103,8 +103,8 @@ func cutChunks(mutations []mvcc.Mutation) [][]mvcc.Mutation {
 	var chunks [][]mvcc.Mutation
 	start, sizeBytes := 0, 0
 	for i, mutation := range mutations {
-		if sizeBytes += mutation.GetEncodedSize(); sizeBytes > chunkBytes && i > start {
-			chunks, start, sizeBytes = append(chunks, mutations[start:i]), i, mutation.GetEncodedSize()
+		if sizeBytes += mutation.GetChargedSize(); sizeBytes > chunkBytes && i > start {
+			chunks, start, sizeBytes = append(chunks, mutations[start:i]), i, mutation.GetChargedSize()
 		}
 	}
 	if len(chunks) > 0 && len(chunks[0]) > 1 {

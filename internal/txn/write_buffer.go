@@ -16,10 +16,8 @@ const (
 	MaxRowBytes         = 8 << 20
 	MaxTransactionBytes = 512 << 20
 
-	// mutationOverheadBytes is what a buffered write is charged beyond its key and value.
-	mutationOverheadBytes = 64
-	minArenaBytes         = 512
-	maxArenaBytes         = 256 << 10
+	minArenaBytes = 512
+	maxArenaBytes = 256 << 10
 )
 
 // writeBuffer holds a transaction's last mutation of each key. The zero value is empty.
@@ -62,7 +60,7 @@ func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
 }
 
 func (b *writeBuffer) add(mutation mvcc.Mutation) error {
-	sizeBytes := b.sizeBytes + len(mutation.Key) + len(mutation.Value) + mutationOverheadBytes
+	sizeBytes := b.sizeBytes + mutation.GetChargedSize()
 	switch {
 	case len(mutation.Key) > MaxKeyBytes:
 		return &TooLargeError{Subject: "key", SizeBytes: len(mutation.Key), LimitBytes: MaxKeyBytes}
