@@ -85,6 +85,8 @@ func newLedgerVerifyCommand() *cobra.Command {
 			}
 			if err := json.Unmarshal(content, &reports[i]); err != nil {
 				return fmt.Errorf("parse %s: %w", path, err)
+			} else if version := reports[i].FormatVersion; version != ledger.ReportVersion {
+				return fmt.Errorf("%s has format version %d, and this binary reads version %d", path, version, ledger.ReportVersion)
 			}
 		}
 		report, err := ledger.MergeReports(reports)

@@ -12,7 +12,8 @@ func MergeReports(reports []Report) (*Report, error) {
 	if len(reports) == 0 || slices.ContainsFunc(reports, func(r Report) bool { return r.DurationSeconds <= 0 }) {
 		return nil, errors.New("expected at least one report, each with a positive duration_seconds")
 	}
-	merged := &Report{StartTime: slices.MinFunc(reports, func(a, b Report) int { return a.StartTime.Compare(b.StartTime) }).StartTime}
+	first := slices.MinFunc(reports, func(a, b Report) int { return a.StartTime.Compare(b.StartTime) })
+	merged := &Report{FormatVersion: ReportVersion, StartTime: first.StartTime}
 	total, intervals := newSeriesSet(totalDigitCount), intervalSets{}
 	for _, r := range reports {
 		if err := total.merge(r.getLatencies()); err != nil {

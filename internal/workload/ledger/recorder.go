@@ -47,7 +47,7 @@ type recorder struct {
 func newRecorder() *recorder {
 	now := time.Now()
 	return &recorder{
-		report: Report{StartTime: now}, total: newSeriesSet(totalDigitCount), openIntervals: intervalSets{},
+		report: Report{FormatVersion: ReportVersion, StartTime: now}, total: newSeriesSet(totalDigitCount), openIntervals: intervalSets{},
 		recent: newSeriesSet(totalDigitCount), recentStartTime: now,
 		commitGaps: gapTracker{lastSuccess: now}, answerGaps: gapTracker{lastSuccess: now},
 	}

@@ -7,8 +7,13 @@ import (
 	"time"
 )
 
+// ReportVersion is the version of a Report's JSON form.
+const ReportVersion = 1
+
 // Report is the result of a run.
 type Report struct {
+	FormatVersion int `json:"format_version"`
+
 	StartTime       time.Time `json:"start_time"`
 	DurationSeconds float64   `json:"duration_seconds"`
 	Queries         []Latency `json:"queries"`
