@@ -39,6 +39,19 @@ switches to bloom-filtered prefix seeks once range seeks rule out fewer than 8 k
 `TestRandomHistoriesMatchCommitOrder` runs one replica that trusts the checks and one that keeps restarting, delays and repeats
 prewrites between check and apply, and requires equal results.
 
+## A large transaction stalled its readers
+
+Readers never wait for a lock, but a barrier waits for the entries that the region is applying. Chunks were cut at 512 KiB, which is 17,000 narrow rows,
+and one command resolved two of them. Each row now counts 64 bytes more, and a command resolves one chunk. Three alternating runs on a shared machine, with 500 reads a second
+beside an update of a million rows:
+
+| | Read p99, ms | Update, s | Bulk load, million rows/s |
+| --- | --- | --- | --- |
+| By bytes | 462; 379; 511 | 2.1; 2.0; 1.9 | 1.11; 1.07; 1.08 |
+| By bytes and rows | 50; 15; 11 | 2.4; 2.5; 2.6 | 1.01; 0.88; 0.99 |
+
+The load pays about 10%, for more round trips in sequence. Letting a barrier skip resolutions would cost nothing, but changes the protocol, and was not built.
+
 ## Progress under contention
 
 Wait-die alone does not help a read-modify-write under snapshot isolation: the waiter has already read, so it fails when the
@@ -61,7 +74,7 @@ The first sweeper listed all regions four times a second, which was a third of a
 
 Twelve rules were removed one at a time, among them the recheck of written keys, the push above `max_read_ts` and the barrier of an outcome look-up.
 Three removals went unnoticed: a checked duplicate of a hot increment, the cached version of a dropped row, and GC's rejection of a region with an old
-lock. Each has its own test now. The explicit-state model was not extended to increments and groups; the random histories cover the former.
+lock. Each has its own test now. [The protocol model](protocol-model.md) covers increments and groups.
 
 ## Retries by the client
 
