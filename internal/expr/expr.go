@@ -108,6 +108,9 @@ func NewConstant(value types.Datum, valueType types.Type) *Expr {
 // NewBool returns the constant TRUE or FALSE.
 func NewBool(value bool) *Expr { return NewConstant(types.NewBool(value), types.Bool) }
 
+// NewBigint returns a constant of type bigint.
+func NewBigint(value int64) *Expr { return NewConstant(types.NewInt(value), types.Int8) }
+
 // NewParameter returns a reference to Environment.Parameters[index].
 func NewParameter(index int, parameterType types.Type) *Expr {
 	return &Expr{Kind: KindParameter, Index: index, Type: parameterType}

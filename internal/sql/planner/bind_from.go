@@ -12,7 +12,6 @@ import (
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
-	"tessel/internal/types"
 )
 
 const (
@@ -171,5 +170,3 @@ func (b *binder) bindCopy(outer *scope, statement *pg.SelectStmt) relation {
 	b.chargeExpansion(query.node.Size + b.columns.CountColumns() - columnCount)
 	return query
 }
-
-func newBigint(value int64) *expr.Expr { return expr.NewConstant(types.NewInt(value), types.Int8) }

@@ -55,7 +55,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 func (b *binder) bindFunctionRows(s *scope, node *pg.Node, name string, hasOrdinality bool) (query relation, position *expr.Expr) {
 	call := node.GetFuncCall()
 	if call == nil || (!isSetFunction(getBuiltinName(call.Funcname)) && !isJSONFunction(name, "each", "each_text", "to_record", "to_recordset")) {
-		return relation{logical.NewSingleRow(), []namedValue{{name: name, value: b.bindTyped(s, node)}}}, newBigint(1)
+		return relation{logical.NewSingleRow(), []namedValue{{name: name, value: b.bindTyped(s, node)}}}, expr.NewBigint(1)
 	}
 	calls := []*pg.FuncCall{call}
 	if name == string(plan.Unnest) && len(call.Args) > 1 {

@@ -123,7 +123,7 @@ func newInteger(value int64) *expr.Expr {
 	if value == int64(int32(value)) {
 		return expr.NewConstant(types.NewInt(value), types.Int4)
 	}
-	return expr.NewConstant(types.NewInt(value), types.Int8)
+	return expr.NewBigint(value)
 }
 
 func newNull(valueType types.Type) *expr.Expr { return expr.NewConstant(types.Null, valueType) }

@@ -310,10 +310,10 @@ func (b *binder) keepTies(input *logical.Node, limit logical.Limit, sortKeys []p
 	call := must(plan.ResolveWindowCall(b.resolver, string(plan.Rank), nil))
 	ranked := b.addNode(logical.Window{OrderBy: sortKeys, Calls: []plan.WindowCall{call}}, []*expr.Expr{rank}, input)
 	if limit.Offset != nil {
-		rank = must(b.resolver.Operator("-", rank, must(b.resolver.Coalesce(limit.Offset, newBigint(0)))))
+		rank = must(b.resolver.Operator("-", rank, must(b.resolver.Coalesce(limit.Offset, expr.NewBigint(0)))))
 	}
 	count := must(b.resolver.CallInternal(expr.CheckedRowCount, limit.Count))
-	kept := logical.NewFilter(ranked, expr.NewCompare(expr.Greater, count, newBigint(0)), expr.NewCompare(expr.LessOrEqual, rank, count))
+	kept := logical.NewFilter(ranked, expr.NewCompare(expr.Greater, count, expr.NewBigint(0)), expr.NewCompare(expr.LessOrEqual, rank, count))
 	return logical.New(logical.Sort{Keys: sortKeys}, nil, kept)
 }
 

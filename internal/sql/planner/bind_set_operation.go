@@ -34,7 +34,7 @@ func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relati
 // removeDuplicates returns one row for each value of columns.
 func removeDuplicates(input *logical.Node, columns []*expr.Expr) *logical.Node {
 	if len(columns) == 0 {
-		return logical.New(logical.Limit{Count: newBigint(1)}, nil, input)
+		return logical.New(logical.Limit{Count: expr.NewBigint(1)}, nil, input)
 	}
 	return logical.New(logical.Aggregate{GroupBy: columns}, nil, input)
 }

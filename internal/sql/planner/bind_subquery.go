@@ -189,7 +189,7 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 	if s.isConditional && fieldCount == 1 && !subquery.HasAtMostOneRow && !fields[0].Type.IsArray {
 		// A second row must be an error only where the value is used.
 		if !b.isCorrelated(subquery) {
-			subquery = logical.New(logical.Limit{Count: newBigint(2)}, nil, subquery)
+			subquery = logical.New(logical.Limit{Count: expr.NewBigint(2)}, nil, subquery)
 		}
 		value := must(b.resolver.CallInternal(expr.ScalarSubquery, b.collectArray(subquery, fields[0])))
 		return []*expr.Expr{must(b.resolver.Coerce(value, fields[0].Type, expr.Implicit))}

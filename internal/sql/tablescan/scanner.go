@@ -10,7 +10,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/sql/distributor"
-	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -23,7 +22,7 @@ type Scanner struct {
 func (s Scanner) Scan(ctx context.Context, scan plan.Scan, span keys.Span, rowLimit int64, consume func(*vector.Batch) error) error {
 	query := plan.NewGather(plan.NewScan(scan))
 	if rowLimit > 0 {
-		count := expr.NewConstant(types.NewInt(rowLimit), types.Int8)
+		count := expr.NewBigint(rowLimit)
 		query = plan.NewLimit(plan.NewGather(plan.NewLimit(plan.NewScan(scan), plan.Limit{Count: count, IsPartial: true})), plan.Limit{Count: count})
 	}
 	return exec.Run(ctx, query, exec.Options{Environment: &expr.Environment{}, Tables: spanReader{s.Reader, span}}, consume)

@@ -6,7 +6,6 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sql/planner/logical"
-	"tessel/internal/types"
 )
 
 type decorrelator struct {
@@ -124,11 +123,9 @@ func groupByCorrelation(node *logical.Node, defined []*expr.Expr, input *logical
 	return logical.New(aggregate, defined, input)
 }
 
-func newBigint(value int64) *expr.Expr { return expr.NewConstant(types.NewInt(value), types.Int8) }
-
 func limitToOneRow(node *logical.Node) *logical.Node {
 	if node.HasAtMostOneRow {
 		return node
 	}
-	return logical.New(logical.Limit{Count: newBigint(1)}, nil, node)
+	return logical.New(logical.Limit{Count: expr.NewBigint(1)}, nil, node)
 }

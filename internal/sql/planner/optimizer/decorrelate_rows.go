@@ -70,7 +70,7 @@ func (d decorrelator) aggregateBeforeJoin(left, right, input *logical.Node, cond
 	values := slices.Clone(results)
 	for i, call := range right.Operator.(logical.Aggregate).Calls {
 		if call.Function == plan.Count {
-			values[i] = &expr.Expr{Kind: expr.KindCoalesce, Type: call.Type, Arguments: []*expr.Expr{results[i], newBigint(0)}}
+			values[i] = &expr.Expr{Kind: expr.KindCoalesce, Type: call.Type, Arguments: []*expr.Expr{results[i], expr.NewBigint(0)}}
 		}
 	}
 	return logical.NewProject(logical.NewJoin(plan.LeftJoin, left, grouped, conditions...), right.Defined, values)

@@ -166,7 +166,7 @@ func convertBound(value *expr.Expr, columnType, wideType types.Type) (low, high 
 	}
 	switch {
 	case columnType.IsInteger() && wideType == types.NumericType:
-		rounded := foldConstants(cast(call("least", call("greatest", value, newBigint(math.MinInt64)), newBigint(math.MaxInt64)), types.Int8))
+		rounded := foldConstants(cast(call("least", call("greatest", value, expr.NewBigint(math.MinInt64)), expr.NewBigint(math.MaxInt64)), types.Int8))
 		return rounded, rounded
 	case (columnType == types.Date || columnType == types.Timestamp) && wideType == types.TimestampTZ,
 		columnType == types.Date && wideType == types.Timestamp:

@@ -284,7 +284,7 @@ func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregat
 	node = logical.New(aggregate, defined, node.Inputs[0])
 	input := l.lower(node.Inputs[0], request{columns: node.Used, order: findExtremeOrder(aggregate)})
 	if input.isOrdered && input.isFragment {
-		input = input.limit(plan.Limit{Count: newBigint(1)}, node.Used)
+		input = input.limit(plan.Limit{Count: expr.NewBigint(1)}, node.Used)
 	}
 	compiled := plan.Aggregate(compileOperator(l, aggregate, input.layout))
 	if compiled.HasFewGroups = node.RowCount < minParallelGroupCount; input.isFragment {
