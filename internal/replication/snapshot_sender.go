@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -113,7 +114,7 @@ func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.Snapsho
 	for spanIndex, span := range s.host.config.StateMachine.EngineSpans(header.State.Region.Span()) {
 		err := storage.ScanSpan(view, span, func(key, value []byte) error {
 			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
-			if len(chunk.Records) < snapshotChunkSize {
+			if len(chunk.Records) < cmp.Or(s.host.config.Engine.Hooks.SnapshotChunkSize, snapshotChunkSize) {
 				return nil
 			}
 			return s.sendChunk(receiver, chunk)

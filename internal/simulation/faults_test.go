@@ -59,10 +59,10 @@ var faults = map[string]func(*simulation){
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
 	"rollback": (*simulation).rollBackDiskBriefly,
 	"pause":    (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).injectMessageFaults,
-	"restart": (*simulation).restartGracefully, "drain": (*simulation).drainStore,
+	"restart": (*simulation).restartGracefully, "drain": (*simulation).drainStore, "crash-in-outage": (*simulation).crashDuringOutage,
 }
 
-var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback,restart,drain",
+var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback,restart,drain,crash-in-outage",
 	"faults to draw from; a repeated name is drawn more often")
 
 // injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
@@ -112,6 +112,18 @@ func (s *simulation) crashNode() { s.crashAndRestart(s.drawServer()) }
 
 func (s *simulation) crashSeveralNodes() {
 	s.crashAndRestart(drawItem(s.random, s.drawSubset(), s.listNodes())...)
+}
+
+// crashDuringOutage crashes nodes whose logs have outlived the journal, because another replica is down.
+func (s *simulation) crashDuringOutage() {
+	down := s.drawServer()
+	s.logf("crash %s", down)
+	s.Crash(down)
+	time.Sleep(2*time.Second + drawDuration(s.random, 3*time.Second))
+	s.crashAndRestart(slices.DeleteFunc(s.drawSubset(), func(name string) bool { return name == down })...)
+	time.Sleep(drawDuration(s.random, time.Second))
+	s.logf("restart %s", down)
+	s.Restart(down)
 }
 
 // crashGateway first cuts the gateway off from one store, so that its commits stop at different steps.

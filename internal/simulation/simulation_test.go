@@ -41,6 +41,8 @@ const (
 	recoveryTimeout = 2 * time.Minute
 	shutdownTimeout = 30 * time.Second
 	verifyInterval  = 5 * time.Second
+	// largeTransactionSize is above one chunk of a prewrite, in bytes.
+	largeTransactionSize = 700 << 10
 	// A run of at least minCoverageSeedCount seeds must reach every rare path. It takes further
 	// seeds if it has not, up to maxCoverageSeedCount.
 	minCoverageSeedCount, maxCoverageSeedCount = 16, 256
@@ -149,6 +151,7 @@ func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testc
 	options.GatewayCount, options.WrapDialed = gatewayCount, s.messages.wrapConn
 	options.RegionSize = drawItem[int64](random, server.MinRegionSize, 16*server.MinRegionSize)
 	options.MaxFanOut = drawItem(random, 1, 8, 0) // With coordinators and relays, with relays, with neither.
+	options.SnapshotChunkSize = drawItem(random, 0, 2<<10)
 	s.Cluster = testcluster.Start(t, options)
 	return s
 }
@@ -270,6 +273,9 @@ func (s *simulation) startWorkload(onStall func(history.Stall)) {
 	options.Seed, options.GatewayCount, options.RowCount = int64(s.seed), len(gateways), drawItem(s.random, 200, 600)
 	options.WriterCount, options.ReaderCount, options.ThinkTime, options.VerifyInterval = 4, 3, 100*time.Millisecond, verifyInterval
 	options.BurstSize, options.OnStall = drawItem(s.random, 0, options.BurstSize), onStall
+	if s.random.IntN(3) == 0 {
+		options.LargeNoteSize = largeTransactionSize * 20 / options.RowCount // A tenth of the rows, with half of the bound on average.
+	}
 	options.Logger = slog.New(slog.NewTextHandler(s.t.Output(), nil))
 	options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
 		return pgx.ConnectConfig(ctx, s.NewConnConfig(gateways[gatewayIndex]))

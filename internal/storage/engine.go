@@ -50,6 +50,8 @@ type Hooks struct {
 	BeforeSync func()
 	// BeforeTick precedes each tick of the replication host.
 	BeforeTick func()
+	// SnapshotChunkSize, if not 0, lowers the size of a chunk in bytes, so that small regions are staged and ingested too.
+	SnapshotChunkSize int
 }
 
 // Engine is a node's Pebble database.

@@ -49,6 +49,7 @@ type Options struct {
 	Retention               time.Duration
 	StoreDownTime           time.Duration
 	MaxFanOut               int
+	SnapshotChunkSize       int
 	AllowsCommitFaults      bool
 	// ShutdownTimeout, if not 0, makes Stop and Restart graceful. A crash never is.
 	ShutdownTimeout time.Duration
@@ -191,7 +192,7 @@ func (c *Cluster) Restart(name string) {
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
 	config.Network, config.NewRegistry = started.network, c.newRegistry
-	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen}
+	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}

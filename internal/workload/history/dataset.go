@@ -18,8 +18,6 @@ const (
 	// loadTransactionID is the ID of the first transaction, and so the version of the initial rows.
 	loadTransactionID = markerPartitionSize + 1
 	maxCounterChange  = 1000
-	// largeNoteSize makes a large transaction exceed one prewrite request.
-	largeNoteSize = 800
 )
 
 const schemaSQL = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota;

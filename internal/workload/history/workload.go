@@ -32,7 +32,9 @@ type Options struct {
 	GatewayCount int
 	Seed         int64
 	// RowCount is the number of IDs that all writers share. A large transaction writes a tenth as many rows.
-	RowCount                 int
+	RowCount int
+	// LargeNoteSize bounds the padding of each row of a large transaction, which should exceed one prewrite request.
+	LargeNoteSize            int
 	WriterCount, ReaderCount int
 	// BurstSize is the number of further writers, which start together to form commit groups. It may be 0.
 	BurstSize int
@@ -50,7 +52,9 @@ type Options struct {
 
 // NewOptions returns the default options, without gateways.
 func NewOptions() Options {
-	return Options{Seed: 1, RowCount: 20_000, WriterCount: 8, ReaderCount: 6, BurstSize: 28, ThinkTime: 50 * time.Millisecond, StatementTimeout: 5 * time.Second}
+	return Options{
+		Seed: 1, RowCount: 20_000, LargeNoteSize: 800, WriterCount: 8, ReaderCount: 6, BurstSize: 28, ThinkTime: 50 * time.Millisecond, StatementTimeout: 5 * time.Second,
+	}
 }
 
 // SetURLs sets Connect and GatewayCount.

@@ -219,7 +219,7 @@ func (t *transaction) replaceBlock(ctx context.Context, block idRange) error {
 	var rows []row
 	for id := block.first; id <= block.last; id++ {
 		copied := t.drawRow(id)
-		copied.note += strings.Repeat(".", t.random.IntN(largeNoteSize))
+		copied.note += strings.Repeat(".", t.random.IntN(t.options.LargeNoteSize))
 		rows = append(rows, copied)
 	}
 	if err := t.copyRows(ctx, rows); err != nil {
