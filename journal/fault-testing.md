@@ -65,3 +65,23 @@ No run gave a wrong answer or lost a write. One run of 39 faults under the race 
 | Of those, since the fix of the repeated split vote | 39 | 543 | not tallied | not tallied | 0 of 15 |
 
 23 of 87 store losses missed the 1.5 s target, and one fault stalled clients for 5.1 s. [failover.md](failover.md) has the causes and the fixes.
+
+## A second, independent check
+
+The documents were read again for promises, and a coverage profile of 24 simulated seeds showed what no recorded history reached.
+
+| Not reached | Now |
+| --- | --- |
+| Spilling, `DISTINCT` calls, windows, set operations, `WITH`, `FOR UPDATE` | Queries with padded keys, under budgets from 64 KiB to 1 MiB |
+| Grants, sequences, backups, replica verification, graceful stops, drains | Clients and faults of their own |
+| Snapshots that are staged and ingested, as every region above 1 MiB is | Half of the seeds use chunks of 2 KiB |
+| Commits in chunks | A third of the seeds pad their large transactions to 700 KiB |
+| A restart with log entries that had outlived the journal | A crash during another node's outage |
+
+Reading the code against the documents found one broken promise that no history would have shown: a gateway that was cut off from meta never learned of a
+revocation, and went on serving open transactions and stale reads. It now trusts its cached privileges for one second after its last answered request.
+
+**The limit of P6 stays.** Take replicas A, B and C, where C lags. In one run, A and B acknowledge a write, A returns with a disk from just before it, and B is
+unreachable. In another, there was no write, all three lose power, and B never returns. A and C hold the same bytes in both, so they must either lose the write
+in the first run or stay unavailable for good in the second, with a majority of intact replicas. Only a witness of every acknowledgement could tell the two apart; the
+heartbeat is a witness twice a second. The first run has two faulty replicas of three. The second is an ordinary outage, so the region resumes.
