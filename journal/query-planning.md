@@ -125,3 +125,8 @@ Four differences in the first 100,000 queries were bugs of PostgreSQL 15, judgin
 
 `jsonb` was compared by its canonical text, so `10` sorted before `9` and `1.0` differed from `1`. A binary datum with PostgreSQL's order could not also
 keep the scale that `1.0` prints with. So comparisons, sorts and groups use a derived key, and the few operators that cannot raise 0A000.
+
+## Longer comparisons with PostgreSQL
+
+With seed 74, 140,000 generated queries showed no difference, 40,000 of them on a cluster. PostgreSQL rejected 0.7%. Of SQLite's sqllogictest
+(`select1` to `select3`, and the first file each of `random/aggregates` and `random/groupby`), all 23,593 records that PostgreSQL runs had its result.

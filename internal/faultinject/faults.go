@@ -1,5 +1,6 @@
 // Package faultinject makes a node's network, disk and clock fail as a file tells it to, without
-// any privilege. Only a node that was started with the hidden flag --fault-file uses it.
+// any privilege. Only a node that was started with the hidden flag --fault-file uses it, which only
+// chaos runs should set; see journal/design-review.md.
 //
 // Network faults act on the connections that the node has dialed. To drop the packets from A to B,
 // A stops writing to the connections that it dialed to B, and B stops reading from those that it

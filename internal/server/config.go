@@ -60,6 +60,8 @@ type Config struct {
 	// With 0, the node stops at once.
 	ShutdownTimeout time.Duration
 	// ShutdownDelay is how long a stopping gateway serves its open connections before ShutdownTimeout begins.
+	// Above the pools' connection lifetime, no client meets a closed connection. It is 0 by default, because it
+	// slows every stop and that lifetime is unknown. See journal/design-review.md.
 	ShutdownDelay time.Duration
 
 	// RegionSize is the size in bytes above which regions split. Only meta nodes use it.
@@ -76,14 +78,18 @@ type Config struct {
 	SQLListen string
 	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
-	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, for tests.
+	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, which the storm workload
+	// needs. It is off, because any role could then block the writers of a row. See journal/design-review.md.
 	AllowsCommitFaults bool
-	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served.
+	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served,
+	// so that nodes can share a machine without a choice of ports. Set it in production. See journal/design-review.md.
 	HTTPListen string
 
 	// Credentials secures every port. Without it, all addresses must be on loopback unless IsInsecure is set.
 	Credentials *credentials.Node
-	IsInsecure  bool
+	// IsInsecure saves the distribution of credentials. It is off, because anyone who reaches a port can then
+	// read and write all data. Set it only on an isolated test network. See journal/design-review.md.
+	IsInsecure bool
 
 	// FS is the file system. The default is the operating system's.
 	FS vfs.FS

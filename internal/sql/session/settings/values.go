@@ -35,7 +35,9 @@ type Values struct {
 	// StatementTimeout and IdleInTransactionTimeout are 0 for no timeout.
 	StatementTimeout         time.Duration
 	IdleInTransactionTimeout time.Duration
-	// MaxStaleness is 0 for fresh reads.
+	// MaxStaleness lets reads share a timestamp, which saves the round trips to the oracle and of most barriers. It is
+	// 0, which means fresh, because a stale read may miss acknowledged writes. Set it for dashboards that refresh
+	// periodically. See journal/design-review.md.
 	MaxStaleness time.Duration
 	// ReadTimestamp is 0 unless the session reads at a fixed time.
 	ReadTimestamp     protocol.Timestamp
