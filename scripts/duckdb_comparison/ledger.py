@@ -2,6 +2,7 @@
 
 import argparse
 import concurrent.futures
+import os
 import pathlib
 import random
 import re
@@ -35,14 +36,19 @@ def load_tables(cluster: Cluster, database: duckdb.DuckDBPyConnection, directory
     """Copies Tessel's rows to DuckDB."""
     database.execute((LEDGER_DIRECTORY / "schema.sql").read_text())
     with concurrent.futures.ThreadPoolExecutor() as pool:
-        list(pool.map(lambda table: cluster.run_sql([f"\\copy {table} TO '{directory}/{table}.csv' csv"]), KEY_LENGTHS))
-    for table, key_length in KEY_LENGTHS.items():
-        # A copy without the primary key, in key order, is DuckDB's best case for scans.
-        database.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table}")
-        database.execute(f"COPY {table} FROM '{directory}/{table}.csv' (HEADER false)")
-        (directory / f"{table}.csv").unlink()
-        order = ", ".join(str(position + 1) for position in range(key_length))
-        database.execute(f"CREATE OR REPLACE TABLE {table} AS SELECT * FROM {table} ORDER BY {order}")
+        list(pool.map(lambda table: copy_table(cluster, database.cursor(), directory / f"{table}.csv", table), KEY_LENGTHS))
+
+
+def copy_table(cluster: Cluster, database: duckdb.DuckDBPyConnection, pipe_path: pathlib.Path, table: str) -> None:
+    """Replaces an empty table with a copy that has no primary key and is in key order, which is DuckDB's best case for scans."""
+    columns = {name: column_type for name, column_type, *_ in database.execute(f"DESCRIBE {table}").fetchall()}
+    order = ", ".join(list(columns)[: KEY_LENGTHS[table]])
+    os.mkfifo(pipe_path)
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        export = pool.submit(cluster.run_sql, [f"\\copy {table} TO '{pipe_path}' csv"])
+        rows = f"read_csv('{pipe_path}', columns = {columns}, header = false, auto_detect = false)"
+        database.execute(f"CREATE OR REPLACE TABLE {table} AS FROM {rows} ORDER BY {order}")
+        export.result()
 
 
 def list_statements(name: str, end_time: str) -> list[str]:
