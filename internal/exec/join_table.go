@@ -2,10 +2,12 @@ package exec
 
 import (
 	"slices"
+	"unsafe"
 
 	"tessel/internal/exec/keytable"
 	"tessel/internal/exec/rowsort"
 	"tessel/internal/expr"
+	"tessel/internal/kernel"
 	"tessel/internal/plan"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -111,18 +113,47 @@ func encodeIfRepetitive(column *vector.Vector) *vector.Vector {
 	if column.Type.Class() != types.ClassString || column.Length < minEncodedRowCount {
 		return column
 	}
-	distinct := keytable.New([]types.Type{column.Type})
-	codes := make([]uint32, 0, column.Length)
+	distinct, codes := keytable.New([]types.Type{column.Type}), make([]uint32, column.Length)
+	var representatives vector.Vector
+	var rows []uint32
 	for start := 0; start < column.Length; start += vector.BatchSize {
 		part := column.Slice(start, min(start+vector.BatchSize, column.Length))
-		codes = append(codes, distinct.Insert([]*vector.Vector{&part}, part.Length)...)
-		if distinct.Count()*minRowsPerEntry > len(codes) {
+		partCodes := codes[start:][:part.Length]
+		rows = findSharedStrings(rows[:0], partCodes, &part)
+		representatives.Gather(&part, rows)
+		kernel.GatherCodes(partCodes, distinct.Insert([]*vector.Vector{&representatives}, len(rows)), partCodes, 0)
+		if distinct.Count()*minRowsPerEntry > start+part.Length {
 			return column
 		}
 	}
 	dictionary := vector.New(column.Type)
 	distinct.ReadKeys([]*vector.Vector{dictionary}, 0, distinct.Count())
 	return &vector.Vector{Type: column.Type, Length: column.Length, Codes: codes, Dictionary: dictionary}
+}
+
+// findSharedStrings appends representative rows of the flat column to rows, and sets indexes[row] to the element
+// of rows that has the same value. Strings that were copied from one dictionary entry share their address,
+// by which they are found without reading them.
+func findSharedStrings(rows, indexes []uint32, column *vector.Vector) []uint32 {
+	const slotBitCount = 10
+	var slots [1 << slotBitCount]struct {
+		text      string
+		reference uint32
+	}
+	for row, text := range column.Strings {
+		address := unsafe.StringData(text)
+		slot := &slots[uint64(uintptr(unsafe.Pointer(address)))*0x9E3779B97F4A7C15>>(64-slotBitCount)]
+		if column.Nulls != nil && column.Nulls[row] {
+			indexes[row], rows = uint32(len(rows)), append(rows, uint32(row))
+			continue
+		}
+		if slot.reference == 0 || unsafe.StringData(slot.text) != address || len(slot.text) != len(text) {
+			rows = append(rows, uint32(row))
+			slot.text, slot.reference = text, uint32(len(rows))
+		}
+		indexes[row] = slot.reference - 1
+	}
+	return rows
 }
 
 // emitUnmatched outputs the right rows without a match, after the whole left input.

@@ -106,15 +106,8 @@ func (p *partitioner) addByRange(batch *vector.Batch, key *vector.Vector) error 
 
 // buffer adds rows whose partitions have been appended.
 func (p *partitioner) buffer(batch *vector.Batch) error {
-	for i, column := range p.buffered.Columns {
-		// A dictionary is encoded with each chunk, which pays only if it is short.
-		if source := batch.Columns[i]; column.Dictionary != nil || source.Dictionary != nil && source.Dictionary.Length <= maxBufferedRowCount/PartitionCount {
-			column.AppendCoded(source)
-		} else {
-			column.Append(source)
-		}
-	}
-	p.buffered.RowCount += batch.RowCount
+	// A dictionary is encoded with each chunk, which pays only if it is short.
+	p.buffered.AppendCoded(batch, maxBufferedRowCount/PartitionCount)
 	if p.bufferedSize += batch.MemorySize(); p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
 		return nil
 	}

@@ -174,7 +174,7 @@ func (r *exchangeReader) add(batch *vector.Batch) error {
 	if r.coalesced.RowCount == 0 && batch.RowCount >= vector.BatchSize/2 {
 		return r.next(batch)
 	}
-	if r.coalesced.Append(batch); r.coalesced.RowCount < vector.BatchSize/2 {
+	if r.coalesced.AppendCoded(batch, vector.BatchSize); r.coalesced.RowCount < vector.BatchSize/2 {
 		return nil
 	}
 	return r.flush()

@@ -12,6 +12,9 @@ const (
 	sampleWindow = 32
 	// minRecurringCount is how many keys of a window must recur for a hash table to pay.
 	minRecurringCount = sampleWindow / 4
+	// Once keys have not recurred for as many rows as the table would hold, only
+	// one period of that length in periodsPerObservation is observed.
+	periodsPerObservation = 8
 )
 
 // recurrenceSample estimates how often a table of maxPartialGroupCount keys would
@@ -23,11 +26,19 @@ type recurrenceSample struct {
 	sampledCount, recurringCount int
 	// isRare is the decision of the last complete window.
 	isRare bool
-	hashes []uint64
+	// rareRowCount is the number of rows since isRare was last false.
+	rareRowCount int
+	hashes       []uint64
 }
 
 // observe records keys, and reports whether keys recur often.
 func (s *recurrenceSample) observe(keys *vector.Batch) (isFrequent bool) {
+	if s.rareRowCount += keys.RowCount; !s.isRare {
+		s.rareRowCount = 0
+	}
+	if s.rareRowCount/maxPartialGroupCount%periodsPerObservation != 0 {
+		return false
+	}
 	s.hashes = vector.ResizeSlice(s.hashes, keys.RowCount)
 	keytable.HashKeys(s.hashes, keys.Columns)
 	for _, hash := range s.hashes {

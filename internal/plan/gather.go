@@ -103,8 +103,7 @@ func DecodeDeep(data []byte, value any) error {
 	return mode.Unmarshal(data, value)
 }
 
-// DecodeFragment is the inverse of EncodeFragment.
-func DecodeFragment(data []byte) (*Node, error) {
+func decodeFragment(data []byte) (*Node, error) {
 	var fragment Node
 	if err := DecodeDeep(data, &fragment); err != nil {
 		return nil, fmt.Errorf("decoding a plan fragment: %w", err)

@@ -67,6 +67,14 @@ func (b *Batch) Append(source *Batch) {
 	b.RowCount += source.RowCount
 }
 
+// AppendCoded applies Vector.AppendCoded to each column.
+func (b *Batch) AppendCoded(source *Batch, maxEntryCount int) {
+	for i, column := range b.Columns {
+		column.AppendCoded(source.Columns[i], maxEntryCount)
+	}
+	b.RowCount += source.RowCount
+}
+
 // AppendRows adds the given rows of source to a batch of flat columns.
 func (b *Batch) AppendRows(source *Batch, rows []uint32) {
 	for i, column := range b.Columns {

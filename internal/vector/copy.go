@@ -37,9 +37,10 @@ func (v *Vector) AppendRange(source *Vector, start, end int) {
 	}
 }
 
-// AppendCoded is Append, except that v has a dictionary for as long as all its rows have come with the same one.
-func (v *Vector) AppendCoded(source *Vector) {
-	if source.Dictionary != nil && (v.Length == 0 || v.Dictionary == source.Dictionary) {
+// AppendCoded is Append, except that v has a dictionary for as long as all its rows have come with the
+// same one, of at most maxEntryCount entries.
+func (v *Vector) AppendCoded(source *Vector, maxEntryCount int) {
+	if source.Dictionary != nil && source.Dictionary.Length <= maxEntryCount && (v.Length == 0 || v.Dictionary == source.Dictionary) {
 		v.Codes, v.Dictionary = append(v.Codes, source.Codes...), source.Dictionary
 		v.Length = len(v.Codes)
 		return

@@ -1,6 +1,9 @@
 package keytable
 
-import "tessel/internal/vector"
+import (
+	"tessel/internal/kernel"
+	"tessel/internal/vector"
+)
 
 const (
 	// filterBitCountPerSlot is the logarithm of the bits of the filter for each slot of the index.
@@ -84,12 +87,28 @@ func (p *Prober) findTags(probes []probe) {
 func (p *Prober) findHashed() {
 	probes := p.startProbes()
 	p.findTags(probes)
-	for row := 0; row < len(p.ids) && p.table.isWide; row++ {
+	if !p.table.isWide || p.areAllEqual() {
+		return
+	}
+	for row := range p.ids {
 		// The tag of a wide key is only a hash, so the search goes on past a different key.
 		for id := p.ids[row]; id != NotFound && !p.isEqual(row, id); id = p.ids[row] {
 			p.findTags(append(probes[:0], probe{row: uint32(row), index: p.findSlotAfter(row, id)}))
 		}
 	}
+}
+
+// areAllEqual reports whether every row that has an ID is known to have that ID's key. Its
+// loop has no branch on what it loads, so that its cache misses overlap.
+func (p *Prober) areAllEqual() bool {
+	p.foundRows = kernel.SelectNotEqual(vector.ResizeSlice(p.foundRows, len(p.ids)), p.ids, NotFound)
+	var difference int64
+	for _, words := range p.plainWords {
+		for _, row := range p.foundRows {
+			difference |= words.batch[row] ^ words.stored[p.ids[row]]
+		}
+	}
+	return difference == 0 && len(p.plainWords) > 0
 }
 
 // findSlotAfter returns the index that follows the slot of id, which is in the probe sequence of row.

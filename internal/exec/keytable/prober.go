@@ -69,17 +69,22 @@ func (r *columnReader) packEntries(c *column, layoutVersion int) []uint64 {
 // Prober looks up keys in a Table. Any number of probers may run concurrently,
 // but they are invalid once the table is modified.
 type Prober struct {
-	table        *Table
-	readers      []columnReader
-	codeCache    codeCache
-	packed       []uint64
-	ids, offsets []uint32
-	probes       []probe
+	table                   *Table
+	readers                 []columnReader
+	codeCache               codeCache
+	packed                  []uint64
+	ids, offsets, foundRows []uint32
+	probes                  []probe
+	// plainWords has an element for each column, or none if one has a dictionary or NULLs.
+	plainWords []wordColumns
 	// filterSkipCount is the number of further batches that do not use the filter of the table.
 	filterSkipCount int
 	// prefetched is the result of hashedIndex.prefetch, which keeps its loads from being eliminated.
 	prefetched uint64
 }
+
+// wordColumns holds one key column of the current batch and of the table.
+type wordColumns struct{ batch, stored []int64 }
 
 // NewProber returns a prober for one goroutine.
 func (t *Table) NewProber() *Prober {
@@ -95,8 +100,15 @@ func (p *Prober) Reset() {
 }
 
 func (p *Prober) read(keys []*vector.Vector, rowCount int, shouldIntern bool) {
+	p.plainWords = p.plainWords[:0]
 	for i := range p.readers {
-		p.readers[i].read(&p.table.columns[i], keys[i], shouldIntern)
+		r, c := &p.readers[i], &p.table.columns[i]
+		if r.read(c, keys[i], shouldIntern); r.words.Dictionary == nil && r.words.Nulls == nil && c.words.Nulls == nil {
+			p.plainWords = append(p.plainWords, wordColumns{batch: r.words.Ints, stored: c.words.Ints})
+		}
+	}
+	if len(p.plainWords) < len(p.readers) {
+		p.plainWords = p.plainWords[:0]
 	}
 	p.packed, p.ids = vector.ResizeSlice(p.packed, rowCount), vector.ResizeSlice(p.ids, rowCount)
 }
@@ -208,6 +220,14 @@ func findPacked(ids []uint32, packed []uint64, direct []uint32) {
 // During an Insert, that key may be an earlier row of the batch.
 func (p *Prober) isEqual(row int, id uint32) bool {
 	t := p.table
+	if len(p.plainWords) > 0 && int(id) < t.count {
+		for _, words := range p.plainWords {
+			if words.batch[row] != words.stored[id] {
+				return false
+			}
+		}
+		return true
+	}
 	for i := range p.readers {
 		words := p.readers[i].words
 		other, otherRow := &t.columns[i].words, int(id)

@@ -22,6 +22,8 @@ type Evaluator struct {
 	ctx       context.Context
 	calls     []call
 	partition partition
+	// results holds those of one call that are not in its vector yet.
+	results []types.Datum
 }
 
 // partition is the rows that the calls are computed over.
@@ -90,8 +92,10 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 	if err := c.loadPartition(p); err != nil {
 		return err
 	}
+	e.results = e.results[:0]
 	for row, group := 0, 0; row < p.rows.RowCount; row++ {
-		if e.ctx.Err() != nil {
+		// Only an aggregate can take long for one row.
+		if c.aggregator != nil && e.ctx.Err() != nil {
 			return context.Cause(e.ctx)
 		}
 		if row == p.groupStarts[group+1] {
@@ -101,7 +105,10 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 		if err != nil {
 			return err
 		}
-		results.AppendDatum(result)
+		if e.results = append(e.results, result); len(e.results) == vector.BatchSize || row == p.rows.RowCount-1 {
+			results.AppendDatums(e.results)
+			e.results = e.results[:0]
+		}
 	}
 	return nil
 }
