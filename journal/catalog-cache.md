@@ -51,3 +51,11 @@ that merely *began* during the outage invalidated every gateway's cache until th
 
 What remains is a majority that is lost between the raise and a gateway's load. The gateway then cannot know the schema. The schema changes are back in the
 fault, which accepts only a timely error with the catalog's key range, and only if meta confirms that this range has lost its majority.
+
+The restored fault then failed once more, with a timeout that named no key range, and showed three further defects:
+
+| Defect | Fix |
+| --- | --- |
+| Each system table got a region of its own, and balancing spread them, so the loss of almost any two stores took a part of the catalog | They stay in one region |
+| A change that also inserted rows had its primary key in that table, so readers of the catalog needed that region too | The version key is the primary |
+| A statement that waited for another's load of the catalog, or for the outcome of a lock, timed out without a key range | Any such timeout names a region without a majority, if there is one |

@@ -105,6 +105,21 @@ func (r *Router) CheckMajority(span keys.Span, cause error) error {
 	return nil
 }
 
+// CheckAllMajorities is CheckMajority for all keys. It explains the timeout of a wait for a lock's outcome or
+// for another statement. It visits no region unless two stores are suspected.
+func (r *Router) CheckAllMajorities(cause error) error {
+	suspectedCount := 0
+	for _, store := range r.stores.Range {
+		if !store.(*Store).isHealthy() {
+			suspectedCount++
+		}
+	}
+	if suspectedCount < 2 {
+		return nil
+	}
+	return r.CheckMajority(keys.FullSpan(), cause)
+}
+
 func (r *Router) hasHealthyMajority(region *Region) bool {
 	healthyCount := 0
 	for _, id := range region.Voters {

@@ -59,6 +59,9 @@ func (t *Transaction) commitOnSnapshot(
 	}
 	committer := t.client.newCommitter(t.attempt, mutations)
 	committer.afterPrewrite = t.AfterPrewrite
+	if t.HasLowestKeyAsPrimary {
+		committer.PrimaryKey = mutations[0].Key
+	}
 	return committer.run(ctx, beforeCommit)
 }
 

@@ -27,6 +27,8 @@ type Transaction struct {
 	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
 	// requested. An error rolls the transaction back. Such a transaction never joins a commit group.
 	AfterPrewrite func(context.Context) error
+	// HasLowestKeyAsPrimary keeps the outcome in the region of the lowest written key, whose readers then depend on no other.
+	HasLowestKeyAsPrimary bool
 }
 
 // attempt describes one attempt to commit.

@@ -102,6 +102,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 
 // PrepareCommit must directly precede the commit of a transaction that has used an Editor.
 func (c *Catalog) PrepareCommit(transaction *txn.Transaction) error {
+	transaction.HasLowestKeyAsPrimary = true // That is the version key.
 	transaction.AfterPrewrite = func(ctx context.Context) error { return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS()) }
 	return writeValue(transaction, getVersionKey(), transaction.ReadTS())
 }

@@ -44,6 +44,11 @@ func (s *Session) finishStatement(ctx context.Context, err *error) {
 	}
 	if *err != nil {
 		converted := convertError(ctx, *err)
+		if converted == errStatementTimeout { //nolint:errorlint // A copy with a detail already names its key range.
+			if unavailableErr := s.engine.config.Router.CheckAllMajorities(context.DeadlineExceeded); unavailableErr != nil {
+				converted = converted.WithDetail("The statement may have waited for a region without a majority: %v", unavailableErr)
+			}
+		}
 		s.engine.errorCounts.WithLabelValues(string(converted.Code)).Inc()
 		*err = s.redactError(converted)
 	}

@@ -78,8 +78,9 @@ func (a *Agent) splitIfNeeded(ctx context.Context, id protocol.RegionID) error {
 }
 
 // splitOffLaterTable splits the region at the first table with rows after the one that it starts in.
+// The system tables stay together: every statement may need all of them, and each further region can lose its majority.
 func (a *Agent) splitOffLaterTable(ctx context.Context, region *protocol.RegionDescriptor) error {
-	later := keys.Span{Start: keys.TableSpan(keys.DecodeTableID(region.StartKey)).End, End: region.EndKey}
+	later := keys.Span{Start: keys.TableSpan(max(keys.DecodeTableID(region.StartKey), keys.FirstUserTableID-1)).End, End: region.EndKey}
 	if later.IsEmpty() {
 		return nil
 	}
