@@ -17,7 +17,7 @@ import (
 const pollInterval = 20 * time.Millisecond
 
 type injector struct {
-	// ctx ends when the node stops, and releases the blocked operations.
+	// ctx ends when the node has stopped, and releases the blocked operations.
 	ctx    context.Context
 	path   string
 	faults atomic.Pointer[Faults]
@@ -27,9 +27,12 @@ type injector struct {
 
 // RunNode calls run with a config whose network, file system and clock follow the fault file at path.
 func RunNode(ctx context.Context, path string, config server.Config, run func(context.Context, server.Config) error) error {
+	// The network and the disk must work after ctx has ended, for a graceful stop.
+	injectorCtx, stopInjector := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopInjector()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	faulty := &injector{ctx: ctx, path: path}
+	faulty := &injector{ctx: injectorCtx, path: path}
 	if err := faulty.load(); err != nil {
 		return err
 	}
@@ -40,14 +43,15 @@ func RunNode(ctx context.Context, path string, config server.Config, run func(co
 	loadErrors := make(chan error)
 	go func() {
 		var err error
-		for err == nil && timeutil.Sleep(ctx, pollInterval) {
+		for err == nil && timeutil.Sleep(injectorCtx, pollInterval) {
 			err = faulty.load()
 		}
 		cancel()
+		stopInjector()
 		loadErrors <- err
 	}()
 	err := run(ctx, config)
-	cancel()
+	stopInjector()
 	return errors.Join(err, <-loadErrors)
 }
 
