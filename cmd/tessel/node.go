@@ -13,14 +13,19 @@ import (
 	"tessel/internal/server"
 )
 
-const defaultShutdownTimeout = 30 * time.Second
+const (
+	defaultShutdownTimeout    = 30 * time.Second
+	defaultSlowQueryThreshold = time.Second
+)
 
 // newNodeCommand returns the command that runs one node of a role, with the flags that all roles share.
 func newNodeCommand(role, description string, config *server.Config, run func(context.Context, server.Config) error) *cobra.Command {
 	var level slog.Level
-	var credentialsPath, faultPath string
+	var credentialsPath, faultPath, logFormat string
 	command := newCommand(role, description, func(command *cobra.Command, _ []string) (err error) {
-		config.Logger = server.NewLogger(command.ErrOrStderr(), level)
+		if config.Logger, err = server.NewLogger(command.ErrOrStderr(), level, logFormat); err != nil {
+			return err
+		}
 		if command.Flags().Changed("credentials-dir") {
 			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
 				return err
@@ -44,6 +49,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	command.MarkFlagsMutuallyExclusive("credentials-dir", "insecure")
 	flags.DurationVar(&config.ShutdownTimeout, "shutdown-timeout", defaultShutdownTimeout, "how long SIGTERM waits for leaders to move or transactions to end")
 	flags.TextVar(&level, "log-level", slog.LevelInfo, "debug, info, warn or error")
+	flags.StringVar(&logFormat, "log-format", server.TextLogFormat, "text (key=value) or json")
 	flags.StringVar(&faultPath, "fault-file", "", "file that makes the node's network, disk and clock fail, for chaos runs")
 	cobra.CheckErr(flags.MarkHidden("fault-file"))
 	return command
@@ -76,6 +82,7 @@ func newGatewayCommand() *cobra.Command {
 	command := newNodeCommand("gateway", "Run a gateway: the PostgreSQL protocol, planning and coordination", config, server.RunGateway)
 	command.Flags().StringVar(&config.DataDir, "data-dir", "", "directory for temporary files; a gateway has no lasting state")
 	command.Flags().DurationVar(&config.ShutdownDelay, "shutdown-delay", 0, "how long open connections are served after SIGTERM; set it above the pools' connection lifetime")
+	command.Flags().DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", defaultSlowQueryThreshold, "duration from which a statement is logged, without its values; 0 logs none")
 	addCommitFaultsFlag(command, &config.AllowsCommitFaults)
 	command.Flags().IntVar(&config.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through coordinating stores")
 	command.Flags().StringVar(&config.SQLListen, "listen", server.DefaultSQLListen, "host:port on which to serve the PostgreSQL protocol")

@@ -25,9 +25,15 @@ func TestStatementTimeout(t *testing.T) {
 }
 
 func TestCancelRequest(t *testing.T) {
+	for _, gatewayName := range []string{"gateway-1", "gateway-2"} {
+		t.Run(gatewayName, func(t *testing.T) { testCancelRequest(t, gatewayName) })
+	}
+}
+
+func testCancelRequest(t *testing.T, gatewayName string) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		sendCancelRequest := func(secretKey []byte) {
-			config := f.NewConnConfig("gateway-1")
+			config := f.NewConnConfig(gatewayName)
 			socket, err := config.DialFunc(t.Context(), "tcp", fmt.Sprintf("%s:%d", config.Host, config.Port))
 			require.NoError(t, err)
 			frontend := pgproto3.NewFrontend(socket, socket)

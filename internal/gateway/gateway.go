@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,7 +17,9 @@ import (
 	"tessel/internal/exec/spill"
 	"tessel/internal/metaclient"
 	"tessel/internal/pgwire"
+	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
 	"tessel/internal/sql/session/system"
@@ -32,6 +35,8 @@ const (
 
 // Config holds what a gateway needs from its node.
 type Config struct {
+	// Node describes the gateway, which has joined the cluster.
+	Node   *protocol.Node
 	Meta   *metaclient.Client
 	Router *routing.Router
 	// FS has the directories of backups.
@@ -42,6 +47,8 @@ type Config struct {
 	SpillDirectory *spill.Directory
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
+	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
+	SlowQueryThreshold time.Duration
 	// Credentials is nil if clients need neither TLS nor a password.
 	Credentials *credentials.Node
 	Shutdown    pgwire.Shutdown
@@ -62,7 +69,11 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	cluster := system.Cluster{
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions,
 		Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger),
+		Activity: activity.NewTracker(activity.Config{
+			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
+		}),
 	}
+	background.Go(func() { cluster.Activity.Run(ctx) })
 	background.Go(func() { cluster.Catalog.Run(ctx) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 

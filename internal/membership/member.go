@@ -99,7 +99,7 @@ func (m *Member) Join(ctx context.Context) (*protocol.HeartbeatResponse, error) 
 	if err != nil {
 		return nil, err
 	}
-	m.identity.ClusterId = response.ClusterId
+	m.identity.ClusterId, m.node.GatewayIndex = response.ClusterId, response.GatewayIndex
 	response, err = m.renew(ctx)
 	m.hasJoined = err == nil
 	return response, err

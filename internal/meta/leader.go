@@ -27,8 +27,9 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness   livenessTracker
-	heartbeats heartbeatGate
+	liveness     livenessTracker
+	heartbeats   heartbeatGate
+	gatewayCalls callRelay
 	// operatorEnds fires after Scheduler.Finish.
 	operatorEnds broadcast
 }

@@ -136,6 +136,8 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
 	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
+	handleAsLeader(s, protocol.CallGateways, (*leader).callGateways)
+	handleAsLeader(s, protocol.PollGatewayCalls, (*leader).pollGatewayCalls)
 	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)

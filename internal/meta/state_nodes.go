@@ -51,6 +51,9 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, true
 		})
 	}
+	if request.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+		request.Node.GatewayIndex = s.chooseGatewayIndex(request.Node)
+	}
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),

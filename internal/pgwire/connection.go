@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
 	"net"
@@ -22,13 +21,12 @@ const fatalWriteTimeout = time.Second
 
 // connection is the protocol state of one client.
 type connection struct {
-	server    *Server
-	socket    net.Conn
-	reader    *socketReader
-	backend   *pgproto3.Backend
-	output    output
-	session   *session.Session
-	secretKey [4]byte
+	server  *Server
+	socket  net.Conn
+	reader  *socketReader
+	backend *pgproto3.Backend
+	output  output
+	session *session.Session
 
 	// queue holds the statements that were received and have not run. Each has a position in output.
 	queue []session.Request
@@ -74,17 +72,21 @@ func (c *connection) serve(ctx context.Context) (err error) {
 	}
 	defer c.session.Close()
 	c.reader.beforeRead = c.session.DiscardSpareSnapshot
-	_, _ = rand.Read(c.secretKey[:]) // Documented never to fail.
 	if err := c.server.register(c); err != nil {
 		return err
 	}
 	defer c.server.unregister(c)
+	defer context.AfterFunc(c.session.Context(), c.interrupt)()
 
+	key := c.session.GetKey()
 	c.output.send(&pgproto3.AuthenticationOk{})
-	c.output.send(&pgproto3.BackendKeyData{ProcessID: c.session.ProcessID(), SecretKey: c.secretKey[:]})
+	c.output.send(&pgproto3.BackendKeyData{ProcessID: key.ProcessID, SecretKey: key.Secret[:]})
 	c.sendReadyForQuery()
-	for c.fatalError == nil && c.output.err == nil {
+	for c.fatalError == nil && c.output.err == nil && !c.isTerminated() {
 		message, err := c.receiveMessage()
+		if c.isTerminated() {
+			break
+		}
 		if c.isIdle.Swap(false) && c.server.isDraining.Load() {
 			return newShutdownError()
 		}
@@ -93,7 +95,24 @@ func (c *connection) serve(ctx context.Context) (err error) {
 		}
 		c.handleMessage(message)
 	}
+	if c.isTerminated() {
+		return session.ErrTerminated
+	}
 	return errors.Join(c.fatalError, c.output.err)
+}
+
+func (c *connection) isTerminated() bool {
+	ctx := c.session.Context()
+	return ctx.Err() != nil && errors.Is(context.Cause(ctx), session.ErrTerminated)
+}
+
+// interrupt ends the wait of a terminated session for input, so that its client gets the reason. It
+// closes a connection that has not ended soon after, such as one that waits for its client to read.
+func (c *connection) interrupt() {
+	if c.isTerminated() {
+		_ = c.socket.SetReadDeadline(time.Now()) // It fails only on a closed socket.
+		time.AfterFunc(fatalWriteTimeout, c.reader.onDisconnect)
+	}
 }
 
 // receiveMessage returns the next message, which is valid until the next call. An error is fatal.

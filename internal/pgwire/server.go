@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
 	"tessel/internal/credentials"
@@ -108,22 +106,12 @@ func (s *Server) register(c *connection) error {
 	if len(s.connections) >= maxConnectionCount {
 		return sqlerror.New(sqlerror.TooManyConnections, "too many clients: the gateway accepts %d connections", maxConnectionCount)
 	}
-	s.connections[c.session.ProcessID()] = c
+	s.connections[c.session.GetKey().ProcessID] = c
 	return nil
 }
 
 func (s *Server) unregister(c *connection) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delete(s.connections, c.session.ProcessID())
-}
-
-// handleCancelRequest cancels the running statement of the connection that request authenticates.
-func (s *Server) handleCancelRequest(request *pgproto3.CancelRequest) {
-	s.mu.Lock()
-	target := s.connections[request.ProcessID]
-	s.mu.Unlock()
-	if target != nil && subtle.ConstantTimeCompare(target.secretKey[:], request.SecretKey) == 1 {
-		target.session.Cancel()
-	}
+	delete(s.connections, c.session.GetKey().ProcessID)
 }

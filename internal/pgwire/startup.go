@@ -36,7 +36,7 @@ func (c *connection) startSession(ctx context.Context) error {
 	_ = c.socket.SetDeadline(time.Now().Add(startupTimeout))
 	defer func() { _ = c.socket.SetDeadline(time.Time{}) }()
 
-	parameters, err := c.receiveStartup()
+	parameters, err := c.receiveStartup(startupCtx)
 	if err != nil || parameters == nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *connection) startSession(ctx context.Context) error {
 		return err
 	}
 	c.backend.SetMaxBodyLen(maxMessageBytes)
-	c.session, err = c.server.engine.NewSession(ctx, role, parameters)
+	c.session, err = c.server.engine.NewSession(ctx, role, c.socket.RemoteAddr().String(), parameters)
 	return err
 }
 
@@ -63,7 +63,7 @@ func (c *connection) isEncrypted() bool {
 }
 
 // receiveStartup returns the client's startup parameters, or nil after a cancel request.
-func (c *connection) receiveStartup() (map[string]string, error) {
+func (c *connection) receiveStartup(ctx context.Context) (map[string]string, error) {
 	for range maxEncryptionRequestCount + 1 {
 		message, err := c.receiveStartupMessage()
 		if err != nil {
@@ -72,7 +72,7 @@ func (c *connection) receiveStartup() (map[string]string, error) {
 		switch message := message.(type) {
 		case *pgproto3.CancelRequest:
 			// libpq before version 17 sends it without TLS.
-			c.server.handleCancelRequest(message)
+			c.server.engine.GetActivity().HandleCancelRequest(ctx, message.ProcessID, message.SecretKey)
 			return nil, nil
 		case *pgproto3.StartupMessage:
 			c.negotiateVersion(message)

@@ -309,7 +309,9 @@ type Node struct {
 	// Whether the process has been asked to stop. A store is then drained.
 	IsStopping bool `protobuf:"varint,10,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// Whether the disk has less than its minimum of free space. The store's regions then refuse new rows.
-	IsDiskFull    bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	IsDiskFull bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// For a gateway, the high bits of its sessions' process IDs. Meta assigns it when the gateway joins.
+	GatewayIndex  uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *Node) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *Node) GetGatewayIndex() uint32 {
+	if x != nil {
+		return x.GatewayIndex
+	}
+	return 0
+}
+
 // NodeUsage is the resource use of a process.
 type NodeUsage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -428,6 +437,8 @@ type NodeUsage struct {
 	MemoryBytes uint64                 `protobuf:"varint,2,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
 	// The free space of the data directory's file system, or 0 if it is unknown.
 	DiskFreeBytes uint64 `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	// The recent growth of cpu_seconds per second. Meta computes it.
+	BusyCoreCount float64 `protobuf:"fixed64,9,opt,name=busy_core_count,json=busyCoreCount,proto3" json:"busy_core_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -479,6 +490,13 @@ func (x *NodeUsage) GetMemoryBytes() uint64 {
 func (x *NodeUsage) GetDiskFreeBytes() uint64 {
 	if x != nil {
 		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *NodeUsage) GetBusyCoreCount() float64 {
+	if x != nil {
+		return x.BusyCoreCount
 	}
 	return 0
 }
@@ -1064,7 +1082,9 @@ type HeartbeatRequest struct {
 	HeldTimestamp uint64     `protobuf:"varint,4,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
 	Usage         *NodeUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	// Whether the node waits for the response before it serves. Other heartbeats may be delayed a little.
-	IsJoining     bool `protobuf:"varint,6,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	IsJoining bool `protobuf:"varint,6,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
+	// Set if the store has taken a sample since its last heartbeat.
+	Activity      *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1161,13 @@ func (x *HeartbeatRequest) GetIsJoining() bool {
 	return false
 }
 
+func (x *HeartbeatRequest) GetActivity() *StoreActivity {
+	if x != nil {
+		return x.Activity
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1157,6 +1184,7 @@ type HeartbeatResponse struct {
 	GatewayCount uint32 `protobuf:"varint,8,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
 	// Every region that has existed has at most this ID.
 	LastRegionId  uint64 `protobuf:"varint,9,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
+	GatewayIndex  uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1250,6 +1278,13 @@ func (x *HeartbeatResponse) GetGatewayCount() uint32 {
 func (x *HeartbeatResponse) GetLastRegionId() uint64 {
 	if x != nil {
 		return x.LastRegionId
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetGatewayIndex() uint32 {
+	if x != nil {
+		return x.GatewayIndex
 	}
 	return 0
 }
@@ -2623,7 +2658,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\"\xc5\x02\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xea\x02\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -2639,12 +2674,14 @@ const file_meta_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isStopping\x12 \n" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
-	"isDiskFull\"w\n" +
+	"isDiskFull\x12#\n" +
+	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12&\n" +
-	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\"\xc0\x01\n" +
+	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12&\n" +
+	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\"\xc0\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12'\n" +
@@ -2681,7 +2718,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xe5\x01\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x98\x02\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -2690,7 +2727,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12'\n" +
 	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12\x1d\n" +
 	"\n" +
-	"is_joining\x18\x06 \x01(\bR\tisJoining\"\xa7\x03\n" +
+	"is_joining\x18\x06 \x01(\bR\tisJoining\x121\n" +
+	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\"\xcc\x03\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2702,7 +2740,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x10bootstrap_region\x18\x06 \x01(\v2\x18.tessel.RegionDescriptorR\x0fbootstrapRegion\x12/\n" +
 	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\x12#\n" +
 	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\x12$\n" +
-	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\"8\n" +
+	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\x12#\n" +
+	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +
@@ -2874,8 +2913,9 @@ var file_meta_proto_goTypes = []any{
 	(*RegionLoad)(nil),                   // 43: tessel.RegionLoad
 	(*ReportLoadRequest)(nil),            // 44: tessel.ReportLoadRequest
 	(*RegionRoute)(nil),                  // 45: tessel.RegionRoute
-	(*RegionDescriptor)(nil),             // 46: tessel.RegionDescriptor
-	(*Span)(nil),                         // 47: tessel.Span
+	(*StoreActivity)(nil),                // 46: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 47: tessel.RegionDescriptor
+	(*Span)(nil),                         // 48: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
@@ -2885,29 +2925,30 @@ var file_meta_proto_depIdxs = []int32{
 	45, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 5: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 6: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	2,  // 7: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	46, // 8: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	5,  // 9: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	45, // 10: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	47, // 11: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 12: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 13: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	47, // 14: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 15: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 16: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 17: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	47, // 18: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	1,  // 19: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 20: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 21: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 22: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	46, // 23: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	43, // 24: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	46, // 7: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	2,  // 8: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
+	47, // 9: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	5,  // 10: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	45, // 11: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	48, // 12: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 13: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 14: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	48, // 15: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 16: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 17: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 18: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	48, // 19: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	1,  // 20: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 21: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 22: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 23: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	47, // 24: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	43, // 25: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -2916,6 +2957,7 @@ func file_meta_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_monitoring_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -37,6 +37,7 @@ func (m *Node) CloneVT() *Node {
 	r.Mode = m.Mode
 	r.IsStopping = m.IsStopping
 	r.IsDiskFull = m.IsDiskFull
+	r.GatewayIndex = m.GatewayIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -56,6 +57,7 @@ func (m *NodeUsage) CloneVT() *NodeUsage {
 	r.CpuSeconds = m.CpuSeconds
 	r.MemoryBytes = m.MemoryBytes
 	r.DiskFreeBytes = m.DiskFreeBytes
+	r.BusyCoreCount = m.BusyCoreCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -278,6 +280,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.HeldTimestamp = m.HeldTimestamp
 	r.Usage = m.Usage.CloneVT()
 	r.IsJoining = m.IsJoining
+	r.Activity = m.Activity.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -303,6 +306,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.ReplicaFingerprint = m.ReplicaFingerprint
 	r.GatewayCount = m.GatewayCount
 	r.LastRegionId = m.LastRegionId
+	r.GatewayIndex = m.GatewayIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -874,6 +878,11 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GatewayIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsDiskFull {
 		i--
 		if m.IsDiskFull {
@@ -989,6 +998,12 @@ func (m *NodeUsage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BusyCoreCount != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.BusyCoreCount))))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.DiskFreeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskFreeBytes))
@@ -1537,6 +1552,16 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Activity != nil {
+		size, err := m.Activity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
 	if m.IsJoining {
 		i--
 		if m.IsJoining {
@@ -1614,6 +1639,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GatewayIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.LastRegionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRegionId))
@@ -2935,6 +2965,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.IsDiskFull {
 		n += 2
 	}
+	if m.GatewayIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2953,6 +2986,9 @@ func (m *NodeUsage) SizeVT() (n int) {
 	}
 	if m.DiskFreeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskFreeBytes))
+	}
+	if m.BusyCoreCount != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3161,6 +3197,10 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.IsJoining {
 		n += 2
 	}
+	if m.Activity != nil {
+		l = m.Activity.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3198,6 +3238,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.LastRegionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastRegionId))
+	}
+	if m.GatewayIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3951,6 +3994,25 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayIndex", wireType)
+			}
+			m.GatewayIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4051,6 +4113,17 @@ func (m *NodeUsage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyCoreCount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.BusyCoreCount = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5301,6 +5374,42 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsJoining = bool(v != 0)
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Activity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Activity == nil {
+				m.Activity = &StoreActivity{}
+			}
+			if err := m.Activity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5536,6 +5645,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastRegionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GatewayIndex", wireType)
+			}
+			m.GatewayIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GatewayIndex |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

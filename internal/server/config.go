@@ -80,6 +80,9 @@ type Config struct {
 	MaxFanOut int
 	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, which the storm workload
 	// needs. It is off, because any role could then block the writers of a row. See journal/design-review.md.
+	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
+	SlowQueryThreshold time.Duration
+	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
 	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served,
 	// so that nodes can share a machine without a choice of ports. Set it in production. See journal/design-review.md.
@@ -167,6 +170,8 @@ func (c *Config) check(role protocol.NodeRole) error {
 		return fmt.Errorf("the retention is %s, but must be at least %s", c.Retention, MinRetention)
 	case c.ShutdownTimeout < 0 || c.ShutdownDelay < 0:
 		return fmt.Errorf("the shutdown timeout %s and delay %s must not be negative", c.ShutdownTimeout, c.ShutdownDelay)
+	case c.SlowQueryThreshold < 0:
+		return fmt.Errorf("the slow query threshold %s must not be negative", c.SlowQueryThreshold)
 	case c.StoreDownTime < 0 || c.InitialStoreCount < 0:
 		return fmt.Errorf("the store down time %s and the initial store count %d must not be negative", c.StoreDownTime, c.InitialStoreCount)
 	}

@@ -52,6 +52,7 @@ func startGateway(ctx context.Context, node *node) error {
 	return gateway.Serve(ctx, gateway.Config{
 		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS,
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
+		Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
 		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
 }

@@ -2,13 +2,13 @@ package session
 
 import (
 	"log/slog"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
@@ -34,12 +34,13 @@ type Config struct {
 
 // Engine creates sessions. It is safe for concurrent use.
 type Engine struct {
-	config        Config
-	registry      *system.Registry
-	defaults      *settings.Values
-	statements    statementCache
-	writeMemory   dml.MemoryBudget
-	lastProcessID atomic.Uint32
+	config      Config
+	registry    *system.Registry
+	defaults    *settings.Values
+	statements  statementCache
+	writeMemory dml.MemoryBudget
+	// implicitCommit records the commits that follow the last statement of their transaction.
+	implicitCommit *activity.Statement
 
 	sessionCount    prometheus.Gauge
 	rerunCount      prometheus.Counter
@@ -53,10 +54,11 @@ func NewEngine(config Config) *Engine {
 	factory := promauto.With(config.Registerer)
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 18)
 	return &Engine{
-		config:      config,
-		writeMemory: dml.MemoryBudget{LimitBytes: config.WriteMemoryLimit},
-		registry:    system.NewRegistry(),
-		defaults:    settings.NewDefaults(config.QueryMemoryLimit),
+		config:         config,
+		writeMemory:    dml.MemoryBudget{LimitBytes: config.WriteMemoryLimit},
+		implicitCommit: activity.NewStatement("COMMIT"),
+		registry:       system.NewRegistry(),
+		defaults:       settings.NewDefaults(config.QueryMemoryLimit),
 
 		sessionCount: factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_sql_sessions", Help: "Open SQL sessions."}),
 		rerunCount: factory.NewCounter(prometheus.CounterOpts{
@@ -69,3 +71,6 @@ func NewEngine(config Config) *Engine {
 			Name: "tessel_sql_commit_seconds", Help: "Commit time of write transactions, reruns included.", Buckets: buckets}),
 	}
 }
+
+// GetActivity returns the tracker of the engine's sessions.
+func (e *Engine) GetActivity() *activity.Tracker { return e.config.Activity }

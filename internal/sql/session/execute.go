@@ -68,6 +68,9 @@ func (s *Session) commitAtSync(ctx context.Context) (err error) {
 	ctx, cancel := s.withStatementTimeout(ctx)
 	defer cancel()
 	defer s.FailTransaction()
+	if t := &s.transaction; t.snapshot != nil && t.buffer.Transaction.HasWrites() {
+		defer s.recordExecution(s.engine.implicitCommit, time.Now(), &err)
+	}
 	defer s.finishStatement(ctx, &err)
 	return s.commit(ctx)
 }
@@ -75,16 +78,17 @@ func (s *Session) commitAtSync(ctx context.Context) (err error) {
 func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFinal bool) (err error) {
 	ctx, cancel := s.withStatementTimeout(ctx)
 	defer cancel()
+	request := pipeline[0]
+	portal := request.Portal
+	s.beginImplicitTransaction()
+	defer s.recordExecution(portal.prepared.statement.tracked, s.publishStatement(portal.prepared.statement), &err)
 	defer s.finishStatement(ctx, &err)
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	request := pipeline[0]
-	portal := request.Portal
 	if s.transaction.state == stateFailed && !portal.prepared.statement.isAllowedAfterFailure() {
 		return errFailedTransaction
 	}
-	s.beginImplicitTransaction()
 	x := s.newExecution(ctx, call{portal.prepared, portal.parameters, s.settings}, request.Writer)
 	x.pipeline, x.isFinal = pipeline, isFinal
 	if err := x.runPortal(portal, request.RowLimit); err != nil {

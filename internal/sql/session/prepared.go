@@ -59,6 +59,7 @@ func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) (err err
 	if len(statements) > 1 {
 		return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
+	s.publishStatement(statements[0])
 	return s.prepareStatement(ctx, name, statements[0])
 }
 

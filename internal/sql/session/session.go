@@ -11,20 +11,24 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
 )
 
-// Session is the SQL state of one connection. Only Cancel may be called concurrently with other methods.
+// Session is the SQL state of one connection. Only the methods of activity.Session may be called concurrently with other methods.
 type Session struct {
-	engine    *Engine
-	processID uint32
-	roleID    catalog.RoleID
+	engine        *Engine
+	key           activity.Key
+	clientAddress string
+	startTime     time.Time
+	roleID        catalog.RoleID
 	// privileges is from the catalog that the last statement has checked.
 	privileges *catalog.Privileges
-	// ctx ends with the connection.
-	ctx context.Context
+	// ctx ends with the connection, or by terminate.
+	ctx       context.Context
+	terminate context.CancelCauseFunc
 
 	// settings is in effect. RESET returns to startupSettings. The client knows reportedSettings.
 	settings, startupSettings, reportedSettings *settings.Values
@@ -36,7 +40,8 @@ type Session struct {
 	// that the session has been given, and after its last commit, so the next statement may run in it.
 	spare *txn.Transaction
 	// failedAttempt is nil unless the last transaction ended in a conflict.
-	failedAttempt *failedAttempt
+	failedAttempt    *failedAttempt
+	lastStatementEnd time.Time
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -44,25 +49,29 @@ type Session struct {
 	workCtx    context.Context
 	cancelWork context.CancelCauseFunc
 	isWorking  bool
+	published  publishedState
 	// lastSequenceValues holds the results of currval.
 	lastSequenceValues map[keys.TableID]int64
 }
 
 // NewSession returns a session of an authenticated role with the startup parameters of a connection.
 // Its statements end with ctx.
-func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, parameters map[string]string) (*Session, error) {
+func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddress string, parameters map[string]string) (*Session, error) {
 	values, err := applyStartupParameters(e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
 	if err != nil {
 		return nil, err
 	}
 	s := &Session{
-		engine: e, processID: e.lastProcessID.Add(1), ctx: ctx, settings: values, startupSettings: values,
+		engine: e, clientAddress: clientAddress, startTime: time.Now(), settings: values, startupSettings: values,
 		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{}, lastSequenceValues: map[keys.TableID]int64{},
 	}
 	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
 		return nil, convertError(ctx, err)
 	}
+	s.ctx, s.terminate = context.WithCancelCause(ctx)
+	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
+	s.key = e.config.Activity.Register(s)
 	e.sessionCount.Inc()
 	return s, nil
 }
@@ -98,6 +107,7 @@ func parseStartupOptions(options string) (assignments []string) {
 func (s *Session) Close() {
 	s.endTransaction(false)
 	s.DiscardSpareSnapshot()
+	s.engine.config.Activity.Unregister(s.key)
 	s.engine.sessionCount.Dec()
 }
 
@@ -110,8 +120,8 @@ func (s *Session) DiscardSpareSnapshot() {
 	}
 }
 
-// ProcessID identifies the session on its gateway.
-func (s *Session) ProcessID() uint32 { return s.processID }
+// Context ends with the connection, or with the cause ErrTerminated.
+func (s *Session) Context() context.Context { return s.ctx }
 
 // Cancel fails the running statement, if there is one.
 func (s *Session) Cancel() {
@@ -137,6 +147,9 @@ func (s *Session) endWork() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.isWorking = false
+	if s.publishTransactionLocked(); s.lastStatementEnd.After(s.published.stateChangeTime) {
+		s.published.stateChangeTime = s.lastStatementEnd
+	}
 }
 
 // withStatementTimeout applies statement_timeout.

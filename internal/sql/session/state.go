@@ -19,7 +19,8 @@ func (x *execution) Registry() *system.Registry  { return x.session.engine.regis
 func (x *execution) Snapshot() *catalog.Snapshot { return x.snapshot }
 func (x *execution) Settings() *settings.Values  { return x.settings }
 func (x *execution) IsSuperuser() bool           { return x.privileges.IsSuperuser }
-func (x *execution) ProcessID() uint32           { return x.session.processID }
+func (x *execution) ProcessID() uint32           { return x.session.key.ProcessID }
+func (x *execution) RoleID() catalog.RoleID      { return x.session.roleID }
 
 func (x *execution) GetSetting(name string) (settings.Setting, error) {
 	return x.session.getSetting(x.settings, name)

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
@@ -35,6 +36,7 @@ type statement struct {
 	// COPY or CREATE TABLE AS. It is nil if there is nothing to plan.
 	query    *pg.Node
 	lastPlan atomic.Pointer[cachedPlan]
+	tracked  *activity.Statement
 }
 
 // cachedPlan is valid for one catalog snapshot.
@@ -48,7 +50,7 @@ type cachedPlan struct {
 }
 
 func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statement {
-	created := &statement{Statement: parsed, declaredTypes: declaredTypes}
+	created := &statement{Statement: parsed, declaredTypes: declaredTypes, tracked: activity.NewStatement(parsed.Text)}
 	switch node := parsed.Node.GetNode().(type) {
 	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt:
 		created.query = parsed.Node

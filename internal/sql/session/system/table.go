@@ -18,6 +18,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
 	"tessel/internal/routing"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
@@ -33,6 +34,7 @@ type Cluster struct {
 	FS           vfs.FS
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
+	Activity     *activity.Tracker
 }
 
 // State is the running statement. It is the Session of an expr.Environment.
@@ -45,6 +47,7 @@ type State interface {
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
 	ProcessID() uint32
+	RoleID() catalog.RoleID
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.
 	IsSuperuser() bool
 	RequireSuperuser(action string) error
@@ -68,11 +71,11 @@ type Registry struct {
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
-		defineRoleTables(), []*Table{defineStatisticsTable()})
+		defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
 	for i, table := range registry.tables {
 		table.oid = firstSystemTableOID + int64(i)
 	}
-	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions()) {
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry

@@ -1,0 +1,145 @@
+package activity
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sqlerror"
+)
+
+const (
+	// The statistics cover the current slot and the slotCount-1 before it: 50 to 60 s.
+	slotDuration = 10 * time.Second
+	slotCount    = 6
+	// maxStatementCount bounds the normalized texts with statistics of their own. Further ones share otherText.
+	maxStatementCount = 1000
+	otherText         = "(other statements)"
+	// maxSummarizedCount bounds the statements of one answer.
+	maxSummarizedCount = 100
+)
+
+// Statement is the handle by which the executions of a parsed statement are recorded without a look-up.
+type Statement struct {
+	// NormalizedText is empty for an empty statement.
+	NormalizedText string
+	counters       atomic.Pointer[statementCounters]
+}
+
+// NewStatement returns the handle of a statement that the parser has accepted.
+func NewStatement(text string) *Statement { return &Statement{NormalizedText: parser.Normalize(text)} }
+
+type statementCounters struct {
+	// isEvicted is set once the table no longer has these counters.
+	isEvicted atomic.Bool
+	slots     [slotCount]slotCounters
+}
+
+type slotCounters struct {
+	totalNanoseconds atomic.Int64
+	errorCount       atomic.Uint32
+	buckets          [bucketCount]atomic.Uint32
+}
+
+// statementTable holds the latencies of the last minute. An execution that ends while its text is evicted may be lost.
+type statementTable struct {
+	currentSlot atomic.Uint32
+
+	mutex  sync.Mutex
+	byText map[string]*statementCounters
+	// slotStarts holds when each slot was last cleared. It and byText are guarded by mutex.
+	slotStarts [slotCount]time.Time
+}
+
+func (t *statementTable) initialize() {
+	t.byText = map[string]*statementCounters{}
+	for i := range t.slotStarts {
+		t.slotStarts[i] = time.Now()
+	}
+}
+
+// RecordExecution counts one execution of statement by the session with key. code is empty after a success.
+func (t *Tracker) RecordExecution(key Key, user string, statement *Statement, duration time.Duration, code sqlerror.Code) {
+	if statement.NormalizedText == "" {
+		return
+	}
+	counters := statement.counters.Load()
+	if counters == nil || counters.isEvicted.Load() {
+		counters = t.statements.findCounters(statement)
+	}
+	slot := &counters.slots[t.statements.currentSlot.Load()]
+	slot.buckets[findBucket(duration)].Add(1)
+	slot.totalNanoseconds.Add(int64(duration))
+	if code != "" {
+		slot.errorCount.Add(1)
+	}
+	if threshold := t.config.SlowQueryThreshold; threshold > 0 && duration >= threshold {
+		t.slowLog.write("duration_ms", duration.Milliseconds(), "pid", key.ProcessID, "user", user,
+			"sqlstate", string(cmp.Or(code, sqlerror.SuccessfulCompletion)), "query", statement.NormalizedText)
+	}
+}
+
+func (t *statementTable) findCounters(statement *Statement) *statementCounters {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	text := statement.NormalizedText
+	if t.byText[text] == nil && len(t.byText) >= maxStatementCount {
+		text = otherText
+	}
+	if t.byText[text] == nil {
+		t.byText[text] = &statementCounters{}
+	}
+	if text != otherText {
+		statement.counters.Store(t.byText[text])
+	}
+	return t.byText[text]
+}
+
+// advanceSlot reuses the oldest slot, and evicts the texts that then have no execution left.
+func (t *statementTable) advanceSlot() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	next := (t.currentSlot.Load() + 1) % slotCount
+	maps.DeleteFunc(t.byText, func(text string, counters *statementCounters) bool {
+		slot := &counters.slots[next]
+		slot.totalNanoseconds.Store(0)
+		slot.errorCount.Store(0)
+		for i := range slot.buckets {
+			slot.buckets[i].Store(0)
+		}
+		counters.isEvicted.Store(len(counters.summarize(text).BucketCounts) == 0)
+		return counters.isEvicted.Load()
+	})
+	t.slotStarts[next] = time.Now()
+	t.currentSlot.Store(next)
+}
+
+// summarize returns the statements with the most total time, and the time that they cover.
+func (t *statementTable) summarize() (latencies []*protocol.StatementLatency, windowSeconds float64) {
+	t.mutex.Lock()
+	byText, windowStart := maps.Clone(t.byText), t.slotStarts[(t.currentSlot.Load()+1)%slotCount]
+	t.mutex.Unlock()
+	for text, counters := range byText {
+		latencies = append(latencies, counters.summarize(text))
+	}
+	slices.SortFunc(latencies, func(a, b *protocol.StatementLatency) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
+	return latencies[:min(len(latencies), maxSummarizedCount)], time.Since(windowStart).Seconds()
+}
+
+func (c *statementCounters) summarize(text string) *protocol.StatementLatency {
+	latency := &protocol.StatementLatency{Text: text}
+	for i := range c.slots {
+		slot := &c.slots[i]
+		latency.TotalSeconds += time.Duration(slot.totalNanoseconds.Load()).Seconds()
+		latency.ErrorCount += uint64(slot.errorCount.Load())
+		for bucket := range slot.buckets {
+			latency.BucketCounts = Histogram(latency.BucketCounts).Add(bucket, uint64(slot.buckets[bucket].Load()))
+		}
+	}
+	return latency
+}

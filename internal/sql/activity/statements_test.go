@@ -1,0 +1,72 @@
+package activity
+
+import (
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestQuantilesAreWithinAnEighth(t *testing.T) {
+	for duration := 4 * bucketUnit; duration < 7*time.Minute; duration += duration / 20 {
+		histogram := Histogram{}.Add(0, 98).Add(findBucket(duration), 2)
+		require.InEpsilon(t, duration, histogram.FindQuantile(0.99), 0.125)
+		require.Less(t, histogram.FindQuantile(0.98), bucketUnit)
+	}
+}
+
+func TestStatisticsAreBoundedAndExpire(t *testing.T) {
+	tracker := NewTracker(Config{})
+	first := NewStatement("SELECT 1")
+	tracker.RecordExecution(Key{}, "", first, time.Second, "")
+	tracker.RecordExecution(Key{}, "", NewStatement("SELECT 2"), time.Second, sqlerror.QueryCanceled)
+	for i := range maxStatementCount + 9 {
+		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, "")
+	}
+	describe := func() (lines []string) {
+		latencies, _ := tracker.statements.summarize()
+		for _, latency := range latencies[:min(len(latencies), 2)] {
+			lines = append(lines, fmt.Sprintf("%s: %d, %d failed", latency.Text, Histogram(latency.BucketCounts).Count(), latency.ErrorCount))
+		}
+		return lines
+	}
+	for range slotCount {
+		require.Equal(t, []string{"SELECT ?: 2, 1 failed", otherText + ": 10, 0 failed"}, describe())
+		tracker.statements.advanceSlot()
+	}
+	require.Empty(t, describe())
+	tracker.RecordExecution(Key{}, "", first, time.Second, "")
+	require.Equal(t, []string{"SELECT ?: 1, 0 failed"}, describe())
+}
+
+func TestSlowLogIsRateLimited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var output strings.Builder
+		tracker := NewTracker(Config{SlowQueryThreshold: time.Second, Logger: slog.New(slog.NewTextHandler(&output, nil))})
+		statement := NewStatement("SELECT 'secret'")
+		tracker.RecordExecution(Key{}, "ann", statement, time.Second-1, "")
+		require.Empty(t, output.String())
+		for range slowLogBurst + 7 {
+			tracker.RecordExecution(Key{ProcessID: 5}, "ann", statement, time.Second, "")
+		}
+		time.Sleep(time.Second)
+		tracker.RecordExecution(Key{ProcessID: 5}, "ann", statement, time.Minute, sqlerror.QueryCanceled)
+		require.Equal(t, slowLogBurst+1, strings.Count(output.String(), "\n"))
+		require.Contains(t, output.String(), `msg="slow query" duration_ms=60000 pid=5 user=ann sqlstate=57014 query="SELECT ?" skipped_count=7`)
+	})
+}
+
+func BenchmarkRecordExecution(b *testing.B) {
+	tracker, statement := NewTracker(Config{SlowQueryThreshold: time.Second}), NewStatement("BEGIN")
+	b.RunParallel(func(iterations *testing.PB) {
+		for iterations.Next() {
+			tracker.RecordExecution(Key{}, "", statement, time.Millisecond, "")
+		}
+	})
+}

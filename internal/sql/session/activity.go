@@ -1,0 +1,96 @@
+package session
+
+import (
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sql/activity"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+// maxDescribedBytes bounds each text of a session's description, like PostgreSQL's track_activity_query_size.
+const maxDescribedBytes = 1024
+
+// ErrTerminated is the cause of the end of a session's context after Terminate.
+var ErrTerminated = sqlerror.New(sqlerror.AdminShutdown, "terminating connection due to administrator command")
+
+var idleStateNames = map[Status]string{Idle: "idle", InTransaction: "idle in transaction", InFailedTransaction: "idle in transaction (aborted)"}
+
+// publishedState is the copy of a session's state that Describe reads.
+type publishedState struct {
+	settings *settings.Values
+	status   Status
+	// statement is the running or the last one, or nil.
+	statement *statement
+	// transactionStartTime is 0 outside a transaction.
+	transactionStartTime                int64
+	statementStartTime, stateChangeTime time.Time
+}
+
+// GetKey returns the process ID and the secret key, by which any gateway finds the session.
+func (s *Session) GetKey() activity.Key { return s.key }
+
+// Terminate implements activity.Session. No statement starts afterwards.
+func (s *Session) Terminate() { s.terminate(ErrTerminated) }
+
+// Describe implements activity.Session.
+func (s *Session) Describe() *protocol.SessionInfo {
+	s.mu.Lock()
+	state, isWorking := s.published, s.isWorking
+	s.mu.Unlock()
+	applicationName, _ := state.settings.Get("application_name") // The setting exists.
+	info := &protocol.SessionInfo{
+		RoleId: uint32(s.roleID), User: state.settings.User, Database: parser.Truncate(state.settings.Database, maxDescribedBytes),
+		ApplicationName: parser.Truncate(applicationName.Value, maxDescribedBytes), ClientAddress: s.clientAddress,
+		State: idleStateNames[state.status], StartTime: types.TimestampFromTime(s.startTime),
+		TransactionStartTime: state.transactionStartTime, StateChangeTime: types.TimestampFromTime(state.stateChangeTime),
+	}
+	if isWorking {
+		info.State = "active"
+	}
+	if state.statement != nil {
+		info.Query = parser.Truncate(state.statement.getVisibleText(), maxDescribedBytes)
+		info.QueryStartTime = types.TimestampFromTime(state.statementStartTime)
+	}
+	return info
+}
+
+// getVisibleText shows literals only in queries and writes. Other statements take passwords, and the keys of a backup's storage.
+func (s *statement) getVisibleText() string {
+	switch s.Node.GetNode().(type) {
+	case *pg.Node_SelectStmt, *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_ExplainStmt, *pg.Node_DeclareCursorStmt:
+		return s.Text
+	default:
+		return s.tracked.NormalizedText
+	}
+}
+
+// publishStatement makes statement the running one, and returns its start time.
+func (s *Session) publishStatement(statement *statement) time.Time {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.publishTransactionLocked()
+	s.published.statement, s.published.statementStartTime, s.published.stateChangeTime = statement, now, now
+	return now
+}
+
+func (s *Session) publishTransactionLocked() {
+	s.published.settings, s.published.status, s.published.transactionStartTime = s.settings, s.GetStatus(), s.transaction.startTime
+}
+
+// recordExecution is deferred before finishStatement, so that *err has its SQLSTATE.
+func (s *Session) recordExecution(statement *activity.Statement, startTime time.Time, err *error) {
+	var code sqlerror.Code
+	if *err != nil {
+		code = sqlerror.GetCode(*err)
+	}
+	duration := time.Since(startTime)
+	s.lastStatementEnd = startTime.Add(duration)
+	s.engine.config.Activity.RecordExecution(s.key, s.settings.User, statement, duration, code)
+}
