@@ -39,7 +39,8 @@ func newClusterStartCommand() *cobra.Command {
 		if err := cluster.Start(command.Context(), executable); err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "%d nodes are running. Connect with:\n\n    %s\n", len(cluster.Nodes), cluster.FormatPsqlCommand())
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%d nodes are running. Connect with:\n\n    %s\n\n%s\n",
+			len(cluster.Nodes), cluster.FormatPsqlCommand(), cluster.DescribeConsole())
 		return err
 	})
 	addDataDirFlag(command, &directory, clusterDirectoryDescription)

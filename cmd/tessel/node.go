@@ -23,6 +23,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	var level slog.Level
 	var credentialsPath, faultPath, logFormat string
 	command := newCommand(role, description, func(command *cobra.Command, _ []string) (err error) {
+		config.Version = releaseVersion
 		if config.Logger, err = server.NewLogger(command.ErrOrStderr(), level, logFormat); err != nil {
 			return err
 		}
@@ -43,7 +44,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a region are spread over zones")
 	flags.StringVar(&config.Machine, "machine", "", "machine, for stores with different addresses on one (default: the host of --advertise)")
 	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "memory that the node stays within (default: a share of the machine's)")
-	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /health, /ready, /metrics and /debug/pprof (default: not served)")
+	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /health, /ready, /metrics, /debug/pprof and a gateway's console (default: not served)")
 	flags.StringVar(&credentialsPath, "credentials-dir", "", "copy of the directory DIR/node of 'tessel credentials create'")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow addresses outside loopback without passwords and TLS")
 	command.MarkFlagsMutuallyExclusive("credentials-dir", "insecure")

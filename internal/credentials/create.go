@@ -191,3 +191,6 @@ func (d Directory) ReadAdministratorPassword() (string, error) {
 	}
 	return password, nil
 }
+
+// GetHTTPAdminPasswordPath returns the file that holds the password of HTTPAdminUser.
+func (d Directory) GetHTTPAdminPasswordPath() string { return d.joinNode(httpAdminPasswordName) }

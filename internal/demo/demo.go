@@ -43,9 +43,9 @@ type Options struct {
 
 type demo struct {
 	Options
-	urls        []string
-	psqlCommand string
-	coreCount   int64
+	urls      []string
+	cluster   *localcluster.Cluster
+	coreCount int64
 }
 
 // Run runs the demo and removes its cluster. It returns an error unless every check held.
@@ -70,7 +70,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop()) }()
-	d.urls, d.psqlCommand = cluster.GetSQLURLs(), cluster.FormatPsqlCommand()
+	d.urls, d.cluster = cluster.GetSQLURLs(), cluster
 	if err := d.loadLedger(ctx); err != nil {
 		return err
 	}
@@ -91,7 +91,8 @@ func (d *demo) loadLedger(ctx context.Context) error {
 }
 
 func (d *demo) runLoad(ctx context.Context) error {
-	d.printf("\nRunning transfers, dashboard queries and region changes. Ctrl-C ends the demo. Connect with:\n\n    %s\n\n", d.psqlCommand)
+	d.printf("\nRunning transfers, dashboard queries and region changes. Ctrl-C ends the demo. Connect with:\n\n    %s\n\n%s\n\n",
+		d.cluster.FormatPsqlCommand(), d.cluster.DescribeConsole())
 	backgroundCtx, stopBackground := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	var churnErr, sampleErr error

@@ -6,12 +6,14 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/console"
 	"tessel/internal/credentials"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
@@ -49,6 +51,9 @@ type Config struct {
 	AllowsCommitFaults bool
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
+	// AdminHandlers gets the paths of the console, which shows Version.
+	AdminHandlers *http.ServeMux
+	Version       string
 	// Credentials is nil if clients need neither TLS nor a password.
 	Credentials *credentials.Node
 	Shutdown    pgwire.Shutdown
@@ -76,6 +81,8 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	background.Go(func() { cluster.Activity.Run(ctx) })
 	background.Go(func() { cluster.Catalog.Run(ctx) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
+
+	console.Register(config.AdminHandlers, console.Config{Cluster: cluster, GatewayName: config.Node.Name, Version: config.Version})
 
 	engine := session.NewEngine(session.Config{
 		Cluster:            cluster,

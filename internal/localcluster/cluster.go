@@ -20,6 +20,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/credentials"
 	"tessel/internal/timeutil"
 )
 
@@ -186,6 +187,15 @@ func (c *Cluster) GetSQLURLs() (urls []string) {
 
 // FormatPsqlCommand returns the shell command that connects to the first gateway. It holds no password.
 func (c *Cluster) FormatPsqlCommand() string { return "psql '" + c.Nodes[0].SQLPassfileURL + "'" }
+
+// DescribeConsole returns a line with the address of the first gateway's console. It holds no password.
+func (c *Cluster) DescribeConsole() string {
+	line := "Console: http://" + c.Nodes[0].getHTTPAddress()
+	if !c.Options.IsInsecure {
+		line += fmt.Sprintf(" (user %s, password in %s)", credentials.HTTPAdminUser, c.getCredentialsDirectory().GetHTTPAdminPasswordPath())
+	}
+	return line
+}
 
 func (c *Cluster) waitForSQL(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout,

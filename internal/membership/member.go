@@ -44,9 +44,11 @@ func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 type Conditions struct {
 	IsStopping, IsDiskFull atomic.Bool
 	DiskFreeBytes          atomic.Uint64
+	// Activity is a sample that no heartbeat has taken yet, or nil.
+	Activity atomic.Pointer[protocol.StoreActivity]
 }
 
-// Member is a node's membership. Only IsDiskStalled may be called concurrently with Join and Run.
+// Member is a node's membership. Only IsDiskStalled and MeasureSilence may be called concurrently with Join and Run.
 type Member struct {
 	Conditions Conditions
 
@@ -59,6 +61,8 @@ type Member struct {
 	hasJoined bool
 	// syncStart is when the sync in progress began, or nil.
 	syncStart atomic.Pointer[time.Time]
+	// lastAcceptance is when meta last accepted a heartbeat, or nil.
+	lastAcceptance atomic.Pointer[time.Time]
 }
 
 // Open reads the identity in engine, or creates one, and sets node's ID. A gateway passes a nil engine,
@@ -91,6 +95,9 @@ func (m *Member) IsDiskStalled() bool {
 	start := m.syncStart.Load()
 	return start != nil && time.Since(*start) > diskStallTimeout
 }
+
+// MeasureSilence returns the time since meta last accepted a heartbeat. Join must have succeeded.
+func (m *Member) MeasureSilence() time.Duration { return time.Since(*m.lastAcceptance.Load()) }
 
 // Join waits until meta has accepted the node, and has recorded a counter that no earlier copy of
 // its disk has. Only then may a store use its replicas.
@@ -153,6 +160,7 @@ func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse
 		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: !m.hasJoined,
+			Activity: m.Conditions.Activity.Swap(nil),
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -164,6 +172,7 @@ func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER:
 			return nil, fmt.Errorf("this node belongs to cluster %d, but the meta nodes to cluster %d", m.identity.ClusterId, response.ClusterId)
 		default:
+			m.lastAcceptance.Store(new(time.Now()))
 			return response, nil
 		}
 	}

@@ -18,7 +18,7 @@ const gatewayCallTimeout = 2 * time.Second
 // callRelay holds the calls that wait for gateways. The zero value is empty.
 type callRelay struct {
 	// arrivals fires after a call was added.
-	arrivals signal
+	arrivals broadcast
 	mutex    sync.Mutex
 	// calls is keyed by call ID. It and the calls' fields are guarded by mutex.
 	calls map[uint64]*relayedCall

@@ -29,11 +29,14 @@ const (
 	// smallClusterDelay is how long no store must have joined before a new cluster starts with fewer
 	// than placement.ReplicaCount.
 	smallClusterDelay = 10 * time.Second
+	cpuSmoothingTime  = 2 * time.Second
 )
 
 type heartbeat struct {
 	time  time.Time
 	usage *protocol.NodeUsage
+	// activity is the last sample of a store, which an earlier heartbeat may have carried.
+	activity *protocol.StoreActivity
 }
 
 // livenessTracker holds the last heartbeat of each node in this term.
@@ -43,10 +46,16 @@ type livenessTracker struct {
 	heartbeats map[protocol.NodeID]heartbeat
 }
 
-func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage) {
+func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, activity *protocol.StoreActivity) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.heartbeats[id] = heartbeat{time: time.Now(), usage: usage}
+	now, previous := time.Now(), t.heartbeats[id]
+	if usage != nil && previous.usage != nil {
+		// A mean in which the earlier heartbeats count as cpuSmoothingTime. A restart resets the CPU time.
+		busySeconds := max(usage.CpuSeconds-previous.usage.CpuSeconds, 0) + previous.usage.BusyCoreCount*cpuSmoothingTime.Seconds()
+		usage.BusyCoreCount = busySeconds / (now.Sub(previous.time) + cpuSmoothingTime).Seconds()
+	}
+	t.heartbeats[id] = heartbeat{time: now, usage: usage, activity: cmp.Or(activity, previous.activity)}
 }
 
 // findLast treats the start of the term as a heartbeat of every node.
@@ -64,11 +73,11 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 	if id == 0 {
 		return nil, errors.New("the heartbeat has no node ID")
 	}
-	l.liveness.record(id, request.Usage)
+	l.liveness.record(id, request.Usage, request.Activity)
 	if !request.IsJoining {
 		l.heartbeats.wait(ctx)
 	}
-	request.Usage = nil
+	request.Usage, request.Activity = nil, nil
 	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
 	if err != nil {
 		return nil, err

@@ -84,6 +84,9 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			prometheus.CounterOpts{Name: "tessel_meta_operators_total", Help: "Placement operators that have ended."},
 			[]string{"purpose", "succeeded"}),
 	}}
+	if config.Registerer != nil {
+		config.Registerer.MustRegister(clusterCollector{service})
+	}
 	protocol.GetMetaPeerStatus.Handle(config.Server, service.getPeerStatus)
 	protocol.AwaitLeadership.Handle(config.Server, service.awaitLeadership)
 	initialGroup, err := service.joinGroup(ctx)
@@ -136,6 +139,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
 	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
+	handleAsLeader(s, protocol.GetClusterActivity, (*leader).getClusterActivity)
 	handleAsLeader(s, protocol.CallGateways, (*leader).callGateways)
 	handleAsLeader(s, protocol.PollGatewayCalls, (*leader).pollGatewayCalls)
 	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)

@@ -84,6 +84,8 @@ type state struct {
 	scheduler        *placement.Scheduler
 	// fingerprints has the sum of the fingerprints of each store's regions.
 	fingerprints map[protocol.NodeID]uint64
+	// recentChanges is oldest first. It is not part of the stored state.
+	recentChanges []*protocol.CompletedChange
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter

@@ -80,18 +80,33 @@ func (s *state) countChanges(known *protocol.RegionRecord, region *routing.Regio
 	for _, other := range removed {
 		if other.ID != region.ID && region.Span.ContainsKey(other.Span.Start) {
 			counts.MergeCount++
+			s.rememberChange(&protocol.CompletedChange{Kind: "merge", RegionId: uint64(region.ID), Key: other.Span.Start})
 		}
 	}
 	if known == nil {
 		if region.ID != firstRegionID {
 			counts.SplitCount++
+			s.rememberChange(&protocol.CompletedChange{Kind: "split", RegionId: uint64(region.ID), Key: region.Span.Start})
 		}
 		return
 	}
 	before, after := listSettledVoters(known.Status.Route.Region), listSettledVoters(region.Route.Region)
-	if len(before) == len(after) && slices.ContainsFunc(after, func(id protocol.NodeID) bool { return !slices.Contains(before, id) }) {
+	if source, target := findAbsent(before, after), findAbsent(after, before); len(before) == len(after) && target != 0 {
 		counts.MoveCount++
+		s.rememberChange(&protocol.CompletedChange{
+			Kind: "move", RegionId: uint64(region.ID), Key: region.Span.Start, SourceNodeId: uint64(source), TargetNodeId: uint64(target),
+		})
 	}
+}
+
+// findAbsent returns the first of ids that is not in others, or 0.
+func findAbsent(ids, others []protocol.NodeID) protocol.NodeID {
+	for _, id := range ids {
+		if !slices.Contains(others, id) {
+			return id
+		}
+	}
+	return 0
 }
 
 // listSettledVoters returns the stores of the voters that the last completed membership change left.

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 
 	"tessel/internal/protocol"
@@ -71,4 +72,28 @@ func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected fun
 		candidate.mutex.RUnlock()
 	}
 	return holders
+}
+
+// SampleLocks counts the locks of the regions that satisfy isSelected, and returns the maxCount oldest holders, oldest first.
+func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bool) (oldest []*protocol.HeldLocks, totalCount uint64) {
+	for _, candidate := range e.lockedRegions.list() {
+		if !isSelected(candidate.RegionID) {
+			continue
+		}
+		candidate.mutex.RLock()
+		for startTS, groups := range candidate.locks.groups {
+			var lockCount uint64
+			for _, group := range groups {
+				lockCount += uint64(group.mutations.Len())
+			}
+			totalCount += lockCount
+			if index := sort.Search(len(oldest), func(i int) bool { return oldest[i].StartTs > uint64(startTS) }); index < maxCount {
+				oldest = slices.Insert(oldest[:min(len(oldest), maxCount-1)], index, &protocol.HeldLocks{
+					StartTs: uint64(startTS), RegionId: uint64(candidate.RegionID), FirstKey: groups[0].mutations.getKey(0), LockCount: lockCount,
+				})
+			}
+		}
+		candidate.mutex.RUnlock()
+	}
+	return oldest, totalCount
 }

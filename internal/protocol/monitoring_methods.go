@@ -14,3 +14,17 @@ var (
 	// PollGatewayCalls returns once there are calls that the polling gateway has not answered.
 	PollGatewayCalls = transport.NewMethod[PollGatewayCallsRequest, PollGatewayCallsResponse]("meta.PollGatewayCalls", transport.ClassBulk)
 )
+
+// MergeFollowerLags combines the samples of leaders into one lag for each follower.
+func MergeFollowerLags(stores []*StoreActivity) map[NodeID]*FollowerLag {
+	merged := map[NodeID]*FollowerLag{}
+	for _, store := range stores {
+		for _, lag := range store.FollowerLags {
+			known := merged[NodeID(lag.NodeId)]
+			merged[NodeID(lag.NodeId)] = &FollowerLag{
+				NodeId: lag.NodeId, RegionCount: known.GetRegionCount() + lag.RegionCount, LagSeconds: max(known.GetLagSeconds(), lag.LagSeconds),
+			}
+		}
+	}
+	return merged
+}

@@ -52,6 +52,7 @@ type Host struct {
 	scheduler  scheduler
 	logWriter  logWriter
 	awake      workQueue[*Replica]
+	lagging    workQueue[laggingVoter]
 	deferred   workQueue[*Replica]
 	floors     workQueue[floorRequest]
 	changes    changeFeed

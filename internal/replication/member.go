@@ -35,6 +35,8 @@ type member struct {
 	// snapshotIndex is the log index of the snapshot that is being sent, or 0.
 	snapshotIndex uint64
 	notices       commitNotices
+	// isLagging is true while the member is in Host.lagging or in the hands of its sampler.
+	isLagging bool
 }
 
 func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {

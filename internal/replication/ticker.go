@@ -232,7 +232,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	isLagging, haveAllAgreed := false, true
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := r.findMember(replicaID)
-		if m.peer == nil || !m.peer.isLive() {
+		if r.trackLagLocked(m, progress.Match); m.peer == nil || !m.peer.isLive() {
 			return
 		}
 		isLagging = isLagging || progress.Match < min(t.previousLastIndex, r.background.urgentIndex) || progress.State != tracker.StateReplicate

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"time"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,6 +35,8 @@ const (
 type Config struct {
 	// Name identifies the node in tessel.nodes. The default is made of its role and address.
 	Name string
+	// Version is the release of the binary, for metrics and the console.
+	Version string
 	// DataDir holds the state of a meta node or store, which require it. A gateway has no state;
 	// if it has a directory, queries above their memory budget write temporary files there.
 	DataDir string
@@ -78,13 +81,12 @@ type Config struct {
 	SQLListen string
 	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
-	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, which the storm workload
-	// needs. It is off, because any role could then block the writers of a row. See journal/design-review.md.
 	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
 	SlowQueryThreshold time.Duration
-	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, for tests.
+	// AllowsCommitFaults lets a gateway's sessions pause and abandon their commits, which the storm workload
+	// needs. It is off, because any role could then block the writers of a row. See journal/design-review.md.
 	AllowsCommitFaults bool
-	// HTTPListen is the "host:port" of /health, /ready, /metrics and /debug/pprof. By default they are not served,
+	// HTTPListen is the "host:port" of /health, /ready, /metrics, /debug/pprof and the console. By default they are not served,
 	// so that nodes can share a machine without a choice of ports. Set it in production. See journal/design-review.md.
 	HTTPListen string
 
@@ -154,6 +156,8 @@ func (c *Config) check(role protocol.NodeRole) error {
 	}
 	isGateway := role == protocol.NodeRole_NODE_ROLE_GATEWAY
 	switch {
+	case !utf8.ValidString(c.Name) || !utf8.ValidString(c.Zone):
+		return fmt.Errorf("the name %q and the zone %q must be valid UTF-8", c.Name, c.Zone)
 	case !isGateway && c.DataDir == "":
 		return fmt.Errorf("a %s node needs a data directory", role.Label())
 	case c.QueryThreadCount < 0 || c.QueryThreadCount > maxQueryThreadCount:

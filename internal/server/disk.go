@@ -67,6 +67,7 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)
 	}
 	n.tasks.Go(func() error { return n.deleteDiscardedEngines(ctx) })
+	n.registerEngineMetrics(engine)
 	n.startDiskMonitor(ctx, engine, &member.Conditions)
 	return engine, member, nil
 }

@@ -37,7 +37,7 @@ func startGateway(ctx context.Context, node *node) error {
 	node.tasks.Go(func() error { return member.Run(ctx, nil) })
 	stopping, served := make(chan struct{}), make(chan struct{})
 	defer close(served)
-	node.markReady(func(ctx context.Context) {
+	node.markReady(member, func(ctx context.Context) {
 		member.Conditions.IsStopping.Store(true)
 		close(stopping)
 		select {
@@ -52,7 +52,7 @@ func startGateway(ctx context.Context, node *node) error {
 	return gateway.Serve(ctx, gateway.Config{
 		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS,
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
-		Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
+		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
 		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
 }

@@ -57,10 +57,8 @@ func (n *node) newHTTPHandler() http.Handler {
 	handlers := http.NewServeMux()
 	handlers.HandleFunc("GET /health", func(http.ResponseWriter, *http.Request) {})
 	handlers.HandleFunc("GET /ready", func(response http.ResponseWriter, _ *http.Request) {
-		if !n.isReady.Load() {
-			http.Error(response, "the node has not joined its cluster, or is stopping", http.StatusServiceUnavailable)
-		} else if n.isCatchingUp.Load() {
-			http.Error(response, "some replicas of the node have not caught up since its start", http.StatusServiceUnavailable)
+		if err := n.checkReadiness(); err != nil {
+			http.Error(response, err.Error(), http.StatusServiceUnavailable)
 		}
 	})
 	metrics := promhttp.HandlerFor(n.registry, promhttp.HandlerOpts{})

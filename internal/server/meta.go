@@ -45,6 +45,6 @@ func startMeta(ctx context.Context, node *node) error {
 		return err
 	}
 	node.delayReadiness(ctx, service.IsVoter)
-	node.markReady(service.HandOverLeadership)
+	node.markReady(member, service.HandOverLeadership)
 	return member.Run(ctx, nil)
 }

@@ -11,15 +11,20 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/membership"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
 )
+
+// maxReadySilence is longer than the election of a meta leader.
+const maxReadySilence = 10 * time.Second
 
 // node holds what all roles have, for one run under one identity.
 type node struct {
@@ -34,7 +39,8 @@ type node struct {
 	isReady       atomic.Bool
 	// isCatchingUp makes /ready fail although isReady is set.
 	isCatchingUp atomic.Bool
-	// prepareShutdown is set before isReady.
+	// member and prepareShutdown are set before isReady.
+	member          *membership.Member
 	prepareShutdown func(context.Context)
 
 	// tasks holds the goroutines that use the node's components. The first error ends the run.
@@ -95,6 +101,8 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
 
+	n.registerNodeMetrics()
+
 	n.client = transport.NewClient(peerNetwork)
 	n.addCleanup(n.client.Close)
 	n.meta = metaclient.New(n.client, n.config.Join)
@@ -143,10 +151,24 @@ func (n *node) serveTransport(ctx context.Context) *transport.Server {
 }
 
 // markReady makes /ready succeed. prepareShutdown runs before a graceful stop, while the node still serves.
-func (n *node) markReady(prepareShutdown func(context.Context)) {
-	n.prepareShutdown = prepareShutdown
+func (n *node) markReady(member *membership.Member, prepareShutdown func(context.Context)) {
+	n.member, n.prepareShutdown = member, prepareShutdown
 	n.isReady.Store(true)
 	n.config.Logger.Info("node is ready", "role", n.description.Role.Label(), "node_id", n.description.NodeId, "address", n.description.Address)
+}
+
+// checkReadiness returns why the node should get no new clients, or nil.
+func (n *node) checkReadiness() error {
+	if !n.isReady.Load() {
+		return errors.New("the node has not joined its cluster, or is stopping")
+	}
+	if n.isCatchingUp.Load() {
+		return errors.New("some replicas of the node have not caught up since its start")
+	}
+	if silence := n.member.MeasureSilence(); silence > maxReadySilence {
+		return fmt.Errorf("the meta group has accepted no heartbeat for %s", silence.Round(time.Second))
+	}
+	return nil
 }
 
 // ownsProcess reports whether the node may change settings of the Go runtime. One on an in-memory network shares its process.

@@ -94,7 +94,8 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(storeAgent.Close)
 	node.delayReadiness(ctx, node.newCatchUpCheck(ctx, regions.Host()))
-	node.markReady(func(ctx context.Context) {
+	node.startActivitySampler(ctx, regions, &member.Conditions)
+	node.markReady(member, func(ctx context.Context) {
 		member.Conditions.IsStopping.Store(true)
 		node.awaitLeaderTransfers(ctx, regions.Host())
 	})

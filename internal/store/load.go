@@ -3,9 +3,11 @@ package store
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/keys"
@@ -33,6 +35,8 @@ type loadTracker struct {
 	regions map[protocol.RegionID]*regionLoad
 	// medianKeys holds the median sampled key of each region of the last report. Only TakeRegionLoads uses it.
 	medianKeys map[protocol.RegionID]keys.Key
+	// published has only the loads, as of the last report.
+	published atomic.Pointer[protocol.StoreActivity]
 }
 
 type regionLoad struct {
@@ -93,13 +97,9 @@ func (s *Store) TakeRegionLoads(elapsed time.Duration) (reported []*protocol.Reg
 	t.mutex.Unlock()
 
 	getRate := func(load int) uint64 { return uint64(float64(load*loadSamplingRate) / elapsed.Seconds()) }
-	var busy []*regionLoad
-	for _, load := range regions {
-		if getRate(load.getTotal()) >= minReportedLoad {
-			busy = append(busy, load)
-		}
-	}
-	slices.SortFunc(busy, func(a, b *regionLoad) int { return cmp.Compare(b.getTotal(), a.getTotal()) })
+	busy := slices.SortedFunc(maps.Values(regions), func(a, b *regionLoad) int { return cmp.Compare(b.getTotal(), a.getTotal()) })
+	s.publishLoads(busy, getRate)
+	busy = slices.DeleteFunc(busy, func(load *regionLoad) bool { return getRate(load.getTotal()) < minReportedLoad })
 	previousKeys := t.medianKeys
 	t.medianKeys = map[protocol.RegionID]keys.Key{}
 	for _, load := range busy[:min(len(busy), maxReportedRegionCount)] {

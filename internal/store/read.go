@@ -75,6 +75,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		}
 		if err == nil {
 			s.loads.recordRead(result)
+			s.metrics.barrierSeconds.Observe(result.BarrierWait.Seconds())
 			return result, nil
 		}
 		if closeErr := result.Close(); !isCollected || closeErr != nil {

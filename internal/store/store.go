@@ -61,6 +61,7 @@ type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
 	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
+	barrierSeconds                                   prometheus.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
@@ -74,6 +75,10 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		func() float64 { return float64(rows.SimultaneousIncrementCount.Load()) })
 	newCounter := func(name, help string) prometheus.Counter { return factory.NewCounter(newOptions(name, help)) }
 	return metrics{
+		barrierSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "tessel_store_barrier_seconds", Help: "Time that reads have waited for their replicas to be current.",
+			Buckets: prometheus.ExponentialBuckets(0.000_25, 2, 14),
+		}),
 		locksMet:           newCounter("read_locks_total", "Locks that reads have met."),
 		lockWaits:          newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
 		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),

@@ -21,27 +21,6 @@ func defineClusterTables() []*Table {
 	}
 }
 
-// keyFormatter describes keys in terms of the tables, indexed by key prefix.
-type keyFormatter map[keys.TableID]*catalog.Relation
-
-func (f keyFormatter) getTableName(key keys.Key) any {
-	table := f[keys.DecodeTableID(key)]
-	if table == nil {
-		return nil
-	}
-	if codec := table.FindIndex(keys.DecodeTableID(key)); codec != nil {
-		return codec.Index.Name
-	}
-	return table.Name
-}
-
-func (f keyFormatter) formatKey(key keys.Key) string {
-	if table := f[keys.DecodeTableID(key)]; table != nil && len(key) > keys.TablePrefixLength {
-		return table.FormatKey(key)
-	}
-	return keys.Format(key)
-}
-
 func listRegions(state State) ([]row, error) {
 	meta := state.Cluster().Meta
 	regions, err := meta.ListRegions(state.Context(), keys.FullSpan())
@@ -54,7 +33,7 @@ func listRegions(state State) ([]row, error) {
 		}
 		return strconv.FormatUint(uint64(id), 10)
 	}
-	formatter := keyFormatter(state.Snapshot().MapKeyPrefixes())
+	formatter := catalog.KeyFormatter(state.Snapshot().MapKeyPrefixes())
 	rows := make([]row, len(regions))
 	for i, status := range regions {
 		region := status.Route.Region
@@ -64,10 +43,10 @@ func listRegions(state State) ([]row, error) {
 		}
 		rows[i] = row{
 			"region_id": int64(region.RegionId), "epoch": int64(region.Epoch), "size_bytes": int64(status.SizeBytes),
-			"table_name": formatter.getTableName(region.StartKey), "replica_nodes": types.NewArray(replicaNodes),
+			"table_name": nullIfEmpty(formatter.GetTableName(region.StartKey)), "replica_nodes": types.NewArray(replicaNodes),
 		}
 		if state.IsSuperuser() {
-			rows[i]["start_key"], rows[i]["end_key"] = formatter.formatKey(region.StartKey), formatter.formatKey(region.EndKey)
+			rows[i]["start_key"], rows[i]["end_key"] = formatter.FormatKey(region.StartKey), formatter.FormatKey(region.EndKey)
 		}
 		if leader := status.Route.LeaderNodeId; leader != 0 {
 			rows[i]["leader_node"] = getNodeName(protocol.NodeID(leader))
@@ -112,12 +91,12 @@ func listLocks(state State) (rows []row, err error) {
 		return nil, err
 	}
 	locks, err := state.Cluster().Transactions.ListLocks(state.Context(), keys.FullSpan(), now)
-	formatter := keyFormatter(state.Snapshot().MapKeyPrefixes())
+	formatter := catalog.KeyFormatter(state.Snapshot().MapKeyPrefixes())
 	for _, lock := range locks {
 		age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
 		rows = append(rows, row{
-			"table_name": formatter.getTableName(lock.Key), "key": formatter.formatKey(lock.Key), "start_ts": int64(lock.StartTS),
-			"age": types.NewInterval(age), "primary_key": formatter.formatKey(lock.PrimaryKey),
+			"table_name": nullIfEmpty(formatter.GetTableName(lock.Key)), "key": formatter.FormatKey(lock.Key), "start_ts": int64(lock.StartTS),
+			"age": types.NewInterval(age), "primary_key": formatter.FormatKey(lock.PrimaryKey),
 		})
 	}
 	return rows, err

@@ -1,0 +1,249 @@
+package console
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/activity"
+	"tessel/internal/sql/parser"
+)
+
+// The bounds of a response.
+const (
+	maxNodeCount      = 40
+	maxChangeCount    = 12
+	maxStatementCount = 25
+	maxLockCount      = 8
+	maxLagCount       = 8
+	maxKeyBytes       = 120
+)
+
+// selection is what the page has asked for.
+type selection struct {
+	nodeFilter, tableFilter string
+	// Unless tableID is 0, the heat map has only regionCount regions of that table, from firstIndex.
+	tableID                 keys.TableID
+	firstIndex, regionCount int
+}
+
+func parseSelection(parameters url.Values) (selection, error) {
+	var numbers []int
+	for _, name := range []string{"table_id", "first_index", "region_count"} {
+		number, err := strconv.ParseUint(cmp.Or(parameters.Get(name), "0"), 10, 32)
+		if err != nil {
+			return selection{}, fmt.Errorf("the parameter %s must be an unsigned integer: %w", name, err)
+		}
+		numbers = append(numbers, int(number))
+	}
+	return selection{
+		nodeFilter: parameters.Get("node_filter"), tableFilter: parameters.Get("table_filter"),
+		tableID: keys.TableID(numbers[0]), firstIndex: numbers[1], regionCount: numbers[2],
+	}, nil
+}
+
+// overview is all that the page shows. The page and the gateway come from one binary, so it needs no version.
+type overview struct {
+	GatewayName string   `json:"gatewayName"`
+	Version     string   `json:"version"`
+	Warnings    []string `json:"warnings"`
+
+	NodeCount     int               `json:"nodeCount"`
+	LiveNodeCount int               `json:"liveNodeCount"`
+	RegionCount   int               `json:"regionCount"`
+	ChangeCounts  map[string]uint64 `json:"changeCounts"`
+	StatementRate float64           `json:"statementRate"`
+	LockCount     uint64            `json:"lockCount"`
+
+	HeatRows        []heatRow      `json:"heatRows"`
+	TableMatchCount int            `json:"tableMatchCount"`
+	Changes         []changeRow    `json:"changes"`
+	Nodes           []nodeRow      `json:"nodes"`
+	NodeMatchCount  int            `json:"nodeMatchCount"`
+	Statements      []statementRow `json:"statements"`
+	Locks           []lockRow      `json:"locks"`
+	Lags            []lagRow       `json:"lags"`
+}
+
+func (s *sample) describe(selected selection) *overview {
+	counts := s.status.ChangeCounts
+	described := &overview{
+		RegionCount: s.routes.Len(), Changes: s.describeChanges(), Lags: s.describeLags(),
+		ChangeCounts: map[string]uint64{"split": counts.GetSplitCount(), "merge": counts.GetMergeCount(), "move": counts.GetMoveCount()},
+	}
+	if s.isCatalogStale {
+		described.Warnings = append(described.Warnings, "The catalog is unavailable, so tables may be missing.")
+	}
+	described.HeatRows, described.TableMatchCount = s.describeHeatMap(selected)
+	s.describeNodes(described, selected.nodeFilter)
+	s.describeStatements(described)
+	s.describeLocks(described)
+	return described
+}
+
+func containsFolded(text, part string) bool {
+	return strings.Contains(strings.ToLower(text), strings.ToLower(part))
+}
+
+// selectFirst sorts rows, and returns at most maxCount of them.
+func selectFirst[Row any](rows []Row, maxCount int, compare func(a, b Row) int) []Row {
+	slices.SortStableFunc(rows, compare)
+	return rows[:min(len(rows), maxCount)]
+}
+
+func (s *sample) formatKey(key keys.Key) string {
+	return parser.Truncate(s.formatter.FormatKey(key), maxKeyBytes)
+}
+
+type nodeRow struct {
+	Name          string  `json:"name"`
+	Role          string  `json:"role"`
+	Zone          string  `json:"zone"`
+	State         string  `json:"state"`
+	BusyCoreCount float64 `json:"busyCoreCount"`
+	MemoryBytes   uint64  `json:"memoryBytes"`
+	DiskFreeBytes uint64  `json:"diskFreeBytes"`
+	RegionCount   uint64  `json:"regionCount"`
+	LeaderCount   uint64  `json:"leaderCount"`
+	// rank is 0 for a node that needs attention.
+	rank int
+}
+
+// describeNodes keeps the nodes that are not active, and then the busiest. It lists them by name, so that rows stay in position.
+func (s *sample) describeNodes(described *overview, filter string) {
+	var rows []nodeRow
+	for _, status := range s.status.Nodes {
+		node, usage := status.Node, status.Usage
+		if described.NodeCount++; node.IsLive {
+			described.LiveNodeCount++
+		} else {
+			usage = nil
+		}
+		row := nodeRow{
+			Name: node.Name, Role: node.Role.Label(), Zone: node.Zone, State: status.DescribeState(),
+			BusyCoreCount: usage.GetBusyCoreCount(), MemoryBytes: usage.GetMemoryBytes(), DiskFreeBytes: usage.GetDiskFreeBytes(),
+			RegionCount: status.RegionCount, LeaderCount: status.LeaderCount,
+		}
+		if node.IsActive() && !node.IsDiskFull {
+			row.rank = 1
+		}
+		if containsFolded(strings.Join([]string{row.Name, row.Role, row.Zone, row.State}, " "), filter) {
+			rows = append(rows, row)
+		}
+	}
+	described.NodeMatchCount = len(rows)
+	described.Nodes = selectFirst(rows, maxNodeCount, func(a, b nodeRow) int { return cmp.Or(a.rank-b.rank, cmp.Compare(b.BusyCoreCount, a.BusyCoreCount)) })
+	slices.SortFunc(described.Nodes, func(a, b nodeRow) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.Name, b.Name)) })
+}
+
+type changeRow struct {
+	Kind       string  `json:"kind"`
+	AgeSeconds float64 `json:"ageSeconds"`
+	RegionID   uint64  `json:"regionId"`
+	Table      string  `json:"table"`
+	Key        string  `json:"key"`
+	Source     string  `json:"source"`
+	Target     string  `json:"target"`
+}
+
+func (s *sample) getAgeSeconds(change *protocol.CompletedChange) float64 {
+	return float64(max(s.activity.UnixMilliseconds-change.UnixMilliseconds, 0)) / 1000
+}
+
+// describeChanges returns the newest first.
+func (s *sample) describeChanges() (rows []changeRow) {
+	changes := s.activity.RecentChanges
+	for _, change := range slices.Backward(changes[max(len(changes)-maxChangeCount, 0):]) {
+		rows = append(rows, changeRow{
+			Kind: change.Kind, AgeSeconds: s.getAgeSeconds(change), RegionID: change.RegionId,
+			Table: s.formatter.GetTableName(change.Key), Key: s.formatKey(change.Key),
+			Source: s.nodeNames[protocol.NodeID(change.SourceNodeId)], Target: s.nodeNames[protocol.NodeID(change.TargetNodeId)],
+		})
+	}
+	return rows
+}
+
+type statementRow struct {
+	Text       string  `json:"text"`
+	Rate       float64 `json:"rate"`
+	ErrorCount uint64  `json:"errorCount"`
+	// Concurrency is the mean number of running executions.
+	Concurrency float64 `json:"concurrency"`
+	P50Seconds  float64 `json:"p50Seconds"`
+	P99Seconds  float64 `json:"p99Seconds"`
+	MaxSeconds  float64 `json:"maxSeconds"`
+	histogram   activity.Histogram
+}
+
+func (s *sample) describeStatements(described *overview) {
+	byText, missingCount := map[string]statementRow{}, 0
+	for _, gateway := range s.gateways {
+		if gateway.IsMissing {
+			missingCount++
+		}
+		windowSeconds := max(gateway.WindowSeconds, 1)
+		for _, latency := range gateway.Statements {
+			row, rate := byText[latency.Text], float64(activity.Histogram(latency.BucketCounts).Count())/windowSeconds
+			described.StatementRate += rate
+			row.Text, row.Rate, row.ErrorCount = latency.Text, row.Rate+rate, row.ErrorCount+latency.ErrorCount
+			row.Concurrency += latency.TotalSeconds / windowSeconds
+			for bucket, count := range latency.BucketCounts {
+				row.histogram = row.histogram.Add(bucket, count)
+			}
+			byText[latency.Text] = row
+		}
+	}
+	if missingCount > 0 {
+		described.Warnings = append(described.Warnings, fmt.Sprintf("%d of %d gateways have not reported their statements.", missingCount, len(s.gateways)))
+	}
+	described.Statements = selectFirst(slices.Collect(maps.Values(byText)), maxStatementCount, func(a, b statementRow) int {
+		return cmp.Or(cmp.Compare(b.Concurrency, a.Concurrency), cmp.Compare(a.Text, b.Text))
+	})
+	for i := range described.Statements {
+		row := &described.Statements[i]
+		getSeconds := func(quantile float64) float64 { return row.histogram.FindQuantile(quantile).Seconds() }
+		row.P50Seconds, row.P99Seconds, row.MaxSeconds = getSeconds(0.5), getSeconds(0.99), getSeconds(1)
+	}
+}
+
+type lockRow struct {
+	AgeSeconds float64 `json:"ageSeconds"`
+	Table      string  `json:"table"`
+	Key        string  `json:"key"`
+	LockCount  uint64  `json:"lockCount"`
+	// StartTS is too large for a JSON number.
+	StartTS uint64 `json:"startTs,string"`
+}
+
+func (s *sample) describeLocks(described *overview) {
+	var holders []*protocol.HeldLocks
+	for _, store := range s.activity.Stores {
+		described.LockCount += store.LockCount
+		holders = append(holders, store.OldestLocks...)
+	}
+	for _, held := range selectFirst(holders, maxLockCount, func(a, b *protocol.HeldLocks) int { return cmp.Compare(b.AgeSeconds, a.AgeSeconds) }) {
+		described.Locks = append(described.Locks, lockRow{
+			AgeSeconds: held.AgeSeconds, Table: s.formatter.GetTableName(held.FirstKey), Key: s.formatKey(held.FirstKey),
+			LockCount: held.LockCount, StartTS: held.StartTs,
+		})
+	}
+}
+
+type lagRow struct {
+	Store       string  `json:"store"`
+	RegionCount uint64  `json:"regionCount"`
+	LagSeconds  float64 `json:"lagSeconds"`
+}
+
+func (s *sample) describeLags() (rows []lagRow) {
+	for id, lag := range protocol.MergeFollowerLags(s.activity.Stores) {
+		rows = append(rows, lagRow{Store: s.nodeNames[id], RegionCount: lag.RegionCount, LagSeconds: lag.LagSeconds})
+	}
+	return selectFirst(rows, maxLagCount, func(a, b lagRow) int { return cmp.Compare(b.LagSeconds, a.LagSeconds) })
+}

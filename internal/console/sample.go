@@ -1,0 +1,104 @@
+package console
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/sql/catalog"
+)
+
+const (
+	// sampleLifetime is how long requests share a sample.
+	sampleLifetime = time.Second
+	metaTimeout    = 4 * time.Second
+	// catalogTimeout is short, because the console is needed most while regions are unavailable.
+	catalogTimeout = time.Second
+)
+
+// sample is the state of the cluster at about one time. It is immutable.
+type sample struct {
+	status   *protocol.GetClusterStatusResponse
+	activity *protocol.GetClusterActivityResponse
+	gateways []*protocol.GatewayAnswer
+	routes   *routing.Table
+	// formatter is from an earlier sample, or empty, if isCatalogStale.
+	formatter      catalog.KeyFormatter
+	isCatalogStale bool
+
+	// summarize derives these from the fields above.
+	nodeNames map[protocol.NodeID]string
+	tables    []*tableRegions
+	loads     map[protocol.RegionID]load
+}
+
+type sampler struct {
+	Config
+	// flight runs one function at a time, which alone uses last and lastTime.
+	flight   singleflight.Group
+	last     *sample
+	lastTime time.Time
+}
+
+func (s *sampler) getSample(ctx context.Context) (*sample, error) {
+	shared, err, _ := s.flight.Do("", func() (any, error) {
+		if time.Since(s.lastTime) >= sampleLifetime {
+			// Other requests may wait for the result.
+			taken, err := s.takeSample(context.WithoutCancel(ctx))
+			if err != nil {
+				return nil, fmt.Errorf("the meta group has not answered: %w", err)
+			}
+			s.last, s.lastTime = taken, time.Now()
+		}
+		return s.last, nil
+	})
+	current, _ := shared.(*sample)
+	return current, err
+}
+
+func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
+	ctx, cancel := context.WithTimeout(ctx, metaTimeout)
+	defer cancel()
+	taken := &sample{}
+	var calls errgroup.Group
+	calls.Go(func() (err error) {
+		taken.status, err = s.Meta.GetClusterStatus(ctx)
+		return err
+	})
+	calls.Go(func() (err error) {
+		taken.activity, err = metaclient.Call(ctx, s.Meta, protocol.GetClusterActivity, &protocol.GetClusterActivityRequest{})
+		return err
+	})
+	calls.Go(func() (err error) {
+		taken.gateways, err = s.Activity.CallGateways(ctx, &protocol.GatewayCall{ListsStatements: true})
+		return err
+	})
+	catalogCtx, cancelCatalog := context.WithTimeout(ctx, catalogTimeout)
+	defer cancelCatalog()
+	if snapshot, err := s.Catalog.GetCurrentSnapshot(catalogCtx); err == nil {
+		taken.formatter = snapshot.MapKeyPrefixes()
+	} else if taken.isCatalogStale = true; s.last != nil {
+		taken.formatter = s.last.formatter
+	}
+	if err := calls.Wait(); err != nil {
+		return nil, err
+	}
+	taken.routes = s.Router.Snapshot()
+	taken.summarize()
+	return taken, nil
+}
+
+func (s *sample) summarize() {
+	s.nodeNames = map[protocol.NodeID]string{}
+	for _, status := range s.status.Nodes {
+		s.nodeNames[status.Node.ID()] = status.Node.Name
+	}
+	s.loads = sumLoads(s.activity.Stores)
+	s.tables = s.listTables()
+}

@@ -1,0 +1,84 @@
+import { createBar, createElement, createSpan, renderTable, setContent } from "./elements.js";
+import { formatBytes, formatCount, formatDuration, formatNumber } from "./format.js";
+
+// Locks of crashed writers are gone within 5 s.
+const oldLockSeconds = 10;
+const highLagSeconds = 1;
+
+const createCode = (text) => createElement("code", {}, text);
+const findMax = (rows, field) => Math.max(0, ...rows.map((row) => row[field]));
+
+export function describeMatches(shownCount, matchCount, noun, order) {
+  return shownCount < matchCount ? `${formatNumber(shownCount)} of ${formatCount(matchCount, noun)}, ${order}` : formatCount(matchCount, noun);
+}
+
+export function renderTotals(overview) {
+  const oldestLockSeconds = findMax(overview.locks, "ageSeconds");
+  const lagSeconds = findMax(overview.lags, "lagSeconds");
+  const totals = [
+    ["Live nodes", `${formatNumber(overview.liveNodeCount)} / ${formatNumber(overview.nodeCount)}`, overview.liveNodeCount < overview.nodeCount ? "bad" : "good"],
+    ["Regions", formatNumber(overview.regionCount), ""],
+    ["Statements per second", formatNumber(overview.statementRate), ""],
+    ["Locks", formatNumber(overview.lockCount), ""],
+    ["Oldest lock", overview.locks.length > 0 ? formatDuration(oldestLockSeconds) : "none", oldestLockSeconds > oldLockSeconds ? "warning" : ""],
+    ["Follower lag", lagSeconds > 0 ? formatDuration(lagSeconds) : "none", lagSeconds > highLagSeconds ? "warning" : ""],
+  ];
+  setContent("totals", ...totals.map(([name, value, className]) =>
+    createElement("div", {}, createElement("dt", {}, name), createElement("dd", { className }, value))));
+}
+
+export function renderChanges({ changes, changeCounts }) {
+  setContent("change-counts", ["split", "merge", "move"].map((kind) => formatCount(changeCounts[kind], kind)).join(", "));
+  renderTable("changes", changes, "No recent changes.", [
+    ["Age", "number", (change) => formatDuration(Math.ceil(change.ageSeconds) || 1)],
+    ["Kind", "", (change) => createSpan(`kind ${change.kind}`, change.kind)],
+    ["Region", "number", (change) => change.regionId],
+    ["Details", "flexible", (change) => (change.kind === "move" ? `${change.table} ${change.source} → ${change.target}` : change.key)],
+  ]);
+}
+
+export function renderStatements({ statements }) {
+  const maxSeconds = findMax(statements, "p99Seconds");
+  renderTable("statements", statements, "No statements in the last minute.", [
+    ["Statement", "flexible", (statement) => createCode(statement.text)],
+    ["Per second", "number", (statement) => formatNumber(statement.rate)],
+    ["p50", "number", (statement) => formatDuration(statement.p50Seconds)],
+    ["p99", "number", (statement) => createBar(formatDuration(statement.p99Seconds), statement.p99Seconds, maxSeconds)],
+    ["Max", "number", (statement) => formatDuration(statement.maxSeconds)],
+    ["Errors", "number", (statement) => createSpan(statement.errorCount > 0 ? "bad" : "muted", formatNumber(statement.errorCount))],
+  ]);
+}
+
+export function renderLocks({ locks }) {
+  renderTable("locks", locks, "No locks.", [
+    ["Age", "number", (lock) => createSpan(lock.ageSeconds > oldLockSeconds ? "warning" : "", formatDuration(lock.ageSeconds))],
+    ["First key", "flexible", (lock) => lock.key],
+    ["Locks", "number", (lock) => createElement("span", { title: `start_ts ${lock.startTs}` }, formatNumber(lock.lockCount))],
+  ]);
+}
+
+export function renderNodes({ nodes, nodeMatchCount }) {
+  const stateClasses = { active: "good", down: "bad", "disk full": "bad" };
+  const maxCoreCount = Math.max(1, findMax(nodes, "busyCoreCount"));
+  const formatForStore = (field) => (node) => (node.role === "store" ? formatNumber(node[field]) : "");
+  setContent("node-count", describeMatches(nodes.length, nodeMatchCount, "node", "those that are not active, then the busiest"));
+  renderTable("nodes", nodes, "No node matches.", [
+    ["Name", "flexible", (node) => node.name],
+    ["Role", "", (node) => node.role],
+    ["Zone", "", (node) => node.zone],
+    ["State", "", (node) => createSpan(stateClasses[node.state] ?? "warning", node.state)],
+    ["Cores in use", "number", (node) => createBar(node.busyCoreCount.toFixed(2), node.busyCoreCount, maxCoreCount)],
+    ["Memory", "number", (node) => formatBytes(node.memoryBytes)],
+    ["Free disk", "number", (node) => formatBytes(node.diskFreeBytes)],
+    ["Replicas", "number", formatForStore("regionCount")],
+    ["Leaders", "number", formatForStore("leaderCount")],
+  ]);
+}
+
+export function renderLags({ lags }) {
+  renderTable("lags", lags, "No follower is behind.", [
+    ["Store", "flexible", (lag) => lag.store],
+    ["Regions", "number", (lag) => formatNumber(lag.regionCount)],
+    ["Lag", "number", (lag) => createSpan(lag.lagSeconds > highLagSeconds ? "warning" : "", formatDuration(lag.lagSeconds))],
+  ]);
+}

@@ -1,0 +1,121 @@
+package meta
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tessel/internal/keys"
+	"tessel/internal/meta/placement"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
+
+var (
+	isLeaderMetric = prometheus.NewDesc("tessel_meta_leader", "1 on the meta leader, which alone has the metrics tessel_cluster_*.", nil, nil)
+	nodesMetric    = prometheus.NewDesc("tessel_cluster_nodes", "Nodes by their state in tessel.nodes.", []string{"role", "state"}, nil)
+	regionsMetric  = prometheus.NewDesc("tessel_cluster_regions",
+		"Regions by their live voters: healthy, under_replicated (fewer than three) or unavailable (no majority).", []string{"state"}, nil)
+	changesMetric    = prometheus.NewDesc("tessel_cluster_region_changes_total", "Completed changes of regions.", []string{"kind"}, nil)
+	gcDelayMetric    = prometheus.NewDesc("tessel_cluster_gc_delay_seconds", "How far completed garbage collection is behind --retention.", nil, nil)
+	locksMetric      = prometheus.NewDesc("tessel_cluster_locks", "Locks in the regions that have a leader.", nil, nil)
+	oldestLockMetric = prometheus.NewDesc("tessel_cluster_oldest_lock_seconds", "Age of the oldest transaction that holds a lock.", nil, nil)
+	lagMetric        = prometheus.NewDesc("tessel_cluster_follower_lag_seconds",
+		"Age of the oldest committed entry that a store's voters lack. A store without lag has no series.", []string{"store"}, nil)
+)
+
+// clusterCollector computes the metrics of the whole cluster at each scrape.
+type clusterCollector struct{ service *Service }
+
+func (clusterCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{isLeaderMetric, nodesMetric, regionsMetric, changesMetric, gcDelayMetric, locksMetric, oldestLockMetric, lagMetric} {
+		descriptions <- description
+	}
+}
+
+// metricSink receives the metrics of one scrape.
+type metricSink chan<- prometheus.Metric
+
+func (s metricSink) addGauge(description *prometheus.Desc, value float64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
+
+func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
+	sink, l := metricSink(metrics), c.service.serving.Load()
+	if l == nil {
+		sink.addGauge(isLeaderMetric, 0)
+		return
+	}
+	sink.addGauge(isLeaderMetric, 1)
+	// Neither call fails.
+	status, _ := l.getClusterStatus(l.ctx, nil)
+	activity, _ := l.getClusterActivity(l.ctx, nil)
+	nodes, nodeCounts := map[protocol.NodeID]*protocol.Node{}, map[[2]string]float64{}
+	for _, node := range status.Nodes {
+		nodes[node.Node.ID()] = node.Node
+		nodeCounts[[2]string{node.Node.Role.Label(), node.DescribeState()}]++
+	}
+	for labels, count := range nodeCounts {
+		sink.addGauge(nodesMetric, count, labels[:]...)
+	}
+	counts := status.ChangeCounts
+	for kind, count := range map[string]uint64{"split": counts.SplitCount, "merge": counts.MergeCount, "move": counts.MoveCount} {
+		sink <- prometheus.MustNewConstMetric(changesMetric, prometheus.CounterValue, float64(count), kind)
+	}
+	sink.addRegionStates(l.cloneTable(), nodes)
+	sink.addStoreActivity(activity.Stores, nodes)
+
+	var horizon protocol.Timestamp
+	l.state.inspect(func() { horizon = protocol.Timestamp(l.state.gc.OutcomeHorizon) })
+	delay := time.Since(horizon.Time()) - l.config.Retention
+	if horizon == 0 {
+		delay = time.Since(l.liveness.startTime) // No round has completed.
+	}
+	sink.addGauge(gcDelayMetric, max(delay, 0).Seconds())
+}
+
+func (s metricSink) addRegionStates(table *routing.Table, nodes map[protocol.NodeID]*protocol.Node) {
+	var healthyCount, underReplicatedCount, unavailableCount float64
+	for _, region := range table.Cut(keys.FullSpan()) {
+		if region == nil {
+			continue
+		}
+		liveCount := 0
+		for _, id := range region.Voters {
+			if nodes[id].GetIsLive() {
+				liveCount++
+			}
+		}
+		switch {
+		case 2*liveCount <= len(region.Voters):
+			unavailableCount++
+		case liveCount < placement.ReplicaCount:
+			underReplicatedCount++
+		default:
+			healthyCount++
+		}
+	}
+	s.addGauge(regionsMetric, healthyCount, "healthy")
+	s.addGauge(regionsMetric, underReplicatedCount, "under_replicated")
+	s.addGauge(regionsMetric, unavailableCount, "unavailable")
+}
+
+func (s metricSink) addStoreActivity(stores []*protocol.StoreActivity, nodes map[protocol.NodeID]*protocol.Node) {
+	var lockCount, oldestSeconds float64
+	for _, store := range stores {
+		if lockCount += float64(store.LockCount); len(store.OldestLocks) > 0 {
+			oldestSeconds = max(oldestSeconds, store.OldestLocks[0].AgeSeconds)
+		}
+	}
+	s.addGauge(locksMetric, lockCount)
+	s.addGauge(oldestLockMetric, oldestSeconds)
+	// A replaced store and its successor may have the same name.
+	lagsByName := map[string]float64{}
+	for id, lag := range protocol.MergeFollowerLags(stores) {
+		name := nodes[id].GetName()
+		lagsByName[name] = max(lagsByName[name], lag.LagSeconds)
+	}
+	for name, seconds := range lagsByName {
+		s.addGauge(lagMetric, seconds, name)
+	}
+}

@@ -1,0 +1,40 @@
+package store
+
+import (
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	// A sample has the load of a store's share of clusterSampledRegionCount regions, within these bounds.
+	clusterSampledRegionCount                    = 1 << 16
+	minSampledRegionCount, maxSampledRegionCount = 16, 2048
+	sampledHolderCount                           = 8
+)
+
+// publishLoads keeps the loads of the busiest of sorted for SampleActivity.
+func (s *Store) publishLoads(sorted []*regionLoad, getRate func(load int) uint64) {
+	share := clusterSampledRegionCount / max(len(*s.meta.GetDirectory()), 1)
+	loads := &protocol.StoreActivity{}
+	for _, load := range sorted[:min(len(sorted), max(share, minSampledRegionCount), maxSampledRegionCount)] {
+		loads.RegionIds = append(loads.RegionIds, uint64(load.id))
+		loads.WriteLoads = append(loads.WriteLoads, uint32(getRate(load.writeLoad)))
+		loads.ReadLoads = append(loads.ReadLoads, uint32(getRate(load.readLoad)))
+	}
+	s.loads.published.Store(loads)
+}
+
+// SampleActivity returns what monitoring shows of the store. It costs nothing for an idle region.
+func (s *Store) SampleActivity() *protocol.StoreActivity {
+	loads := s.loads.published.Load()
+	activity := &protocol.StoreActivity{
+		RegionIds: loads.GetRegionIds(), WriteLoads: loads.GetWriteLoads(), ReadLoads: loads.GetReadLoads(),
+		FollowerLags: s.host.SampleFollowerLags(),
+	}
+	activity.OldestLocks, activity.LockCount = s.rows.SampleLocks(sampledHolderCount, s.isLeader)
+	for _, held := range activity.OldestLocks {
+		held.AgeSeconds = max(time.Since(protocol.Timestamp(held.StartTs).Time()), 0).Seconds()
+	}
+	return activity
+}
