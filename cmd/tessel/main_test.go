@@ -57,7 +57,7 @@ func requireFailure(t *testing.T, expectedMessage string, arguments ...string) {
 }
 
 func TestDemo(t *testing.T) {
-	require.Contains(t, requireSuccess(t, "demo", "--duration", "5s"), "Every check held")
+	require.Regexp(t, `(?s)Console: http://127.*Every check held`, requireSuccess(t, "demo", "--duration", "5s"))
 }
 
 func TestLedgerSurvivesChurnAndRestarts(t *testing.T) {

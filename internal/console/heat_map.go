@@ -38,26 +38,26 @@ func sumLoads(stores []*protocol.StoreActivity) map[protocol.RegionID]load {
 
 // tableRegions is the regions that overlap a table or an index, in key order. Small tables may share one.
 type tableRegions struct {
-	id        keys.TableID
-	name      string
-	regions   []*routing.Region
-	totalLoad uint64
+	id      keys.TableID
+	name    string
+	regions []*routing.Region
+	maxLoad uint64
 }
 
-// listTables returns the tables with the most load first, and then those with the most regions.
+// listTables returns the tables with the busiest regions first, and then those with the most regions.
 func (s *sample) listTables() (tables []*tableRegions) {
 	for id := range s.formatter {
 		table := &tableRegions{id: id, name: s.formatter.GetTableName(keys.TablePrefix(id))}
 		for _, region := range s.routes.Cut(keys.TableSpan(id)) {
 			if region != nil {
 				table.regions = append(table.regions, region)
-				table.totalLoad += s.loads[region.ID].getTotal()
+				table.maxLoad = max(table.maxLoad, s.loads[region.ID].getTotal())
 			}
 		}
 		tables = append(tables, table)
 	}
 	slices.SortFunc(tables, func(a, b *tableRegions) int {
-		return cmp.Or(cmp.Compare(b.totalLoad, a.totalLoad), cmp.Compare(len(b.regions), len(a.regions)), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(b.maxLoad, a.maxLoad), cmp.Compare(len(b.regions), len(a.regions)), cmp.Compare(a.id, b.id))
 	})
 	return tables
 }

@@ -158,6 +158,14 @@ func BenchmarkSimulatedFleet(b *testing.B) {
 			})
 			b.ReportMetric(seconds, "s/watch-load")
 
+			seconds, _ = measure(b, func() {
+				_, err := cluster.Meta.GetClusterStatus(b.Context())
+				require.NoError(b, err)
+			})
+			b.ReportMetric(seconds*1e3, "ms/status")
+			seconds, _ = measure(b, func() { cluster.SumCounters() })
+			b.ReportMetric(seconds*1e3, "ms/scrape")
+
 			leader := cluster.GetMetaLeaderName()
 			seconds, _ = measure(b, func() {
 				cluster.Isolate(leader)

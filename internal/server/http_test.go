@@ -15,6 +15,8 @@ import (
 
 	"tessel/internal/credentials"
 	"tessel/internal/server"
+	"tessel/internal/transport"
+	"tessel/internal/transport/memnet"
 )
 
 func TestHTTPOutsideLoopbackNeedsTLS(t *testing.T) {
@@ -32,12 +34,9 @@ func TestHTTPOutsideLoopbackNeedsTLS(t *testing.T) {
 		running.Go(func() { assert.NoError(t, server.RunMeta(ctx, config)) })
 		synctest.Wait()
 
-		client := &http.Client{Transport: &http.Transport{
-			TLSClientConfig: &tls.Config{RootCAs: secrets.NewPeerTLSConfig().RootCAs}, DisableKeepAlives: true,
-			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-				return config.Network.Dial(ctx, address)
-			},
-		}}
+		httpTransport := newHTTPTransport(config.Network)
+		httpTransport.TLSClientConfig = &tls.Config{RootCAs: secrets.NewPeerTLSConfig().RootCAs}
+		client := &http.Client{Transport: httpTransport}
 		for url, expected := range map[string]int{
 			"https://metrics:" + secrets.HTTPMetricsPassword + "@node:2/metrics": http.StatusOK,
 			"https://node:2/metrics": http.StatusUnauthorized,
@@ -50,4 +49,42 @@ func TestHTTPOutsideLoopbackNeedsTLS(t *testing.T) {
 			require.Equal(t, expected, response.StatusCode, url)
 		}
 	})
+}
+
+func TestGatewayIsNotReadyWithoutTheMetaGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, metaConfig := memnet.New(), newConfig()
+		metaConfig.Network, metaConfig.Join = network.Host("node"), []string{"node:1"}
+		gatewayConfig := metaConfig
+		gatewayConfig.Network, gatewayConfig.SQLListen, gatewayConfig.HTTPListen = network.Host("gateway"), "gateway:1", "gateway:2"
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		running.Go(func() { assert.NoError(t, server.RunMeta(ctx, metaConfig)) })
+		running.Go(func() { assert.NoError(t, server.RunGateway(ctx, gatewayConfig)) })
+		client := &http.Client{Transport: newHTTPTransport(gatewayConfig.Network)}
+		requireStatusAfter := func(delay time.Duration, path string, expected int) {
+			time.Sleep(delay)
+			response, err := client.Get("http://gateway:2" + path)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, expected, response.StatusCode)
+		}
+
+		requireStatusAfter(5*time.Second, "/ready", http.StatusOK)
+		network.Partition([]string{"gateway"}, []string{"node"})
+		requireStatusAfter(5*time.Second, "/ready", http.StatusOK)
+		requireStatusAfter(6*time.Second, "/ready", http.StatusServiceUnavailable)
+		requireStatusAfter(0, "/health", http.StatusOK)
+		network.Heal()
+		requireStatusAfter(5*time.Second, "/ready", http.StatusOK)
+	})
+}
+
+func newHTTPTransport(network transport.Network) *http.Transport {
+	return &http.Transport{
+		DisableKeepAlives: true,
+		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) },
+	}
 }

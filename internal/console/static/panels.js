@@ -6,6 +6,7 @@ const oldLockSeconds = 10;
 const highLagSeconds = 1;
 
 const createCode = (text) => createElement("code", {}, text);
+const describeInTable = (table, details) => createSpan("", `${table} `, createSpan("muted", details));
 const findMax = (rows, field) => Math.max(0, ...rows.map((row) => row[field]));
 
 export function describeMatches(shownCount, matchCount, noun, order) {
@@ -33,7 +34,7 @@ export function renderChanges({ changes, changeCounts }) {
     ["Age", "number", (change) => formatDuration(Math.ceil(change.ageSeconds) || 1)],
     ["Kind", "", (change) => createSpan(`kind ${change.kind}`, change.kind)],
     ["Region", "number", (change) => change.regionId],
-    ["Details", "flexible", (change) => (change.kind === "move" ? `${change.table} ${change.source} → ${change.target}` : change.key)],
+    ["Details", "flexible", (change) => describeInTable(change.table, change.kind === "move" ? `${change.source} → ${change.target}` : change.key)],
   ]);
 }
 
@@ -52,7 +53,7 @@ export function renderStatements({ statements }) {
 export function renderLocks({ locks }) {
   renderTable("locks", locks, "No locks.", [
     ["Age", "number", (lock) => createSpan(lock.ageSeconds > oldLockSeconds ? "warning" : "", formatDuration(lock.ageSeconds))],
-    ["First key", "flexible", (lock) => lock.key],
+    ["First key", "flexible", (lock) => describeInTable(lock.table, lock.key)],
     ["Locks", "number", (lock) => createElement("span", { title: `start_ts ${lock.startTs}` }, formatNumber(lock.lockCount))],
   ]);
 }

@@ -1,0 +1,129 @@
+//go:build monitoring
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// page is a tab of headless Chromium.
+type page struct {
+	t   *testing.T
+	ctx context.Context
+}
+
+// openConsole logs in as the output of "cluster start" describes.
+func (c monitoredCluster) openConsole(t *testing.T) page {
+	match := regexp.MustCompile(`Console: (\S+) \(user (\w+), password in (.+)\)`).FindStringSubmatch(c.startOutput)
+	require.NotNil(t, match, c.startOutput)
+	password, err := os.ReadFile(match[3])
+	require.NoError(t, err)
+	secrets, err := c.LoadCredentials()
+	require.NoError(t, err)
+	for _, path := range []string{"/", "/overview.json", "/static/console.js"} {
+		require.Equal(t, http.StatusUnauthorized, getHTTPStatus(t, match[1]+path))
+		require.Equal(t, http.StatusUnauthorized, getHTTPStatus(t, replaceUser(t, match[1]+path, url.UserPassword("metrics", secrets.HTTPMetricsPassword))))
+	}
+	consoleURL := replaceUser(t, match[1], url.UserPassword(match[2], strings.TrimSpace(string(password))))
+	require.Equal(t, http.StatusBadRequest, getHTTPStatus(t, consoleURL+"/overview.json?first_index=-1"))
+
+	executable, err := exec.LookPath("chromium")
+	require.NoError(t, err, "run .ci/install-monitoring")
+	// The browser can resolve no host name.
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable), chromedp.DisableGPU, chromedp.WindowSize(1400, 1200),
+		chromedp.Flag("disable-component-update", true), chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
+	if os.Geteuid() == 0 {
+		options = append(options, chromedp.NoSandbox)
+	}
+	ctx, stopBrowser := chromedp.NewExecAllocator(t.Context(), options...)
+	t.Cleanup(stopBrowser)
+	ctx, closeTab := chromedp.NewContext(ctx)
+	t.Cleanup(closeTab)
+	opened := page{t, ctx}
+	require.NoError(t, chromedp.Do(ctx, chromedp.Navigate(consoleURL)))
+	opened.waitForText("#totals", "6 / 6")
+	return opened
+}
+
+// waitForValue waits until the text of a JavaScript expression's value contains expected.
+func (p page) waitForValue(expression, expected string) {
+	p.t.Helper()
+	require.EventuallyWithT(p.t, func(t *assert.CollectT) {
+		value, err := chromedp.Run(p.ctx, chromedp.Evaluate[string]("String("+expression+")"))
+		require.NoError(t, err)
+		require.Contains(t, value, expected)
+	}, processTimeout, processPollInterval, expression)
+}
+
+func (p page) waitForText(selector, expected string) {
+	p.t.Helper()
+	p.waitForValue(fmt.Sprintf("document.querySelector(%q)?.innerText", selector), expected)
+}
+
+// click uses a position, because a refresh may replace the element.
+func (p page) click(selector string) {
+	center, err := chromedp.Run(p.ctx, chromedp.Evaluate[[]float64](
+		fmt.Sprintf("(box => [box.x + box.width / 2, box.y + box.height / 2])(document.querySelector(%q).getBoundingClientRect())", selector)))
+	require.NoError(p.t, err)
+	require.NoError(p.t, chromedp.Do(p.ctx, chromedp.MouseClickXY(center[0], center[1])))
+}
+
+func (p page) requireNoInjection() {
+	p.t.Helper()
+	p.waitForValue(`document.title + ": " + document.querySelectorAll("main :is(img, script, b)").length + " injected"`, "Tessel: 0 injected")
+}
+
+func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
+	lookUp := `SELECT "` + markupColumn + `" FROM ` + quotedTable + ` WHERE name = `
+	c.runSQL(t, `CALL tessel.split_at('`+quotedTable+`', '`+markupKey+`'); CREATE USER ann PASSWORD 'secret'`)
+	stop := c.repeatSQL(t, strings.Repeat(lookUp+"'secret';", 200))
+	page.waitForText("#statements", lookUp+"?")
+	page.waitForText("#statements", "CREATE USER ann PASSWORD ?")
+	page.waitForValue(`!document.body.innerHTML.includes("secret")`, "true")
+	page.waitForText("#changes", markupKey)
+	page.waitForText(".heat-label", markupTable+"\n2 regions")
+	page.waitForValue(`document.querySelector(".heat-row .marker.split")?.style.left`, "50%")
+	// All look-ups go to the second region.
+	page.waitForValue(`[...document.querySelector(".cells").children].slice(0, 2).map(cell => cell.style.background.endsWith(" 0%)"))`, "true,false")
+	page.click(".cell:nth-child(2)")
+	page.waitForText("#cell-details", markupKey)
+	page.requireNoInjection()
+	stop()
+}
+
+func (c monitoredCluster) testZoom(t *testing.T, page page) {
+	c.runSQL(t, "CALL tessel.presplit('wide', 255, '0', '255000')")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.SendKeys("#table-filter", "WID"), chromedp.SendKeys("#node-filter", "store")))
+	page.waitForText("#node-count", "3 nodes")
+	page.waitForText(".heat-label", "wide\n256 regions")
+	page.waitForValue(`document.querySelectorAll(".cell").length`, "128")
+	page.click(".cell:nth-child(6)")
+	page.waitForText(".heat-label", "wide\n2 regions")
+	page.click(".cell:nth-child(2)")
+	page.waitForText("#cell-details", "From (10000)")
+	page.click("#zoom-out")
+	page.waitForText(".heat-label", "wide\n256 regions")
+	require.NoError(t, chromedp.Do(page.ctx, chromedp.Reload()))
+	page.waitForText("#table-count", "2 tables")
+}
+
+func (c monitoredCluster) testLocks(t *testing.T, page page) {
+	stop := c.repeatSQL(t, `SET tessel.commit_pause = '3s'; UPDATE `+quotedTable+` SET "`+markupColumn+`" = 1`)
+	page.waitForText("#locks", markupKey)
+	page.waitForText("#locks", markupTable)
+	page.requireNoInjection()
+	stop()
+	page.waitForText("#locks", "No locks.")
+}
