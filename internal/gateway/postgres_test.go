@@ -61,7 +61,7 @@ func describeMessage(message pgproto3.BackendMessage) string {
 	case *pgproto3.RowDescription:
 		var description bytes.Buffer
 		for _, field := range message.Fields {
-			fmt.Fprintf(&description, "%s:%d:%d ", field.Name, field.DataTypeOID, field.Format)
+			fmt.Fprintf(&description, "%s:%d:%d:%d:%d ", field.Name, field.DataTypeOID, field.DataTypeSize, field.TypeModifier, field.Format)
 		}
 		return description.String()
 	case *pgproto3.DataRow:

@@ -113,8 +113,10 @@ func listProtocolSequences() map[string]messageList {
 		"completed portals": listMessages("", &execute{}, "INSERT INTO t VALUES (1) RETURNING id", &execute{},
 			"SHOW timezone", &execute{}, sync, "INSERT INTO t VALUES (2)", &execute{}, sync),
 		"row limit without rows": listMessages(&parse{Query: "INSERT INTO t VALUES (1), (2)"}, &bind{}, &execute{MaxRows: 1}, sync),
-		"no columns":             listMessages("SELECT", "SELECT FROM generate_series(1, 2)", sync, query("SELECT")),
-		"too many columns":       listMessages(query("SELECT 1" + strings.Repeat(",1", 70000))),
+		"type modifiers": listMessages(query("ALTER TABLE t ADD a varchar(5), ADD b numeric(9, 2), ADD c char(2), ADD d timestamp(3), ADD e interval(2)"),
+			"SELECT a, b, c, d, e, b + 1, 1::numeric(3), 'a'::varchar(3), coalesce(a, a), ARRAY[a] FROM t", "SELECT max(a), min(b), sum(b) FROM t", sync),
+		"no columns":       listMessages("SELECT", "SELECT FROM generate_series(1, 2)", sync, query("SELECT")),
+		"too many columns": listMessages(query("SELECT 1" + strings.Repeat(",1", 70000))),
 		"parameter numbers": listMessages(&parse{Query: "SELECT $2::int"}, &describe{ObjectType: 'S'}, sync,
 			&parse{Query: "SELECT $0"}, sync),
 		"declared parameters": listMessages(&parse{Query: "SELECT 1", ParameterOIDs: []uint32{23}}, &describe{ObjectType: 'S'}, sync,
@@ -211,4 +213,17 @@ func TestRowLimitOfWriteKeepsItsPipeline(t *testing.T) {
 		measureLatency(0)
 		require.Equal(t, measureLatency(0), measureLatency(1))
 	})
+}
+
+func TestStartupReportsTheParametersOfPostgres(t *testing.T) {
+	t.Parallel()
+	expected := pgtest.Start(t).Connect(t).PgConn()
+	actual := testcluster.Start(t, testcluster.Options{MetaCount: 1, GatewayCount: 1}).Connect("gateway-1").PgConn()
+	for _, name := range []string{
+		"client_encoding", "DateStyle", "default_transaction_read_only", "in_hot_standby", "integer_datetimes", "IntervalStyle",
+		"is_superuser", "server_encoding", "standard_conforming_strings", "TimeZone",
+	} {
+		assert.Equal(t, expected.ParameterStatus(name), actual.ParameterStatus(name), name)
+	}
+	assert.Equal(t, "tessel", actual.ParameterStatus("session_authorization"))
 }
