@@ -46,7 +46,7 @@ Pebble checks iterator bounds and key order, and overwrites buffers that have ex
 `Split` looks at a key's first byte, so it would not survive the removal of leading bytes. Pebble needs that only for the
 synthetic prefixes of external files, which Tessel does not use. Neither does it use excision.
 
-## The PostgreSQL protocol: eleven mismatches
+## The PostgreSQL protocol: twelve mismatches
 
 The existing comparison counted `ReadyForQuery` messages, so it could not send a sequence in which the server omits one.
 `TestProtocolSequencesMatchPostgres` sends about 40 sequences at once and compares whatever comes back.
@@ -63,19 +63,22 @@ The existing comparison counted `ReadyForQuery` messages, so it could not send a
 | `Bind` in a failed transaction; a second `Execute` of a completed portal | Other responses |
 | `DECLARE` in a query string without `BEGIN` | Refused |
 | A startup message of version 3.1 or 3.9999 | Refused by pgproto3 instead of negotiated down |
+| A cancel request over TLS, as libpq sends it from version 17 | It took effect, but the socket closed without `close_notify`, so psycopg raised `cancellation failed` |
 | A write with a row limit of 1, as JDBC sends it | It ended the pipeline: 20 ms instead of 14 ms for three increments, at 1 ms a message |
 
-The first three come from the queue: a message takes effect before the statements that precede it have run. Running the queue at
+Most of the first three come from the queue: a message takes effect before the statements that precede it have run. Running the queue at
 each `Bind` would end the gain of [pipelines](transaction-reruns.md), so only a plan that calls `set_config` does that.
 
 These agreed from the start: `COPY` in both protocols, with `CopyFail` after the end marker and data after the binary trailer;
-binary parameters that outlive the receive buffer; invalid UTF-8 and NUL; parameter status after a rollback; statements without
-columns; `COMMIT` and `BEGIN` inside a pipeline. TLS negotiation, SCRAM's downgrade check and cancel requests were only read.
+type modifiers; binary parameters that outlive the receive buffer; invalid UTF-8 and NUL; parameter status after a rollback; statements without
+columns; `COMMIT` and `BEGIN` inside a pipeline. psycopg with libpq 18 connects with channel binding,
+and is negotiated down from version 3.2. SCRAM's downgrade check was only read.
 
 These differences remain, and none changes data:
 
 - An error in a constant expression comes from `Execute`, not from `Bind`. `Describe` succeeds in a failed transaction.
 - The tag after a row limit on `INSERT ... RETURNING` counts all rows, not those of the last `Execute`.
+- `RowDescription` has no table OID or column number.
 - A `FETCH` that was prepared before its cursor existed fails with 0A000. `DISCARD ALL` is accepted inside a query string.
 - `client_encoding` is reported as `UTF8` when the client asks for `SQL_ASCII`, which sends the same bytes.
 - `idle_in_transaction_session_timeout` also ends a `COPY` whose client stalls inside `BEGIN`.

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"io"
 	"io/fs"
 	"net"
 	"net/http"
@@ -15,6 +18,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/credentials"
@@ -88,6 +92,7 @@ func TestClusterIsClosedByDefault(t *testing.T) {
 	t.Run("SQL logins", c.testSQLLogins)
 	t.Run("read-only role", c.testReadOnlyRole)
 	t.Run("cancel request", c.testCancelRequest)
+	t.Run("end of TLS", c.testCancelRequestEndsWithCloseNotify)
 	t.Run("HTTP", c.testHTTP)
 	t.Run("foreign nodes", c.testForeignNodes)
 	t.Run("secrets", c.testSecretsStayPrivate)
@@ -134,6 +139,41 @@ func (c securedCluster) testCancelRequest(t *testing.T) {
 	require.Equal(t, "57014", client.GetSQLState(err))
 	require.NoError(t, conn.Ping(t.Context()))
 	require.NoError(t, conn.Close(t.Context()))
+}
+
+// eofRecorder notes whether a read has met the end of the socket.
+type eofRecorder struct {
+	net.Conn
+	hasEOF bool
+}
+
+func (r *eofRecorder) Read(buffer []byte) (int, error) {
+	count, err := r.Conn.Read(buffer)
+	r.hasEOF = r.hasEOF || errors.Is(err, io.EOF)
+	return count, err
+}
+
+// From version 17, libpq sends a cancel request over TLS, and reports a failure if the socket ends without the alert.
+func (c securedCluster) testCancelRequestEndsWithCloseNotify(t *testing.T) {
+	config, err := pgx.ParseConfig(c.gateway.SQLURL)
+	require.NoError(t, err)
+	socket, err := net.Dial("tcp", parseURL(t, c.gateway.SQLURL).Host)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, socket.Close()) }()
+	send := func(destination io.Writer, message pgproto3.FrontendMessage) {
+		frontend := pgproto3.NewFrontend(nil, destination)
+		frontend.Send(message)
+		require.NoError(t, frontend.Flush())
+	}
+	send(socket, &pgproto3.SSLRequest{})
+	_, err = socket.Read(make([]byte, 1))
+	require.NoError(t, err)
+	recorder := &eofRecorder{Conn: socket}
+	encrypted := tls.Client(recorder, config.TLSConfig)
+	send(encrypted, &pgproto3.CancelRequest{SecretKey: make([]byte, 4)})
+	_, err = io.ReadAll(encrypted)
+	require.NoError(t, err)
+	require.False(t, recorder.hasEOF)
 }
 
 func (c securedCluster) testHTTP(t *testing.T) {

@@ -48,6 +48,8 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	c := &connection{server: s, reader: newSocketReader(cancel)}
 	c.useSocket(socket)
+	// With TLS, this sends close_notify, without which libpq reports that a cancel request has failed.
+	defer func() { _ = c.socket.Close() }()
 	defer c.reader.stopWatching()
 
 	if err := c.serve(ctx); err != nil && sqlerror.GetCode(err) != sqlerror.ConnectionFailure {

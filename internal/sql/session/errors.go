@@ -44,7 +44,7 @@ func (s *Session) finishStatement(ctx context.Context, err *error) {
 	}
 	if *err != nil {
 		converted := convertError(ctx, *err)
-		if converted == errStatementTimeout { //nolint:errorlint // A copy with a detail already names its key range.
+		if converted == errStatementTimeout { // A copy with a detail already names its key range.
 			if unavailableErr := s.engine.config.Router.CheckAllMajorities(context.DeadlineExceeded); unavailableErr != nil {
 				converted = converted.WithDetail("The statement may have waited for a region without a majority: %v", unavailableErr)
 			}
