@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sqlerror"
@@ -68,6 +69,23 @@ func TestTerminateBackend(t *testing.T) {
 		f.second.requireResult(idle.selectSignal("pg_terminate_backend"), "t")
 		_, err := idle.PgConn().ReceiveMessage(t.Context())
 		require.Equal(t, sqlerror.AdminShutdown, getCode(err))
+
+		// This client has not sent the Sync after its COMMIT.
+		committed := client{f.Connect("gateway-1"), t}
+		committed.run("BEGIN; UPDATE accounts SET balance = 7 WHERE id = 2")
+		for _, message := range newExecution("COMMIT") {
+			committed.PgConn().Frontend().Send(message)
+		}
+		require.NoError(t, committed.PgConn().Frontend().Flush())
+		time.Sleep(time.Second)
+		f.second.requireResult(committed.selectSignal("pg_terminate_backend")+"; SELECT balance FROM accounts WHERE id = 2", "t\n7")
+		var commandTag string
+		for message, err := committed.PgConn().ReceiveMessage(t.Context()); err == nil; message, err = committed.PgConn().ReceiveMessage(t.Context()) {
+			if complete, isComplete := message.(*pgproto3.CommandComplete); isComplete {
+				commandTag = string(complete.CommandTag)
+			}
+		}
+		require.Equal(t, "COMMIT", commandTag)
 
 		// This client reads nothing, so its session waits to write.
 		blocked := f.Connect("gateway-1")

@@ -98,6 +98,9 @@ func (c *connection) serve(ctx context.Context) (err error) {
 		c.handleMessage(message)
 	}
 	if c.isTerminated() {
+		// The queued statements fail, and the client learns the results of the earlier ones, such as a COMMIT.
+		c.runQueue(false)
+		c.flushOutput()
 		return session.ErrTerminated
 	}
 	return errors.Join(c.fatalError, c.output.err)

@@ -6,8 +6,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -70,7 +72,9 @@ func (n *node) newHTTPHandler() http.Handler {
 // requireUser passes a request to handler only with the password of one of users, if the node has credentials.
 func (n *node) requireUser(handler http.Handler, users ...string) http.Handler {
 	secrets := n.config.Credentials
-	if secrets == nil {
+	if secrets == nil && isLoopback(n.config.HTTPListen) {
+		return requireLoopbackHost(handler)
+	} else if secrets == nil {
 		return handler
 	}
 	passwords := map[string]string{credentials.HTTPAdminUser: secrets.HTTPAdminPassword, credentials.HTTPMetricsUser: secrets.HTTPMetricsPassword}
@@ -84,5 +88,16 @@ func (n *node) requireUser(handler http.Handler, users ...string) http.Handler {
 		}
 		response.Header().Set("WWW-Authenticate", `Basic realm="Tessel"`)
 		http.Error(response, fmt.Sprintf("this path needs the password of a user in %v", users), http.StatusUnauthorized)
+	})
+}
+
+// requireLoopbackHost keeps a web site whose name resolves to a loopback address from reading a node without passwords.
+func requireLoopbackHost(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if host := (&url.URL{Host: request.Host}).Hostname(); !isLoopback(net.JoinHostPort(host, "")) {
+			http.Error(response, "a node without credentials serves this path only as localhost or a loopback address", http.StatusForbidden)
+			return
+		}
+		handler.ServeHTTP(response, request)
 	})
 }

@@ -88,3 +88,26 @@ func newHTTPTransport(network transport.Network) *http.Transport {
 		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return network.Dial(ctx, address) },
 	}
 }
+
+func TestNodeWithoutCredentialsRefusesOtherHostNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newConfig()
+		config.Network, config.HTTPListen = memnet.New().Host("localhost"), "localhost:2"
+		config.Listen, config.Join = "localhost:1", nil
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		running.Go(func() { assert.NoError(t, server.RunMeta(ctx, config)) })
+		synctest.Wait()
+		for host, expected := range map[string]int{"localhost": http.StatusOK, "[::1]:2": http.StatusOK, "site.invalid:2": http.StatusForbidden} {
+			request, err := http.NewRequest(http.MethodGet, "http://localhost:2/debug/pprof/", nil)
+			require.NoError(t, err)
+			request.Host = host
+			response, err := newHTTPTransport(config.Network).RoundTrip(request)
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, expected, response.StatusCode, host)
+		}
+	})
+}
