@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
 	"regexp/syntax"
@@ -50,7 +51,22 @@ func splitByPattern(pattern *regexp.Regexp, text string) datum {
 }
 
 // translatedEscapes maps PostgreSQL's escapes to those of package regexp.
-var translatedEscapes = map[string]string{"y": `\b`, "Y": `\B`, "m": `\b`, "M": `\b`, "Z": `\z`, "b": `\x08`, "B": `\\`}
+var translatedEscapes = map[string]string{"y": `\b`, "Y": `\B`, "Z": `\z`, "b": `\x08`, "B": `\\`}
+
+// translatePattern returns pattern in the syntax of package regexp. translateWordEdge gets the letter of each \m and \M.
+func translatePattern(pattern string, translateWordEdge func(escape string) string) string {
+	translated, _ := rewritePattern(pattern, `\`, func(character string, isEscaped bool) string {
+		switch {
+		case !isEscaped:
+			return character
+		case character == "m" || character == "M":
+			return translateWordEdge(character)
+		default:
+			return cmp.Or(translatedEscapes[character], `\`+character)
+		}
+	})
+	return translated
+}
 
 // compileRegexp compiles a pattern with PostgreSQL's flags and defaults.
 func compileRegexp(pattern, flags string) (*regexp.Regexp, error) {
@@ -64,16 +80,7 @@ func compileRegexp(pattern, flags string) (*regexp.Regexp, error) {
 	if strings.LastIndex(flags, "i") > strings.LastIndex(flags, "c") {
 		mode += "i"
 	}
-	translated, _ := rewritePattern(pattern, `\`, func(character string, isEscaped bool) string {
-		if !isEscaped {
-			return character
-		}
-		if escape, ok := translatedEscapes[character]; ok {
-			return escape
-		}
-		return `\` + character
-	})
-	translated = "(?" + mode + ")" + translated
+	translated := "(?" + mode + ")" + translatePattern(pattern, func(string) string { return `\b` })
 	tree, err := syntax.Parse(translated, syntax.Perl)
 	if parseError, ok := errors.AsType[*syntax.Error](err); ok && isUnsupportedSyntax(parseError) {
 		return nil, sqlerror.Unsupported("a back reference or lookaround in a regular expression")
@@ -85,7 +92,7 @@ func compileRegexp(pattern, flags string) (*regexp.Regexp, error) {
 	if !hasLazyQuantifier(tree) {
 		compiled.Longest()
 	}
-	return compiled, nil
+	return compiled, checkWordEdges(pattern)
 }
 
 func isUnsupportedSyntax(err *syntax.Error) bool {
