@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	memoSlotCount = 2048
+	memoSlotBitCount = 11
+	memoSlotCount    = 1 << memoSlotBitCount
 	// memoWindowSize covers the dates of 11 years on either side of the first one.
 	memoWindowSize = 8192
 	// minMemoizedRowCount is the batch size that justifies allocating a memo.
@@ -19,7 +20,7 @@ const (
 // callMemo remembers the results of a call without a kernel whose only varying
 // argument is of ClassInt. Dates and small integers repeat often.
 type callMemo struct {
-	// slots is direct-mapped by the argument. A code is an index into results, or 0 if unused.
+	// slots is direct-mapped by a hash of the argument, as truncated timestamps share their low bits. A code is an index into results, or 0 if unused.
 	slots [memoSlotCount]struct {
 		argument int64
 		code     uint32
@@ -29,10 +30,17 @@ type callMemo struct {
 	windowCodes [memoWindowSize + 1]uint32
 	// results starts with NULL.
 	results vector.Vector
+	// rowCount is the number of rows that have used the memo.
+	rowCount int
 	// dictionary is nil, or an immutable copy of results.
 	dictionary *vector.Vector
 	codes      []uint32
 	output     vector.Vector
+}
+
+// isIneffective reports whether the memo is full although most rows have added a result.
+func (m *callMemo) isIneffective() bool {
+	return m.results.Length > 2*memoSlotCount && 8*m.results.Length > 7*m.rowCount
 }
 
 // findMemoizedArgument returns the index of the argument that a callMemo of e needs, or -1.
@@ -54,6 +62,7 @@ func (n *callNode) evaluateMemoized(index int) (*vector.Vector, error) {
 	}
 	m, arguments := n.memo, n.values[index].Flatten(&n.flattened[index])
 	oldResultCount := m.results.Length
+	m.rowCount += arguments.Length
 	if oldResultCount == 1 {
 		m.windowStart = arguments.Ints[0] - memoWindowSize/2
 	}
@@ -94,7 +103,7 @@ func (n *callNode) computeCodes(arguments *vector.Vector) error {
 			m.codes[row] = 0
 			continue
 		}
-		slot := &m.slots[uint64(argument)%memoSlotCount]
+		slot := &m.slots[hashInt(argument, memoSlotBitCount)]
 		if slot.code == 0 || slot.argument != argument {
 			value, err := n.evaluateRow(row)
 			if err != nil {

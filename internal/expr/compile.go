@@ -112,8 +112,14 @@ func (c compiler) compile(e *Expr) node {
 		return &constantNode{expr: e, environment: c.environment}
 	case len(columns) == 1 && !isVolatile && !c.isBelowDictionary:
 		c.isBelowDictionary = true
-		return &dictionaryNode{column: columnNode{index: columns[0]}, subtree: c.compile(e)}
+		return newDictionaryNode(columns, c.compile(e))
+	case len(columns) > 1 && len(columns) <= maxCombinedColumnCount && !isVolatile && readsOnlyStrings(e):
+		return newDictionaryNode(columns, c.compileOperation(e, columns))
 	}
+	return c.compileOperation(e, columns)
+}
+
+func (c compiler) compileOperation(e *Expr, columns []int) node {
 	switch e.Kind {
 	case KindCast:
 		if isRelabeling(e.Arguments[0].Type, e.Type) {
@@ -126,7 +132,7 @@ func (c compiler) compile(e *Expr) node {
 	case KindCoalesce:
 		return &coalesceNode{splitter: splitter{columns: columns}, resultType: e.Type, operands: c.compileAll(e.Arguments)}
 	}
-	e = fuseFloorOfQuotient(e)
+	e = fuseRoundedQuotient(e)
 	if set, ok := buildValueSet(e, c.environment); ok {
 		return &membershipNode{operand: c.compile(e.Arguments[0]), set: set}
 	}
@@ -246,7 +252,7 @@ func (n *callNode) evaluate(in input) (*vector.Vector, error) {
 		return &n.result, nil
 	}
 	n.result.Reset(n.call.Expr.Type)
-	if n.memo != nil || in.length() >= minMemoizedRowCount {
+	if n.memo == nil && in.length() >= minMemoizedRowCount || n.memo != nil && !n.memo.isIneffective() {
 		if index := findMemoizedArgument(n.call.Expr); index >= 0 {
 			return n.evaluateMemoized(index)
 		}
@@ -315,44 +321,4 @@ func mergeNulls(result *vector.Vector, nulls []bool) {
 	for i, isNull := range nulls {
 		merged[i] = toInt(merged[i])|toInt(isNull) != 0
 	}
-}
-
-// dictionaryNode computes an expression of one column. If the column has a
-// dictionary, it computes the expression once for each dictionary entry.
-type dictionaryNode struct {
-	column  columnNode
-	subtree node
-	// source is the latest dictionary, and rowCount the rows seen with it.
-	source   *vector.Vector
-	rowCount int
-	// isAttempted is true once the subtree has been evaluated on source. mapped is
-	// the result, or nil if an entry, which perhaps no row uses, raised an error.
-	isAttempted bool
-	mapped      *vector.Vector
-	result      vector.Vector
-}
-
-func (n *dictionaryNode) evaluate(in input) (*vector.Vector, error) {
-	dictionary := in.batch.Columns[n.column.index].Dictionary
-	if dictionary == nil {
-		return n.subtree.evaluate(in)
-	}
-	if dictionary != n.source {
-		n.source, n.rowCount, n.isAttempted, n.mapped = dictionary, 0, false, nil
-	}
-	// Waiting for as many rows as entries limits the cost to twice the better strategy.
-	if n.rowCount += in.length(); !n.isAttempted && n.rowCount >= dictionary.Length {
-		n.isAttempted = true
-		entries := vector.Batch{Columns: make([]*vector.Vector, n.column.index+1), RowCount: dictionary.Length}
-		entries.Columns[n.column.index] = dictionary
-		if values, err := n.subtree.evaluate(input{batch: &entries}); err == nil {
-			n.mapped = vector.New(values.Type)
-			n.mapped.Append(values)
-		}
-	}
-	if n.mapped == nil {
-		return n.subtree.evaluate(in)
-	}
-	n.result = vector.Vector{Type: n.mapped.Type, Length: in.length(), Codes: n.column.read(in).Codes, Dictionary: n.mapped}
-	return &n.result, nil
 }

@@ -109,9 +109,23 @@ type valueSet struct {
 	ints    hashSet[int64]
 	strings hashSet[string]
 	datums  hashSet[types.Datum]
-	hasNull bool
+	// intFilter is a Bloom filter of ints, with one hash function.
+	intFilter [1 << intFilterBitCount / 64]uint64
+	hasNull   bool
 	// isNegated is true for <> ALL.
 	isNegated bool
+}
+
+const intFilterBitCount = 15
+
+// hashInt returns a hash of bitCount bits.
+func hashInt(value int64, bitCount uint) uint64 {
+	return uint64(value) * 0x9E3779B97F4A7C15 >> (64 - bitCount)
+}
+
+func locateFilterBit(value int64) (index, bit uint64) {
+	position := hashInt(value, intFilterBitCount)
+	return position / 64, 1 << (position % 64)
 }
 
 // hashSet searches linearly while it is small.
@@ -142,10 +156,11 @@ func (s *hashSet[T]) contains(value T) bool {
 // buildValueSet returns false if e is no membership test, or if the general path
 // must define the result: for an error, a NULL array or an empty array.
 func buildValueSet(e *Expr, environment *Environment) (*valueSet, bool) {
-	set := &valueSet{isNegated: e.Kind == KindAll && e.Comparison == NotEqual}
-	if isAny := e.Kind == KindAny && e.Comparison == Equal; e.Kind != KindIn && !isAny && !set.isNegated {
+	isNegated := e.Kind == KindAll && e.Comparison == NotEqual
+	if isAny := e.Kind == KindAny && e.Comparison == Equal; e.Kind != KindIn && !isAny && !isNegated {
 		return nil, false
 	}
+	set := &valueSet{isNegated: isNegated}
 	var elements []types.Datum
 	for _, argument := range e.Arguments[1:] {
 		if !argument.IsRowIndependent() {
@@ -165,6 +180,8 @@ func buildValueSet(e *Expr, environment *Environment) (*valueSet, bool) {
 			set.hasNull = true
 		case class == types.ClassInt:
 			set.ints.add(element.Int())
+			index, bit := locateFilterBit(element.Int())
+			set.intFilter[index] |= bit
 		case class == types.ClassString:
 			set.strings.add(element.Text())
 		default:
@@ -193,7 +210,8 @@ func (n *membershipNode) evaluate(in input) (*vector.Vector, error) {
 	switch values.Type.Class() {
 	case types.ClassInt:
 		for i, value := range values.Ints {
-			results[i] = toInt(n.set.ints.contains(value) != n.set.isNegated)
+			index, bit := locateFilterBit(value)
+			results[i] = toInt((n.set.intFilter[index]&bit != 0 && n.set.ints.contains(value)) != n.set.isNegated)
 		}
 	case types.ClassString:
 		for i, value := range values.Strings {

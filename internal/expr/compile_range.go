@@ -8,6 +8,18 @@ import (
 	"tessel/internal/vector"
 )
 
+// RoundOperand returns the coefficient at scale for which "value comparison coefficient" is the same
+// as "value comparison operand", for every value of that scale. ok is false if no int64 is.
+func RoundOperand(comparison Comparison, operand types.Numeric, scale int) (coefficient int64, ok bool) {
+	switch comparison {
+	case Less, GreaterOrEqual:
+		operand = operand.Rescale(scale, types.RoundCeiling)
+	case Greater, LessOrEqual:
+		operand = operand.Rescale(scale, types.RoundFloor)
+	}
+	return operand.ToFixed(scale)
+}
+
 // selectCompared returns the positions of the values for which "value comparison constant" holds, in
 // the capacity of buffer. It returns false unless values are flat integers of one scale without NULLs.
 func selectCompared(buffer []uint32, values *vector.Vector, comparison Comparison, constant types.Datum) (positions []uint32, ok bool) {
@@ -16,7 +28,7 @@ func selectCompared(buffer []uint32, values *vector.Vector, comparison Compariso
 	}
 	operand := constant.Int()
 	if values.Type.Class() == types.ClassNumeric {
-		if operand, ok = constant.Numeric().ToFixed(values.Scale); !ok {
+		if operand, ok = RoundOperand(comparison, constant.Numeric(), values.Scale); !ok {
 			return nil, false
 		}
 	}

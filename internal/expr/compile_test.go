@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -88,7 +89,7 @@ func checkEvaluator(t *testing.T, s sampler, evaluator *Evaluator, rowTypes []ty
 // treeTypes are the types of the columns and nodes of random trees.
 var treeTypes = []types.Type{
 	types.Bool, types.Bool, types.Int4, types.Int8, types.Int8, types.NumericType, types.NumericType,
-	types.Float8, types.Text, types.TimestampTZ,
+	types.Float8, types.Text, types.Text, types.TimestampTZ,
 }
 
 type treeGenerator struct {
@@ -164,7 +165,11 @@ func (g *treeGenerator) drawTree(t types.Type, depth int) *Expr {
 	case t == types.NumericType && choice == 2:
 		return g.must(r.Call("extract", g.drawConstant(types.Text, "unit field"), draw(types.TimestampTZ)))
 	case t == types.NumericType && choice == 5:
-		return g.must(r.Call("floor", g.must(r.Operator("/", draw(t), draw(t)))))
+		quotient := g.must(r.Operator("/", draw(t), draw(t)))
+		if g.IntN(2) == 0 {
+			return g.must(r.Call(pick(g.sampler, "round", "trunc"), quotient, NewConstant(types.NewInt(g.Int64N(5)), types.Int4)))
+		}
+		return g.must(r.Call(pick(g.sampler, "floor", "ceil", "round"), quotient))
 	case choice == 3:
 		return g.must(r.Coerce(draw(pick(g.sampler, types.Int4, types.Int8, types.NumericType)), t, Explicit))
 	case choice == 4:
@@ -271,4 +276,33 @@ func TestUnusedDictionaryEntryRaisesNoError(t *testing.T) {
 	require.Equal(t, types.NewInt(5), values.Get(2))
 	_, err = evaluator.Evaluate(newDictionaryBatch([]uint32{1, 0, 1}, 0, 20))
 	require.Equal(t, sqlerror.DivisionByZero, sqlerror.GetCode(err))
+}
+
+func TestRoundedQuotientsAgreeWithTwoRoundings(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		scale, rounding := rapid.IntRange(0, 6).Draw(t, "scale"), types.Rounding(rapid.IntRange(0, 3).Draw(t, "rounding"))
+		divisor := rapid.Int64Range(1, 1e16).Draw(t, "divisor")
+		// The quotient is next to a multiple of half its last digit.
+		halfCount := rapid.Int64Range(-2e16/divisor, 2e16/divisor).Draw(t, "halfCount")
+		dividend := halfCount*divisor/2/types.PowerOfTen(scale) + rapid.Int64Range(-1, 1).Draw(t, "offset")
+		row := []types.Datum{types.NewNumeric(types.NumericFromInt(dividend)), types.NewNumeric(types.NumericFromInt(divisor))}
+		batch := vector.NewBatch([]types.Type{types.NumericType, types.NumericType})
+		batch.AppendRow(row)
+		batch.AppendRow(row)
+		e := newRoundedQuotient(&Expr{Arguments: newColumns(types.NumericType, types.NumericType)}, scale, rounding)
+		expected, err := e.Evaluate(&Environment{}, row)
+		require.NoError(t, err)
+		actual, err := Compile(e, &Environment{}).Evaluate(batch)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual.Get(1))
+	})
+}
+
+func TestQuotientKernelAcceptsEpochBuckets(t *testing.T) {
+	epoch, width := types.NumericFromFixed(4_000_000_299_999_999, 6), types.NumericFromInt(300)
+	arguments := []*vector.Vector{vector.NewConstant(types.NumericType, types.NewNumeric(epoch), 1), vector.NewConstant(types.NumericType, types.NewNumeric(width), 1)}
+	result := vector.New(types.NumericType)
+	result.Resize(1)
+	require.True(t, newQuotientKernel(0, types.RoundFloor)(&Call{}, arguments, result))
+	require.Equal(t, []int64{13_333_334}, result.Ints)
 }

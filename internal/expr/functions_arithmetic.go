@@ -118,9 +118,11 @@ func (r *registry) defineFloatArithmetic() {
 		}
 		return divide(call, arguments)
 	}, withKernel(computeFloats))
-	r.define(forTypes("-($) $", floatTypes), liftFloat(func(value float64) float64 { return -value }))
-	r.define(forTypes("@ abs($) $", floatTypes), liftFloat(math.Abs))
+	r.define(forTypes("-($) $", floatTypes), liftFloat(negateFloat), withKernel(newFloatKernel(negateFloat)))
+	r.define(forTypes("@ abs($) $", floatTypes), liftFloat(math.Abs), withKernel(newFloatKernel(math.Abs)))
 }
+
+func negateFloat(value float64) float64 { return -value }
 
 // liftNumerics checks the result against the limits of numeric.
 func liftNumerics(compute func(a, b types.Numeric) (types.Numeric, error)) implementation {

@@ -8,7 +8,7 @@ func (r *registry) defineConditional() {
 			return types.Null, err
 		}
 		return arguments[0], nil
-	}, acceptingNull)
+	}, acceptingNull, withKernel(nullifyEqualInts))
 	r.define("greatest(anyelement, anyelement...) anyelement", selectExtreme(Greater), acceptingNull, withKernel(newExtremeKernel(true)))
 	r.define("least(anyelement, anyelement...) anyelement", selectExtreme(Less), acceptingNull, withKernel(newExtremeKernel(false)))
 	r.define("num_nulls num_nonnulls(any, any...) int4", func(call *Call, arguments []datum) (datum, error) {

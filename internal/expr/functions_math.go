@@ -46,7 +46,7 @@ func (r *registry) defineRounding() {
 	r.defineRoundingMode("trunc", ", int4?", types.RoundTowardZero, math.Trunc)
 	r.defineRoundingMode("floor", "", types.RoundFloor, math.Floor)
 	r.defineRoundingMode("ceil ceiling", "", types.RoundCeiling, math.Ceil)
-	r.define("sign(float8) float8", liftFloat(func(value float64) float64 { return float64(toInt(value > 0) - toInt(value < 0)) }))
+	r.defineFloatFunction("sign(float8) float8", func(value float64) float64 { return float64(toInt(value > 0) - toInt(value < 0)) }, newDomainError)
 	r.define("sign(numeric) numeric", liftNumeric(func(value types.Numeric) types.Numeric {
 		if value.IsNaN() {
 			return value
@@ -79,17 +79,17 @@ func newDomainError() error {
 	return sqlerror.New(sqlerror.NumericValueOutOfRange, "input is out of range")
 }
 
-// liftPartialFloat raises newError() if compute maps a number to NaN, or a
+// defineFloatFunction registers a function that raises newError() if compute maps a number to NaN, or a
 // finite number to an infinity.
-func liftPartialFloat(compute func(float64) float64, newError func() error) implementation {
-	return func(_ *Call, arguments []datum) (datum, error) {
+func (r *registry) defineFloatFunction(declaration string, compute func(float64) float64, newError func() error) {
+	r.define(declaration, func(_ *Call, arguments []datum) (datum, error) {
 		value := arguments[0].Float()
 		result := compute(value)
 		if (math.IsNaN(result) && !math.IsNaN(value)) || (math.IsInf(result, 0) && !math.IsInf(value, 0)) {
 			return types.Null, newError()
 		}
 		return types.NewFloat(result), nil
-	}
+	}, withKernel(newFloatKernel(compute)))
 }
 
 // math.Log on amd64, which math.Pow also uses, is wrong below smallestNormal.
@@ -104,6 +104,9 @@ func computeLn(value float64) float64 {
 }
 
 func computeFloatPower(base, exponent float64) float64 {
+	if exponent == 2 {
+		return base * base
+	}
 	if base > 0 && base < smallestNormal && math.Abs(exponent) < 2 {
 		return math.Pow(base*subnormalFactor, exponent) / math.Pow(subnormalFactor, exponent)
 	}
@@ -121,16 +124,16 @@ func computeLog10(value float64) float64 {
 
 func (r *registry) defineFloatMath() {
 	const radiansPerDegree = math.Pi / 180
-	r.define("sqrt |/(float8) float8", liftPartialFloat(math.Sqrt, newSquareRootError))
-	r.define("cbrt ||/(float8) float8", liftFloat(math.Cbrt))
-	r.define("ln(float8) float8", liftPartialFloat(computeLn, newLogarithmError))
-	r.define("log log10(float8) float8", liftPartialFloat(computeLog10, newLogarithmError))
+	r.defineFloatFunction("sqrt |/(float8) float8", math.Sqrt, newSquareRootError)
+	r.defineFloatFunction("cbrt ||/(float8) float8", math.Cbrt, newDomainError)
+	r.defineFloatFunction("ln(float8) float8", computeLn, newLogarithmError)
+	r.defineFloatFunction("log log10(float8) float8", computeLog10, newLogarithmError)
 	for name, compute := range map[string]func(float64) float64{
 		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
 		"degrees": func(radians float64) float64 { return radians / radiansPerDegree },
 		"radians": func(degrees float64) float64 { return degrees * radiansPerDegree },
 	} {
-		r.define(name+"(float8) float8", liftPartialFloat(compute, newDomainError))
+		r.defineFloatFunction(name+"(float8) float8", compute, newDomainError)
 	}
 	r.define("atan2(float8, float8) float8", liftFloats(math.Atan2, func(_, _ float64) bool { return true }))
 	r.define("pi() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(math.Pi), nil })

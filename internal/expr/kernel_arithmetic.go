@@ -108,6 +108,21 @@ func multiplyFixed(call *Call, arguments []*vector.Vector, result *vector.Vector
 	return simd.MultiplyInts(result.Ints, call.expandInts(arguments, 0), call.expandInts(arguments, 1)) && isInRange(result)
 }
 
+// nullifyEqualInts implements NULLIF of integers or fixed-point values with a constant.
+func nullifyEqualInts(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+	source, constant := arguments[0], arguments[1].Get(0)
+	if source.IsConstant || source.Storage() != vector.StorageInts || !arguments[1].IsConstant {
+		return false
+	}
+	rows, ok := selectCompared(nil, source, Equal, constant)
+	copy(result.Ints, source.Ints)
+	for _, row := range rows {
+		result.SetNull(int(row))
+	}
+	result.Scale = source.Scale
+	return ok
+}
+
 // newExtremeKernel implements GREATEST or LEAST of two integers, or of two numerics of one scale, without NULLs.
 func newExtremeKernel(isGreatest bool) kernel {
 	return func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
@@ -205,29 +220,4 @@ func computeFloats(call *Call, arguments []*vector.Vector, result *vector.Vector
 		}
 	}
 	return true
-}
-
-// castVector converts between numbers, and from timestamps to dates.
-func castVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
-	source, target := arguments[0], result.Type
-	sourceType := call.Expr.Arguments[0].Type
-	if source.IsConstant || source.Storage() != vector.StorageInts || target.Modifier != 0 {
-		return false
-	}
-	switch {
-	case sourceType.IsInteger() && (target.IsInteger() || target == types.NumericType):
-		copy(result.Ints, source.Ints)
-		return isInRange(result)
-	case isNumber(sourceType) && target == types.Float8:
-		for i, value := range source.Ints {
-			if result.Floats[i] = float64(value); source.Scale != 0 {
-				result.Floats[i] = types.NumericFromFixed(value, source.Scale).Float()
-			}
-		}
-		return true
-	case isDated(sourceType) && sourceType.Kind != types.KindDate && target == types.Date:
-		return convertToLocal(getZoneCache(call, call.Environment.GetZone(sourceType)), source, result) &&
-			mapInts(result, result, func(local int64) (int64, bool) { return types.TimestampToDate(local), true })
-	}
-	return false
 }

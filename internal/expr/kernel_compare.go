@@ -15,6 +15,16 @@ func compareVectors(call *Call, arguments []*vector.Vector, result *vector.Vecto
 		compareNumerics(comparison, left.Datums, right.Get(0).Numeric(), results)
 		return true
 	}
+	if left.IsConstant && !right.IsConstant {
+		comparison, left, right = comparison.Commute(), right, left
+		arguments = []*vector.Vector{left, right}
+	}
+	if left.Type.Class() == types.ClassNumeric && left.Storage() == vector.StorageInts && right.IsConstant && !left.IsConstant {
+		if operand, ok := RoundOperand(comparison, right.Get(0).Numeric(), left.Scale); ok {
+			compareInts(comparison, left.Ints, call.repeatedInts[1].get(operand, len(results)), results)
+			return true
+		}
+	}
 	switch left.Storage() {
 	case vector.StorageInts:
 		operands, _, ok := call.alignInts(arguments, results)

@@ -1,6 +1,10 @@
 package expr
 
-import "slices"
+import (
+	"slices"
+
+	"tessel/internal/types"
+)
 
 // Walk calls visit on e and, if visit returns true, walks its arguments. Like
 // the other traversals in this file, it accepts a nil e.
@@ -89,6 +93,11 @@ func (e *Expr) IsVolatile() bool {
 // so that it can serve as a key bound.
 func (e *Expr) IsRowIndependent() bool {
 	return !e.IsVolatile() && !e.Contains(func(node *Expr) bool { return node.Kind == KindColumn })
+}
+
+// IsIntegerAsNumeric reports whether e casts an integer to a numeric without a precision.
+func (e *Expr) IsIntegerAsNumeric() bool {
+	return e.Kind == KindCast && e.Type == types.NumericType && e.Arguments[0].Type.IsInteger()
 }
 
 // HasScalarCall reports whether e calls a function once per row for lack of a

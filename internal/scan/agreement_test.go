@@ -288,6 +288,16 @@ func (h *history) generatePredicate() *expr.Expr {
 	if row := h.pickRow(); ordinal < len(row) && h.random.IntN(2) == 0 {
 		operand.Value = row[ordinal]
 	}
+	if isNumber := columnType.IsInteger() || columnType.Kind == types.KindNumeric && !columnType.IsArray; isNumber && !operand.Value.IsNull() && h.random.IntN(3) == 0 {
+		// The operand may lie between two values of the column.
+		number := operand.Value.Numeric()
+		if columnType.IsInteger() {
+			number = types.NumericFromInt(operand.Value.Int())
+			column = &expr.Expr{Kind: expr.KindCast, Type: types.NumericType, Arguments: []*expr.Expr{column}}
+		}
+		columnType = column.Type
+		operand = expr.NewConstant(types.NewNumeric(number.Add(types.NumericFromFixed(h.random.Int64N(3)-1, 20))), types.NumericType)
+	}
 	switch comparison := expr.Comparison(1 + h.random.IntN(6)); h.random.IntN(12) {
 	case 0:
 		return expr.NewIsNull(column)

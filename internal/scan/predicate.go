@@ -76,10 +76,21 @@ func newPredicate(e *expr.Expr, environment *expr.Environment) *predicate {
 // matchComparison leaves an operand that raises an error to the evaluator, which
 // raises it only if a row gets that far.
 func (p *predicate) matchComparison(column *expr.Expr, comparison expr.Comparison, operand *expr.Expr) {
+	isWidened := column.IsIntegerAsNumeric()
+	if isWidened {
+		column = column.Arguments[0]
+	}
 	if column.Kind != expr.KindColumn || !operand.IsRowIndependent() {
 		return
 	}
-	if value, err := operand.Evaluate(p.environment, nil); err == nil {
+	value, err := operand.Evaluate(p.environment, nil)
+	isComparable := err == nil
+	if isWidened && isComparable && !value.IsNull() {
+		var integer int64
+		integer, isComparable = expr.RoundOperand(comparison, value.Numeric(), 0)
+		value = types.NewInt(integer)
+	}
+	if isComparable {
 		p.form, p.comparison, p.operand = formCompare, comparison, value
 	}
 }

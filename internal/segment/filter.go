@@ -15,7 +15,7 @@ import (
 // evaluate that. operand must have the column's storage class.
 func (r *Reader) FilterCompare(column int, comparison expr.Comparison, operand types.Datum) (isApplied bool) {
 	c := r.columns[column]
-	low, high, isComparable := c.encodeOperand(&c.blocks[r.blockIndex], operand)
+	low, high, isComparable := c.encodeOperand(&c.blocks[r.blockIndex], comparison, operand)
 	if !isComparable {
 		return false
 	}
@@ -63,8 +63,8 @@ func (r *Reader) FilterCompareBytes(column int, comparison expr.Comparison, oper
 	return true
 }
 
-// encodeOperand returns the range of packed integers that equal operand in one block.
-func (c *column) encodeOperand(b *block, operand types.Datum) (low, high int64, isComparable bool) {
+// encodeOperand returns the range of packed integers that stand for operand of comparison in one block.
+func (c *column) encodeOperand(b *block, comparison expr.Comparison, operand types.Datum) (low, high int64, isComparable bool) {
 	switch {
 	case operand.IsNull():
 		return 0, 0, false
@@ -75,8 +75,8 @@ func (c *column) encodeOperand(b *block, operand types.Datum) (low, high int64, 
 		}
 		return low, high, !math.IsNaN(value) && b.minimum >= encodeFloat(math.Inf(-1))
 	case c.encoding == encodingInteger && c.valueType.Class() == types.ClassNumeric:
-		coefficient, isExact := operand.Numeric().ToFixed(c.scale)
-		return coefficient, coefficient, isExact
+		coefficient, isComparable := expr.RoundOperand(comparison, operand.Numeric(), c.scale)
+		return coefficient, coefficient, isComparable
 	}
 	return operand.Int(), operand.Int(), c.encoding == encodingInteger
 }

@@ -36,15 +36,38 @@ func (n Numeric) Exponent() int {
 	if n.coefficient == 0 {
 		return 0
 	}
-	var buffer [20]byte
-	return len(n.appendDigits(buffer[:0])) - n.Scale() - 1
+	if n.magnitude == "" {
+		return countDigits(getAbsolute(n.coefficient)) - n.Scale() - 1
+	}
+	return len(n.appendDigits(nil)) - n.Scale() - 1
+}
+
+// countDigits returns the decimal length of value, which is from 1 to 1<<63.
+func countDigits(value uint64) int {
+	// 1233 / 4096 is just below log10(2), so the count is this estimate or one more.
+	estimate := min(bits.Len64(value)*1233>>12, MaxFixedScale)
+	if value >= uint64(powersOfTen[estimate]) {
+		return estimate + 1
+	}
+	return estimate
 }
 
 // getLeadingGroup returns the exponent and value of the first nonzero base-10000 digit.
 func (n Numeric) getLeadingGroup() (weight int, group int64) {
-	var buffer [20]byte
-	digits := n.appendDigits(buffer[:0])
-	quotient, remainder := FloorDivide(int64(n.Exponent()), groupDigits)
+	exponent := n.Exponent()
+	quotient, remainder := FloorDivide(int64(exponent), groupDigits)
+	if n.magnitude == "" {
+		value := getAbsolute(n.coefficient)
+		switch surplusCount := exponent + n.Scale() - int(remainder); {
+		case value == 0:
+			return 0, 0
+		case surplusCount < 0:
+			return int(quotient), int64(value) * powersOfTen[-surplusCount]
+		default:
+			return int(quotient), int64(value / uint64(powersOfTen[surplusCount]))
+		}
+	}
+	digits := n.appendDigits(nil)
 	for i := range int(remainder) + 1 {
 		group *= 10
 		if i < len(digits) {

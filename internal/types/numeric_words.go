@@ -89,6 +89,11 @@ func (p wordPair) add(other wordPair) (sum wordPair, ok bool) {
 	return sum, true
 }
 
+// NumericFromWords returns (high<<64 + low) / 10^scale. scale must not be negative.
+func NumericFromWords(high, low uint64, scale int) Numeric {
+	return wordPair{high: high, low: low}.toNumeric(scale)
+}
+
 // toNumeric accepts a negative zero.
 func (p wordPair) toNumeric(scale int) Numeric {
 	sign, maxFixed := int64(1), uint64(math.MaxInt64)

@@ -12,9 +12,9 @@ class Cluster:
         self.url: str = next(node["sql_passfile_url"] for node in self.nodes if node["role"] == "gateway")
 
     def run_sql(self, statements: list[str]) -> str:
-        arguments = [argument for statement in statements for argument in ("-c", statement)]
-        command = ["psql", self.url, "-XAt", "-v", "ON_ERROR_STOP=1", *arguments]
-        return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+        script = "".join(statement + ("\n" if statement.startswith("\\") else ";\n") for statement in statements)
+        command = ["psql", self.url, "-XAt", "-v", "ON_ERROR_STOP=1"]
+        return subprocess.run(command, check=True, input=script, stdout=subprocess.PIPE, text=True).stdout
 
     def read_cpu_seconds(self) -> float:
         paths = (path for node in self.nodes for path in pathlib.Path(f"/proc/{node['pid']}/task").glob("*/schedstat"))

@@ -1,12 +1,18 @@
 """Times statements on a local Tessel cluster and on DuckDB."""
 
+import concurrent.futures
 import dataclasses
 import math
+import os
+import statistics
 import time
 
 import duckdb
 
 from .cluster import Cluster
+
+MAX_SESSION_COUNT = 6
+SETTLING_SECONDS = 0.1
 
 
 @dataclasses.dataclass
@@ -61,17 +67,46 @@ def measure_duckdb(cluster: Cluster, database: duckdb.DuckDBPyConnection, statem
     return total_seconds / len(statements)
 
 
-def measure_tessel(cluster: Cluster, statements: list[str], seconds: float) -> tuple[float, float, float]:
+@dataclasses.dataclass
+class Load:
+    """The concurrent sessions that run a query, each of which repeats its statements."""
+
+    statements: list[str]
+    session_count: int = 1
+    repeat_count: int = 1
+
+    def run(self, cluster: Cluster) -> int:
+        """Returns the number of statements that were run."""
+        with concurrent.futures.ThreadPoolExecutor(self.session_count) as pool:
+            list(pool.map(cluster.run_sql, [self.statements * self.repeat_count] * self.session_count))
+        return self.session_count * self.repeat_count * len(self.statements)
+
+
+def choose_load(cluster: Cluster, statements: list[str], seconds: float) -> Load:
+    """Returns a load that runs for about a third of seconds, so that the start of psql matters little.
+
+    It uses about a quarter of the cores: with less, the variation of the writes would hide it, and more would delay them.
+    """
+    start_cpu, start_time = cluster.read_cpu_seconds(), time.monotonic()
+    Load(statements, repeat_count=2).run(cluster)
+    elapsed_seconds = time.monotonic() - start_time
+    core_count = (cluster.read_cpu_seconds() - start_cpu) / elapsed_seconds
+    session_count = min(round((os.cpu_count() or 1) / 4 / core_count), MAX_SESSION_COUNT)
+    return Load(statements, max(session_count, 1), max(int(seconds / 3 / (elapsed_seconds / 2)), 1))
+
+
+def measure_tessel(cluster: Cluster, load: Load, seconds: float) -> tuple[float, float, float]:
     """Returns the mean CPU seconds and elapsed seconds of a statement, and the cores that writes use."""
-    cores_before = cluster.measure_background_cores(seconds / 2)
-    start_cpu, start_time, statement_count = cluster.read_cpu_seconds(), time.monotonic(), 0
-    batch = statements
-    while time.monotonic() - start_time < seconds:
-        cluster.run_sql(batch)
-        statement_count += len(batch)
-        # Each psql runs for about a third of the measurement, so that its start matters little.
-        batch_count = statement_count / (time.monotonic() - start_time) * seconds / 3
-        batch = statements * max(1, int(batch_count / len(statements)))
-    cpu_seconds, elapsed_seconds = cluster.read_cpu_seconds() - start_cpu, time.monotonic() - start_time
-    cores = (cores_before + cluster.measure_background_cores(seconds / 2)) / 2
-    return (cpu_seconds - cores * elapsed_seconds) / statement_count, elapsed_seconds / statement_count, cores
+    background_cores = [cluster.measure_background_cores(seconds / 4)]
+    cpu_seconds, elapsed_seconds, statement_count = 0.0, 0.0, 0
+    while elapsed_seconds < seconds:
+        start_cpu, start_time = cluster.read_cpu_seconds(), time.monotonic()
+        statement_count += load.run(cluster)
+        cpu_seconds += cluster.read_cpu_seconds() - start_cpu
+        run_seconds = time.monotonic() - start_time
+        elapsed_seconds += run_seconds
+        # Writes that the queries have delayed must not count as background.
+        time.sleep(SETTLING_SECONDS)
+        background_cores.append(cluster.measure_background_cores(min(run_seconds, seconds) / 2))
+    core_count = statistics.median(background_cores)
+    return (cpu_seconds - core_count * elapsed_seconds) / statement_count, elapsed_seconds * load.session_count / statement_count, core_count

@@ -162,8 +162,12 @@ func (a *intExtreme) resize(groupCount int) {
 }
 
 func (a *intExtreme) add(groups []uint32, inputs []*vector.Vector, _ []int64) error {
-	extremes, isMaximum := a.extremes, a.isMaximum
-	for row, value := range inputs[0].Ints[:len(groups)] {
+	extremes, isMaximum, values := a.extremes, a.isMaximum, inputs[0].Ints[:len(groups)]
+	if len(extremes) == 1 && len(values) > 2 {
+		minimum, maximum := vector.FindBounds(values)
+		values = []int64{minimum, maximum}
+	}
+	for row, value := range values {
 		if extreme := &extremes[groups[row]]; isMaximum && value > *extreme || !isMaximum && value < *extreme {
 			*extreme = value
 		}

@@ -2,6 +2,7 @@ package aggregate
 
 import (
 	"math"
+	"math/bits"
 	"unsafe"
 
 	"tessel/internal/plan"
@@ -18,10 +19,11 @@ type moments struct {
 // variance computes the variances, the standard deviations and their partial state.
 type variance struct {
 	withoutInts
-	function plan.AggregateFunction
-	isFloat  bool
-	states   []moments
-	batch    []batchMoments
+	function   plan.AggregateFunction
+	isFloat    bool
+	states     []moments
+	batch      []batchMoments
+	fixedBatch []fixedMoments
 }
 
 func newVariance(call *plan.AggregateCall) accumulator {
@@ -35,23 +37,60 @@ func (a *variance) add(groups []uint32, inputs []*vector.Vector, _ []int64) erro
 		a.addFloatBatch(groups, inputs[0].Floats)
 		return nil
 	}
+	if len(inputs) == 1 && len(a.states) <= len(groups)/minRowsPerReducedGroup && a.addFixedBatch(groups, inputs[0]) {
+		return nil
+	}
 	for row, group := range groups {
-		added := a.readMoments(inputs, row)
-		switch state := &a.states[group]; {
-		case state.count == 0:
-			*state = added
-		case a.isFloat:
-			state.mergeFloats(added)
-		default:
-			state.spread = types.NewNumeric(state.spread.Numeric().Add(added.spread.Numeric()))
-			state.sum = types.NewNumeric(state.sum.Numeric().Add(added.sum.Numeric()))
-			state.count += added.count
-		}
+		a.merge(int(group), a.readMoments(inputs, row))
 	}
 	return nil
 }
 
-// minRowsPerReducedGroup is the batch density from which addFloatBatch is faster than a merge per row.
+func (a *variance) merge(group int, added moments) {
+	switch state := &a.states[group]; {
+	case added.count == 0:
+	case state.count == 0:
+		*state = added
+	case a.isFloat:
+		state.mergeFloats(added)
+	default:
+		state.spread = types.NewNumeric(state.spread.Numeric().Add(added.spread.Numeric()))
+		state.sum = types.NewNumeric(state.sum.Numeric().Add(added.sum.Numeric()))
+		state.count += added.count
+	}
+}
+
+// fixedMoments has the sum of the squares in 128 bits.
+type fixedMoments struct {
+	squaresHigh, squaresLow uint64
+	sum, count              int64
+}
+
+// addFixedBatch adds integers or fixed-point values with one merge per group. It declines if their sum could overflow.
+func (a *variance) addFixedBatch(groups []uint32, values *vector.Vector) (isAdded bool) {
+	if values.Storage() != vector.StorageInts || 2*values.Scale > types.MaxNumericScale {
+		return false
+	}
+	limit := math.MaxInt64 / int64(len(groups))
+	if minimum, maximum := vector.FindBounds(values.Ints); minimum < -limit || maximum > limit {
+		return false
+	}
+	a.fixedBatch = extend(a.fixedBatch[:0], len(a.states), fixedMoments{})
+	for row, value := range values.Ints[:len(groups)] {
+		m, magnitude := &a.fixedBatch[groups[row]], uint64(max(value, -value))
+		high, low := bits.Mul64(magnitude, magnitude)
+		low, carry := bits.Add64(m.squaresLow, low, 0)
+		m.squaresHigh, m.squaresLow = m.squaresHigh+high+carry, low
+		m.sum, m.count = m.sum+value, m.count+1
+	}
+	for group, m := range a.fixedBatch {
+		squares := types.NumericFromWords(m.squaresHigh, m.squaresLow, 2*values.Scale)
+		a.merge(group, moments{spread: types.NewNumeric(squares), sum: types.NewNumeric(types.NumericFromFixed(m.sum, values.Scale)), count: m.count})
+	}
+	return true
+}
+
+// minRowsPerReducedGroup is the batch density from which a merge per group is faster than one per row.
 const minRowsPerReducedGroup = 4
 
 type batchMoments struct{ spread, sum, mean, count float64 }
@@ -71,12 +110,7 @@ func (a *variance) addFloatBatch(groups []uint32, values []float64) {
 		a.batch[group].spread += deviation * deviation
 	}
 	for group, batch := range a.batch {
-		added := moments{spread: types.NewFloat(batch.spread), sum: types.NewFloat(batch.sum), count: int64(batch.count)}
-		if state := &a.states[group]; state.count == 0 {
-			*state = added
-		} else if added.count > 0 {
-			state.mergeFloats(added)
-		}
+		a.merge(group, moments{spread: types.NewFloat(batch.spread), sum: types.NewFloat(batch.sum), count: int64(batch.count)})
 	}
 }
 

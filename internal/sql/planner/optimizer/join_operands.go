@@ -36,15 +36,11 @@ func (l *lowering) precomputeOperands(j *joinInputs) (columns, values []*expr.Ex
 
 // findScale returns the number of fractional digits of a numeric column with a declared scale, or of an integer as a numeric.
 func findScale(e *expr.Expr) (scale int, isKnown bool) {
-	if isIntegerCast(e) {
+	if e.IsIntegerAsNumeric() {
 		return 0, true
 	}
 	_, scale, isKnown = e.Type.PrecisionAndScale()
 	return scale, isKnown && e.Kind == expr.KindColumn && scale < types.MaxFixedScale
-}
-
-func isIntegerCast(e *expr.Expr) bool {
-	return e.Kind == expr.KindCast && e.Type == types.NumericType && e.Arguments[0].Type.IsInteger()
 }
 
 // isRightArithmetic reports whether e adds and multiplies numeric columns of right. It will also be computed for
@@ -59,6 +55,6 @@ func isRightArithmetic(e *expr.Expr, right logical.ColumnSet) bool {
 		case expr.KindCall:
 			return node.Type != types.NumericType || !slices.Contains([]string{"+", "-", "*"}, node.Function.Name)
 		}
-		return !isIntegerCast(node)
+		return !node.IsIntegerAsNumeric()
 	})
 }

@@ -30,3 +30,5 @@ SELECT DISTINCT k, k, k + 1, k + 1 FROM b ORDER BY k + 1, k;
 SELECT k, percentile_disc(ARRAY[0, 0.3, NULL, 1]) WITHIN GROUP (ORDER BY n), percentile_cont(k / 4.0) WITHIN GROUP (ORDER BY id DESC), percentile_disc(0.5) WITHIN GROUP (ORDER BY t DESC) FROM b GROUP BY k;
 SELECT f, percentile_disc(0.9) WITHIN GROUP (ORDER BY coalesce(s::float8, 'NaN')), percentile_disc(0.4) WITHIN GROUP (ORDER BY n / 7), percentile_cont(0.4) WITHIN GROUP (ORDER BY ts - '2024-01-01') FROM a GROUP BY f;
 SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY body) FROM documents;
+SELECT i % 3, stddev(i * 1000000007::bigint), var_pop(i * 0.25), variance(4611686018427387904 + i), min(i), max(-i) FROM generate_series(-50, 250) i GROUP BY 1;
+SELECT min(i * 7 % 31), max(i * 7 % 31) FROM generate_series(-50, 250) i;

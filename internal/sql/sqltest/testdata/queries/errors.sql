@@ -180,3 +180,5 @@ SELECT 1 FROM a JOIN b ON b.id = (SELECT max(a.id) FROM c);
 SELECT 1 FROM a, LATERAL (SELECT max(a.id)) x;
 -- fails
 SELECT (SELECT missing.* IS NULL) FROM a;
+-- fails
+SELECT (id * 100)::numeric(4,2) FROM b;
