@@ -91,6 +91,13 @@ func TestStoreIsReadyOnlyAfterItHasCaughtUp(t *testing.T) {
 	cluster.startNode("store-1")
 	cluster.startNode("store-2")
 	cluster.waitUntilReady("store-3")
+
+	require.NoError(t, cluster.runSQL("CALL tessel.presplit('notes', 200, '0', '200')"))
+	cluster.killNode("store-3")
+	require.NoError(t, os.RemoveAll(cluster.getDataDirectory("store-3")))
+	cluster.startNode("store-3")
+	cluster.waitUntilReady("store-3")
+	require.Equal(t, "{active}", cluster.queryText("SELECT array_agg(state) FROM tessel.nodes WHERE name = 'store-3'"))
 }
 
 func TestResizeFailsNoQuery(t *testing.T) {
@@ -107,6 +114,11 @@ func TestResizeFailsNoQuery(t *testing.T) {
 	cluster.waitForStatus(`store-4 +store +active +\S+ +[1-9]`)
 	require.Contains(t, requireSuccess(t, cluster.withURL("node decommission store-1")...), "store-1 is decommissioned")
 	cluster.stopNode("store-1")
+	cluster.killNode("store-4")
+	cluster.startNode("store-5")
+	cluster.waitForStatus(`store-4 +store +down.*\nstore-5 +store +active`)
+	require.Contains(t, requireSuccess(t, cluster.withURL("node decommission store-4")...), "store-4 is decommissioned")
+	require.Equal(t, "true", cluster.queryText("SELECT bool_and('store-5' = ANY (replica_nodes)) FROM tessel.regions"))
 
 	// One meta node loses its disk, and another is replaced by one at a new address.
 	cluster.killNode("meta-1")

@@ -32,13 +32,33 @@ func (n *node) delayReadiness(ctx context.Context, hasCaughtUp func() bool) {
 	})
 }
 
-// newCatchUpCheck returns a function that reports whether each replica of host counts in
-// quorums, and has applied what was committed before the function's first call.
+// isNodeListed reports whether meta lists the node, as it does while that has replicas. An error counts as true.
+func (n *node) isNodeListed(ctx context.Context, id protocol.NodeID) bool {
+	status, err := n.meta.GetClusterStatus(ctx)
+	return err != nil || slices.ContainsFunc(status.Nodes, func(listed *protocol.NodeStatus) bool { return listed.Node.ID() == id })
+}
+
+// hasPredecessorWithReplicas reports whether regions may still miss the replicas of an earlier disk at this store's address.
+func (n *node) hasPredecessorWithReplicas(ctx context.Context) bool {
+	stores := *n.meta.GetDirectory()
+	for id, store := range stores {
+		if store.IsReplaced && store.Address == n.description.Address && n.isNodeListed(ctx, id) {
+			return true
+		}
+	}
+	return stores[n.description.ID()] == nil
+}
+
+// newCatchUpCheck returns a function that reports whether the replicas of a lost disk have been rebuilt, and each
+// replica of host counts in quorums and has applied what was committed before the store started.
 func (n *node) newCatchUpCheck(ctx context.Context, host *replication.Host) func() bool {
 	pending := []keys.Span{keys.FullSpan()}
 	var readTS protocol.Timestamp
 	return func() bool {
 		if readTS == 0 {
+			if n.hasPredecessorWithReplicas(ctx) {
+				return false
+			}
 			if readTS, _ = n.meta.GetTimestamp(ctx); readTS == 0 {
 				return false
 			}

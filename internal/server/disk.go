@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -98,8 +97,7 @@ func (n *node) deleteDiscardedEngines(ctx context.Context) error {
 			if !timeutil.Sleep(ctx, discardedCheckInterval) {
 				return nil
 			}
-			status, err := n.meta.GetClusterStatus(ctx)
-			isNeeded = err != nil || slices.ContainsFunc(status.Nodes, func(listed *protocol.NodeStatus) bool { return listed.Node.NodeId == id })
+			isNeeded = n.isNodeListed(ctx, protocol.NodeID(id))
 		}
 		if err := n.config.FS.RemoveAll(n.getPath(name)); err != nil {
 			return fmt.Errorf("delete the discarded data: %w", err)

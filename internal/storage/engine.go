@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"log/slog"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 )
 
 // The first byte of an engine key tells who owns it.
@@ -71,6 +73,14 @@ func (e *Engine) WaitBeforeSync() {
 	}
 }
 
+func newEventListener(logger *slog.Logger) *pebble.EventListener {
+	// On a full disk, Pebble repeats a failed flush thousands of times a second.
+	errorLimiter := &rate.Sometimes{Interval: time.Second}
+	return &pebble.EventListener{DataCorruption: exitOnCorruption, BackgroundError: func(err error) {
+		errorLimiter.Do(func() { logger.Error("a background job of the engine failed", "error", err) })
+	}}
+}
+
 // exitOnCorruption ends the process, so that the other replicas answer. It panics on a goroutine of
 // its own, because a query would recover from the panic and then fail on every attempt.
 func exitOnCorruption(info pebble.DataCorruptionInfo) {
@@ -86,7 +96,7 @@ func Open(config Config) (*Engine, error) {
 		FS:                          config.FS,
 		Comparer:                    config.Comparer,
 		Logger:                      Logger{config.Logger},
-		EventListener:               &pebble.EventListener{DataCorruption: exitOnCorruption},
+		EventListener:               newEventListener(config.Logger),
 		FormatMajorVersion:          pebbleFormatVersion,
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),
