@@ -45,6 +45,10 @@ func TestMutationsAreCaught(t *testing.T) {
 			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-failfast", "../"+m.checkPackage).CombinedOutput()
 			failure := failurePattern.FindSubmatch(output)
 			require.NotNil(t, failure, "no test has failed:\n%s", output)
+			if name, _, _ := strings.Cut(string(failure[1]), " "); strings.HasPrefix(name, "Test") {
+				output, err := exec.Command("go", "test", "-vet=off", "-run", "^"+name+"$", "../"+m.checkPackage).CombinedOutput()
+				require.NoError(t, err, "%s fails without the mutation too:\n%s", name, output)
+			}
 			t.Logf("%s: caught by %s %s", m.name, m.checkPackage, failure[1])
 		})
 	}
