@@ -2,10 +2,12 @@ package meta_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -17,6 +19,8 @@ import (
 	"tessel/internal/server"
 	"tessel/internal/transport"
 )
+
+var metaAddresses = flag.String("meta-addresses", "", "comma-separated addresses of running, insecure meta nodes for BenchmarkOracle")
 
 // startLoopbackMetaGroup runs three meta nodes on TCP and real disks, and returns their addresses.
 func startLoopbackMetaGroup(b *testing.B) (addresses []string) {
@@ -36,10 +40,13 @@ func startLoopbackMetaGroup(b *testing.B) (addresses []string) {
 }
 
 // BenchmarkOracle has the callers of 100 gateways take one timestamp at a time, and checks that each is
-// unique. Gateways and meta nodes share the process, so -cpu 1 puts all of them on one core.
+// unique. Gateways and meta nodes share the process, unless -meta-addresses is set.
 func BenchmarkOracle(b *testing.B) {
 	const gatewayCount, timestampsPerCaller = 100, 200
-	addresses := startLoopbackMetaGroup(b)
+	addresses := strings.Split(*metaAddresses, ",")
+	if *metaAddresses == "" {
+		addresses = startLoopbackMetaGroup(b)
+	}
 	gateways := make([]*metaclient.Client, gatewayCount)
 	for i := range gateways {
 		client := transport.NewClient(transport.TCP{})
