@@ -180,5 +180,8 @@ func (n *node) limitHeap(cacheBytes int64) {
 	if n.ownsProcess() {
 		ballast := limitHeap(n.config.MemoryLimit - cacheBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
+		if err := adviseHugePages(n.config.MemoryLimit - cacheBytes); err != nil {
+			n.config.Logger.Debug("the heap gets no huge pages", "cause", err)
+		}
 	}
 }

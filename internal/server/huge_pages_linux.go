@@ -1,0 +1,23 @@
+package server
+
+import (
+	"runtime/debug"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxHugePageBytes bounds the part of the heap that gets huge pages. Go keeps 1 MiB of metadata for each GiB.
+const maxHugePageBytes = 8 << 30
+
+// adviseHugePages asks for transparent huge pages in the next sizeBytes of the Go heap. A node touches
+// thousands of replicas and segments once each, and with small pages each touch also misses the TLB.
+//
+// Go gives no such advice itself, and many kernels wait for it. So the heap grows once, without
+// touching its pages, and keeps that address range and its advice for later allocations.
+func adviseHugePages(sizeBytes int64) error {
+	defer debug.FreeOSMemory()
+	reserved := make([]byte, min(sizeBytes, maxHugePageBytes))
+	pageOffset := -int(uintptr(unsafe.Pointer(&reserved[0]))) & (unix.Getpagesize() - 1)
+	return unix.Madvise(reserved[pageOffset:], unix.MADV_HUGEPAGE)
+}
