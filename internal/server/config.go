@@ -190,6 +190,14 @@ func SecureNetwork(network transport.Network, secrets *credentials.Node, logger 
 	return transport.NewTLSNetwork(network, secrets.NewPeerTLSConfig(), logger)
 }
 
+// getClientNetwork returns the network of SQL and HTTP connections.
+func (c *Config) getClientNetwork() transport.Network {
+	if _, isTCP := c.Network.(transport.TCP); isTCP {
+		return transport.TCP{ServesClients: true}
+	}
+	return c.Network
+}
+
 // newPeerNetwork returns the network of the connections between nodes.
 func (c *Config) newPeerNetwork() transport.Network {
 	network := SecureNetwork(c.Network, c.Credentials, c.Logger)

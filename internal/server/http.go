@@ -25,7 +25,7 @@ const (
 
 // serveHTTP serves the HTTP port. With credentials it uses TLS, except on loopback.
 func (n *node) serveHTTP(ctx context.Context) error {
-	listener, err := n.listen(n.config.Network, n.config.HTTPListen)
+	listener, err := n.listen(n.config.getClientNetwork(), n.config.HTTPListen)
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 	listenNetwork := peerNetwork
 	if role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		// The PostgreSQL protocol negotiates TLS itself.
-		listenNetwork = n.config.Network
+		listenNetwork = n.config.getClientNetwork()
 	}
 	if n.listener, err = n.listen(listenNetwork, n.config.Listen); err != nil {
 		return err

@@ -22,11 +22,18 @@ type Network interface {
 }
 
 // TCP is the operating system's network.
-type TCP struct{}
+type TCP struct {
+	// ServesClients gives listeners the kernel's retransmission timeout. retransmissionTimeout would also
+	// abort the connection of a client that stops reading a large result for that long.
+	ServesClients bool
+}
 
 // Listen listens on the "host:port" address. Accepted sockets inherit the listener's options.
-func (TCP) Listen(address string) (net.Listener, error) {
+func (t TCP) Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{KeepAlive: serverKeepAliveIdle, Control: limitRetransmissions}
+	if t.ServesClients {
+		config = net.ListenConfig{}
+	}
 	config.SetMultipathTCP(false) // Multipath TCP has no TCP_USER_TIMEOUT.
 	return config.Listen(context.Background(), "tcp", address)
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"os"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -23,14 +24,27 @@ func TestBothEndsLimitRetransmissions(t *testing.T) {
 	}
 	for name, conn := range map[string]net.Conn{"dialed": dialed, "accepted": accepted} {
 		t.Cleanup(func() { _ = conn.Close() })
-		file, err := conn.(*net.TCPConn).File()
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = file.Close() })
-		timeout, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
-		if expected := int(retransmissionTimeout.Milliseconds()); err != nil || timeout != expected {
-			t.Errorf("TCP_USER_TIMEOUT of the %s socket is %d (error: %v), expected %d", name, timeout, err, expected)
-		}
+		checkUserTimeout(t, name, conn.(*net.TCPConn), int(retransmissionTimeout.Milliseconds()))
+	}
+}
+
+func TestClientsMayStopReading(t *testing.T) {
+	listener, err := TCP{ServesClients: true}.Listen("127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	checkUserTimeout(t, "listening", listener.(*net.TCPListener), 0)
+}
+
+func checkUserTimeout(t *testing.T, name string, socket interface{ File() (*os.File, error) }, expected int) {
+	file, err := socket.File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = file.Close() })
+	timeout, err := unix.GetsockoptInt(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT)
+	if err != nil || timeout != expected {
+		t.Errorf("TCP_USER_TIMEOUT of the %s socket is %d (error: %v), expected %d", name, timeout, err, expected)
 	}
 }
