@@ -115,7 +115,7 @@ func TestRestoreBringsBackEveryKindOfObject(t *testing.T) {
 			GRANT SELECT ON totals TO staff; GRANT SELECT ON events TO PUBLIC`)
 		source.first.run(`TRUNCATE payments`)
 		source.first.run(`INSERT INTO payments (reference, amount) VALUES ('a', 1.50), (NULL, 2), (NULL, 3);
-			INSERT INTO events SELECT 'old' FROM generate_series(1, 10); SELECT nextval('tickets')`)
+			INSERT INTO events SELECT 'old' FROM generate_series(1, 30); SELECT nextval('tickets')`)
 		source.first.run("ANALYZE payments")
 		const listStatistics = "SELECT attname, null_frac, n_distinct FROM pg_stats WHERE tablename = 'payments' ORDER BY 1"
 		statistics := source.first.run(listStatistics)
@@ -140,12 +140,14 @@ func TestRestoreBringsBackEveryKindOfObject(t *testing.T) {
 		restored.requireError("INSERT INTO payments (reference, amount) VALUES ('a', 1)", sqlerror.UniqueViolation)
 		restored.requireError("INSERT INTO payments (amount) VALUES (0)", sqlerror.CheckViolation)
 		restored.requireResult("INSERT INTO payments (amount) VALUES (4) RETURNING id > 3, nextval('tickets') > 500", "t|t")
-		restored.requireResult("INSERT INTO events SELECT 'new' FROM generate_series(1, 10); SELECT count(*) FROM events", "20")
+		// A rerun would hide a collision of hidden keys, so the client sees a result before the commit.
+		restored.requireResult("BEGIN; INSERT INTO events SELECT 'new' FROM generate_series(1, 10); SELECT count(*) FROM events", "40")
+		restored.run("COMMIT")
 		restored.requireResult("DELETE FROM payments WHERE id = 2; SELECT count(*) FROM payments WHERE reference IS NULL", "2")
 		restored.requireResult("SELECT count(*) FROM empty", "0")
 
 		ann := target.connectAs("ann")
-		ann.requireResult("SELECT sum, (SELECT count(*) FROM events) FROM totals", "8.50|20")
+		ann.requireResult("SELECT sum, (SELECT count(*) FROM events) FROM totals", "8.50|40")
 		for _, sql := range []string{"SELECT * FROM payments", "SELECT * FROM kept", createBackup, checkBackup, restoreBackup,
 			"CALL tessel.verify_replicas(false)", "CALL tessel.start_drain('store-1')", "CALL tessel.start_decommission('store-1')",
 			"CALL tessel.resume_store('store-1')"} {

@@ -6,6 +6,10 @@ var operationMutations = []mutation{
 		"ReadTs: uint64(readTS)", "ReadTs: uint64(max(readTS, protocol.NewTimestamp(time.Now()).Add(-time.Second)))", "gateway",
 	},
 	{
+		"backup claims the rows that did not fit into a file", "store/export/export.go",
+		"covered.End = bytes.Clone(iterator.Key())", "_ = bytes.Clone(iterator.Key())", "gateway",
+	},
+	{
 		"backup trusts the stores' directories", "backup/backup.go",
 		"j.checkSizes(ctx, destination, manifest); err != nil", "ctx.Err(); err != nil", "gateway",
 	},
