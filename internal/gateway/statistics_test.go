@@ -67,6 +67,7 @@ func TestStatisticsAreRefreshedAutomatically(t *testing.T) {
 		f.first.run(paymentsSchema)
 		require.Contains(t, f.second.explainPayments("status = 'settled'"), "Scan on by_status")
 		time.Sleep(time.Minute)
+		f.first.requireResult("SELECT table_name FROM tessel.regions WHERE size_bytes > 100000", "payments\nby_status\nby_card\nby_time")
 		require.Contains(t, f.second.explainPayments("status = 'settled'"), "Scan on payments")
 		require.Contains(t, f.second.explainPayments("status = 'new'"), "Scan on by_status")
 
