@@ -571,13 +571,16 @@ func (x *Resolve) GetResolutions() []*Resolution {
 	return nil
 }
 
-// ResolutionBatch asks a store to resolve locks soon in the regions that it leads. The lists are parallel.
+// ResolutionBatch asks a store to resolve locks soon in the regions that it leads.
 type ResolutionBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionIds     []uint64               `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
-	Resolutions   []*Resolution          `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// region_ids and resolutions are parallel.
+	RegionIds   []uint64      `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	Resolutions []*Resolution `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// Transactions with locks on the store that the sender is still committing.
+	LiveStartTimestamps []uint64 `protobuf:"varint,3,rep,packed,name=live_start_timestamps,json=liveStartTimestamps,proto3" json:"live_start_timestamps,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ResolutionBatch) Reset() {
@@ -620,6 +623,13 @@ func (x *ResolutionBatch) GetRegionIds() []uint64 {
 func (x *ResolutionBatch) GetResolutions() []*Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ResolutionBatch) GetLiveStartTimestamps() []uint64 {
+	if x != nil {
+		return x.LiveStartTimestamps
 	}
 	return nil
 }
@@ -1860,11 +1870,12 @@ const file_store_proto_rawDesc = "" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"?\n" +
 	"\aResolve\x124\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"f\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"\x9a\x01\n" +
 	"\x0fResolutionBatch\x12\x1d\n" +
 	"\n" +
 	"region_ids\x18\x01 \x03(\x04R\tregionIds\x124\n" +
-	"\vresolutions\x18\x02 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"\x9f\x01\n" +
+	"\vresolutions\x18\x02 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x122\n" +
+	"\x15live_start_timestamps\x18\x03 \x03(\x04R\x13liveStartTimestamps\"\x9f\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +

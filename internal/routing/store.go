@@ -119,9 +119,9 @@ func callDirectly[Request, Response any](
 	return nil, &StoreError{NodeID: store.ID, Cause: err}
 }
 
-// Send queues a one-way message for store. It may be lost.
+// Send queues a one-way message for store. It may be lost, and is dropped while the store has failed.
 func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
-	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
+	if address, ok := store.router.meta.ResolveStore(store.ID); ok && !store.hasFailed.Load() {
 		stream.Send(store.router.transport, address, message)
 	}
 }

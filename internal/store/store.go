@@ -49,6 +49,7 @@ type Store struct {
 	meta         *metaclient.Client
 	transactions *txn.Client
 	reservations reservationTable
+	liveWriters  liveWriterTable
 	loads        loadTracker
 	logger       *slog.Logger
 	metrics      metrics
@@ -60,6 +61,7 @@ type Store struct {
 type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
 	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
+	sweeperDecisions                                 prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
 	barrierSeconds                                   prometheus.Histogram
 }
@@ -85,6 +87,7 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		duplicatePrewrites: newCounter("duplicate_prewrites_total", "Prewrites that have arrived after their transaction had committed."),
 		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),
 		backlogWaits:       newCounter("backlog_waits_total", "Write requests that have waited for flushes or compactions."),
+		sweeperDecisions:   newCounter("sweeper_decisions_total", "Transactions whose primary's region the sweeper or GC has asked to decide."),
 		sweptCommits:       newCounter("swept_commits_total", "Transactions whose locks in one region the sweeper or GC has rolled forward."),
 		sweptRollbacks:     newCounter("swept_rollbacks_total", "Transactions whose locks in one region the sweeper or GC has rolled back."),
 		outcomeCollections: newCounter("outcome_collections_total", "GC commands that have deleted outcome records behind the horizon."),

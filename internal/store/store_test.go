@@ -241,3 +241,20 @@ func TestUnsortedSpansAreRefused(t *testing.T) {
 		require.ErrorContains(f.T, err, "does not follow its predecessor")
 	})
 }
+
+func TestSweepersDoNotAskAboutALiveWriter(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		for i, row := range []int{txntest.LeftRow, txntest.RightRow} {
+			require.NoError(f.T, f.Meta.TransferLeader(f.T.Context(), f.FindRegion(txntest.EncodeKey(row)).ID, f.ListNames("store")[i]))
+		}
+		commit := f.StartCommit(f.BeginPut(f.Transactions, 1, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()
+		time.Sleep(4 * txn.LockTTL)
+		require.Zero(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"])
+		_, err := commit.Resume(nil)
+		require.NoError(f.T, err)
+
+		orphanLocks(f, txntest.LeftRow+1, txntest.BoundaryRow, 1, 0, txn.LockTTL)
+		time.Sleep(lockResolutionBound)
+		require.Positive(f.T, f.SumCounters()["tessel_store_sweeper_decisions_total"])
+	})
+}

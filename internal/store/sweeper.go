@@ -33,6 +33,7 @@ func (s *Store) runSweeper(ctx context.Context) {
 	var currentTS protocol.Timestamp
 	var currentTime time.Time
 	for timeutil.Sleep(ctx, sweepInterval) {
+		s.liveWriters.removeExpired()
 		if oldestTS := s.rows.FindOldestLock(); oldestTS == 0 || oldestTS > watchedTS {
 			watchedTS, watchStart = oldestTS, time.Now()
 		}
@@ -40,19 +41,31 @@ func (s *Store) runSweeper(ctx context.Context) {
 			continue
 		}
 		// In an overload all stores have old locks of live writers. They ask the oracle again only when one is due.
-		if age := time.Since(currentTime); age < txn.LockTTL && len(s.rows.ListExpiredHolders(currentTS.Add(age), s.isLeader)) == 0 {
+		if age := time.Since(currentTime); age < txn.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
 			continue
 		}
 		requestTime := time.Now()
 		issuedTS, err := s.meta.GetTimestamp(ctx)
 		if err == nil {
 			currentTS, currentTime = issuedTS, requestTime
-			err = s.resolveHolders(ctx, s.rows.ListExpiredHolders(currentTS, s.isLeader), currentTS)
+			err = s.resolveHolders(ctx, s.listSweptHolders(currentTS), currentTS)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.logger.Debug("cannot resolve all expired locks", "error", err)
 		}
 	}
+}
+
+// listSweptHolders returns the holders of expired locks, except those of live writers whose primary key is
+// on another store. The primary's own store always checks, so the primary lock's expiry stays authoritative.
+func (s *Store) listSweptHolders(currentTS protocol.Timestamp) []mvcc.LockHolder {
+	return slices.DeleteFunc(s.rows.ListExpiredHolders(currentTS, s.isLeader), func(holder mvcc.LockHolder) bool {
+		if !s.liveWriters.contains(holder.StartTS) {
+			return false
+		}
+		primary := s.host.FindReplica(holder.PrimaryKey)
+		return primary == nil || !primary.Status().IsLeader
+	})
 }
 
 // resolveHolders has the primaries' regions decide the holders' transactions, as txn.Client.DecideOutcomes
@@ -65,6 +78,7 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 		for _, holder := range batch {
 			transactions.add(holder.Transaction)
 		}
+		s.metrics.sweeperDecisions.Add(float64(len(transactions.list)))
 		decideCtx, cancel := context.WithTimeout(ctx, decideTimeout)
 		outcomes, decideErr := s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)
 		cancel()

@@ -13,6 +13,7 @@ import (
 
 // handleResolutions proposes at each region's current epoch: a decided outcome is valid in any region.
 func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
+	s.liveWriters.add(batch.GetLiveStartTimestamps())
 	for i := range min(len(batch.GetRegionIds()), len(batch.GetResolutions())) {
 		regionID := protocol.RegionID(batch.GetRegionIds()[i])
 		data, err := txn.NewResolveCommand(batch.GetResolutions()[i]).MarshalVT()

@@ -19,8 +19,7 @@ import (
 
 const (
 	// LockTTL is how long after a prewrite or a heartbeat others may roll a transaction back.
-	LockTTL           = 2500 * time.Millisecond
-	heartbeatInterval = 500 * time.Millisecond
+	LockTTL = 2500 * time.Millisecond
 	// rollbackTimeout bounds the attempt to record the outcome of a failed commit.
 	rollbackTimeout = time.Second
 
@@ -82,7 +81,7 @@ type committer struct {
 	mutations []mvcc.Mutation
 	chunks    [][]mvcc.Mutation
 
-	// mutex guards lockedRegions while prewrites are in flight.
+	// mutex guards lockedRegions.
 	mutex         sync.Mutex
 	lockedRegions []lockedRegion
 }
@@ -247,31 +246,4 @@ func (c *committer) rollBack(ctx context.Context) (Outcome, error) {
 	defer cancel()
 	outcome, _, err := c.client.sendToPrimary(ctx, c.Transaction, newRollbackCommand(c.Transaction, 0))
 	return outcome, err
-}
-
-// startHeartbeats extends the primary lock until stop is called. A quick commit starts no goroutine.
-func (c *committer) startHeartbeats(ctx context.Context) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(heartbeatInterval, func() {
-		for isRunning := true; isRunning; isRunning = timeutil.Sleep(ctx, heartbeatInterval) {
-			if err := c.extendPrimaryLock(ctx); err != nil && ctx.Err() == nil {
-				c.client.logger.Debug("cannot extend a primary lock", "start_ts", c.StartTS, "error", err)
-			}
-		}
-	})
-	return func() {
-		timer.Stop()
-		cancel()
-	}
-}
-
-func (c *committer) extendPrimaryLock(ctx context.Context) error {
-	currentTS, err := c.client.meta.GetTimestamp(ctx)
-	if err != nil {
-		return err
-	}
-	extension := &protocol.ExtendLock{Transaction: c.Ref(), ExpiryTs: uint64(currentTS.Add(LockTTL))}
-	_, _, err = c.client.sendToPrimary(ctx, c.Transaction,
-		&protocol.Command{Operation: &protocol.Command_ExtendLock{ExtendLock: extension}})
-	return err
 }

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -45,15 +46,30 @@ func (d *deferredResolutions) add(regions []lockedRegion, resolution *protocol.R
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, locked := range regions {
-		pending := d.byStore[locked.store]
-		if pending == nil {
-			pending = &storeResolutions{}
-			d.byStore[locked.store] = pending
-		}
-		pending.batch.RegionIds = append(pending.batch.RegionIds, uint64(locked.region.ID))
-		pending.batch.Resolutions = append(pending.batch.Resolutions, resolution)
+		batch := d.getBatchLocked(locked.store)
+		batch.RegionIds = append(batch.RegionIds, uint64(locked.region.ID))
+		batch.Resolutions = append(batch.Resolutions, resolution)
 	}
-	d.nonEmpty.Notify()
+}
+
+// addLivenessNotices tells the stores of regions that the transaction at startTS is still committing.
+func (d *deferredResolutions) addLivenessNotices(regions []lockedRegion, startTS protocol.Timestamp) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, locked := range regions {
+		batch := d.getBatchLocked(locked.store)
+		batch.LiveStartTimestamps = slices.Compact(append(batch.LiveStartTimestamps, uint64(startTS)))
+	}
+}
+
+func (d *deferredResolutions) getBatchLocked(store *routing.Store) *protocol.ResolutionBatch {
+	pending := d.byStore[store]
+	if pending == nil {
+		pending = &storeResolutions{}
+		d.byStore[store] = pending
+		d.nonEmpty.Notify()
+	}
+	return &pending.batch
 }
 
 // sendTo sends the resolutions for store, if there are any.

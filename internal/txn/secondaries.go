@@ -42,7 +42,10 @@ func (c *committer) releaseLocks(ctx context.Context, commitTS protocol.Timestam
 	}
 	if c.isBusy && commitTS != 0 {
 		isResolved := func(locked lockedRegion) bool { return resolvedSpan.Contains(locked.region.Span) }
-		c.client.deferred.add(slices.DeleteFunc(c.lockedRegions, isResolved), resolution)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.lockedRegions = slices.DeleteFunc(c.lockedRegions, isResolved)
+		c.client.deferred.add(c.lockedRegions, resolution)
 		return
 	}
 	remaining := make([]mvcc.Mutation, 0, len(c.mutations))
