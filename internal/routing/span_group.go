@@ -59,6 +59,7 @@ func (r *Router) DispatchSpanGroups(
 		return err
 	}
 	defer releaseSlot()
+	var firstRound *Round // It is set before the first request is sent.
 	return dispatcher[keys.Span, SpanGroup]{
 		router: r,
 		group: func(spans []keys.Span, attempt int) ([]SpanGroup, []keys.Span) {
@@ -75,10 +76,16 @@ func (r *Router) DispatchSpanGroups(
 				groups = appendDirectGroups(nil, batches)
 			}
 			round := NewRound(len(groups))
-			if round == nil {
-				releaseSlot()
-			} else {
+			switch {
+			case round != nil:
 				round.onMedian = releaseSlot
+			case firstRound != nil:
+				round = firstRound.newRetryRound()
+			default:
+				releaseSlot()
+			}
+			if attempt == 0 {
+				firstRound = round
 			}
 			for i := range groups {
 				groups[i].Round = round

@@ -34,6 +34,8 @@ type Round struct {
 	limit    time.Duration
 	// onMedian, if not nil, is called then.
 	onMedian func()
+	// reference is the round whose limit applies: this one, or the one that it retries.
+	reference *Round
 }
 
 // NewRound starts a round of requestCount requests. It returns nil for a single one, which is never a straggler.
@@ -41,7 +43,14 @@ func NewRound(requestCount int) *Round {
 	if requestCount < 2 {
 		return nil
 	}
-	return &Round{start: time.Now(), requestCount: int64(requestCount), hasLimit: make(chan struct{})}
+	round := &Round{start: time.Now(), requestCount: int64(requestCount), hasLimit: make(chan struct{})}
+	round.reference = round
+	return round
+}
+
+// newRetryRound starts a round for a single retry of a part of r, which has no peer to be compared with.
+func (r *Round) newRetryRound() *Round {
+	return &Round{start: time.Now(), requestCount: 1, hasLimit: make(chan struct{}), reference: r}
 }
 
 // CountUnanswered returns the number of requests without a response.
@@ -62,16 +71,16 @@ func (r *Round) RecordResponse() {
 // Their time counts from getLastBusyTime, until which they may have waited for the caller itself.
 func (r *Round) WaitForStragglers(ctx context.Context, getLastBusyTime func() time.Time) bool {
 	select {
-	case <-r.hasLimit:
+	case <-r.reference.hasLimit:
 	case <-ctx.Done():
 		return false
 	}
-	for {
+	for limit := r.reference.limit; ; {
 		elapsed := min(time.Since(r.start), time.Since(getLastBusyTime()))
-		if elapsed >= r.limit {
+		if elapsed >= limit {
 			return ctx.Err() == nil
 		}
-		if !timeutil.Sleep(ctx, r.limit-elapsed) {
+		if !timeutil.Sleep(ctx, limit-elapsed) {
 			return false
 		}
 	}
