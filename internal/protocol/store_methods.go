@@ -10,8 +10,9 @@ var (
 	StoreWriteBulk = transport.NewMethod[WriteRequest, WriteResponse]("store.WriteBulk", transport.ClassBulk)
 	// StoreResolutions carries outcomes that nobody waits for.
 	StoreResolutions = transport.NewStream[ResolutionBatch]("store.Resolutions", transport.ClassDefault)
-	// StoreReserve waits until a rerun is the next writer of a contended key.
-	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassDefault)
+	// StoreReserve waits until a rerun is the next writer of a contended key. In ClassDefault, that wait would
+	// count as the response time of a slow server, and the transport would delay all other requests to the store.
+	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassControl)
 	// StoreReadRows reads rows at a timestamp.
 	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
 	// StoreProbeRows tells whether increments and inserts are likely to succeed.

@@ -66,6 +66,34 @@ func TestH16OpposingReadModifyWritesAllCommitAfterFewAttempts(t *testing.T) {
 	})
 }
 
+func TestQueuedRerunsDoNotDelayReadsOfOtherRows(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		var workers sync.WaitGroup
+		var isStopped atomic.Bool
+		for range 64 {
+			workers.Go(func() {
+				for !isStopped.Load() {
+					_, err := transfer(f, f.Transactions, txntest.LeftRow, txntest.RightRow, 1, true)
+					assert.NoError(f.T, err)
+				}
+			})
+		}
+		var maxLatency time.Duration
+		for range 100 {
+			start, reader := time.Now(), f.Begin(f.Transactions)
+			_, err := reader.Get(f.T.Context(), txntest.EncodeKey(txntest.LeftRow+1))
+			assert.NoError(f.T, err)
+			reader.Close()
+			maxLatency = max(maxLatency, time.Since(start))
+			time.Sleep(3 * time.Millisecond)
+		}
+		isStopped.Store(true)
+		workers.Wait()
+		// A round trip takes 0.4 ms.
+		require.Less(f.T, maxLatency, 4*time.Millisecond)
+	})
+}
+
 func TestIncrementsOfOneRowNeverConflictAndDoNotStarveAReader(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		clients := []*txn.Client{f.Transactions, f.NewClient("writer").Transactions}
