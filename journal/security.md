@@ -33,6 +33,22 @@ timestamps, so each gateway fetches one a second; a read at a fixed time fetches
 Grants are stored with the role and keyed by relation ID. A grant on a dropped table must not count: a historical read can
 still name the table, and nobody could revoke it.
 
+## Views and old snapshots
+
+Two caveats of the first security page were leaks under the defaults. A condition such as `number::int = 0` was pushed below a
+view's join, and its error printed a hidden row's value. And a new grant covered older snapshots, so a role could read a column
+that had been dropped just before the grant. SELECT is now also checked in the statement's own catalog.
+
+| Option for views | Why not, or why |
+| --- | --- |
+| PostgreSQL's opt-in `security_barrier` | The default still leaks. |
+| Redact the error | Whether the query fails still answers one question about the hidden rows. |
+| A barrier for every role | Administrators' queries lose lookups and join reordering for nothing. |
+| A second plan with barriers, for roles that cannot read the tables | Chosen. A statement with such a view is planned twice, and the cache stays shared. |
+
+`created_at > now() - interval '1 hour'` can fail, yet must reach the key range. It is pushed down, and its operand is also evaluated
+once before the query, so `secret = 'x' AND id = 1 / 0` fails with or without such a row. Timing is not hidden.
+
 ## What went wrong
 
 - A node of another cluster logged only "no reachable leader", because the meta client retries silently. The TLS network now logs failed handshakes on both sides.

@@ -201,3 +201,41 @@ func TestUnsupportedRoleSyntaxIsRefused(t *testing.T) {
 		f.first.requireError("ALTER ROLE tessel PASSWORD 'x'", sqlerror.ReservedName)
 	})
 }
+
+func TestViewRevealsNoRowThatItHides(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE cards (id bigint PRIMARY KEY, account_id bigint, number text);
+			INSERT INTO cards VALUES (1, 1, '11'), (2, 9, 'secret');
+			CREATE VIEW joined AS SELECT cards.* FROM cards JOIN accounts ON accounts.id = account_id;
+			CREATE VIEW grouped AS SELECT id, number FROM cards GROUP BY id, number HAVING min(account_id) = 1;
+			CREATE VIEW nested AS SELECT * FROM joined;
+			CREATE USER ann; GRANT SELECT ON joined, grouped, nested TO ann; CREATE USER bob IN ROLE pg_read_all_data`)
+		ann := f.connectAs("ann")
+		for _, view := range []string{"joined", "grouped", "nested"} {
+			query := "SELECT count(*) FROM " + view + " WHERE "
+			ann.requireResult(query+"number::int = 11", "1")
+			ann.requireResult(query+"CASE WHEN number = 'secret' THEN 1 / 0 = 1 END", "0")
+			ann.requireResult(query+"number = 'secret' AND id = (SELECT 0) AND id = 1 / (SELECT 0)", "0")
+			ann.requireResult("SELECT (SELECT count(*) FROM "+view+" WHERE number::int = x) FROM generate_series(11, 12) x", "1\n0")
+			// The error is the same whether or not a hidden row has the number.
+			ann.requireError(query+"number = 'secret' AND id = 1 / 0", sqlerror.DivisionByZero)
+			ann.requireError(query+"number = 'absent' AND id = 1 / 0", sqlerror.DivisionByZero)
+			ann.requireDenied("EXPLAIN ANALYZE " + query + "number = 'secret'")
+			require.Contains(t, ann.run("EXPLAIN "+query+"id = length(now()::text)"), "Get on cards")
+			f.connectAs("bob").run("EXPLAIN ANALYZE " + query + "true")
+		}
+	})
+}
+
+func TestGrantDoesNotExposeWhatWasRemovedBeforeIt(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE USER ann")
+		historical, open := f.connectAs("ann"), f.connectAs("ann")
+		historical.run("SET tessel.read_timestamp = " + f.first.run("SHOW tessel.last_commit_timestamp"))
+		open.run("BEGIN; SELECT 1")
+		f.first.run("ALTER TABLE accounts DROP balance; GRANT SELECT ON accounts TO ann")
+		f.connectAs("ann").requireResult("SELECT count(*) FROM accounts", "3")
+		historical.requireDenied(readBalance)
+		open.requireDenied(readBalance)
+	})
+}

@@ -160,7 +160,21 @@ func (b *binder) bindView(view *Relation) relation {
 	query := bindStored(b, func() relation { return b.bindCopy(nil, statements[0].Node.GetSelectStmt()) })
 	b.expandingViews = b.expandingViews[:len(b.expandingViews)-1]
 	query.columns = renameColumns(view.Name, query.columns, mapSlice(view.Columns, func(column Column) string { return column.Name }))
+	if view.IsStored && mayDiscardRows(query.node) {
+		if b.hidesRows = true; b.addsBarriers {
+			query = b.projectRelation(query)
+			query.node = logical.New(logical.Barrier{}, nil, query.node)
+		}
+	}
 	return query
+}
+
+// mayDiscardRows reports whether node is more than a projection of one source.
+func mayDiscardRows(node *logical.Node) bool {
+	if _, isProject := node.Operator.(logical.Project); isProject {
+		return mayDiscardRows(node.Inputs[0])
+	}
+	return len(node.Inputs) > 0
 }
 
 // bindCopy binds one of possibly many uses of the query of a view or WITH item.

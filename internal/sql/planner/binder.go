@@ -42,8 +42,10 @@ type binder struct {
 	changesSettings bool
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
-	expansionSize  int
-	relationCount  int
+	// hidesRows is set once a view that may discard rows has been bound. With addsBarriers, a barrier covers each.
+	hidesRows, addsBarriers bool
+	expansionSize           int
+	relationCount           int
 }
 
 type bindFailure struct{ err error }

@@ -20,6 +20,8 @@ type Catalog interface {
 // Relation is a stored table, a virtual table or a view.
 type Relation struct {
 	Schema, Name string
+	// IsStored is false for the relations that the system defines.
+	IsStored bool
 	// Table is set for a stored table.
 	Table *schema.Table
 	// ViewQuery is the SELECT statement of a view.

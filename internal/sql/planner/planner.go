@@ -29,7 +29,12 @@ import (
 // Plan plans a SELECT, INSERT, UPDATE or DELETE. parameterTypes holds the types
 // that the client declared; the missing and unknown ones are inferred.
 func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
+	return planStatement(catalog, statement, parameterTypes, false)
+}
+
+func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, addsBarriers bool) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
+		b.addsBarriers = addsBarriers
 		bound := b.bindStatement(statement.Node)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
 		bound.ChangesSettings = b.changesSettings
@@ -38,6 +43,9 @@ func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Ty
 			bound.Query = optimizer.Optimize(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
 			})
+		}
+		if b.hidesRows && !addsBarriers {
+			bound.Restricted = must(planStatement(catalog, statement, parameterTypes, true))
 		}
 		return &bound.Statement
 	})

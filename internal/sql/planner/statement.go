@@ -21,6 +21,9 @@ type Statement struct {
 	// Accesses lists the privileges that the statement needs, apart from those for Locks.
 	// It omits the relations inside views, which are read with the privileges of their owner.
 	Accesses []Access
+	// Restricted is set if the statement uses a view that may discard rows. It is the plan for
+	// a role that cannot read all Dependencies: none of its errors depends on such a row.
+	Restricted *Statement
 	// ChangesSettings is set if the statement may call set_config, also through a view or a default.
 	ChangesSettings bool
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or

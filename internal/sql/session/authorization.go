@@ -12,7 +12,6 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/ddl"
-	"tessel/internal/sql/session/system"
 	"tessel/internal/sqlerror"
 )
 
@@ -29,7 +28,7 @@ type requirement struct {
 // listRequirements omits virtual tables, which restrict their own rows.
 func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (requirements []requirement) {
 	for _, access := range planned.Accesses {
-		if access.Relation.Schema == system.UserSchema {
+		if access.Relation.IsStored {
 			requirements = append(requirements, requirement{snapshot.Lookup(access.Relation.Name), access.Privileges})
 		}
 	}
@@ -79,11 +78,35 @@ func newPermissionError(relation *catalog.Relation) error {
 // requirePrivileges must follow acquireSnapshot, like the other checks.
 func (x *execution) requirePrivileges(requirements ...requirement) error {
 	for _, required := range requirements {
-		if !x.privileges.Get(required.relation.ID).Contains(required.privileges) {
+		if !x.hasPrivileges(required) {
 			return newPermissionError(required.relation)
 		}
 	}
 	return nil
+}
+
+// hasPrivileges also needs SELECT in the statement's own catalog, if that is not the current one.
+// Otherwise a new grant would expose the rows, columns and view definitions removed before it.
+func (x *execution) hasPrivileges(required requirement) bool {
+	if !x.privileges.Get(required.relation.ID).Contains(required.privileges) {
+		return false
+	}
+	if x.privileges.IsSuperuser || x.snapshot == x.privileges.Snapshot || !required.privileges.Contains(privilege.Select) {
+		return true
+	}
+	return x.snapshot.ResolvePrivileges(x.session.roleID).Get(required.relation.ID).Contains(privilege.Select)
+}
+
+// restrictPlan returns the variant of planned that reveals no row that a view hides from the role.
+func (x *execution) restrictPlan(planned *cachedPlan) *cachedPlan {
+	if planned.Restricted == nil || !slices.ContainsFunc(planned.Dependencies, func(dependency *planner.Relation) bool {
+		return dependency.Table != nil && !x.hasPrivileges(requirement{planned.snapshot.Lookup(dependency.Name), privilege.Select})
+	}) {
+		return planned
+	}
+	restricted := *planned
+	restricted.Statement, restricted.isRestricted = planned.Restricted, true
+	return &restricted
 }
 
 // requireSequencePrivilege passes with any of accepted, or with INSERT on the table that owns the sequence.

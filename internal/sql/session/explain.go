@@ -49,6 +49,9 @@ func (x *execution) runExplain(node *pg.ExplainStmt) error {
 	var annotate func(*plan.Node) []string
 	var summary []string
 	if isAnalyzed {
+		if planned.isRestricted {
+			return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: EXPLAIN ANALYZE needs SELECT on the tables of a view that hides rows")
+		}
 		statistics, startTime := &exec.Statistics{}, time.Now()
 		x.sink, annotate = discardRows, statistics.Annotate
 		if _, err := x.runPlan(planned, statistics); err != nil {

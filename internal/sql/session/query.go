@@ -27,7 +27,7 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return planned, x.requirePrivileges(planned.requirements...)
+	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
 }
 
 // runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.

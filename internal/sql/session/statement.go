@@ -47,6 +47,8 @@ type cachedPlan struct {
 	// target is the table that the statement writes, or nil.
 	target       *catalog.Relation
 	requirements []requirement
+	// isRestricted is set if Statement is the Restricted one of the cached plan.
+	isRestricted bool
 }
 
 func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statement {
@@ -132,7 +134,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 	if stored == nil || (schemaName != "" && schemaName != system.UserSchema) {
 		return nil, nil
 	}
-	relation := &planner.Relation{Schema: system.UserSchema, Name: name, Table: stored.Table}
+	relation := &planner.Relation{Schema: system.UserSchema, Name: name, IsStored: true, Table: stored.Table}
 	switch {
 	case stored.Table != nil:
 		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)

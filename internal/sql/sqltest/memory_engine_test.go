@@ -86,7 +86,7 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 		e.createIndex(node.IndexStmt)
 		return r, nil
 	case *pg.Node_ViewStmt:
-		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname}
+		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname, IsStored: true}
 		e.relations[view.Name] = view
 		view.ViewQuery, err = parser.FormatStatement(node.ViewStmt.Query)
 		return r, err
@@ -94,6 +94,9 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	planned, err := planner.Plan(e, parsed[0], nil)
 	if err != nil {
 		return r, err
+	}
+	if planned.Restricted != nil && e.random.IntN(2) == 0 {
+		planned = planned.Restricted
 	}
 	rows, err := e.computeRows(ctx, planned, s.parameters)
 	if planned.Write != nil {

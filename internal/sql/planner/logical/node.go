@@ -213,7 +213,7 @@ func (n *Node) deriveAtMostOneRow() bool {
 	case Join:
 		keepsRowCount := !operator.Kind.HasRightColumns() || operator.Kind == plan.SingleJoin
 		return n.Inputs[0].HasAtMostOneRow && (keepsRowCount || (operator.Kind != plan.FullJoin && n.Inputs[1].HasAtMostOneRow))
-	case Project, Sort, Distinct, Window, Materialize:
+	case Project, Sort, Distinct, Window, Materialize, Barrier:
 		return n.Inputs[0].HasAtMostOneRow
 	default:
 		return false

@@ -88,6 +88,14 @@ type Materialize struct {
 // Filter keeps the rows for which Condition is true.
 type Filter struct{ Condition *expr.Expr }
 
+// Barrier returns its input, whose discarded rows the client may not read. No expression from
+// above may be evaluated below it if an error could reveal such a row.
+type Barrier struct {
+	// Operands holds the operands without columns of the conditions that were moved below. The
+	// query evaluates them first, so that their errors do not depend on any row.
+	Operands []*expr.Expr
+}
+
 // Project keeps all columns of its input and defines one for each of Values.
 type Project struct{ Values []*expr.Expr }
 
@@ -154,6 +162,9 @@ func (o WorkTable) MapExpressions(r Rewriter) Operator { return WorkTable{r(o.ID
 
 // MapExpressions implements Operator.
 func (o Filter) MapExpressions(r Rewriter) Operator { return Filter{r(o.Condition)} }
+
+// MapExpressions implements Operator.
+func (o Barrier) MapExpressions(r Rewriter) Operator { return Barrier{r.ApplyAll(o.Operands)} }
 
 // MapExpressions implements Operator.
 func (o Project) MapExpressions(r Rewriter) Operator { return Project{r.ApplyAll(o.Values)} }

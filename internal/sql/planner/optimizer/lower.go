@@ -17,6 +17,8 @@ type lowering struct {
 	// each work table to its number, which is unique among the parameters.
 	parameters     map[logical.ColumnID]int
 	parameterCount int
+	// barrierOperands holds the operands of the barriers that have been lowered.
+	barrierOperands []*expr.Expr
 }
 
 // request is what a parent needs from a node.
@@ -175,7 +177,7 @@ func (l *lowering) lower(node *logical.Node, r request) stream {
 // keepsEveryRow reports whether operator returns at least one row for each row of its first input.
 func keepsEveryRow(operator logical.Operator) bool {
 	switch operator := operator.(type) {
-	case logical.Project:
+	case logical.Project, logical.Barrier:
 		return true
 	case logical.Join:
 		return operator.Kind == plan.LeftJoin || operator.Kind == plan.SingleJoin || operator.Kind == plan.MarkJoin
@@ -207,6 +209,9 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 		input := l.lowerInput(node, r)
 		input.node = plan.NewFilter(input.node, compileOperator(l, operator, input.layout).Condition)
 		return input
+	case logical.Barrier:
+		l.barrierOperands = append(l.barrierOperands, operator.Operands...)
+		return l.lower(node.Inputs[0], r)
 	case logical.Project:
 		return l.lowerProject(node, operator, r)
 	case logical.Join:

@@ -18,6 +18,7 @@ package optimizer
 import (
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sql/planner/logical"
 )
@@ -41,6 +42,9 @@ func Optimize(query logical.Query) *plan.Node {
 		subquery = l.rewrite(subquery)
 		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
 		used = used.Union(subquery.Outer)
+	}
+	if operands := l.barrierOperands; len(operands) > 0 {
+		result = plan.NewInitPlan(result, plan.NewValues(plan.ListTypes(operands), [][]*expr.Expr{operands}), plan.InitPlanScalar, l.parameterCount)
 	}
 	return plan.Distribute(result)
 }

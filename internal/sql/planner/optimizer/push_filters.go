@@ -56,6 +56,8 @@ func pushFilters(node *logical.Node, conditions []*expr.Expr) *logical.Node {
 				kept = append(kept, condition)
 			}
 		}
+	case logical.Barrier:
+		return pushThroughBarrier(node, operator, conditions)
 	case logical.Sort:
 		pushed, kept = splitByColumns(conditions, nil)
 	case logical.Aggregate:
@@ -70,6 +72,22 @@ func pushFilters(node *logical.Node, conditions []*expr.Expr) *logical.Node {
 		kept = conditions
 	}
 	return logical.NewFilter(node.MapInputs(func(input *logical.Node) *logical.Node { return pushFilters(input, pushed) }), kept...)
+}
+
+// pushThroughBarrier moves down only the conditions whose errors cannot depend on a row.
+func pushThroughBarrier(node *logical.Node, barrier logical.Barrier, conditions []*expr.Expr) *logical.Node {
+	pushed, kept := partition(conditions, func(condition *expr.Expr) bool {
+		if !canFail(condition) {
+			return true
+		}
+		constraint, matches := logical.MatchConstraint(condition, node.Outputs)
+		if !matches || !logical.CollectColumns(constraint.Values...).IsEmpty() {
+			return false
+		}
+		barrier.Operands = slices.Concat(barrier.Operands, constraint.Values)
+		return true
+	})
+	return logical.NewFilter(logical.New(barrier, nil, pushFilters(node.Inputs[0], pushed)), kept...)
 }
 
 // splitByKeys separates the conditions that keep or remove whole groups of keys from the others.
