@@ -119,9 +119,9 @@ func callDirectly[Request, Response any](
 	return nil, &StoreError{NodeID: store.ID, Cause: err}
 }
 
-// Send queues a one-way message for store. It may be lost, and is dropped while the store has failed.
+// Send queues a one-way message for store. It may be lost.
 func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
-	if address, ok := store.router.meta.ResolveStore(store.ID); ok && !store.hasFailed.Load() {
+	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
 		stream.Send(store.router.transport, address, message)
 	}
 }

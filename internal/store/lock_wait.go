@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tessel/internal/mvcc"
@@ -15,6 +16,9 @@ const (
 	// outcomePollInterval is how often a waiter asks whether a lock's transaction is decided. Usually
 	// the lock's resolution arrives first.
 	outcomePollInterval = 20 * time.Millisecond
+	// ownLockPollDelay replaces the first interval for the locks of the waiter's earlier attempt, whose rollback is on
+	// its way. The retry of a large group meets them on all its stores, which would all dial the primary's store.
+	ownLockPollDelay = time.Second
 	// outcomeTimeout bounds such a look-up. After it, the transaction counts as pending.
 	outcomeTimeout = 300 * time.Millisecond
 )
@@ -37,6 +41,9 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 		}
 		if waiter == nil {
 			waiter = s.newLockWaiter(regionID)
+			if !slices.ContainsFunc(check.Blockers, func(blocker mvcc.Blocker) bool { return blocker.Priority != priority }) {
+				waiter.nextPoll = time.Now().Add(ownLockPollDelay)
+			}
 			s.metrics.lockWaits.Inc()
 		}
 		if older := findOlderBlocker(check.Blockers, priority); older != nil {

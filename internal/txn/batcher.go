@@ -25,6 +25,8 @@ type batcher[Item any] struct {
 	getSize  func(Item) int
 	fullSize int
 	runBatch func([]Item)
+	// window, if not nil, delays a batch while it is full.
+	window *requestWindow
 }
 
 // run forms batches until ctx ends, and then waits for the running ones.
@@ -43,6 +45,9 @@ func (b batcher[Item]) run(ctx context.Context) {
 		if len(batch) > 0 {
 			delay := time.Duration(1+max(runningBatchCount-pipelinedBatchCount, 0))*batchInterval - time.Since(lastStartTime)
 			if delay <= 0 || runningBatchCount < promptBatchCount || runningItemCount < promptItemCount {
+				if b.window != nil {
+					b.window.waitUntilOpen(ctx)
+				}
 				started := b.fill(batch)
 				batch, lastStartTime = nil, time.Now()
 				runningBatchCount, runningItemCount = runningBatchCount+1, runningItemCount+len(started)

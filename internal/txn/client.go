@@ -30,6 +30,7 @@ type Client struct {
 	deferred    *deferredResolutions
 	groupQueue  chan *groupMember
 	probeQueue  chan *probe
+	window      *requestWindow
 	// committingCount is the number of members in the running batches.
 	committingCount atomic.Int64
 
@@ -49,6 +50,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
 		deferred:    newDeferredResolutions(),
 		groupQueue:  make(chan *groupMember, maxQueuedItemCount),
+		window:      newRequestWindow(),
 		probeQueue:  make(chan *probe, maxQueuedItemCount),
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
@@ -59,6 +61,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		getSize:  func(member *groupMember) int { return member.sizeBytes },
 		fullSize: fullGroupBytes,
 		runBatch: client.commitBatch,
+		window:   client.window,
 	}
 	probes := batcher[*probe]{
 		queue:    client.probeQueue,

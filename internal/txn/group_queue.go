@@ -112,12 +112,26 @@ func (c *Client) commitBatch(members []*groupMember) {
 	for i, part := range partition {
 		c.metrics.groupSize.Observe(float64(len(part)))
 		group := c.newCommitGroup(part)
-		if group.isBusy = isBusy; i == len(partition)-1 {
+		group.isBusy = isBusy
+		finish := c.window.add(c.estimateRequestCount(part))
+		runGroup := func() {
+			defer finish()
 			group.run(c.ctx)
+		}
+		if i == len(partition)-1 {
+			runGroup()
 		} else {
-			running.Go(func() { group.run(c.ctx) })
+			running.Go(runGroup)
 		}
 	}
+}
+
+// estimateRequestCount returns an upper bound of the stores that members write to.
+func (c *Client) estimateRequestCount(members []*groupMember) (count int) {
+	for _, member := range members {
+		count += len(member.mutations)
+	}
+	return min(count, len(*c.meta.GetDirectory()))
 }
 
 // explainTimeout returns the error of a member that stops waiting, with the key range that it probably waited for.
