@@ -1044,6 +1044,8 @@ type AdminCommand struct {
 	Regions []*RegionDescriptor `protobuf:"bytes,3,rep,name=regions,proto3" json:"regions,omitempty"`
 	// For a split: the size of each of regions[1:], or nothing.
 	Sizes []int64 `protobuf:"zigzag64,4,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	// For a split: the size of the whole region when sizes were measured.
+	MeasuredSize int64 `protobuf:"zigzag64,15,opt,name=measured_size,json=measuredSize,proto3" json:"measured_size,omitempty"`
 	// For a split: the replica that leads the new regions in their first term.
 	LeaderReplicaId uint64        `protobuf:"varint,5,opt,name=leader_replica_id,json=leaderReplicaId,proto3" json:"leader_replica_id,omitempty"`
 	Merge           *PendingMerge `protobuf:"bytes,6,opt,name=merge,proto3" json:"merge,omitempty"`
@@ -1107,6 +1109,13 @@ func (x *AdminCommand) GetSizes() []int64 {
 		return x.Sizes
 	}
 	return nil
+}
+
+func (x *AdminCommand) GetMeasuredSize() int64 {
+	if x != nil {
+		return x.MeasuredSize
+	}
+	return 0
 }
 
 func (x *AdminCommand) GetLeaderReplicaId() uint64 {
@@ -1524,12 +1533,13 @@ const file_replication_proto_rawDesc = "" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"1\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
-	"file_names\x18\x01 \x03(\tR\tfileNames\"\xf4\x01\n" +
+	"file_names\x18\x01 \x03(\tR\tfileNames\"\x99\x02\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.AdminCommandKindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +
 	"\aregions\x18\x03 \x03(\v2\x18.tessel.RegionDescriptorR\aregions\x12\x14\n" +
-	"\x05sizes\x18\x04 \x03(\x12R\x05sizes\x12*\n" +
+	"\x05sizes\x18\x04 \x03(\x12R\x05sizes\x12#\n" +
+	"\rmeasured_size\x18\x0f \x01(\x12R\fmeasuredSize\x12*\n" +
 	"\x11leader_replica_id\x18\x05 \x01(\x04R\x0fleaderReplicaId\x12*\n" +
 	"\x05merge\x18\x06 \x01(\v2\x14.tessel.PendingMergeR\x05merge\"\xaa\x01\n" +
 	"\x11MergeCheckRequest\x12\x1c\n" +

@@ -345,6 +345,7 @@ func (m *AdminCommand) CloneVT() *AdminCommand {
 	r := new(AdminCommand)
 	r.Kind = m.Kind
 	r.Epoch = m.Epoch
+	r.MeasuredSize = m.MeasuredSize
 	r.LeaderReplicaId = m.LeaderReplicaId
 	r.Merge = m.Merge.CloneVT()
 	if rhs := m.Regions; rhs != nil {
@@ -1380,6 +1381,11 @@ func (m *AdminCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MeasuredSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.MeasuredSize)<<1)^uint64((m.MeasuredSize>>63))))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Merge != nil {
 		size, err := m.Merge.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2084,6 +2090,9 @@ func (m *AdminCommand) SizeVT() (n int) {
 	if m.Merge != nil {
 		l = m.Merge.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MeasuredSize != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.MeasuredSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4707,6 +4716,27 @@ func (m *AdminCommand) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeasuredSize", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.MeasuredSize = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -340,7 +340,7 @@ func (c *testCluster) trySplit(index int, region *protocol.RegionDescriptor, spl
 	for _, key := range splitKeys {
 		points = append(points, SplitPoint{Key: key, RegionID: protocol.RegionID(c.lastRegionID.Add(1))})
 	}
-	return c.getHost(index).Split(c.t.Context(), region.ID(), protocol.Epoch(region.Epoch), points)
+	return c.getHost(index).Split(c.t.Context(), region.ID(), protocol.Epoch(region.Epoch), points, 0)
 }
 
 func (c *testCluster) split(splitKeys ...keys.Key) []*protocol.RegionDescriptor {

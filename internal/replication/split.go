@@ -26,8 +26,11 @@ type SplitPoint struct {
 
 // Split cuts a region that this node leads at ascending points, in one log entry. The leftmost part
 // keeps the region's ID. This node leads all parts. It returns their descriptors in key order.
+//
+// measuredSizeBytes is the region's size when the points' sizes were measured. Later growth counts toward the
+// last part, where increasing keys and the remaining rows of a large transaction arrive.
 func (h *Host) Split(
-	ctx context.Context, regionID protocol.RegionID, epoch protocol.Epoch, points []SplitPoint,
+	ctx context.Context, regionID protocol.RegionID, epoch protocol.Epoch, points []SplitPoint, measuredSizeBytes int64,
 ) ([]*protocol.RegionDescriptor, error) {
 	r := h.GetReplica(regionID)
 	if r == nil {
@@ -39,7 +42,7 @@ func (h *Host) Split(
 	} else if len(points) == 0 {
 		return nil, fmt.Errorf("split of region %d has no points", regionID)
 	}
-	command := &protocol.AdminCommand{Kind: commandSplit, Epoch: region.Epoch, LeaderReplicaId: uint64(r.replicaID)}
+	command := &protocol.AdminCommand{Kind: commandSplit, Epoch: region.Epoch, LeaderReplicaId: uint64(r.replicaID), MeasuredSize: measuredSizeBytes}
 	hasSizes := slices.ContainsFunc(points, func(point SplitPoint) bool { return point.SizeBytes != 0 })
 	last := newNextDescriptor(region)
 	for _, point := range points {
@@ -68,6 +71,9 @@ func (a *applier) applySplit(command *protocol.AdminCommand) {
 	mustSucceed(err, "split the state machine")
 	a.batch.Attributes.MachineState = nil
 	evenSize := a.batch.Attributes.SizeBytes / int64(len(command.Regions))
+	if len(command.Sizes) > 0 {
+		command.Sizes[len(command.Sizes)-1] += max(a.batch.Attributes.SizeBytes-command.MeasuredSize, 0)
+	}
 	var children []*Replica
 	for i, region := range command.Regions[1:] {
 		attributes := a.batch.Attributes

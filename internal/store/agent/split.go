@@ -28,7 +28,6 @@ const (
 var (
 	errTooFewRows = errors.New("the region has fewer than two rows")
 	errMoving     = errors.New("the region's replicas are being moved")
-	errLargeWrite = errors.New("a large write to the region is in progress")
 )
 
 func (a *Agent) runSplits(ctx context.Context) {
@@ -39,7 +38,7 @@ func (a *Agent) runSplits(ctx context.Context) {
 		}
 		err := a.splitIfNeeded(ctx, ids[0])
 		if _, isRejected := errors.AsType[*replication.RejectionError](err); err != nil {
-			if !isRejected && !errors.Is(err, errMoving) && !errors.Is(err, errLargeWrite) && ctx.Err() == nil {
+			if !isRejected && !errors.Is(err, errMoving) && ctx.Err() == nil {
 				a.Logger.Warn("could not split a region", "region_id", ids[0], "error", err)
 			}
 			timeutil.Sleep(ctx, splitRetryDelay)
@@ -61,7 +60,7 @@ func (a *Agent) splitIfNeeded(ctx context.Context, id protocol.RegionID) error {
 		limitBytes = max(limitBytes, known.(int64)*3/2)
 	}
 	if sizeBytes <= limitBytes {
-		return a.splitOffLaterTable(ctx, status.Region)
+		return a.splitOffLaterTable(ctx, status)
 	}
 	if moveTime, ok := a.moveTimes.Load(id); status.Region.HasUnfinishedChange() || (ok && time.Since(moveTime.(time.Time)) < moveGapTime) {
 		return errMoving
@@ -75,12 +74,13 @@ func (a *Agent) splitIfNeeded(ctx context.Context, id protocol.RegionID) error {
 		return nil
 	}
 	a.unsplittableSizes.Delete(id)
-	return a.splitRegion(ctx, status.Region, pieces[1:])
+	return a.splitRegion(ctx, status, pieces[1:])
 }
 
 // splitOffLaterTable splits the region at the first table with rows after the one that it starts in.
 // The system tables stay together: every statement may need all of them, and each further region can lose its majority.
-func (a *Agent) splitOffLaterTable(ctx context.Context, region *protocol.RegionDescriptor) error {
+func (a *Agent) splitOffLaterTable(ctx context.Context, status replication.Status) error {
+	region := status.Region
 	later := keys.Span{Start: keys.TableSpan(max(keys.DecodeTableID(region.StartKey), keys.FirstUserTableID-1)).End, End: region.EndKey}
 	if later.IsEmpty() {
 		return nil
@@ -89,19 +89,15 @@ func (a *Agent) splitOffLaterTable(ctx context.Context, region *protocol.RegionD
 	if err != nil || key == nil {
 		return err
 	}
-	if a.Rows.HasLargeLockGroup(region.ID()) {
-		// Rows that arrive between the measurement and the split would count toward the wrong table for good.
-		return errLargeWrite
-	}
 	pieces, err := a.measurePieces(region.Span(), []keys.Key{keys.TablePrefix(keys.DecodeTableID(key))})
 	if err != nil {
 		return err
 	}
-	return a.splitRegion(ctx, region, pieces)
+	return a.splitRegion(ctx, status, pieces)
 }
 
-// splitRegion makes a new region of each of the ascending pieces.
-func (a *Agent) splitRegion(ctx context.Context, region *protocol.RegionDescriptor, pieces []mvcc.Piece) error {
+// splitRegion makes a new region of each of the ascending pieces, which were measured just after status was taken.
+func (a *Agent) splitRegion(ctx context.Context, status replication.Status, pieces []mvcc.Piece) error {
 	allocated, err := metaclient.Call(ctx, a.Meta, protocol.AllocateRegionIDs, &protocol.AllocateRegionIDsRequest{Count: uint32(len(pieces))})
 	if err != nil {
 		return err
@@ -113,7 +109,7 @@ func (a *Agent) splitRegion(ctx context.Context, region *protocol.RegionDescript
 			Key: piece.StartKey, RegionID: protocol.RegionID(allocated.FirstRegionId + uint64(i)), SizeBytes: max(piece.SizeBytes, 1),
 		}
 	}
-	parts, err := a.Host.Split(ctx, region.ID(), protocol.Epoch(region.Epoch), points)
+	parts, err := a.Host.Split(ctx, status.Region.ID(), protocol.Epoch(status.Region.Epoch), points, status.Attributes.SizeBytes)
 	for _, part := range parts {
 		a.reports.add(part.ID())
 	}

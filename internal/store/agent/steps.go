@@ -60,5 +60,5 @@ func (a *Agent) forceSplit(ctx context.Context, status replication.Status, split
 	if err != nil {
 		return err
 	}
-	return a.splitRegion(ctx, status.Region, pieces)
+	return a.splitRegion(ctx, status, pieces)
 }
