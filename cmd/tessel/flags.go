@@ -3,6 +3,8 @@ package main
 import (
 	"fmt"
 	"math"
+	"regexp"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -36,8 +38,22 @@ func requireFlag(command *cobra.Command, name string) {
 	cobra.CheckErr(command.MarkFlagRequired(name))
 }
 
+// urlList is a flag value of URLs that are separated by commas. A URL can also contain commas, as between its hosts.
+type urlList []string
+
+var urlSeparator = regexp.MustCompile(`,(postgres(?:ql)?://)`)
+
+func (l *urlList) Set(text string) error {
+	*l = append(*l, strings.Split(urlSeparator.ReplaceAllString(text, "\n$1"), "\n")...)
+	return nil
+}
+
+func (l *urlList) String() string { return strings.Join(*l, ",") }
+
+func (*urlList) Type() string { return "urls" }
+
 func addURLFlag(command *cobra.Command, urls *[]string) {
-	command.Flags().StringSliceVar(urls, "url", nil, "PostgreSQL connection URLs of the gateways, separated by commas")
+	command.Flags().Var((*urlList)(urls), "url", "PostgreSQL connection URLs of the gateways, separated by commas")
 	requireFlag(command, "url")
 }
 

@@ -103,7 +103,7 @@ func newLedgerVerifyCommand() *cobra.Command {
 	})
 	command.Args = cobra.MinimumNArgs(1)
 	flags := command.Flags()
-	flags.StringSliceVar(&urls, "url", nil, "PostgreSQL connection URLs of the gateways; without one, the reports are only merged")
+	flags.Var((*urlList)(&urls), "url", "PostgreSQL connection URLs of the gateways; without one, the reports are only merged")
 	flags.Int64Var(&seed, "seed", 1, "seed of the query parameters")
 	flags.StringVar(&jsonPath, "json", "", "file that receives the merged report as JSON")
 	return command
