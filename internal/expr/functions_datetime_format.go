@@ -164,7 +164,7 @@ func (f *calendarFields) getWord(keyword string) (word string, width int) {
 		return "", 0
 	}
 	word, _ = f.local.Zone()
-	return word, 0
+	return types.GetZoneAbbreviation(word), 0
 }
 
 // selectIndicator returns one of two pairs of letters, with periods if keyword has them.

@@ -16,7 +16,7 @@ var abbreviationOffsets = map[string]int{
 	"MST": -420, "MDT": -360, "PST": -480, "PDT": -420, "AKST": -540, "AKDT": -480, "HST": -600,
 }
 
-var posixZonePattern = regexp.MustCompile(`^(?:[A-Za-z]{3,}|<[^>]+>)?([+-]?)(\d{1,2})(?::([0-5]\d))?(?::([0-5]\d))?$`)
+var posixZonePattern = regexp.MustCompile(`^([A-Za-z]{3,}|<[^>]+>)?([+-]?)(\d{1,2})(?::([0-5]\d))?(?::([0-5]\d))?$`)
 
 // LoadTimeZone returns the zone for an IANA name, an abbreviation, or a POSIX
 // offset such as "UTC+3" or "<+05>-05", whose sign is positive west of Greenwich.
@@ -37,13 +37,22 @@ func LoadTimeZone(name string) (*time.Location, error) {
 		return load()
 	}
 	if match := posixZonePattern.FindStringSubmatch(name); match != nil {
-		seconds := int(parseDigits(match[2])*3600 + parseDigits(match[3])*60 + parseDigits(match[4]))
-		if match[1] != "-" {
+		seconds := int(parseDigits(match[3])*3600 + parseDigits(match[4])*60 + parseDigits(match[5]))
+		if match[2] != "-" {
 			seconds = -seconds
 		}
 		return time.FixedZone(upper, seconds), nil
 	}
 	return nil, sqlerror.New(sqlerror.InvalidParameterValue, "time zone %q not recognized", name)
+}
+
+// GetZoneAbbreviation returns the abbreviation in a name that time.Time.Zone has returned, which
+// for a POSIX zone such as "<+05>-05" also holds the offset.
+func GetZoneAbbreviation(name string) string {
+	if match := posixZonePattern.FindStringSubmatch(name); match != nil && match[1] != "" {
+		return strings.Trim(match[1], "<>")
+	}
+	return name
 }
 
 // GetZoneOffset returns the microseconds by which zone is ahead of UTC at a

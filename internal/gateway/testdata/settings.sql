@@ -13,7 +13,8 @@ BEGIN; SET application_name = 'kept'; SET LOCAL app.tenant = 'local'; COMMIT; SH
 BEGIN; SET application_name = 'undone'; ROLLBACK
 SET LOCAL app.tenant = 'outside'
 SET TIME ZONE 'Europe/Paris'; SELECT timestamptz '2027-07-01 12:00+00'
-SET TIME ZONE -5.5; SELECT timestamptz '2027-07-01 12:00+00'
+SET TIME ZONE 'UTC+3'; SELECT to_char(now(), 'TZ OF')
+SET TIME ZONE -5.5; SELECT timestamptz '2027-07-01 12:00+00', to_char(now(), 'TZ OF')
 SET TIME ZONE 'Nowhere/Town'
 SET search_path = "$user", public; SHOW search_path
 SET client_min_messages = warning; DROP TABLE IF EXISTS absent
