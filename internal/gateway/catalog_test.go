@@ -132,3 +132,22 @@ func TestEverySystemTableCanBeRead(t *testing.T) {
 		}
 	})
 }
+
+func TestSchemaChangeDoesNotChangeTheMeaningOfAView(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE flags (account_id bigint, balance bigint); INSERT INTO flags VALUES (1, 0), (2, 100);
+			CREATE VIEW flagged AS SELECT id FROM accounts WHERE EXISTS (SELECT * FROM flags WHERE account_id = id AND balance > 0);
+			CREATE TABLE limits (id bigint, amount bigint); INSERT INTO limits VALUES (1, 5);
+			CREATE VIEW limited AS SELECT count(*) FROM accounts NATURAL JOIN limits;
+			CREATE VIEW amounts AS SELECT amount FROM limits;
+			CREATE VIEW small AS SELECT count(*) FROM accounts WHERE EXISTS (SELECT FROM amounts WHERE id + 3 < amount)`)
+		for _, sql := range []string{
+			"ALTER TABLE flags ADD id bigint DEFAULT 2", "ALTER TABLE flags DROP balance", "ALTER TABLE flags RENAME balance TO total",
+			"ALTER TABLE limits ADD balance bigint", "CREATE OR REPLACE VIEW amounts AS SELECT amount, id FROM limits",
+		} {
+			f.first.requireError(sql, sqlerror.DependentObjectsStillExist)
+		}
+		f.first.run("ALTER TABLE flags ADD note text; CREATE OR REPLACE VIEW amounts AS SELECT amount * id AS amount, id AS other FROM limits")
+		f.second.requireResult("TABLE flagged; TABLE limited; TABLE small; TABLE amounts", "2\n1\n1\n5|1")
+	})
+}

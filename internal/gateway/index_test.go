@@ -109,6 +109,25 @@ func TestFailedBuildLeavesNoIndex(t *testing.T) {
 	})
 }
 
+func TestFailedAlterTableChangesNothing(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("ALTER TABLE accounts ADD CONSTRAINT positive CHECK (balance > 0)")
+		const describe = "SELECT * FROM accounts ORDER BY id; SELECT conname FROM pg_constraint ORDER BY 1"
+		expected := f.second.run(describe)
+		for actions, code := range map[string]sqlerror.Code{
+			"ADD note text NOT NULL":                               sqlerror.NotNullViolation,
+			"ADD code int DEFAULT 1 UNIQUE":                        sqlerror.UniqueViolation,
+			"ADD note text, ADD fee int DEFAULT 0 CHECK (fee > 0)": sqlerror.CheckViolation,
+			"DROP balance, ADD CHECK (id > 1)":                     sqlerror.FeatureNotSupported,
+			"DROP CONSTRAINT positive, ADD CHECK (balance > 100)":  sqlerror.FeatureNotSupported,
+		} {
+			f.first.requireError("ALTER TABLE accounts "+actions, code)
+			f.second.requireResult(describe, expected)
+		}
+		f.first.run("CREATE TABLE later (a int, b int); ALTER TABLE later DROP b, ADD CHECK (a > 0)")
+	})
+}
+
 func TestConcurrentWritesOfOneUniqueValue(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1, 'a')")

@@ -51,6 +51,8 @@ type View struct {
 	Columns []ViewColumn
 	// Dependencies names the relations that Query uses, also through other views.
 	Dependencies []string
+	// UsedColumns holds the sorted "table.column" names that Query uses, also through other views.
+	UsedColumns []string
 }
 
 // ViewColumn is a result column of a view.

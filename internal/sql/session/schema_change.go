@@ -40,12 +40,11 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 	return err
 }
 
-func (x *execution) newDDLExecutor(editor *catalog.Editor) *ddl.Executor {
+func (x *execution) newDDLExecutor(ctx context.Context, editor *catalog.Editor) *ddl.Executor {
 	return &ddl.Executor{
-		Statement:   x.prepared.statement.Statement,
 		Editor:      editor,
 		RoleID:      x.session.roleID,
-		Catalog:     &nameResolver{ctx: x.ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
+		Catalog:     &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
 		Environment: &x.environment,
 		SendNotice:  func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
 	}
@@ -62,7 +61,7 @@ func (x *execution) runDDL() (CommandTag, error) {
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
 	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
-		if err := x.newDDLExecutor(editor).Execute(x.ctx); err != nil {
+		if err := x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement); err != nil {
 			return err
 		}
 		return x.buildPending(editor)
@@ -73,7 +72,7 @@ func (x *execution) newBuilder() *ddl.Builder {
 	engine := x.session.engine
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
-		NewNames: engine.newNameResolver, Environment: &x.environment,
+		NewNames: engine.newNameResolver, NewExecutor: x.newDDLExecutor, Environment: &x.environment,
 	}
 }
 
@@ -121,7 +120,7 @@ func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, er
 	}
 	var isCreated bool
 	err = x.editCatalog(tag.Command, func(editor *catalog.Editor) (err error) {
-		isCreated, err = x.newDDLExecutor(editor).CreateTableAs(x.ctx, node, query.Columns)
+		isCreated, err = x.newDDLExecutor(x.ctx, editor).CreateTableAs(x.ctx, node, query.Columns)
 		return err
 	})
 	if err != nil || !isCreated || node.Into.SkipData {

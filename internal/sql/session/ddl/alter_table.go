@@ -44,7 +44,20 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 			return err
 		}
 	}
+	// The existing rows are checked after the commit, and only additions can be undone then.
+	snapshot := e.Editor.Snapshot()
+	if slices.ContainsFunc(statement.Cmds, isIrreversible) && slices.ContainsFunc(ListPending(snapshot), func(pending Pending) bool {
+		return pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation)
+	}) {
+		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
+			WithHint("Send the actions as separate statements.")
+	}
 	return nil
+}
+
+func isIrreversible(command *pg.Node) bool {
+	action := command.GetAlterTableCmd().Subtype
+	return action != pg.AlterTableType_AT_AddColumn && action != pg.AlterTableType_AT_AddConstraint && action != pg.AlterTableType_AT_SetNotNull
 }
 
 func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableCmd) error {
@@ -188,7 +201,7 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 			return builder.renameColumn(statement.Subname, statement.Newname)
 		})
 	default:
-		return sqlerror.Unsupported("renaming a %s", formatEnum(statement.RenameType.String(), "OBJECT_"))
+		return sqlerror.Unsupported("RENAME for the object type %s", formatEnum(statement.RenameType.String(), "OBJECT_"))
 	}
 }
 

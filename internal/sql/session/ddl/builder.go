@@ -39,6 +39,7 @@ type Builder struct {
 	Catalog      *catalog.Catalog
 	// NewNames returns the planner's view of a snapshot.
 	NewNames    func(context.Context, *catalog.Snapshot) planner.Catalog
+	NewExecutor func(context.Context, *catalog.Editor) *Executor
 	Environment *expr.Environment
 }
 
@@ -63,7 +64,10 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
 	defer cancel()
-	if discardErr := b.Catalog.RunChange(ctx, pending.discard); discardErr != nil {
+	discardErr := b.Catalog.RunChange(ctx, func(ctx context.Context, editor *catalog.Editor) error {
+		return pending.discard(ctx, b.NewExecutor(ctx, editor))
+	})
+	if discardErr != nil {
 		return sqlerror.New(sqlerror.StatementCompletionUnknown, "the build failed (%v), and its index or constraint could not be removed (%v)", err, discardErr).
 			WithHint("Drop it before you retry.")
 	}

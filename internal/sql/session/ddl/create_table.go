@@ -277,7 +277,7 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 	case pg.ConstrType_CONSTR_FOREIGN:
 		return sqlerror.Unsupported("FOREIGN KEY")
 	default:
-		return sqlerror.Unsupported("the constraint %s", formatEnum(constraint.Contype.String(), "CONSTR_"))
+		return sqlerror.Unsupported("the constraint %s", strings.TrimPrefix(formatEnum(constraint.Contype.String(), "CONSTR_"), "ATTR "))
 	}
 }
 

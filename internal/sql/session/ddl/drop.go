@@ -16,7 +16,7 @@ import (
 func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) error {
 	kindName := strings.ToLower(formatEnum(statement.RemoveType.String(), "OBJECT_"))
 	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kindName) {
-		return sqlerror.Unsupported("%s", GetCommand(e.Statement.Node))
+		return sqlerror.Unsupported("DROP %s", strings.ToUpper(kindName))
 	}
 	var dropped []*catalog.Relation
 	for _, object := range statement.Objects {

@@ -25,8 +25,7 @@ const maxIdentifierBytes = 63
 
 // Executor runs one statement.
 type Executor struct {
-	Statement parser.Statement
-	Editor    *catalog.Editor
+	Editor *catalog.Editor
 	// RoleID is the role of the session, which the caller has authorized.
 	RoleID catalog.RoleID
 	// Catalog resolves names in the current snapshot of Editor.
@@ -72,13 +71,13 @@ func formatEnum(name, prefix string) string {
 	return strings.ReplaceAll(strings.TrimPrefix(name, prefix), "_", " ")
 }
 
-// Execute runs the statement, for which GetCommand is not "".
-func (e *Executor) Execute(ctx context.Context) error {
-	switch statement := e.Statement.Node.Node.(type) {
+// Execute runs parsed, for which GetCommand is not "".
+func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
+	switch statement := parsed.Node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return e.createTable(ctx, statement.CreateStmt)
 	case *pg.Node_ViewStmt:
-		return e.createView(ctx, statement.ViewStmt)
+		return e.createView(ctx, statement.ViewStmt, parsed.Source)
 	case *pg.Node_CreateSeqStmt:
 		return e.createSequence(ctx, statement.CreateSeqStmt)
 	case *pg.Node_IndexStmt:
@@ -100,7 +99,7 @@ func (e *Executor) Execute(ctx context.Context) error {
 	case *pg.Node_GrantStmt:
 		return e.grantPrivileges(statement.GrantStmt)
 	default:
-		return e.dropRelations(ctx, e.Statement.Node.GetDropStmt())
+		return e.dropRelations(ctx, parsed.Node.GetDropStmt())
 	}
 }
 

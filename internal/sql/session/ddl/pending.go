@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
@@ -15,6 +17,8 @@ type Pending struct {
 	Relation *catalog.Relation
 	Indexes  []schema.Index
 	Checks   []schema.Check
+	// addedColumns holds the new columns of a statement that existing rows can make fail.
+	addedColumns []schema.Column
 }
 
 // ListPending returns what the uncommitted changes of snapshot leave to a Builder.
@@ -39,6 +43,11 @@ func ListPending(snapshot *catalog.Snapshot) (all []Pending) {
 			if check.IsValidating && !slices.Contains(previousTable.Checks, check) {
 				pending.Checks = append(pending.Checks, check)
 			}
+		}
+		if pending.CanBeViolated() {
+			pending.addedColumns = slices.DeleteFunc(slices.Clone(relation.Table.Columns), func(column schema.Column) bool {
+				return column.ID <= previousTable.LastColumnID
+			})
 		}
 		if len(pending.Indexes)+len(pending.Checks) > 0 {
 			all = append(all, pending)
@@ -74,30 +83,43 @@ func (p Pending) publish(ctx context.Context, editor *catalog.Editor) error {
 	if relation == nil {
 		return errChangedDuringBuild
 	}
-	return editTable(ctx, editor, relation, func(table *schema.Table) {
-		for i := range table.Indexes {
-			table.Indexes[i].IsBuilding = table.Indexes[i].IsBuilding && !p.hasIndex(table.Indexes[i])
-		}
-		for i := range table.Columns {
-			column := &table.Columns[i]
-			column.NotNull = column.NotNull || slices.ContainsFunc(p.Checks, func(check schema.Check) bool { return check.NotNullColumnID == column.ID })
-		}
-		table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return p.hasCheck(check) && check.NotNullColumnID != 0 })
-		for i := range table.Checks {
-			table.Checks[i].IsValidating = table.Checks[i].IsValidating && !p.hasCheck(table.Checks[i])
-		}
-	})
+	builder, err := (&Executor{Editor: editor}).beginChange(ctx, relation)
+	if err != nil {
+		return err
+	}
+	table := builder.table
+	for i := range table.Indexes {
+		table.Indexes[i].IsBuilding = table.Indexes[i].IsBuilding && !p.hasIndex(table.Indexes[i])
+	}
+	for i := range table.Columns {
+		column := &table.Columns[i]
+		column.NotNull = column.NotNull || slices.ContainsFunc(p.Checks, func(check schema.Check) bool { return check.NotNullColumnID == column.ID })
+	}
+	table.Checks = slices.DeleteFunc(table.Checks, func(check schema.Check) bool { return p.hasCheck(check) && check.NotNullColumnID != 0 })
+	for i := range table.Checks {
+		table.Checks[i].IsValidating = table.Checks[i].IsValidating && !p.hasCheck(table.Checks[i])
+	}
+	return editor.Put(builder.relation)
 }
 
-// discard removes what is left of the pending indexes and constraints.
-func (p Pending) discard(ctx context.Context, editor *catalog.Editor) error {
-	relation := editor.Snapshot().LookupID(p.Relation.ID)
+// discard removes what is left of the pending indexes and constraints, and the columns that came with them.
+func (p Pending) discard(ctx context.Context, executor *Executor) error {
+	relation := executor.Editor.Snapshot().LookupID(p.Relation.ID)
 	if relation == nil {
 		return nil
 	}
-	return editTable(ctx, editor, relation, func(table *schema.Table) {
+	return executor.changeTable(ctx, &pg.RangeVar{Relname: relation.Name}, false, false, func(builder *tableBuilder) error {
+		table := builder.table
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding && p.hasIndex(index) })
 		table.Checks = slices.DeleteFunc(table.Checks, p.hasCheck)
+		for _, added := range p.addedColumns {
+			if ordinal := slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.ID == added.ID }); ordinal >= 0 {
+				if err := builder.dropColumn(ordinal); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
 	})
 }
 
@@ -106,12 +128,3 @@ func (p Pending) hasIndex(index schema.Index) bool {
 }
 
 func (p Pending) hasCheck(check schema.Check) bool { return slices.Contains(p.Checks, check) }
-
-func editTable(ctx context.Context, editor *catalog.Editor, relation *catalog.Relation, edit func(*schema.Table)) error {
-	builder, err := (&Executor{Editor: editor}).beginChange(ctx, relation)
-	if err != nil {
-		return err
-	}
-	edit(builder.table)
-	return editor.Put(builder.relation)
-}

@@ -2,7 +2,10 @@ package ddl
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -12,7 +15,7 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt) (err error) {
+func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, source string) (err error) {
 	if len(statement.Options) > 0 || statement.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		return sqlerror.Unsupported("a view with options or WITH CHECK OPTION")
 	}
@@ -26,7 +29,7 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt) (err 
 	if err != nil {
 		return err
 	}
-	view, err := e.buildView(parser.Statement{Node: statement.Query, Source: e.Statement.Source}, statement.Aliases)
+	view, err := e.buildView(parser.Statement{Node: statement.Query, Source: source}, statement.Aliases)
 	if err != nil {
 		return err
 	}
@@ -48,10 +51,31 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt) (err 
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop, rename or change the type of view column %q", column.Name)
 		}
 	}
-	if err := e.Editor.Put(catalog.Relation{ID: replaced.ID, Name: name, View: view}); err != nil {
-		return err
+	// The new query may use other columns of its tables, but its additional columns may not take over
+	// a name in a dependent view. So the dependents are first rebuilt without those.
+	narrow := *view
+	if narrow.Columns = view.Columns[:len(replaced.View.Columns)]; len(narrow.Columns) < len(view.Columns) {
+		narrow.Query = selectLeadingColumns(view.Query, len(narrow.Columns))
 	}
-	return e.checkDependentViews(name, false)
+	for _, version := range []*catalog.View{&narrow, view} {
+		if err := e.Editor.Put(catalog.Relation{ID: replaced.ID, Name: name, View: version}); err != nil {
+			return err
+		}
+		if err := e.rebuildDependentViews(name, false, version == view); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// selectLeadingColumns returns a query for the first columnCount columns of query.
+func selectLeadingColumns(query string, columnCount int) string {
+	names := make([]string, columnCount)
+	for i := range names {
+		names[i] = "c" + strconv.Itoa(i)
+	}
+	list := strings.Join(names, ", ")
+	return fmt.Sprintf("SELECT q.%s FROM (%s) q (%s)", strings.Join(names, ", q."), query, list)
 }
 
 // buildView plans query and returns its columns and dependencies.
@@ -68,6 +92,9 @@ func (e *Executor) buildView(query parser.Statement, aliases []*pg.Node) (*catal
 		return nil, err
 	}
 	view := &catalog.View{}
+	if view.UsedColumns, err = planner.ListUsedColumns(e.Catalog, query); err != nil {
+		return nil, err
+	}
 	for i, column := range planned.Columns {
 		view.Columns = append(view.Columns, catalog.ViewColumn{Name: names[i], QueryName: column.Name, Type: column.Type})
 	}
@@ -80,8 +107,12 @@ func (e *Executor) buildView(query parser.Statement, aliases []*pg.Node) (*catal
 }
 
 // checkDependentViews plans the views that use the changed relation again. A view is stored as
-// text, so it breaks if it no longer binds or yields other columns. With cascade, it is dropped.
+// text, so it breaks if it no longer binds, or uses or yields other columns. With cascade, it is dropped.
 func (e *Executor) checkDependentViews(changedName string, cascade bool) error {
+	return e.rebuildDependentViews(changedName, cascade, true)
+}
+
+func (e *Executor) rebuildDependentViews(changedName string, cascade, needsSameUsedColumns bool) error {
 	for _, relation := range e.Editor.Snapshot().ListRelations() {
 		if relation.View == nil || !slices.Contains(relation.View.Dependencies, changedName) {
 			continue
@@ -92,7 +123,8 @@ func (e *Executor) checkDependentViews(changedName string, cascade bool) error {
 		}
 		rebuilt, err := e.buildView(statements[0], listAliases(relation.View))
 		switch {
-		case err == nil && slices.Equal(rebuilt.Columns, relation.View.Columns):
+		case err == nil && slices.Equal(rebuilt.Columns, relation.View.Columns) &&
+			(!needsSameUsedColumns || slices.Equal(rebuilt.UsedColumns, relation.View.UsedColumns)):
 			rebuilt.Query = relation.View.Query
 			err = e.Editor.Put(catalog.Relation{ID: relation.ID, Name: relation.Name, View: rebuilt})
 		case cascade:
