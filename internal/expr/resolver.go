@@ -21,6 +21,8 @@ type Resolver struct {
 	// catalog. "regclass"(text) and "text"(regclass) also implement those casts,
 	// and likewise for regnamespace.
 	Functions map[string][]*Function
+	// DeferredLiteralCasts receives the casts of literals that depend on the Environment.
+	DeferredLiteralCasts []*Expr
 }
 
 // Parameter returns a reference to parameter $(index+1).
@@ -81,13 +83,13 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 		}
 		return r.Coerce(name, target, context)
 	}
-	return foldCast(&Expr{Kind: KindCast, Type: target, Arguments: []*Expr{e}, IsExplicit: context == Explicit && target.MaxLength() > 0})
+	return r.foldCast(&Expr{Kind: KindCast, Type: target, Arguments: []*Expr{e}, IsExplicit: context == Explicit && target.MaxLength() > 0})
 }
 
 // foldCast replaces the cast of a constant by its result, unless that depends on
 // the Environment. Only an invalid literal is an error here, because other casts
 // may be guarded by a CASE.
-func foldCast(cast *Expr) (*Expr, error) {
+func (r *Resolver) foldCast(cast *Expr) (*Expr, error) {
 	source := cast.Arguments[0]
 	if source.Kind != KindConstant {
 		return cast, nil
@@ -104,6 +106,9 @@ func foldCast(cast *Expr) (*Expr, error) {
 		// A cast of a timestamptz to a date could agree in both by chance.
 		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: TimeZone{time.FixedZone("", 3600)}}
 		if otherValue, err := cast.Evaluate(&other, nil); err != nil || otherValue != value || source.Type.Kind == types.KindTimestampTZ {
+			if isUnknown(source.Type) {
+				r.DeferredLiteralCasts = append(r.DeferredLiteralCasts, cast)
+			}
 			return cast, nil //nolint:nilerr // The error recurs at execution if it applies to that environment.
 		}
 	}

@@ -48,7 +48,11 @@ func (b *binder) bindCondition(s *scope, construct string, node *pg.Node) *expr.
 func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	switch n := node.Node.(type) {
 	case *pg.Node_AConst:
-		return bindLiteral(n.AConst)
+		literal := bindLiteral(n.AConst)
+		if b.literals != nil {
+			b.literals[literal] = n.AConst
+		}
+		return literal
 	case *pg.Node_ColumnRef:
 		return b.bindColumnReference(s, node)
 	case *pg.Node_ParamRef:

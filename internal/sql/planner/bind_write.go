@@ -60,9 +60,12 @@ func (b *binder) bindDefault(column schema.Column) *expr.Expr {
 		return newNull(column.Type)
 	}
 	return bindStored(b, func() *expr.Expr {
-		s := &scope{clause: clause{name: "DEFAULT expressions"}}
-		return b.coerceToColumn(b.bindExpression(s, must(parser.ParseExpression(column.Default))), column)
+		return b.bindDefaultExpression(must(parser.ParseExpression(column.Default)), column)
 	})
+}
+
+func (b *binder) bindDefaultExpression(node *pg.Node, column schema.Column) *expr.Expr {
+	return b.coerceToColumn(b.bindExpression(&scope{clause: clause{name: "DEFAULT expressions"}}, node), column)
 }
 
 // coerceExplicitValue converts a value that the statement, not a DEFAULT, supplies for column.
@@ -88,14 +91,18 @@ func (b *binder) bindChecks(table *schema.Table) []Check {
 	if len(table.Checks) == 0 {
 		return nil
 	}
-	row := b.bindTable(&Relation{Name: table.Name, Table: table}, nil)
-	s := &scope{namespace: row.namespace, clause: clause{name: "check constraints"}}
 	return mapSlice(table.Checks, func(check schema.Check) Check {
 		return bindStored(b, func() Check {
-			condition := b.bindCondition(s, "CHECK", must(parser.ParseExpression(check.Expression)))
-			return Check{check.Name, toRowExpression(row.node.Defined, condition)}
+			return Check{check.Name, b.bindCheckCondition(table, must(parser.ParseExpression(check.Expression)))}
 		})
 	})
+}
+
+// bindCheckCondition returns node as an expression over a row of table.
+func (b *binder) bindCheckCondition(table *schema.Table, node *pg.Node) *expr.Expr {
+	row := b.bindTable(&Relation{Name: table.Name, Table: table}, nil)
+	s := &scope{namespace: row.namespace, clause: clause{name: "check constraints"}}
+	return toRowExpression(row.node.Defined, b.bindCondition(s, "CHECK", node))
 }
 
 // bindAssignments binds a SET clause, and returns the ordinals and values of its columns.

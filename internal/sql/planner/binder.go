@@ -31,6 +31,8 @@ type binder struct {
 	source string
 	// current is the innermost node being bound. It gives an error its position.
 	current *pg.Node
+	// literals maps each bound literal to its node. It is nil outside normalizeLiterals.
+	literals map[*expr.Expr]*pg.A_Const
 
 	// deferred holds the columns that expressions refer to before any node computes them.
 	deferred  map[logical.ColumnID]deferredColumn

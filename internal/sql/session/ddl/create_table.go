@@ -68,12 +68,7 @@ func (b *tableBuilder) finish() error {
 	if len(b.table.Checks) > MaxCheckCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d CHECK constraints", MaxCheckCount)
 	}
-	for ordinal := range b.table.Columns {
-		if _, err := planner.BindDefault(b.Catalog, b.table, ordinal); err != nil {
-			return err
-		}
-	}
-	if _, err := planner.BindChecks(b.Catalog, b.table); err != nil {
+	if err := planner.NormalizeTableLiterals(b.Catalog, b.Environment, b.table); err != nil {
 		return err
 	}
 	return b.Editor.Put(b.relation)

@@ -36,6 +36,9 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 	if view.Query, err = parser.FormatStatement(statement.Query); err != nil {
 		return err
 	}
+	if view.Query, err = planner.NormalizeViewLiterals(e.Catalog, e.Environment, view.Query); err != nil {
+		return err
+	}
 	if replaced == nil {
 		id, err := e.Editor.AllocateID(ctx)
 		if err != nil {
