@@ -180,6 +180,8 @@ func (f fixture) checkRelease(results map[string]string) {
 	f.first.requireResult("INSERT INTO payments (day) VALUES ('2025-01-01') RETURNING id > 20", "t")
 	f.first.requireResult("INSERT INTO events VALUES ('new'); SELECT count(*) FROM events", "4")
 	f.first.requireResult("UPDATE accounts SET balance = balance + 1 WHERE id = 600 RETURNING balance", "108")
+	f.first.requireError("ALTER TABLE accounts DROP fees", sqlerror.DependentObjectsStillExist)
+	f.first.requireResult("ALTER TABLE accounts ADD added int; SELECT balance FROM totals", "59902")
 }
 
 func TestDataDirectoriesOfEachReleaseOpen(t *testing.T) {
