@@ -1,12 +1,15 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
@@ -239,6 +242,34 @@ func TestUnsortedSpansAreRefused(t *testing.T) {
 		_, err := routing.Call(f.T.Context(), f.Router.GetStore(f.FindRegion(txntest.EncodeKey(1)).Voters[0]), protocol.StoreReadRows,
 			&protocol.RowsRequest{ReadTs: uint64(f.GetTimestamp()), Spans: spans})
 		require.ErrorContains(f.T, err, "does not follow its predecessor")
+	})
+}
+
+func TestOverlappingSlowCommitsDoNotDelayTheSweepOfAnOrphan(t *testing.T) {
+	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		const slowCommitCount, orphanRow = 40, txntest.LeftRow
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for i := range slowCommitCount {
+			writers.Go(func() {
+				time.Sleep(time.Duration(i) * 200 * time.Millisecond)
+				writer := f.BeginPut(f.Transactions, 1, orphanRow+1+i)
+				writer.CommitFault.Pause = 6 * time.Second
+				_, err := writer.Commit(f.T.Context(), nil)
+				assert.NoError(f.T, err)
+			})
+		}
+		time.Sleep(7 * time.Second)
+		orphan := f.BeginPut(f.Transactions, 1, orphanRow)
+		orphan.CommitFault.Abandonment = txn.AbandonBeforePrimary
+		_, err := orphan.Commit(f.T.Context(), nil)
+		require.ErrorIs(f.T, err, txn.ErrAbandoned)
+		hasOrphanedLock := func() bool {
+			return slices.ContainsFunc(f.ListLocks(), func(lock txn.Lock) bool { return bytes.Equal(lock.Key, txntest.EncodeKey(orphanRow)) })
+		}
+		require.True(f.T, hasOrphanedLock())
+		time.Sleep(txn.LockTTL + 500*time.Millisecond)
+		require.False(f.T, hasOrphanedLock())
 	})
 }
 

@@ -34,14 +34,18 @@ func (s *Store) runSweeper(ctx context.Context) {
 	var currentTime time.Time
 	for timeutil.Sleep(ctx, sweepInterval) {
 		s.liveWriters.removeExpired()
-		if oldestTS := s.rows.FindOldestLock(); oldestTS == 0 || oldestTS > watchedTS {
+		oldestTS := s.rows.FindOldestLock()
+		if oldestTS == 0 || oldestTS > watchedTS {
 			watchedTS, watchStart = oldestTS, time.Now()
 		}
-		if time.Since(watchStart) < minSweptLockAge {
+		// While slow commits overlap, each is the oldest only briefly, so the age by the oracle's time counts too.
+		age := time.Since(currentTime)
+		isOldByOracle := currentTS == 0 || oldestTS.Add(minSweptLockAge) <= currentTS.Add(age)
+		if oldestTS == 0 || !isOldByOracle && time.Since(watchStart) < minSweptLockAge {
 			continue
 		}
 		// In an overload all stores have old locks of live writers. They ask the oracle again only when one is due.
-		if age := time.Since(currentTime); age < txn.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
+		if age < txn.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
 			continue
 		}
 		requestTime := time.Now()
