@@ -152,6 +152,7 @@ func TestFullDiskAndNewerDataDirectory(t *testing.T) {
 	cluster.restartNode("store-1")
 	require.NoError(t, cluster.runSQL("INSERT INTO notes VALUES (3)"))
 
+	requireFailure(t, "another process has locked the directory", "store", "--data-dir", cluster.getDataDirectory("store-1"), "--listen", reserveAddress(t))
 	cluster.stopNode("store-1")
 	testcluster.EditEngine(t, vfs.Default, cluster.getDataDirectory("store-1"), func(engine *storage.Engine) {
 		identity, err := (&protocol.NodeIdentity{FormatVersion: 1000, NodeId: 1}).MarshalVT()

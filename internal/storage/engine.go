@@ -2,9 +2,11 @@ package storage
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -111,6 +113,9 @@ func Open(config Config) (*Engine, error) {
 	options.TargetFileSizes[0] = 4 << 20
 	options.EnsureDefaults()
 	db, err := pebble.Open(config.Directory, options)
+	if errors.Is(err, syscall.EAGAIN) {
+		err = fmt.Errorf("another process has locked the directory: %w", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
