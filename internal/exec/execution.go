@@ -60,8 +60,9 @@ type execution struct {
 	// partition is nil outside runPartitions, and partitionLevel is the number of nested calls.
 	partition      *partitionScope
 	partitionLevel int
-	// schedule is nil, or is the argument of Task.Run.
-	schedule func(run func() error) error
+	// schedule and scheduledWorkerCount are zero, or are the arguments of Task.Run.
+	schedule             func(run func() error) error
+	scheduledWorkerCount int
 }
 
 // run passes the whole output of node to out.

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 
 	"tessel/internal/plan"
@@ -73,7 +74,7 @@ func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, 
 func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out consumer) error {
 	runs, maxSize := listRuns(inputs, x.budget)
 	memoryLimitedCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
-	workerCount := min(getMaxWorkerCount(), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), memoryLimitedCount)
+	workerCount := min(cmp.Or(x.scheduledWorkerCount, getMaxWorkerCount()), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), memoryLimitedCount)
 	if workerCount <= 1 || x.partition != nil {
 		runRange := x.newPartitionRunner(root, inputs, out.newSink())
 		for _, partitions := range runs {

@@ -51,11 +51,11 @@ func (t *Task) AddInput(index int, chunks []byte) error {
 	return t.inputs[index].rows.Add(chunks)
 }
 
-// Run processes the inputs. schedule calls its argument, which takes milliseconds, when a core is free.
-func (t *Task) Run(schedule func(run func() error) error) (err error) {
+// Run processes the inputs on up to workerCount goroutines. schedule calls its argument, which takes milliseconds, when a core is free.
+func (t *Task) Run(workerCount int, schedule func(run func() error) error) (err error) {
 	defer recoverAsError(&err)
 	x, source := t.execution, t.nodes[0]
-	if x.schedule = schedule; t.counters != nil {
+	if x.schedule, x.scheduledWorkerCount = schedule, workerCount; t.counters != nil {
 		x.statistics = &Statistics{}
 	}
 	if source.IsPartial() {

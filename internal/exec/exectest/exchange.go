@@ -2,6 +2,7 @@ package exectest
 
 import (
 	"context"
+	"runtime"
 	"slices"
 
 	"tessel/internal/exec"
@@ -104,7 +105,7 @@ func (e *exchange) runTask(ctx context.Context, request *exec.StageRequest, load
 	if err := load(task); err != nil {
 		return err
 	}
-	if err := task.Run(func(run func() error) error { return run() }); err != nil {
+	if err := task.Run(runtime.GOMAXPROCS(0), func(run func() error) error { return run() }); err != nil {
 		return err
 	}
 	setCount := len(result.sets)

@@ -42,7 +42,7 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest) (r
 		return response, err
 	}
 	job := s.scheduler.NewJob()
-	if err := task.Run(func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
+	if err := task.Run(s.scheduler.ThreadCount(), func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}
 	response.Page, response.Output, err = s.outputs.finishFragment(task.Fragment, request.ExchangeId, request.MinRetainedSize)
