@@ -2,6 +2,7 @@ package segment
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"tessel/internal/kernel"
@@ -14,6 +15,8 @@ const (
 	// rowsPerVersion is the ratio of base rows to overlay versions that triggers a
 	// rebuild, and so the number of rows that are re-encoded per change.
 	rowsPerVersion = 32
+	// thresholdSpreadPercent is how far the threshold of one segment may be above or below that ratio.
+	thresholdSpreadPercent = 25
 	// minRebuildVersionCount amortizes the fixed cost of rebuilding a small segment.
 	minRebuildVersionCount = 16
 	// overlayPercent of the memory limit is the size of all overlays above which the largest are rebuilt early.
@@ -26,7 +29,9 @@ func (s *Segment) getRebuildThreshold() int {
 	if s.log.isRebuildForced.Load() {
 		return 1
 	}
-	threshold := max(s.rowCount/rowsPerVersion, minRebuildVersionCount)
+	// Under uniform writes, equal thresholds would make all segments of a table rebuild within the same second.
+	percent := 100 - thresholdSpreadPercent + int(crc32.ChecksumIEEE(s.span.Start)%(2*thresholdSpreadPercent))
+	threshold := max(s.rowCount*percent/100/rowsPerVersion, minRebuildVersionCount)
 	if s.isIdle() {
 		return 2 * threshold
 	}
