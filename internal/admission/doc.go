@@ -9,6 +9,5 @@
 //
 // Several goroutines may call Run on one Job. Between steps, a thread turns to the job that has the
 // earliest deadline. The deadline is later for a job that has used more time, so short jobs pass long
-// ones, but by a bounded amount, so none starves. Long jobs also use only as many threads as the machine
-// has cores to spare; see Scheduler.SetSpareShare.
+// ones, but by a bounded amount, so none starves.
 package admission

@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"runtime/debug"
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -21,10 +19,6 @@ const (
 	maxDelay    = time.Second
 	// maxJobCount bounds the jobs that are running or waiting.
 	maxJobCount = 1024
-	// longJobTime is the used time from which a job gets only the threads that SetSpareShare allows.
-	longJobTime = 150 * time.Millisecond
-	// minSpareShare is the share of the threads that long jobs get on a saturated machine.
-	minSpareShare = 0.125
 )
 
 // ErrOverloaded means that the scheduler has refused a job before its first step.
@@ -44,20 +38,17 @@ type Scheduler struct {
 	threads     sync.WaitGroup
 
 	mutex sync.Mutex
-	// queue is sorted by deadline. If a thread is idle, it has only tasks that wait for longTaskLimit.
+	// queue is sorted by deadline. It is empty if idleThreads is not.
 	queue []*task
 	// idleThreads is a stack, so that a light load stays on threads with warm caches.
 	idleThreads []chan *task
 	jobCount    int
-	// longTaskCount is the number of running tasks of long jobs. No more start at longTaskLimit, which is at least 1.
-	longTaskCount, longTaskLimit int
-	isClosed                     bool
+	isClosed    bool
 }
 
 // Job is the work of one request.
 type Job struct {
-	scheduler    *Scheduler
-	isMarkedLong atomic.Bool
+	scheduler *Scheduler
 	// The scheduler's mutex guards these fields.
 	usedTime   time.Duration
 	taskCount  int
@@ -71,13 +62,11 @@ type task struct {
 	step     func() (hasMore bool, err error)
 	deadline time.Time
 	result   chan error
-	// isLong is whether the running quantum counts in longTaskCount.
-	isLong bool
 }
 
 // NewScheduler starts the threads.
 func NewScheduler(config Config) *Scheduler {
-	s := &Scheduler{threadCount: config.ThreadCount, longTaskLimit: config.ThreadCount}
+	s := &Scheduler{threadCount: config.ThreadCount}
 	for range config.ThreadCount {
 		tasks := make(chan *task, 1)
 		s.idleThreads = append(s.idleThreads, tasks)
@@ -86,7 +75,9 @@ func NewScheduler(config Config) *Scheduler {
 				config.PrepareThread()
 			}
 			for t := range tasks {
-				s.runQuantum(t, tasks)
+				for t != nil {
+					t = s.runQuantum(t, tasks)
+				}
 			}
 		})
 	}
@@ -97,7 +88,10 @@ func NewScheduler(config Config) *Scheduler {
 func (s *Scheduler) Close() {
 	s.mutex.Lock()
 	s.isClosed = true
-	s.dispatchLocked()
+	for _, tasks := range s.idleThreads {
+		close(tasks)
+	}
+	s.idleThreads = nil
 	s.mutex.Unlock()
 	s.threads.Wait()
 }
@@ -105,20 +99,8 @@ func (s *Scheduler) Close() {
 // ThreadCount returns the largest number of steps that run at once.
 func (s *Scheduler) ThreadCount() int { return s.threadCount }
 
-// SetSpareShare limits long jobs to the share of the threads that other work leaves unused, and at least
-// minSpareShare. A low priority is not enough: without an idle core, a thread that wakes often waits.
-func (s *Scheduler) SetSpareShare(share float64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.longTaskLimit = max(int(math.Round(max(share, minSpareShare)*float64(s.threadCount))), 1)
-	s.dispatchLocked()
-}
-
 // NewJob returns a job that has used no time. It needs no cleanup.
 func (s *Scheduler) NewJob() *Job { return &Job{scheduler: s} }
-
-// MarkLong makes j a long job from its next quantum on, whatever time it has used.
-func (j *Job) MarkLong() { j.isMarkedLong.Store(true) }
 
 // Run calls step, on any of the scheduler's threads, until it has no more work, fails or panics, or ctx
 // ends. No step is running when Run returns. A step must not wait for another step or for the network.
@@ -151,36 +133,11 @@ func (s *Scheduler) submit(t *task) error {
 	if t.job.taskCount++; t.job.taskCount == 1 {
 		s.jobCount++
 	}
-	s.enqueueLocked(t)
-	s.dispatchLocked()
-	return nil
-}
-
-// dispatchLocked passes queued tasks to idle threads. After Close, it ends the threads that remain idle.
-func (s *Scheduler) dispatchLocked() {
-	for last := len(s.idleThreads) - 1; last >= 0; last-- {
-		if t := s.takeTaskLocked(); t != nil {
-			s.idleThreads[last] <- t
-		} else if s.isClosed {
-			close(s.idleThreads[last])
-		} else {
-			return
-		}
+	if last := len(s.idleThreads) - 1; last >= 0 {
+		s.idleThreads[last] <- t
 		s.idleThreads = s.idleThreads[:last]
-	}
-}
-
-// takeTaskLocked removes and returns the first queued task that may run, or nil.
-func (s *Scheduler) takeTaskLocked() *task {
-	for index, t := range s.queue {
-		if t.isLong = t.job.usedTime >= longJobTime || t.job.isMarkedLong.Load(); t.isLong {
-			if s.longTaskCount >= s.longTaskLimit {
-				continue
-			}
-			s.longTaskCount++
-		}
-		s.queue = slices.Delete(s.queue, index, index+1)
-		return t
+	} else {
+		s.enqueueLocked(t)
 	}
 	return nil
 }
@@ -209,17 +166,14 @@ func (s *Scheduler) finishLocked(t *task, err error) {
 	t.result <- err
 }
 
-// runQuantum runs steps of t. The thread then becomes idle, and is the first to get another task.
-func (s *Scheduler) runQuantum(t *task, threadTasks chan *task) {
+// runQuantum runs steps of t, and returns the thread's next task. If there is none, the thread becomes idle.
+func (s *Scheduler) runQuantum(t *task, threadTasks chan *task) (next *task) {
 	startTime := time.Now()
 	hasMore, err := t.runSteps(startTime)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t.job.usedTime += time.Since(startTime)
-	if t.isLong {
-		s.longTaskCount--
-	}
 	if hasMore && err == nil {
 		err = t.ctx.Err()
 	}
@@ -228,8 +182,16 @@ func (s *Scheduler) runQuantum(t *task, threadTasks chan *task) {
 	} else {
 		s.finishLocked(t, err)
 	}
-	s.idleThreads = append(s.idleThreads, threadTasks)
-	s.dispatchLocked()
+	switch {
+	case len(s.queue) > 0:
+		next = s.queue[0]
+		s.queue = slices.Delete(s.queue, 0, 1)
+	case s.isClosed:
+		close(threadTasks)
+	default:
+		s.idleThreads = append(s.idleThreads, threadTasks)
+	}
+	return next
 }
 
 func (t *task) runSteps(startTime time.Time) (hasMore bool, err error) {

@@ -71,37 +71,6 @@ func TestLongJobAdvancesUnderAStreamOfShortOnes(t *testing.T) {
 	})
 }
 
-func TestLongJobUsesOnlyTheSpareThreads(t *testing.T) {
-	const threadCount, stepCount = 8, 100
-	runWithScheduler(t, threadCount, func(t *testing.T, s *Scheduler, jobs *sync.WaitGroup) {
-		runOnAllThreads := func(job *Job, stepCount int) time.Duration {
-			var workers sync.WaitGroup
-			startTime := time.Now()
-			for range threadCount {
-				workers.Go(func() {
-					_, err := runSteps(t.Context(), job, stepCount)
-					assert.NoError(t, err)
-				})
-			}
-			workers.Wait()
-			return time.Since(startTime)
-		}
-		long := s.NewJob()
-		require.Equal(t, stepCount*Quantum, runOnAllThreads(long, stepCount))
-		for share, expectedThreadCount := range map[float64]int{0: 2, 0.5: 4, 1: 8} {
-			s.SetSpareShare(share)
-			expected := stepCount * Quantum * threadCount / time.Duration(expectedThreadCount)
-			require.InDelta(t, expected, runOnAllThreads(long, stepCount), float64(2*Quantum), "share %v", share)
-		}
-
-		s.SetSpareShare(0)
-		require.Equal(t, 2*Quantum, runOnAllThreads(s.NewJob(), 2), "a short job uses all threads")
-		jobs.Go(func() { assert.Less(t, runOnAllThreads(long, stepCount), (stepCount+10)*Quantum) })
-		time.Sleep(5 * Quantum)
-		s.SetSpareShare(1)
-	})
-}
-
 func TestQueueIsBoundedAndCanceledJobsLeaveIt(t *testing.T) {
 	runWithScheduler(t, 1, func(t *testing.T, s *Scheduler, jobs *sync.WaitGroup) {
 		admitted, release := s.NewJob(), make(chan struct{})

@@ -2,7 +2,6 @@ package server
 
 import (
 	"cmp"
-	"context"
 	"runtime"
 	"sync"
 
@@ -13,7 +12,7 @@ const maxQueryThreadCount = 1024
 
 // startScheduler starts the threads for large queries. A node that has its process to itself lowers
 // their priority, and adds a Go processor for each, so that they never occupy one that a request needs.
-func (n *node) startScheduler(ctx context.Context) (*admission.Scheduler, error) {
+func (n *node) startScheduler() *admission.Scheduler {
 	config := admission.Config{ThreadCount: cmp.Or(n.config.QueryThreadCount, runtime.GOMAXPROCS(0))}
 	if n.ownsProcess() {
 		previousCount := runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + config.ThreadCount)
@@ -27,8 +26,5 @@ func (n *node) startScheduler(ctx context.Context) (*admission.Scheduler, error)
 	}
 	scheduler := admission.NewScheduler(config)
 	n.addCleanup(scheduler.Close)
-	if !n.ownsProcess() {
-		return scheduler, nil
-	}
-	return scheduler, n.watchCPULoad(ctx, func(load cpuLoad) { scheduler.SetSpareShare(load.idleShare + load.lowPriorityShare) })
+	return scheduler
 }

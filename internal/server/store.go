@@ -76,13 +76,9 @@ func startStore(ctx context.Context, node *node) error {
 	router.UseFailureDetector(regions.Host().IsSuspected)
 	router.ServeRelay(server)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
-	scheduler, err := node.startScheduler(ctx)
-	if err != nil {
-		return err
-	}
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
-		Scheduler:         scheduler,
+		Scheduler:         node.startScheduler(),
 		QueryMemoryLimit:  config.MemoryLimit / 100 * queryPercent,
 		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},

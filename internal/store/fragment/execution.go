@@ -27,8 +27,6 @@ const (
 	scalarCallCostFactor = 16
 	// minDeclinedBytes of the row store take longer to scan than a request to another replica.
 	minDeclinedBytes = 1 << 20
-	// minLongOutputBytes of output belong to an exchange or an export, so their request is a long job.
-	minLongOutputBytes = 1 << 20
 )
 
 // execution runs the morsels of one request.
@@ -111,12 +109,7 @@ func (e *execution) runWorker(ctx context.Context, job *admission.Job, directDur
 		hasMore, err = w.runStep(ctx)
 	}
 	if hasMore && err == nil {
-		err = job.Run(ctx, func() (bool, error) {
-			if e.fragment.OutputSize() >= minLongOutputBytes {
-				job.MarkLong()
-			}
-			return w.runStep(ctx)
-		})
+		err = job.Run(ctx, func() (bool, error) { return w.runStep(ctx) })
 	}
 	if w.scanner != nil {
 		err = errors.Join(err, w.close())

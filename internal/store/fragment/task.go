@@ -42,7 +42,6 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest) (r
 		return response, err
 	}
 	job := s.scheduler.NewJob()
-	job.MarkLong()
 	if err := task.Run(s.scheduler.ThreadCount(), func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}
