@@ -3,8 +3,6 @@ package replication
 import (
 	"slices"
 	"sync"
-
-	"tessel/internal/kernel"
 )
 
 // A worker flushes its messages after workerBatchSize replicas, or before it exceeds maxBatchApplySize
@@ -113,9 +111,6 @@ func (h *Host) runWorker() {
 		for len(w.batch) > 0 {
 			replica := w.batch[0]
 			w.batch[0], w.batch = nil, w.batch[1:]
-			if len(w.batch) > 0 {
-				kernel.PrefetchValue(w.batch[0])
-			}
 			replica.schedulingState.Store(running)
 			if replica.ownership.TryAcquire() {
 				w.process(replica)

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 
-	"tessel/internal/kernel"
 	"tessel/internal/keys"
 )
 
@@ -45,9 +44,7 @@ func (l *segmentList) findSegment(key keys.Key) *Segment {
 
 // visitParts cuts span at the bounds of the segments. A gap has a nil segment.
 func (l *segmentList) visitParts(span keys.Span, visit func(part keys.Span, s *Segment)) {
-	first := l.search(span.Start)
-	l.prefetchSpans(first)
-	for _, s := range l.segments[first:] {
+	for _, s := range l.segments[l.search(span.Start):] {
 		part := s.span.Intersect(span) // Equal bounds are the segment's, so later comparisons read no key.
 		if part.IsEmpty() {
 			break
@@ -62,18 +59,6 @@ func (l *segmentList) visitParts(span keys.Span, visit func(part keys.Span, s *S
 	}
 	if !span.IsEmpty() {
 		visit(span, nil)
-	}
-}
-
-// prefetchSpans starts to load segments that follow index, and the keys of those that earlier calls have
-// loaded. A scan of many small regions visits them next.
-func (l *segmentList) prefetchSpans(index int) {
-	const distance = 3
-	if index+2*distance < len(l.segments) {
-		kernel.PrefetchValue(l.segments[index+2*distance])
-		span := l.segments[index+distance].span
-		kernel.Prefetch(span.Start)
-		kernel.Prefetch(span.End)
 	}
 }
 
