@@ -16,6 +16,10 @@ const (
 	// beyond pipelinedBatchCount: stalled batches cannot block all others, and an overload does not multiply them.
 	batchInterval       = 5 * time.Millisecond
 	pipelinedBatchCount = 4
+	// A wide batch costs a request, Raft messages and a sync on most stores, whatever its size. So the next
+	// one waits for its end, for wideBatchInterval, or until maxWideQueueLength items are queued.
+	wideBatchInterval  = 25 * time.Millisecond
+	maxWideQueueLength = 256
 )
 
 // batcher runs the items that callers put into queue in batches, each on its own goroutine.
@@ -27,6 +31,20 @@ type batcher[Item any] struct {
 	runBatch func([]Item)
 	// window, if not nil, delays a batch while it is full.
 	window *requestWindow
+	// isWide, if not nil, reports whether the last batch was wide.
+	isWide func() bool
+}
+
+// getDelay returns how long the next batch still waits, elapsed after the start of the previous one.
+func (b batcher[Item]) getDelay(runningBatchCount int, elapsed time.Duration) time.Duration {
+	interval := time.Duration(1+max(runningBatchCount-pipelinedBatchCount, 0)) * batchInterval
+	if b.isWide != nil && b.isWide() && len(b.queue) < maxWideQueueLength {
+		// A growing queue wakes nobody, so its length is checked again after batchInterval.
+		return min(max(interval, wideBatchInterval)-elapsed, batchInterval)
+	} else if runningBatchCount < promptBatchCount {
+		return 0
+	}
+	return interval - elapsed
 }
 
 // run forms batches until ctx ends, and then waits for the running ones.
@@ -43,8 +61,8 @@ func (b batcher[Item]) run(ctx context.Context) {
 		// While the first item waits for a start, later ones stay queued and wake nobody.
 		queue, intervalElapsed := b.queue, (<-chan time.Time)(nil)
 		if len(batch) > 0 {
-			delay := time.Duration(1+max(runningBatchCount-pipelinedBatchCount, 0))*batchInterval - time.Since(lastStartTime)
-			if delay <= 0 || runningBatchCount < promptBatchCount || runningItemCount < promptItemCount {
+			delay := b.getDelay(runningBatchCount, time.Since(lastStartTime))
+			if delay <= 0 || runningItemCount < promptItemCount {
 				if b.window != nil {
 					b.window.waitUntilOpen(ctx)
 				}

@@ -33,6 +33,8 @@ type Client struct {
 	window      *requestWindow
 	// committingCount is the number of members in the running batches.
 	committingCount atomic.Int64
+	// isLastBatchWide is what isWideBatch returned for the last batch of commits.
+	isLastBatchWide atomic.Bool
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -62,6 +64,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		fullSize: fullGroupBytes,
 		runBatch: client.commitBatch,
 		window:   client.window,
+		isWide:   client.isLastBatchWide.Load,
 	}
 	probes := batcher[*probe]{
 		queue:    client.probeQueue,

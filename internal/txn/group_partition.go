@@ -18,7 +18,7 @@ const (
 // and on a large cluster most members have neither a log entry nor a request to share. Members that
 // write the same region always stay together, so a hot region still gets one prewrite for each batch.
 func partitionMembers(routes *routing.Table, members []*groupMember) [][]*groupMember {
-	if countLeadersUpTo(routes, members, targetGroupStoreCount+1) <= targetGroupStoreCount {
+	if !exceedsTargetStoreCount(routes, members) {
 		return [][]*groupMember{members}
 	}
 	var groups []memberSet
@@ -43,19 +43,20 @@ func partitionMembers(routes *routing.Table, members []*groupMember) [][]*groupM
 	return partition
 }
 
-// countLeadersUpTo counts the stores that lead the regions of a sample of the members' keys.
-func countLeadersUpTo(routes *routing.Table, members []*groupMember, limit int) int {
+// exceedsTargetStoreCount reports whether more than targetGroupStoreCount stores lead the regions of a sample of the members' keys.
+func exceedsTargetStoreCount(routes *routing.Table, members []*groupMember) bool {
+	const limit = targetGroupStoreCount + 1
 	var sample memberSet
 	for _, member := range members[:min(len(members), limit)] {
 		for _, mutation := range member.mutations {
 			if region := routes.Find(mutation.Key); region != nil {
 				if sample.addStore(region.Leader); len(sample.stores) == limit {
-					return limit
+					return true
 				}
 			}
 		}
 	}
-	return len(sample.stores)
+	return false
 }
 
 // memberSet is members and the distinct stores that lead their regions.

@@ -21,6 +21,8 @@ const (
 	maxGroupMemberBytes = 16 << 10
 	// fullGroupBytes keeps a group within one chunk.
 	fullGroupBytes = chunkBytes - maxGroupMemberBytes
+	// maxWideBatchStoreCount is the size of a cluster up to which a batch reaches most stores.
+	maxWideBatchStoreCount = 64
 )
 
 // groupMember is a write-only transaction that is being committed.
@@ -108,6 +110,7 @@ func (c *Client) commitBatch(members []*groupMember) {
 	defer c.committingCount.Add(-int64(len(members)))
 	var running sync.WaitGroup
 	defer running.Wait()
+	c.isLastBatchWide.Store(c.isWideBatch(members))
 	partition := partitionMembers(c.router.Snapshot(), members)
 	for i, part := range partition {
 		c.metrics.groupSize.Observe(float64(len(part)))
@@ -124,6 +127,13 @@ func (c *Client) commitBatch(members []*groupMember) {
 			running.Go(runGroup)
 		}
 	}
+}
+
+// isWideBatch reports whether members write to many stores of a cluster that is so small that further
+// members would share those requests.
+func (c *Client) isWideBatch(members []*groupMember) bool {
+	storeCount := len(*c.meta.GetDirectory())
+	return storeCount > targetGroupStoreCount && storeCount <= maxWideBatchStoreCount && exceedsTargetStoreCount(c.router.Snapshot(), members)
 }
 
 // estimateRequestCount returns an upper bound of the stores that members write to.
