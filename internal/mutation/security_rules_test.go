@@ -11,8 +11,10 @@ var securityMutations = []mutation{
 	},
 	{
 		"plan runs without its privileges", "sql/session/query.go",
-		"return planned, x.requirePrivileges(planned.requirements...)", "return planned, nil", "gateway",
+		"x.requirePrivileges(planned.requirements...)", "nil", "gateway",
 	},
+	{"view has no barrier", "sql/session/query.go", "x.restrictPlan(planned)", "planned", "gateway"},
+	{"grant covers older snapshots", "sql/session/authorization.go", "x.snapshot == x.privileges.Snapshot", "true", "gateway"},
 	{
 		"privileges come from the transaction's snapshot", "sql/session/authorization.go",
 		"current, err = s.engine.config.Catalog.GetCurrentSnapshot(x.ctx)", "current = x.snapshot", "gateway",
