@@ -13,6 +13,9 @@ const (
 	gcPercent = 300
 	// The ballast is a sixteenth of the heap's limit, and at most maxBallastBytes.
 	ballastDivisor, maxBallastBytes = 16, 256 << 20
+	// maxGatewayBallastBytes is larger, because a gateway's collection scans the stacks of thousands of
+	// connections and delays every request of its clients.
+	maxGatewayBallastBytes = 1 << 30
 )
 
 // findDefaultMemoryLimit returns half of the memory of the machine or of the process's control group.
@@ -41,9 +44,9 @@ func scanFile(path, format string) (value int64, ok bool) {
 // A gateway's live heap is so small that it would collect several times a second, and each collection
 // delays all requests. Go has no setting for a minimum heap size, so the caller keeps the returned
 // ballast reachable. Its pages are never touched, and take no memory.
-func limitHeap(limitBytes int64) (ballast []byte) {
+func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte) {
 	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, min(limitBytes/ballastDivisor, maxBallastBytes))
+		ballast = make([]byte, min(limitBytes/ballastDivisor, ballastLimitBytes))
 		debug.SetGCPercent(gcPercent)
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {

@@ -178,7 +178,11 @@ func (n *node) ownsProcess() bool { return n.config.Network == (transport.TCP{})
 // allocates outside the heap.
 func (n *node) limitHeap(cacheBytes int64) {
 	if n.ownsProcess() {
-		ballast := limitHeap(n.config.MemoryLimit - cacheBytes)
+		ballastLimitBytes := int64(maxBallastBytes)
+		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+			ballastLimitBytes = maxGatewayBallastBytes
+		}
+		ballast := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
 		if err := adviseHugePages(n.config.MemoryLimit - cacheBytes); err != nil {
 			n.config.Logger.Debug("the heap gets no huge pages", "cause", err)
