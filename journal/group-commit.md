@@ -70,6 +70,41 @@ Without a pipeline, each statement must report its row count or a duplicate key 
 2.9 to 3.3 ms of CPU, and at most 7,550 transfers/s. The commit verifies the expected answer anyway, so these checks are now probes of the leader's newest
 state, without a barrier, batched across transactions. Only an unexpected answer is confirmed on the snapshot. The gain has not been measured.
 
+## The p99 at 10,000 transfers a second
+
+The target is 25 ms. The floor is two replicated entries and one timestamp, about 3 ms with syncs of 0.8 ms. A group spent on average 4.3 ms in the queue (its oldest member),
+6.9 ms on the prewrite, which waits for the slowest of about 70 regions, 0.7 ms on the oracle and 2.6 ms on the primary. Most single seconds have a p99 of 16 to 22 ms.
+A few stalls decide the p99 of a run. A log of every slow step over 50 s showed:
+
+| Stall | Count | Duration |
+| --- | --- | --- |
+| The syncs of all six stores at once, on their shared virtual disk | 6 | 14 to 35 ms |
+| A garbage collection of the gateway | 6 | 10 to 32 ms |
+| The conflict checks of one store; cause not found | 2 | 32 and 93 ms |
+
+Rotating the write-ahead log, the first suspect, delayed nothing. Attempts, on 20 million transfers, three alternating rounds each:
+
+| Change | Result |
+| --- | --- |
+| Groups 3, 5 or 8 ms apart | p50 10.4, 11.6 and 13.5 ms in the quietest round, at 1,805, 1,730 and 1,674 µs of CPU. The p99 followed the stalls: 17, 74, 32; 43, 30, 51; 53, 28, 33 ms. 5 ms stays. |
+| No spacing of the writes to a slow store, at 25,000/s | p99 43, 76, 90 ms, against 92, 55, 87 with it. It stays, for large clusters. |
+| A minimum heap of 4 GiB on the gateway | A third of the collections. Kept; see [the storm](lock-table.md#the-storm-misses-its-latency-targets). |
+
+The pacer of packets was suspected too, since it counts the kernel time of all processes. It needs under 10% of idle time and 35% in the kernel.
+Sampled each second, it stayed off from 10,000 to 50,000 offered transfers a second and in the storm, and reached 2 ms only in a bulk load beside other jobs.
+
+## Trading compaction for reads
+
+At 25,000 transfers/s compactions take a third of the stores' CPU. Three pairs of stores ran with different options in one cluster. CPU seconds in one minute:
+
+| Options | Compaction | Conflict checks | Memtable insertion | Sum |
+| --- | --- | --- | --- | --- |
+| As they are | 45; 44 | 19; 17 | 16; 14 | 155 |
+| Compact level 0 at 6 sublevels instead of 2 | 39; 23 | 41; 18 | 15; 14 | 150 |
+| 192 MiB memtables, 3 sublevels, a base level three times as large | 35; 34 | 18; 20 | 20; 25 | 152 |
+
+The stores did not lead equal shares, so this is coarse. What compaction saved, seeks and insertions seem to have spent. Nothing was changed.
+
 ## Not done
 
 - Groups hold only write-only transactions. Others could join if each mutation carried its own snapshot timestamp.

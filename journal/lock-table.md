@@ -95,3 +95,50 @@ would have sent. A privilege was considered as the guard, but the setting is use
 The storm needed one change. The secondary locks of a live transaction expire, since only the primary is extended, and each store's sweeper then
 proposed a conditional rollback four times a second: by calculation 20,000 log entries a second for 1,700 live transactions. The primary's leader
 now answers from its lock table while the lock has not expired.
+
+## The queue of one row slowed its whole store
+
+On a quiet machine one client made 214 read-modify-writes a second on a row, and 64 clients only 73. The queue should cost about one round trip a turn.
+A rerun waits for its turn inside a call, for a second with 64 clients. The transport spaces its writes to a server whose last response was slow,
+so it held every request of that gateway to that store for up to 32 ms. The call now uses the control connection, which is never spaced.
+On virtual time, the slowest read of an unrelated row fell from 31 to 33 ms to under 4 ms.
+
+## The storm misses its latency targets
+
+The targets are a p99 of 50 ms on the locked accounts, and a scan p99 within 1.5 times that of the dense profile.
+
+**Roofline.** A read of a locked account meets about 1,000 undecided transactions. At about 1 µs each in the lock table and in the look-up, plus one more round trip
+and barrier, it needs 3 to 4 ms more than on an unlocked account. The median is 12 to 20 ms higher.
+
+**Profile.** Most of the cost is not in reading locks. To keep 10,000 of them, the storm sends 1,800 five-row transactions a second that join no group, and the live ones
+extend their locks 3,000 times a second. The stores go from 15 to 21 cores and the gateway from 2.3 to 3.6, which with the load generator saturates this machine.
+On 4 million transfers, the stores' CPU went to:
+
+| Work | Share |
+| --- | --- |
+| Applying entries (of which late increments 1.4%) | 22% |
+| Flushes and compactions | 22% |
+| Rebuilding segments | 10% |
+| The leaders' conflict checks | 9% |
+| Queries (of which 1% for the rows under committed locks) | 2% |
+| Answering outcome look-ups | 1.5% |
+
+Wrong guess: that late increments, which rewrite 12,000 versions a second on each replica, were the top cost. Timestamps of every slow sync, apply, prewrite and
+collection showed two other sources of the slowest requests:
+
+1. **The sweeper starved.** It began only when one lock had been the oldest for a second. Among overlapping live transactions none is, so an orphan first had to become
+   the oldest, after 5 s, and then seconds of orphans were resolved at once. It now also judges the age by the oracle's last timestamp.
+2. **The gateway's garbage collection.** Every 5.5 s it marked for 60 to 150 ms, mostly in assists, with 21 MB of stacks, and all requests waited. Its minimum heap is now 4 GiB instead of 1.
+
+Both together, alternating on 20 million transfers, 24 s each, while other jobs took about 5 cores. The second arm also had larger heaps on the stores, which were not kept.
+Only the lock counts can be credited to one change, the first.
+
+| | Locks, all five rows: median | Locked look-up p99, ms | Locked range p99 | Scan p99 | Commit p99 |
+| --- | --- | --- | --- | --- | --- |
+| Before | 37,483; 36,226; 39,554 | 126; 205; 274 | 234; 276; 339 | 274; 370; 451 | 453; 628; 673 |
+| After | 28,139; 28,484; 27,624 | 125; 103; 135 | 193; 217; 178 | 306; 238; 314 | 246; 370; 264 |
+| Dense profile, between them | | | | 69; 257; 165 | 60; 200; 191 |
+
+3. **Fewer processors for the gateway** (`GOMAXPROCS=12`), and then also no stack shrinking: marking still took 50 to 145 ms. Not kept.
+
+Not built: one request for all lock extensions of a gateway, and reading the rows under committed locks in parallel.
