@@ -142,3 +142,10 @@ Only the lock counts can be credited to one change, the first.
 3. **Fewer processors for the gateway** (`GOMAXPROCS=12`), and then also no stack shrinking: marking still took 50 to 145 ms. Not kept.
 
 Not built: one request for all lock extensions of a gateway, and reading the rows under committed locks in parallel.
+
+## A retry that meets its own locks
+
+To keep the retry of a large group from dialing the primary's store from 270 stores, a prewrite waited 1 s before it asked for the outcome of
+its own earlier attempt. But a canceled prewrite can be applied after its rollback, and then nothing else removes that lock. A group with a
+duplicate key stalled its hot rows for 1 to 3 s with no fault, and `TestFailover` exceeded its bound in 5 of about 70 runs of seed 417. The delay now
+applies only above 64 stores: 0 of 88 runs failed, with a longest wait of 0.96 s for that fault. Larger clusters can still have this stall.

@@ -18,7 +18,9 @@ const (
 	outcomePollInterval = 20 * time.Millisecond
 	// ownLockPollDelay replaces the first interval for the locks of the waiter's earlier attempt, whose rollback is on
 	// its way. The retry of a large group meets them on all its stores, which would all dial the primary's store.
-	ownLockPollDelay = time.Second
+	// It applies only above maxPromptPollStoreCount stores, because a prewrite can arrive after its rollback.
+	ownLockPollDelay        = time.Second
+	maxPromptPollStoreCount = 64
 	// outcomeTimeout bounds such a look-up. After it, the transaction counts as pending.
 	outcomeTimeout = 300 * time.Millisecond
 )
@@ -41,7 +43,8 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 		}
 		if waiter == nil {
 			waiter = s.newLockWaiter(regionID)
-			if !slices.ContainsFunc(check.Blockers, func(blocker mvcc.Blocker) bool { return blocker.Priority != priority }) {
+			isOwn := !slices.ContainsFunc(check.Blockers, func(blocker mvcc.Blocker) bool { return blocker.Priority != priority })
+			if isOwn && len(*s.meta.GetDirectory()) > maxPromptPollStoreCount {
 				waiter.nextPoll = time.Now().Add(ownLockPollDelay)
 			}
 			s.metrics.lockWaits.Inc()
