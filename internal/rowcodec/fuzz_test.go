@@ -2,6 +2,7 @@ package rowcodec
 
 import (
 	"bytes"
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -61,4 +62,16 @@ func FuzzDecodeRow(f *testing.F) {
 		}
 		require.Equal(t, original, value, "a decoder modified its input")
 	})
+}
+
+func TestKeysOfExtremeIntervalsDecode(t *testing.T) {
+	for _, interval := range []types.Interval{
+		{Months: math.MinInt32, Days: math.MinInt32, Microseconds: math.MinInt64},
+		{Months: math.MaxInt32, Days: math.MaxInt32, Microseconds: math.MaxInt64},
+	} {
+		value := types.NewInterval(interval)
+		decoded, size := DecodeKeyDatum(AppendKeyDatum(nil, types.IntervalType, value), types.IntervalType)
+		require.Positive(t, size)
+		require.Zero(t, types.Compare(value, decoded))
+	}
 }

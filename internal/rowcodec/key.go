@@ -155,8 +155,13 @@ func decodeKeyInterval(data []byte) (types.Datum, int) {
 	}
 	interval := types.Interval{Days: int32(days), Microseconds: microseconds}
 	if days != int64(interval.Days) {
-		interval.Months = int32(min(max(days/daysPerMonth, math.MinInt32), math.MaxInt32))
-		interval.Days = int32(days - int64(interval.Months)*daysPerMonth)
+		months := min(max(days/daysPerMonth, math.MinInt32), math.MaxInt32)
+		otherDays := days - months*daysPerMonth
+		interval.Months, interval.Days = int32(months), int32(min(max(otherDays, math.MinInt32), math.MaxInt32))
+		interval.Microseconds += (otherDays - int64(interval.Days)) * types.MicrosecondsPerDay
+	}
+	if spanDays, spanMicroseconds := interval.Span(); spanDays != days || spanMicroseconds != microseconds {
+		return types.Null, 0
 	}
 	return types.NewInterval(interval), daysSize + microsecondsSize
 }
