@@ -73,7 +73,7 @@ state, without a barrier, batched across transactions. Only an unexpected answer
 ## The p99 at 10,000 transfers a second
 
 The target is 25 ms. The floor is two replicated entries and one timestamp, about 3 ms with syncs of 0.8 ms. A group spent on average 4.3 ms in the queue (its oldest member),
-6.9 ms on the prewrite, which waits for the slowest of about 70 regions, 0.7 ms on the oracle and 2.6 ms on the primary. Most single seconds have a p99 of 16 to 22 ms.
+6.9 ms on the prewrite, which waits for the slowest of its regions, 0.7 ms on the oracle and 2.6 ms on the primary. Most single seconds have a p99 of 16 to 22 ms.
 A few stalls decide the p99 of a run. A log of every slow step over 50 s showed:
 
 | Stall | Count | Duration |

@@ -107,8 +107,8 @@ On virtual time, the slowest read of an unrelated row fell from 31 to 33 ms to u
 
 The targets are a p99 of 50 ms on the locked accounts, and a scan p99 within 1.5 times that of the dense profile.
 
-**Roofline.** A read of a locked account meets about 1,000 undecided transactions. At about 1 µs each in the lock table and in the look-up, plus one more round trip
-and barrier, it needs 3 to 4 ms more than on an unlocked account. The median is 12 to 20 ms higher.
+**Roofline.** A read of a locked account meets about 500 transactions. At an estimated 2 µs each in the lock table and in the look-up, plus one more round trip
+and barrier, it needs 3 to 4 ms more than on an unlocked account. Its median is 8 to 14 ms above that of all look-ups in the same run.
 
 **Profile.** Most of the cost is not in reading locks. To keep 10,000 of them, the storm sends 1,800 five-row transactions a second that join no group, and the live ones
 extend their locks 3,000 times a second. The stores go from 15 to 21 cores and the gateway from 2.3 to 3.6, which with the load generator saturates this machine.
