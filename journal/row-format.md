@@ -31,3 +31,9 @@ An absent field means the column's `MissingValue`. That makes `ADD COLUMN ... DE
 the schema cannot tell NULL from "added later", so such a column does not take increments.
 
 A delta carries its column's type. Without that, the store could not check the range of `integer` or `numeric(18,4)`.
+
+## Fuzzing before the first release
+
+Each of the seven fuzz targets ran for 10 minutes on one core, with 0.2 to 3.2 million inputs. One failed: the key of an interval whose months and days
+were both at their limits decoded to another value. After the fix it passed 10 minutes too. `FuzzParse` spends most of its time minimizing
+inputs unless it gets `-fuzzminimizetime 5x`.
