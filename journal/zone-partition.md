@@ -44,4 +44,4 @@ do not include a repeat of the run on 102 stores.
 ## Not done
 
 - A forced move leaves the zone if the region's copyset has no other live store in it. The repair check moves it back.
-- Hedged fragments for a slow store were not built. A store that answers pings delays each scan by its own slowness.
+- Hedged fragments for a slow store came [later](fan-out.md#a-slow-store).
