@@ -68,7 +68,8 @@ number that are running.
 
 Without a pipeline, each statement must report its row count or a duplicate key at once. That cost four reads a transfer, two of them behind read barriers:
 2.9 to 3.3 ms of CPU, and at most 7,550 transfers/s. The commit verifies the expected answer anyway, so these checks are now probes of the leader's newest
-state, without a barrier, batched across transactions. Only an unexpected answer is confirmed on the snapshot. The gain has not been measured.
+state, without a barrier, batched across transactions. Only an unexpected answer is confirmed on the snapshot. That gave 12,500 to 12,700 transfers/s at 1.6 to 1.7 ms, on another day and build.
+The gateway then spends 29% of its CPU in system calls, for six round trips with the client.
 
 ## The p99 at 10,000 transfers a second
 
@@ -82,13 +83,13 @@ A few stalls decide the p99 of a run. A log of every slow step over 50 s showed:
 | A garbage collection of the gateway | 6 | 10 to 32 ms |
 | The conflict checks of one store; cause not found | 2 | 32 and 93 ms |
 
-Rotating the write-ahead log, the first suspect, delayed nothing. Attempts, on 20 million transfers, three alternating rounds each:
+Rotating the write-ahead log, the first suspect, delayed nothing. Attempts, on 20 million transfers; the first two ran in three alternating rounds:
 
 | Change | Result |
 | --- | --- |
 | Groups 3, 5 or 8 ms apart | p50 10.4, 11.6 and 13.5 ms in the quietest round, at 1,805, 1,730 and 1,674 µs of CPU. The p99 followed the stalls: 17, 74, 32; 43, 30, 51; 53, 28, 33 ms. 5 ms stays. |
 | No spacing of the writes to a slow store, at 25,000/s | p99 43, 76, 90 ms, against 92, 55, 87 with it. It stays, for large clusters. |
-| A minimum heap of 4 GiB on the gateway | A third of the collections. Kept; see [the storm](lock-table.md#the-storm-misses-its-latency-targets). |
+| A minimum heap of 4 GiB on the gateway | Kept for [the storm](lock-table.md#the-storm-misses-its-latency-targets). With it the p99 was 29, 26 and 28 ms in runs of 25 s, which did not alternate with the old build. |
 
 The pacer of packets was suspected too, since it counts the kernel time of all processes. It needs under 10% of idle time and 35% in the kernel.
 Sampled each second, it stayed off from 10,000 to 50,000 offered transfers a second and in the storm, and reached 2 ms only in a bulk load beside other jobs.

@@ -101,7 +101,8 @@ now answers from its lock table while the lock has not expired.
 On a quiet machine one client made 214 read-modify-writes a second on a row, and 64 clients only 73. The queue should cost about one round trip a turn.
 A rerun waits for its turn inside a call, for a second with 64 clients. The transport spaces its writes to a server whose last response was slow,
 so it held every request of that gateway to that store for up to 32 ms. The call now uses the control connection, which is never spaced.
-On virtual time, the slowest read of an unrelated row fell from 31 to 33 ms to under 4 ms.
+On virtual time, the slowest read of an unrelated row fell from 31 to 33 ms to under 4 ms. With real processes, 64 clients went from 73 commits/s (one run) to 151 to 179 on one row,
+as many as a lone client, and from 295 to 1,059 to 1,162 on ten rows.
 
 ## The storm misses its latency targets
 
@@ -139,7 +140,9 @@ Only the lock counts can be credited to one change, the first.
 | After | 28,139; 28,484; 27,624 | 125; 103; 135 | 193; 217; 178 | 306; 238; 314 | 246; 370; 264 |
 | Dense profile, between them | | | | 69; 257; 165 | 60; 200; 191 |
 
-3. **Fewer processors for the gateway** (`GOMAXPROCS=12`), and then also no stack shrinking: marking still took 50 to 145 ms. Not kept.
+The sweeper's change also shortened the removal of 110,000 locks of a killed gateway, from 4.2 s (one run) to 2.9 s (three).
+
+A third attempt gave the gateway fewer processors (`GOMAXPROCS=12`), and then also turned off stack shrinking. Marking still took 50 to 145 ms, so neither was kept.
 
 Not built: one request for all lock extensions of a gateway, and reading the rows under committed locks in parallel.
 
