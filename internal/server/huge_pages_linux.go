@@ -1,7 +1,6 @@
 package server
 
 import (
-	"runtime/debug"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,8 +14,8 @@ const maxHugePageBytes = 8 << 30
 //
 // Go gives no such advice itself, and many kernels wait for it. So the heap grows once, without
 // touching its pages, and keeps that address range and its advice for later allocations.
+// The caller then runs a collection, which frees the range.
 func adviseHugePages(sizeBytes int64) error {
-	defer debug.FreeOSMemory()
 	reserved := make([]byte, min(sizeBytes, maxHugePageBytes))
 	pageOffset := -int(uintptr(unsafe.Pointer(&reserved[0]))) & (unix.Getpagesize() - 1)
 	return unix.Madvise(reserved[pageOffset:], unix.MADV_HUGEPAGE)

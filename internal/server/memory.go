@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"os"
+	"runtime"
 	"runtime/debug"
 )
 
@@ -16,6 +17,8 @@ const (
 	// maxGatewayBallastBytes is larger, because a gateway's collection scans the stacks of thousands of
 	// connections and delays every request of its clients.
 	maxGatewayBallastBytes = 1 << 30
+	// heapPaddingBytes exceeds every free range within the heap of a starting node.
+	heapPaddingBytes = 16 << 20
 )
 
 // findDefaultMemoryLimit returns half of the memory of the machine or of the process's control group.
@@ -40,17 +43,25 @@ func scanFile(path, format string) (value int64, ok bool) {
 }
 
 // limitHeap configures the garbage collector of the process, except for what GOGC and GOMEMLIMIT set.
+// It asks for huge pages, and returns in adviceErr why the heap gets none.
 //
 // A gateway's live heap is so small that it would collect several times a second, and each collection
 // delays all requests. Go has no setting for a minimum heap size, so the caller keeps the returned
 // ballast reachable. Its pages are never touched, and take no memory.
-func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte) {
+func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte, adviceErr error) {
+	// Go clears a whole allocation, which makes it resident, if its first page has been used before. So the
+	// padding takes the used pages at the end of the heap, and no collection frees any until the others follow it.
+	percent := debug.SetGCPercent(-1)
+	padding := make([]byte, heapPaddingBytes)
 	if os.Getenv("GOGC") == "" {
-		ballast = make([]byte, min(limitBytes/ballastDivisor, ballastLimitBytes))
-		debug.SetGCPercent(gcPercent)
+		ballast, percent = make([]byte, min(limitBytes/ballastDivisor, ballastLimitBytes)), gcPercent
 	}
+	adviceErr = adviseHugePages(limitBytes)
+	runtime.KeepAlive(padding)
+	debug.SetGCPercent(percent)
+	debug.FreeOSMemory()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes + int64(len(ballast)))
 	}
-	return ballast
+	return ballast, adviceErr
 }

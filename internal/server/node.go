@@ -182,10 +182,10 @@ func (n *node) limitHeap(cacheBytes int64) {
 		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			ballastLimitBytes = maxGatewayBallastBytes
 		}
-		ballast := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
+		ballast, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
-		if err := adviseHugePages(n.config.MemoryLimit - cacheBytes); err != nil {
-			n.config.Logger.Debug("the heap gets no huge pages", "cause", err)
+		if adviceErr != nil {
+			n.config.Logger.Debug("the heap gets no huge pages", "cause", adviceErr)
 		}
 	}
 }
