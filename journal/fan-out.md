@@ -62,3 +62,5 @@ A hedge made `TestH41TimeoutIsAnErrorAndNotAShortResult` return the complete ans
   query failed. The simulation found it in 1 of 80 runs. Remainders now name their position in the request.
 - When all stores of a scan fell into one subtree, its coordinator had no peer to be compared with, and was never hedged.
 - Decoding the arrays of `split_at_keys` once for each key took minutes with 72,000 keys.
+- A retry that went to a single store had no round either, and was never hedged. It now takes the limit of the scan's first round. This was the suspected cause of a rare failure of
+  `TestScanDoesNotWaitForSlowStore`, which did not recur in 320 runs before the change or in 200 after it.
