@@ -106,6 +106,11 @@ At 25,000 transfers/s compactions take a third of the stores' CPU. Three pairs o
 
 The stores did not lead equal shares, so this is coarse. What compaction saved, seeks and insertions seem to have spent. Nothing was changed.
 
+## Bulk load at full size
+
+62 million rows loaded at 1.11, 0.95, 1.00 and 0.96 million a second, just under the target in three runs. The time includes about 10 s in which the client generates the ledger and sends
+nothing, and other jobs shared the machine. In one such load `transfers` ran at about 1 million rows/s and `entries` at 1.7 to 2 million. No profile was taken and nothing was tried at this size.
+
 ## Not done
 
 - Groups hold only write-only transactions. Others could join if each mutation carried its own snapshot timestamp.
