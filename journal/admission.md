@@ -29,6 +29,7 @@ guest when its processors are awake, and 2.5 ms at 100 requests a second. The lo
 
 Half of the look-ups read a merchant's account or entries, and a busy merchant's are always locked. The outcome look-up adds two round trips, and its barrier
 waits for any commit that is in flight in the primary's region. A Raft entry takes 3 ms at the median and 16 ms at the 99th percentile, which such a reader inherits.
+In one run of 25 s under the whole mix, look-ups of the busiest account took 5.2 ms at the median and 30 ms at the 99th percentile, and those of a customer 2.7 and 13.
 
 A store's profile, under the whole mix without churn:
 
@@ -67,7 +68,13 @@ there is no burst, and the tail stays. The machine is 70 to 80% busy on average,
 **D: `SCHED_IDLE` for the query threads**, in one window of 16 s, gave look-ups 4.0; 13 and commits 20; 46, with scans at 34; 146. In the next window, together with B,
 scans reached 712 ms and commits 139 ms. Such a thread loses to every other process and then holds up Go's pauses, as at a priority of 10. It was not kept.
 
-The same log showed three other sources of slow seconds:
+Two small changes were kept without a measured gain:
+
+- **E: rebuild thresholds spread over ±25%.** With equal thresholds and uniform writes, the segments of a table come due within the same few seconds on all stores. This was reasoned, and not timed alone.
+- **F: one worker of an exchange task per query thread**, 6 instead of up to 13, since growing their hash tables was a third of a task's profile. `card_velocity` on 8 million
+  transfers took 852, 1,167 and 1,118 ms of CPU before, and 1,046, 1,067 and 891 after, alternately.
+
+The log of slow requests showed three other sources of slow seconds:
 
 - the first touch of memory while the heaps grow after a start, with up to 53% of all CPU time in the kernel;
 - syncs of 25 to 40 ms on several stores at once, which share one virtual disk;
