@@ -82,5 +82,5 @@ The log of slow requests showed three other sources of slow seconds:
 
 ## What would help
 
-Less CPU per transfer, or stores with machines of their own. For look-ups, the gateway could request the timestamp while the store passes its barrier,
+Less CPU for transfers, or stores with machines of their own. For look-ups, the gateway could request the timestamp while the store passes its barrier,
 but only with a different proof of freshness. Neither was built.

@@ -30,3 +30,22 @@ were missed; the cause of the 499 ms in the third run was not investigated.
 
 PostgreSQL 15.18, unreplicated on a machine of the same kind, is overloaded by the same traffic: 1,081 transfers/s, 87% of transfers and 36% of
 queries failed, scan p50 11.7 s and p99 28 s, in one run.
+
+## Against `be60d86`
+
+The same profile on an idle 32-vCPU guest with AVX2, with each commit's own `scripts/run-profile` and new data for every run. The baseline waited 10 s instead of its warm-up scans.
+The release differs from `be60d86` in how a starting node reserves its heap.
+
+| Run | Load, s | Transfers/s | Failed transfers | Answered; failed queries | Lookup p50; p99 | Range | Scan | Heavy | Commit | Commit without queries |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Baseline 1 | 65 | 1,683 | 946,230 | 3,028; 5,041 | 9,994; 10,199 | 10,035; 30,212 | 40,600; 66,552 | 36,340; 67,437 | 10,224; 10,600 | |
+| New 1 | 71 | 9,996 | 0 | 8,122; 0 | 4.5; 22 | 8.5; 49 | 27; 116 | 220; 667 | 22; 72 | 16; 39 |
+| Baseline 2 | 53 | 1,942 | 920,326 | 3,070; 5,034 | 10,002; 10,158 | 10,035; 34,996 | 35,226; 59,277 | 39,289; 63,013 | 10,207; 10,502 | |
+| New 2 | 70 | 10,007 | 0 | 8,217; 0 | 3.5; 15 | 6.3; 37 | 17; 54 | 110; 264 | 15; 48 | 14; 35 |
+| Baseline 3 | 50 | 1,941 | 918,517 | 3,057; 4,871 | 10,002; 10,142 | 10,035; 27,558 | 34,374; 59,277 | 53,510; 69,141 | 10,207; 10,428 | |
+| New 3 | 72 | 10,001 | 0 | 8,135; 0 | 4.2; 21 | 7.7; 43 | 21; 76 | 156; 459 | 19; 65 | 13; 27 |
+
+The new runs rank as the time that their vCPUs waited for the host does: 240, 34 and 97 s in about 525 s, which include the other loads of [Performance](../docs/performance.md#other-loads-and-the-targets).
+That may be why the first missed the scan target. **The load is slower than the baseline's** in all three pairs; the cause was not looked for.
+
+At 5,000 transfers/s, the stores still used 13.6 to 14.3 cores, against 16.4 to 17.1 at 10,000. Most of their cost is not proportional to the transfers.
