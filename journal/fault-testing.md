@@ -85,3 +85,23 @@ revocation, and went on serving open transactions and stale reads. It now trusts
 unreachable. In another, there was no write, all three lose power, and B never returns. A and C hold the same bytes in both, so they must either lose the write
 in the first run or stay unavailable for good in the second, with a majority of intact replicas. Only a witness of every acknowledgement could tell the two apart; the
 heartbeat is a witness twice a second. The first run has two faulty replicas of three. The second is an ordinary outage, so the region resumes.
+
+## The check before the first release
+
+A checker that wrote none of the code ran the faults again on `93be548`. [The promises](../docs/promises.md#evidence) have the amounts.
+
+**Chaos.** Four clusters shared 10 cores, which they saturated, while a benchmark ran on the same machine (load average about 160). No run failed. Four more runs of 95 s,
+on the commit before, were stopped when a fix of the start-up landed; they had no violation and are not counted. The waits of these runs say little about an idle machine:
+of 16 waits of 4 to 9.5 s after faults that should cost 1 or 2 s, 13 fell within three minutes in which all four clusters were slow together.
+The other three, of 4.1 to 4.8 s (`pause-store`, `isolate-store`, `isolate-gateway`), were not explained. The longest wait was 16.3 s, in `old-disk-in-quorum-store`, which takes down two replicas.
+
+**Review** of the changes to `txn`, `store`, `replication`, `routing` and `mvcc` since `ad526f0`. None can change an outcome or a result.
+
+| Change | Why it is safe | Remaining cost |
+| --- | --- | --- |
+| Liveness notices | They only delay a sweeper, and expire 2.5 s after the last one, like the primary lock. The primary's store ignores them. | |
+| The sweeper estimates the oracle's time | The estimate decides when to ask. Expiry is judged by an issued timestamp. | |
+| The request window; one wide group at a time | Both delay a batch before its prewrite. A member whose context ends leaves with nothing written. | By reading: groups that wait for an unavailable region can fill the window of a large cluster, and delay other write-only commits by up to 2.5 s. |
+| The delayed poll for a retry's own locks | It affects only admission. The prewrite is checked again when it is applied. | A stall of 1 s, above 64 stores |
+| Sizes after a split | The measured size is in the log entry, so all replicas compute the same. | |
+| A hedge of a single retry | It uses the existing race, whose loser is dropped whole. | |
