@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 )
 
 func getVersionSize(storageKey, stored []byte) int64 { return int64(len(storageKey) + len(stored)) }
@@ -63,4 +64,15 @@ func (e *Engine) CutSpan(span keys.Span, pieceBytes int64) ([]Piece, error) {
 		pieces = pieces[:last]
 	}
 	return pieces, err
+}
+
+// HasLargeLockGroup reports whether a large write to the region is in progress, whose rows MeasureSpan does not count yet.
+func (e *Engine) HasLargeLockGroup(id protocol.RegionID) bool {
+	locked := e.getRegion(id)
+	if locked == nil {
+		return false
+	}
+	locked.mutex.RLock()
+	defer locked.mutex.RUnlock()
+	return len(locked.locks.largeGroups) > 0
 }

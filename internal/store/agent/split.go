@@ -28,6 +28,7 @@ const (
 var (
 	errTooFewRows = errors.New("the region has fewer than two rows")
 	errMoving     = errors.New("the region's replicas are being moved")
+	errLargeWrite = errors.New("a large write to the region is in progress")
 )
 
 func (a *Agent) runSplits(ctx context.Context) {
@@ -38,7 +39,7 @@ func (a *Agent) runSplits(ctx context.Context) {
 		}
 		err := a.splitIfNeeded(ctx, ids[0])
 		if _, isRejected := errors.AsType[*replication.RejectionError](err); err != nil {
-			if !isRejected && !errors.Is(err, errMoving) && ctx.Err() == nil {
+			if !isRejected && !errors.Is(err, errMoving) && !errors.Is(err, errLargeWrite) && ctx.Err() == nil {
 				a.Logger.Warn("could not split a region", "region_id", ids[0], "error", err)
 			}
 			timeutil.Sleep(ctx, splitRetryDelay)
@@ -88,6 +89,10 @@ func (a *Agent) splitOffLaterTable(ctx context.Context, status replication.Statu
 	key, err := a.Rows.FindFirstKey(later)
 	if err != nil || key == nil {
 		return err
+	}
+	if a.Rows.HasLargeLockGroup(region.ID()) {
+		// Rows that arrive between the measurement and the split would count toward the wrong table for good.
+		return errLargeWrite
 	}
 	pieces, err := a.measurePieces(region.Span(), []keys.Key{keys.TablePrefix(keys.DecodeTableID(key))})
 	if err != nil {
