@@ -105,3 +105,13 @@ The other three, of 4.1 to 4.8 s (`pause-store`, `isolate-store`, `isolate-gatew
 | The delayed poll for a retry's own locks | It affects only admission. The prewrite is checked again when it is applied. | A stall of 1 s, above 64 stores |
 | Sizes after a split | The measured size is in the log entry, so all replicas compute the same. | |
 | A hedge of a single retry | It uses the existing race, whose loser is dropped whole. | |
+
+**Recovery.** With a third of the machine idle, all 166 losses of a store or of the meta leader cost under 1 s. On the saturated cores, 47 of 212 took over 1.5 s.
+
+**Simulation.** 2,050 seeds passed, from 100001 up, in parallel batches of 10. Batches under 16 seeds do not assert that the rare paths ran. No simulated cluster is large enough for
+wide groups, a full request window or the delayed poll, so 350 more seeds ran with an overlay: `targetGroupStoreCount` 2, `minWindowRequestCount` 8, `maxPromptPollStoreCount` 2.
+They passed; how often each path ran was not counted. The first four of those batches hit the 20-minute timeout of the test binary, at idle priority beside the chaos runs, with under
+three seeds done each and no failed assertion. The same 40 seeds passed on free cores.
+
+**Not done:** 20,000 seeds on this code, a single chaos run of 2 hours, and 30 minutes on about 12 machines with power loss. The final code has not run on separate machines at all, because the
+budget for them was gone. `d571fb0`, which only delays a split, landed after these runs; it was read, but the check was not repeated.
