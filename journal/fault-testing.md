@@ -115,3 +115,11 @@ three seeds done each and no failed assertion. The same 40 seeds passed on free 
 
 **Not done:** 20,000 seeds on this code, a single chaos run of 2 hours, and 30 minutes on about 12 machines with power loss. The final code has not run on separate machines at all, because the
 budget for them was gone. `d571fb0`, which only delays a split, landed after these runs; it was read, but the check was not repeated.
+
+## Connection timeouts on two starved cores
+
+`TestLedgerSurvivesChurnAndRestarts` failed once on two cores: new connections exceeded the client's 5 s, at different steps of the handshake. Benchmarks of a higher
+priority ran on all cores at about that time. The test passed in 12 of 12 runs on two cores, four of them beside two busy loops at nice -15. At nice 19, with such loops during
+its load, it failed in 4 of 4 with the same kind of error. So a lack of CPU time explains it, though the first failure has no trace to prove that. The test is unchanged.
+
+A load of 24 stores on four cores at nice 19 once failed with "no reachable meta leader". The same cause is likely, but was not checked.

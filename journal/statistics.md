@@ -44,3 +44,15 @@ No plan of the ledger's own queries changed: they use key ranges and parameters.
 
 The first cost model charged a scan a fixed 5,000 and an index 500 a row. On a table with under 10 rows, any index was then cheaper than the table, even one
 that no condition used. The simulation found it after a `TRUNCATE`, because its index check also verifies the plan. An index must now narrow or order the scan.
+
+## Region sizes after a split
+
+The refresh depends on region sizes. A split measures its parts and is applied later, and rows that arrived in between counted toward the first part for good.
+
+| Version | `TestStatisticsAreRefreshedAutomatically` | `TestRegionsSplitBySizeAndTableAndSpread` |
+| --- | --- | --- |
+| A split between tables waits for large writes | | 32 of 60 runs failed: the split by size then met the same race |
+| Instead, the growth counts toward the last part | 4 of 381 failed: chunks are resolved concurrently, not in key order | 0 of 8 |
+| Both | 0 of 412 | 0 of 200 |
+
+Sizes remain approximate: a split by size during a large write can still count rows toward a neighbor.
