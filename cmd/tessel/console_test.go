@@ -87,14 +87,16 @@ func (p page) requireNoInjection() {
 
 func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
 	lookUp := `SELECT "` + markupColumn + `" FROM ` + quotedTable + ` WHERE name = `
-	c.runSQL(t, `CALL tessel.split_at('`+quotedTable+`', '`+markupKey+`'); CREATE USER ann PASSWORD 'secret'`)
+	c.runSQL(t, `CALL tessel.split_at('`+quotedTable+`', '`+markupKey+`')`)
+	// Markers expire, so they are checked first. The split at the table's creation may still have one at 0%.
+	page.waitForValue(`[...document.querySelectorAll(".heat-row .marker.split")].map(marker => marker.style.left)`, "50%")
+	c.runSQL(t, "CREATE USER ann PASSWORD 'secret'")
 	stop := c.repeatSQL(t, strings.Repeat(lookUp+"'secret';", 200))
 	page.waitForText("#statements", lookUp+"?")
 	page.waitForText("#statements", "CREATE USER ann PASSWORD ?")
 	page.waitForValue(`!document.body.innerHTML.includes("secret")`, "true")
 	page.waitForText("#changes", markupKey)
 	page.waitForText(".heat-label", markupTable+"\n2 regions")
-	page.waitForValue(`document.querySelector(".heat-row .marker.split")?.style.left`, "50%")
 	// All look-ups go to the second region.
 	page.waitForValue(`[...document.querySelector(".cells").children].slice(0, 2).map(cell => cell.style.background.endsWith(" 0%)"))`, "true,false")
 	page.click(".cell:nth-child(2)")
