@@ -23,6 +23,8 @@ type Resolver struct {
 	Functions map[string][]*Function
 	// DeferredLiteralCasts receives the casts of literals that depend on the Environment.
 	DeferredLiteralCasts []*Expr
+	// RelationLiterals receives the text of each literal that is read as a regclass.
+	RelationLiterals []string
 }
 
 // Parameter returns a reference to parameter $(index+1).
@@ -74,6 +76,9 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "expected type %s but expression is of type %s", target, e.Type)
 	}
 	if IsCatalogReference(target) && isTextual(e.Type) && r.Functions[target.CatalogName()] != nil {
+		if target == types.RegClass && e.Kind == KindConstant && isUnknown(e.Type) && !e.Value.IsNull() {
+			r.RelationLiterals = append(r.RelationLiterals, e.Value.Text())
+		}
 		return r.Call(target.CatalogName(), e)
 	}
 	if IsCatalogReference(e.Type) && isTextual(target) && r.Functions["text"] != nil {

@@ -77,6 +77,15 @@ func ParseExpression(sql string) (*pg.Node, error) {
 	return targets[0].GetResTarget().GetVal(), nil
 }
 
+// ParseQualifiedName returns the parts of a dotted name. The prefix makes the parser accept keywords as parts.
+func ParseQualifiedName(text string) ([]string, error) {
+	node, err := ParseExpression("prefix." + text)
+	if err != nil || node.GetColumnRef() == nil {
+		return nil, sqlerror.New(sqlerror.InvalidName, "invalid name syntax: %q", text)
+	}
+	return ListNames(node.GetColumnRef().Fields[1:]), nil
+}
+
 // FormatStatement returns SQL text that parses to the statement node.
 func FormatStatement(node *pg.Node) (string, error) {
 	// Deparse requires the tree version of the library, which only Parse reports.

@@ -23,13 +23,17 @@ func (e *Executor) changeTable(ctx context.Context, name *pg.RangeVar, isOptiona
 	if err != nil {
 		return err
 	}
+	ownedSequences := e.listOwnedSequences(relation.ID)
 	if err := change(builder); err != nil {
 		return err
 	}
 	if err := builder.finish(); err != nil {
 		return err
 	}
-	return e.checkDependentViews(relation.Name, cascade)
+	if err := e.checkDependentViews(relation.Name, cascade); err != nil {
+		return err
+	}
+	return e.checkSequenceDependents(ctx, ownedSequences, cascade)
 }
 
 func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt) error {

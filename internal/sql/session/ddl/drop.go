@@ -36,9 +36,6 @@ func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) er
 		if relation == nil {
 			continue
 		}
-		if relation.Sequence != nil && relation.Sequence.OwnerID != 0 {
-			return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because a column depends on it", relation.Name)
-		}
 		dropped = append(append(dropped, relation), e.listOwnedSequences(relation.ID)...)
 	}
 	for _, relation := range dropped {
@@ -46,12 +43,13 @@ func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) er
 			return err
 		}
 	}
+	cascade := statement.Behavior == pg.DropBehavior_DROP_CASCADE
 	for _, relation := range dropped {
-		if err := e.checkDependentViews(relation.Name, statement.Behavior == pg.DropBehavior_DROP_CASCADE); err != nil {
+		if err := e.checkDependentViews(relation.Name, cascade); err != nil {
 			return err
 		}
 	}
-	return nil
+	return e.checkSequenceDependents(ctx, dropped, cascade)
 }
 
 // truncateTables moves each table to a new key prefix. Older snapshots keep reading the old one.

@@ -156,7 +156,7 @@ func resolveRelationName(state State, text string) (int64, error) {
 		// nextval takes this path for every row.
 		return getOID(relation), nil
 	}
-	names, err := splitName(text)
+	names, err := parser.ParseQualifiedName(text)
 	if err != nil {
 		return 0, err
 	}
@@ -167,15 +167,6 @@ func resolveRelationName(state State, text string) (int64, error) {
 		}
 	}
 	return 0, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", strings.Join(names, "."))
-}
-
-// splitName parses a dotted name. The prefix makes the parser accept keywords as its parts.
-func splitName(text string) ([]string, error) {
-	node, err := parser.ParseExpression("prefix." + text)
-	if err != nil || node.GetColumnRef() == nil {
-		return nil, sqlerror.New(sqlerror.InvalidName, "invalid name syntax: %q", text)
-	}
-	return parser.ListNames(node.GetColumnRef().Fields[1:]), nil
 }
 
 func formatKeyColumns(index class) string {
