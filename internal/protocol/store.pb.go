@@ -931,9 +931,12 @@ type RegionCommand struct {
 	Epoch    uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Command  *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// The region's bounds as the sender knows them. A region error carries the routes that overlap them.
-	Span          *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Span *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
+	// With a prewrite: earlier attempts of its transaction that can never commit. The leader removes their
+	// locks, if they block the prewrite, without asking their primaries' regions.
+	AbortedStartTimestamps []uint64 `protobuf:"varint,5,rep,packed,name=aborted_start_timestamps,json=abortedStartTimestamps,proto3" json:"aborted_start_timestamps,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RegionCommand) Reset() {
@@ -990,6 +993,13 @@ func (x *RegionCommand) GetCommand() *Command {
 func (x *RegionCommand) GetSpan() *Span {
 	if x != nil {
 		return x.Span
+	}
+	return nil
+}
+
+func (x *RegionCommand) GetAbortedStartTimestamps() []uint64 {
+	if x != nil {
+		return x.AbortedStartTimestamps
 	}
 	return nil
 }
@@ -1896,12 +1906,13 @@ const file_store_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x126\n" +
-	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"\x8f\x01\n" +
+	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"\xc9\x01\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
 	"\acommand\x18\x03 \x01(\v2\x0f.tessel.CommandR\acommand\x12 \n" +
-	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\"A\n" +
+	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x128\n" +
+	"\x18aborted_start_timestamps\x18\x05 \x03(\x04R\x16abortedStartTimestamps\"A\n" +
 	"\fWriteRequest\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"@\n" +
 	"\rWriteResponse\x12/\n" +

@@ -16,12 +16,7 @@ const (
 	// outcomePollInterval is how often a waiter asks whether a lock's transaction is decided. Usually
 	// the lock's resolution arrives first.
 	outcomePollInterval = 20 * time.Millisecond
-	// ownLockPollDelay replaces the first interval for the locks of the waiter's earlier attempt, whose rollback is on
-	// its way. The retry of a large group meets them on all its stores, which would all dial the primary's store.
-	// It applies only above maxPromptPollStoreCount stores, because a prewrite can arrive after its rollback.
-	ownLockPollDelay        = time.Second
-	maxPromptPollStoreCount = 64
-	// outcomeTimeout bounds such a look-up. After it, the transaction counts as pending.
+	// outcomeTimeout bounds such a look-up, and the resolution that follows. After it, the transaction counts as pending.
 	outcomeTimeout = 300 * time.Millisecond
 )
 
@@ -43,13 +38,14 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 		}
 		if waiter == nil {
 			waiter = s.newLockWaiter(regionID)
-			isOwn := !slices.ContainsFunc(check.Blockers, func(blocker mvcc.Blocker) bool { return blocker.Priority != priority })
-			if isOwn && len(*s.meta.GetDirectory()) > maxPromptPollStoreCount {
-				waiter.nextPoll = time.Now().Add(ownLockPollDelay)
-			}
 			s.metrics.lockWaits.Inc()
 		}
-		if older := findOlderBlocker(check.Blockers, priority); older != nil {
+		if rollbacks := listRollbacks(check.Blockers, command.GetAbortedStartTimestamps()); len(rollbacks) > 0 {
+			s.metrics.abortedAttempts.Add(float64(len(rollbacks)))
+			if !waiter.resolveLocks(ctx, rollbacks) {
+				return check.Result, ctx.Err()
+			}
+		} else if older := findOlderBlocker(check.Blockers, priority); older != nil {
 			if !waiter.removeDecided(ctx, check.Blockers) {
 				return mvcc.Result{Status: mvcc.StatusLocked, Key: older.Key}, ctx.Err()
 			}
@@ -58,6 +54,17 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 		}
 	}
 	return mvcc.Result{}, nil
+}
+
+// listRollbacks returns a resolution for each of abortedStartTimestamps that holds one of the blockers.
+// The gateway has sent its own, but a canceled prewrite can be applied after it.
+func listRollbacks(blockers []mvcc.Blocker, abortedStartTimestamps []uint64) (rollbacks []*protocol.Resolution) {
+	for _, startTS := range abortedStartTimestamps {
+		if slices.ContainsFunc(blockers, func(blocker mvcc.Blocker) bool { return uint64(blocker.StartTS) == startTS }) {
+			rollbacks = append(rollbacks, &protocol.Resolution{StartTs: startTS})
+		}
+	}
+	return rollbacks
 }
 
 func findOlderBlocker(blockers []mvcc.Blocker, priority protocol.Timestamp) *mvcc.Blocker {
@@ -97,27 +104,39 @@ func (w *lockWaiter) waitForRelease(ctx context.Context, blockers []mvcc.Blocker
 
 // removeDecided resolves the locks of those blockers that have an outcome, and reports whether there were any.
 func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker) bool {
-	ctx, cancel := context.WithTimeout(ctx, outcomeTimeout)
+	lookUpCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
 	var holders transactionSet
 	for _, blocker := range blockers {
 		holders.add(blocker.Transaction)
 	}
-	outcomes, err := w.store.transactions.LookUpOutcomes(ctx, holders.list, 0)
+	outcomes, err := w.store.transactions.LookUpOutcomes(lookUpCtx, holders.list, 0)
+	w.pauseAfterFailure(err)
 	var resolutions []*protocol.Resolution
 	for i, outcome := range outcomes {
 		if outcome.IsDecided() {
 			resolutions = append(resolutions, newResolution(holders.list[i], outcome))
 		}
 	}
-	if replica := w.store.host.GetReplica(w.regionID); replica != nil && len(resolutions) > 0 {
-		err = w.store.runOwnCommands(ctx, newRegionCommand(replica.Region(), txn.NewResolveCommand(resolutions...)))
+	return len(resolutions) > 0 && w.resolveLocks(ctx, resolutions)
+}
+
+// resolveLocks proposes resolutions in the waiter's region. It returns false when ctx or the deadline has ended the wait.
+func (w *lockWaiter) resolveLocks(ctx context.Context, resolutions []*protocol.Resolution) bool {
+	resolveCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
+	defer cancel()
+	if replica := w.store.host.GetReplica(w.regionID); replica != nil {
+		w.pauseAfterFailure(w.store.runOwnCommands(resolveCtx, newRegionCommand(replica.Region(), txn.NewResolveCommand(resolutions...))))
 	}
+	return ctx.Err() == nil && time.Now().Before(w.deadline)
+}
+
+// pauseAfterFailure logs err, if it is not nil, and sleeps, because the caller may try again at once.
+func (w *lockWaiter) pauseAfterFailure(err error) {
 	if err != nil {
 		w.store.logger.Debug("cannot resolve the locks that block a prewrite", "region", w.regionID, "error", err)
-		time.Sleep(time.Millisecond) // The caller may try again at once.
+		time.Sleep(time.Millisecond)
 	}
-	return len(resolutions) > 0 && time.Now().Before(w.deadline)
 }
 
 func newResolution(transaction mvcc.Transaction, outcome txn.Outcome) *protocol.Resolution {

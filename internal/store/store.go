@@ -61,7 +61,7 @@ type Store struct {
 type metrics struct {
 	locksMet, lockWaits, conflicts, collectedRecords prometheus.Counter
 	duplicatePrewrites, overflows, backlogWaits      prometheus.Counter
-	sweeperDecisions                                 prometheus.Counter
+	sweeperDecisions, abortedAttempts                prometheus.Counter
 	sweptCommits, sweptRollbacks, outcomeCollections prometheus.Counter
 	barrierSeconds                                   prometheus.Histogram
 }
@@ -83,6 +83,7 @@ func newMetrics(registerer prometheus.Registerer, rows *mvcc.Engine) metrics {
 		}),
 		locksMet:           newCounter("read_locks_total", "Locks that reads have met."),
 		lockWaits:          newCounter("lock_waits_total", "Prewrites that have met the lock of another transaction."),
+		abortedAttempts:    newCounter("aborted_attempts_total", "Failed attempts whose locks in one region the prewrite of their retry has removed."),
 		conflicts:          newCounter("write_conflicts_total", "Prewrites that have failed because of a concurrent transaction."),
 		duplicatePrewrites: newCounter("duplicate_prewrites_total", "Prewrites that have arrived after their transaction had committed."),
 		overflows:          newCounter("increment_overflows_total", "Prewrites whose increments might have overflowed with the pending ones."),

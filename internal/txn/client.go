@@ -138,7 +138,7 @@ func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Tran
 	}
 	transaction, err := c.Begin(ctx)
 	if err == nil && conflict.priority != 0 {
-		transaction.priority = conflict.priority
+		transaction.priority, transaction.abortedStartTimestamps = conflict.priority, conflict.abortedStartTimestamps
 	}
 	return transaction, err
 }

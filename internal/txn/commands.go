@@ -24,6 +24,8 @@ type commandSender[Item any] struct {
 	getKey func(Item) keys.Key
 	// build returns the command for items of one region.
 	build func(region *routing.Region, items []Item) *protocol.Command
+	// abortedStartTimestamps is that of each protocol.RegionCommand.
+	abortedStartTimestamps []uint64
 	// isOnePerItem calls build for each item instead of each region.
 	isOnePerItem bool
 	// accept, if not nil, receives each result, concurrently. Its error ends the sending.
@@ -72,6 +74,8 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 			Epoch:    uint64(group.Region.Epoch),
 			Span:     protocol.NewSpan(group.Region.Span),
 			Command:  s.build(group.Region, group.Items),
+
+			AbortedStartTimestamps: s.abortedStartTimestamps,
 		}
 	}
 	start := time.Now()

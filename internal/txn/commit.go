@@ -26,6 +26,8 @@ const (
 	// A transaction above chunkBytes is prewritten in chunks, so that no log entry delays others for long.
 	chunkBytes          = mvcc.MaxResolveBytes
 	maxConcurrentChunks = 8
+	// maxAbortedAttemptCount bounds the earlier attempts that a prewrite names. Stores look up the outcomes of older ones.
+	maxAbortedAttemptCount = 8
 )
 
 // BeforeCommit runs when all locks are in place. The transaction will commit at oracleCommitTS or
@@ -71,6 +73,8 @@ type committer struct {
 	priority  protocol.Timestamp
 	startTime time.Time
 	fault     CommitFault
+	// abortedStartTimestamps is that of the attempt. After run, it is that of the next attempt.
+	abortedStartTimestamps []uint64
 	// afterPrewrite is Transaction.AfterPrewrite.
 	afterPrewrite func(context.Context) error
 	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
@@ -96,6 +100,8 @@ func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *commi
 		fault:       current.CommitFault,
 		mutations:   mutations,
 		chunks:      chunks,
+
+		abortedStartTimestamps: current.abortedStartTimestamps,
 	}
 }
 
@@ -123,7 +129,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
 		_, _ = c.rollBack(ctx)
 		c.releaseLocks(ctx, 0, keys.Span{})
-		return 0, err
+		return 0, c.recordAbort(err)
 	}
 	if c.fault.Abandonment == AbandonBeforePrimary {
 		return 0, ErrAbandoned
@@ -149,10 +155,21 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	case outcome.Status == mvcc.StatusCommitted:
 		return outcome.CommitTS, nil
 	case commitErr != nil:
-		return 0, commitErr
+		return 0, c.recordAbort(commitErr)
 	default:
-		return 0, &ConflictError{priority: c.priority}
+		return 0, c.recordAbort(&ConflictError{priority: c.priority})
 	}
+}
+
+// recordAbort lets later attempts remove this one's locks, and returns err. It requires that no commit
+// was sent, or that the primary's region has recorded a rollback.
+func (c *committer) recordAbort(err error) error {
+	all := append(slices.Clip(c.abortedStartTimestamps), uint64(c.StartTS))
+	c.abortedStartTimestamps = all[max(len(all)-maxAbortedAttemptCount, 0):]
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
+		conflict.abortedStartTimestamps = c.abortedStartTimestamps
+	}
+	return err
 }
 
 // prepare locks all keys and then takes a commit timestamp. In the other order, a reader above that
@@ -196,7 +213,7 @@ func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
 func (c *committer) prewrite(ctx context.Context, method writeMethod, mutations []mvcc.Mutation) error {
 	sender := commandSender[mvcc.Mutation]{
 		method: method, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
-		rejectionDeadline: c.rejectionDeadline,
+		rejectionDeadline: c.rejectionDeadline, abortedStartTimestamps: c.abortedStartTimestamps,
 	}
 	return sender.send(ctx, c.client, mutations)
 }

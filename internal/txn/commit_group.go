@@ -154,7 +154,9 @@ func (g *commitGroup) commit(ctx context.Context) (protocol.Timestamp, error) {
 	if g.hasRejectionTimeout() {
 		committer.rejectionDeadline = time.Now().Add(groupRejectionTimeout)
 	}
-	return committer.run(ctx, g.claimMembers)
+	commitTS, err := committer.run(ctx, g.claimMembers)
+	g.attempt.abortedStartTimestamps = committer.abortedStartTimestamps
+	return commitTS, err
 }
 
 // claimMembers is the group's BeforeCommit. After it, no member can be canceled.

@@ -23,6 +23,8 @@ type ConflictError struct {
 
 	priority protocol.Timestamp
 	status   mvcc.Status
+	// abortedStartTimestamps is that of the next attempt.
+	abortedStartTimestamps []uint64
 }
 
 func (e *ConflictError) Error() string {

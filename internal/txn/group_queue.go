@@ -65,9 +65,11 @@ func (t *Transaction) commitWriteOnly(
 	} else if err := t.client.waitForGroup(member); err != nil {
 		return 0, err
 	}
-	if conflict, isConflict := errors.AsType[*ConflictError](member.err); !isConflict || conflict.status != mvcc.StatusOverflow {
+	conflict, isConflict := errors.AsType[*ConflictError](member.err)
+	if !isConflict || conflict.status != mvcc.StatusOverflow {
 		return member.commitTS, member.err
 	}
+	t.abortedStartTimestamps = conflict.abortedStartTimestamps
 	// The increments might overflow together with pending ones. As puts, they show whether they do.
 	if err := t.client.renewAttempt(ctx, &t.attempt); err != nil {
 		return 0, err

@@ -37,8 +37,10 @@ type attempt struct {
 	// priority is the start_ts of the first attempt, or 0 if the transaction is read-only.
 	priority protocol.Timestamp
 	// startTime is when startTS arrived from the oracle, on this node's monotonic clock.
-	startTime   time.Time
-	CommitFault CommitFault
+	startTime time.Time
+	// abortedStartTimestamps has the latest earlier attempts that can never commit. It is replaced, never modified.
+	abortedStartTimestamps []uint64
+	CommitFault            CommitFault
 }
 
 // Row is a key and its value.
