@@ -49,6 +49,7 @@ type Config struct {
 	SpillDirectory *spill.Directory
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
+	GroupLimits        txn.GroupLimits
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	// AdminHandlers gets the paths of the console, which shows Version.
@@ -64,7 +65,7 @@ type Config struct {
 
 // Serve answers SQL on listener until ctx ends. It closes listener, and returns once all its goroutines have ended.
 func Serve(ctx context.Context, config Config, listener net.Listener) error {
-	transactions := txn.NewClient(config.Meta, config.Router, config.Logger, config.Registerer)
+	transactions := txn.NewClient(config.Meta, config.Router, config.GroupLimits, config.Logger, config.Registerer)
 	defer transactions.Close()
 
 	var background sync.WaitGroup

@@ -50,7 +50,7 @@ func startGateway(ctx context.Context, node *node) error {
 		spillDirectory = &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit}
 	}
 	return gateway.Serve(ctx, gateway.Config{
-		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS,
+		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS, GroupLimits: config.GroupLimits,
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
 		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
 		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,

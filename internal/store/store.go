@@ -135,7 +135,7 @@ func Open(config Config) (*Store, error) {
 		bulkSlots:    newBulkSlots(),
 		rows:         rows,
 		meta:         config.Meta,
-		transactions: txn.NewClient(config.Meta, config.Router, config.Logger, nil),
+		transactions: txn.NewClient(config.Meta, config.Router, txn.GroupLimits{}, config.Logger, nil),
 		logger:       config.Logger,
 		metrics:      newMetrics(config.Registerer, rows),
 		cancel:       cancel,

@@ -24,6 +24,7 @@ type Client struct {
 	router  *routing.Router
 	logger  *slog.Logger
 	metrics metrics
+	limits  GroupLimits
 
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
@@ -43,7 +44,7 @@ type Client struct {
 }
 
 // NewClient returns a client, which must be closed before meta and router. registerer may be nil.
-func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Client {
+func NewClient(meta *metaclient.Client, router *routing.Router, limits GroupLimits, logger *slog.Logger, registerer prometheus.Registerer) *Client {
 	client := &Client{
 		meta:        meta,
 		router:      router,
@@ -52,9 +53,10 @@ func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Log
 		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
 		deferred:    newDeferredResolutions(),
 		groupQueue:  make(chan *groupMember, maxQueuedItemCount),
-		window:      newRequestWindow(),
+		limits:      limits.applyDefaults(),
 		probeQueue:  make(chan *probe, maxQueuedItemCount),
 	}
+	client.window = newRequestWindow(client.limits.MinWindowRequestCount, client.metrics.windowWaits)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
 	client.goroutines.Go(func() { client.deferred.run(client.ctx) })

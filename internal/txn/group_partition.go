@@ -7,18 +7,14 @@ import (
 	"tessel/internal/routing"
 )
 
-const (
-	// targetGroupStoreCount is the number of stores up to which unrelated transactions share a group.
-	targetGroupStoreCount = 16
-	// maxRequestGrowth is the factor by which a partition may multiply the requests to the stores.
-	maxRequestGrowth = 2
-)
+// maxRequestGrowth is the factor by which a partition may multiply the requests to the stores.
+const maxRequestGrowth = 2
 
 // partitionMembers cuts a batch into the groups to commit. A group waits for the slowest of its stores,
 // and on a large cluster most members have neither a log entry nor a request to share. Members that
 // write the same region always stay together, so a hot region still gets one prewrite for each batch.
-func partitionMembers(routes *routing.Table, members []*groupMember) [][]*groupMember {
-	if !exceedsTargetStoreCount(routes, members) {
+func partitionMembers(routes *routing.Table, members []*groupMember, targetStoreCount int) [][]*groupMember {
+	if !exceedsTargetStoreCount(routes, members, targetStoreCount) {
 		return [][]*groupMember{members}
 	}
 	var groups []memberSet
@@ -27,7 +23,7 @@ func partitionMembers(routes *routing.Table, members []*groupMember) [][]*groupM
 		for _, store := range component.stores {
 			allStores[store] = struct{}{}
 		}
-		if last := len(groups) - 1; last >= 0 && len(groups[last].stores)+len(component.stores) <= targetGroupStoreCount {
+		if last := len(groups) - 1; last >= 0 && len(groups[last].stores)+len(component.stores) <= targetStoreCount {
 			groups[last].addAll(component)
 		} else {
 			groups = append(groups, component)
@@ -43,9 +39,9 @@ func partitionMembers(routes *routing.Table, members []*groupMember) [][]*groupM
 	return partition
 }
 
-// exceedsTargetStoreCount reports whether more than targetGroupStoreCount stores lead the regions of a sample of the members' keys.
-func exceedsTargetStoreCount(routes *routing.Table, members []*groupMember) bool {
-	const limit = targetGroupStoreCount + 1
+// exceedsTargetStoreCount reports whether more than targetStoreCount stores lead the regions of a sample of the members' keys.
+func exceedsTargetStoreCount(routes *routing.Table, members []*groupMember, targetStoreCount int) bool {
+	limit := targetStoreCount + 1
 	var sample memberSet
 	for _, member := range members[:min(len(members), limit)] {
 		for _, mutation := range member.mutations {

@@ -15,6 +15,8 @@ import (
 
 const testRegionCount = 1000
 
+var defaultLimits = GroupLimits{}.applyDefaults()
+
 func encodeRegionKey(regionIndex int) keys.Key {
 	return binary.BigEndian.AppendUint32([]byte{1}, uint32(regionIndex))
 }
@@ -46,7 +48,7 @@ func newTestMembers(count int) (members []*groupMember) {
 
 func TestBatchOnFewStoresStaysOneGroup(t *testing.T) {
 	for _, storeCount := range []int{6, 30} {
-		require.Len(t, partitionMembers(newTestRoutes(storeCount), newTestMembers(100)), 1, "%d stores", storeCount)
+		require.Len(t, partitionMembers(newTestRoutes(storeCount), newTestMembers(100), defaultLimits.TargetStoreCount), 1, "%d stores", storeCount)
 	}
 }
 
@@ -56,13 +58,13 @@ func TestBatchOnManyStoresIsCutExceptAtSharedRegions(t *testing.T) {
 	for _, member := range hotMembers {
 		member.mutations = append(member.mutations, mvcc.Mutation{Key: encodeRegionKey(testRegionCount - 1), Kind: mvcc.KindIncrement})
 	}
-	groups := partitionMembers(newTestRoutes(testRegionCount), members)
+	groups := partitionMembers(newTestRoutes(testRegionCount), members, defaultLimits.TargetStoreCount)
 	require.ElementsMatch(t, members, slices.Concat(groups...))
 	for _, group := range groups {
 		if slices.Contains(group, hotMembers[0]) {
 			require.ElementsMatch(t, hotMembers, group)
 		} else {
-			require.LessOrEqual(t, 4*len(group), targetGroupStoreCount)
+			require.LessOrEqual(t, 4*len(group), defaultLimits.TargetStoreCount)
 		}
 	}
 }

@@ -21,8 +21,6 @@ const (
 	maxGroupMemberBytes = 16 << 10
 	// fullGroupBytes keeps a group within one chunk.
 	fullGroupBytes = chunkBytes - maxGroupMemberBytes
-	// maxWideBatchStoreCount is the size of a cluster up to which a batch reaches most stores.
-	maxWideBatchStoreCount = 64
 )
 
 // groupMember is a write-only transaction that is being committed.
@@ -112,8 +110,14 @@ func (c *Client) commitBatch(members []*groupMember) {
 	defer c.committingCount.Add(-int64(len(members)))
 	var running sync.WaitGroup
 	defer running.Wait()
-	c.isLastBatchWide.Store(c.isWideBatch(members))
-	partition := partitionMembers(c.router.Snapshot(), members)
+	isWide := c.isWideBatch(members)
+	if c.isLastBatchWide.Store(isWide); isWide {
+		c.metrics.wideBatches.Inc()
+	}
+	partition := partitionMembers(c.router.Snapshot(), members, c.limits.TargetStoreCount)
+	if len(partition) > 1 {
+		c.metrics.partitionedBatches.Inc()
+	}
 	for i, part := range partition {
 		c.metrics.groupSize.Observe(float64(len(part)))
 		group := c.newCommitGroup(part)
@@ -135,7 +139,8 @@ func (c *Client) commitBatch(members []*groupMember) {
 // members would share those requests.
 func (c *Client) isWideBatch(members []*groupMember) bool {
 	storeCount := len(*c.meta.GetDirectory())
-	return storeCount > targetGroupStoreCount && storeCount <= maxWideBatchStoreCount && exceedsTargetStoreCount(c.router.Snapshot(), members)
+	return storeCount > c.limits.TargetStoreCount && storeCount <= c.limits.MaxWideBatchStoreCount &&
+		exceedsTargetStoreCount(c.router.Snapshot(), members, c.limits.TargetStoreCount)
 }
 
 // estimateRequestCount returns an upper bound of the stores that members write to.

@@ -11,6 +11,7 @@ type metrics struct {
 	groupSize, storeRequestSeconds                                  prometheus.Observer
 	queueSeconds, prewriteSeconds, timestampSeconds, outcomeSeconds prometheus.Observer
 	rejectedCommands, groupRetries, groupSplits                     prometheus.Counter
+	wideBatches, partitionedBatches, windowWaits                    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -34,6 +35,9 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		outcomeSeconds:      newDuration("outcome", "Time to record a commit in the primary key's region."),
 		rejectedCommands:    newCounter("rejected_commands", "Commands that were sent again after a region error."),
 		groupSplits:         newCounter("group_splits", "Failed group commits whose suspected members continued apart from the others."),
+		wideBatches:         newCounter("wide_batches", "Batches of commits that wrote to so many stores that the next batch waited for them."),
+		partitionedBatches:  newCounter("partitioned_batches", "Batches of commits that were cut into several groups."),
+		windowWaits:         newCounter("window_waits", "Waits of a batch of commits for the end of a group, because too many requests were running."),
 		groupRetries:        newCounter("group_retries", "Attempts of group commits that failed and were repeated."),
 	}
 }

@@ -15,7 +15,7 @@ const testGroupRequestCount = 10
 func runGroups(t *testing.T, duration time.Duration, getLatency func(index int) time.Duration) (latencies []time.Duration) {
 	var groups sync.WaitGroup
 	defer groups.Wait()
-	window := newRequestWindow()
+	window := newRequestWindow(defaultLimits.MinWindowRequestCount, newMetrics(nil).windowWaits)
 	for start := time.Now(); time.Since(start) < duration; time.Sleep(200 * time.Microsecond) {
 		window.waitUntilOpen(t.Context())
 		finish, latency := window.add(testGroupRequestCount), getLatency(len(latencies))
