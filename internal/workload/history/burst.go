@@ -30,7 +30,8 @@ func (s *session) runBurstWriter(ctx context.Context) {
 
 func (t *transaction) queueBurstWrites(context.Context) error {
 	t.beginPipeline()
-	t.queueMutation(t.drawMutation(t.drawPermanentID(), mutationIncrement))
+	firstID := t.drawPermanentID()
+	t.queueMutation(t.drawMutation(firstID, mutationIncrement))
 	switch t.random.IntN(6) {
 	case 0:
 		// These writers of a burst insert the same row, so at most one can commit.
@@ -39,6 +40,13 @@ func (t *transaction) queueBurstWrites(context.Context) error {
 	case 1:
 		t.quotaChange = t.random.Int64N(2*maxQuotaChange+1) - maxQuotaChange
 		t.queueStatement(1, "UPDATE history_quota SET amount = amount + $1::smallint WHERE id = 0", t.quotaChange)
+	case 2:
+		// The rows are evenly spaced among the permanent ones, whose IDs are even.
+		permanentCount := int64(t.options.RowCount / 2)
+		rowCount := min(1+t.random.Int64N(int64(t.options.BurstRowCount)+1), permanentCount)
+		for i := int64(1); i < rowCount; i++ {
+			t.queueMutation(t.drawMutation((firstID/2+i*permanentCount/rowCount)%permanentCount*2, mutationIncrement))
+		}
 	}
 	return nil
 }

@@ -38,6 +38,8 @@ type Options struct {
 	WriterCount, ReaderCount int
 	// BurstSize is the number of further writers, which start together to form commit groups. It may be 0.
 	BurstSize int
+	// BurstRowCount bounds the further rows that a writer of a burst increments, so that its group reaches many stores.
+	BurstRowCount int
 	// ThinkTime is the mean time that a client waits between operations.
 	ThinkTime time.Duration
 	// StatementTimeout is the server's statement_timeout. A client closes its connection after twice that time.
@@ -69,8 +71,8 @@ func (o Options) validate() error {
 	switch {
 	case o.GatewayCount < 1 || o.WriterCount < 1 || o.ReaderCount < 1:
 		return fmt.Errorf("there are %d gateways, %d writers and %d readers, but each count must be positive", o.GatewayCount, o.WriterCount, o.ReaderCount)
-	case o.BurstSize < 0:
-		return fmt.Errorf("the burst size is %d, but must not be negative", o.BurstSize)
+	case o.BurstSize < 0 || o.BurstRowCount < 0:
+		return fmt.Errorf("the burst size %d and the number of burst rows %d must not be negative", o.BurstSize, o.BurstRowCount)
 	case o.RowCount < minRowCount || int64(o.RowCount) > allIDs.last/int64(1+o.WriterCount):
 		return fmt.Errorf("the row count is %d, but must be from %d to %d", o.RowCount, minRowCount, allIDs.last/int64(1+o.WriterCount))
 	case o.ThinkTime < 0 || o.StatementTimeout < time.Millisecond:
