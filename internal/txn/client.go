@@ -29,13 +29,12 @@ type Client struct {
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
 	deferred    *deferredResolutions
-	groupQueue  chan *groupMember
 	probeQueue  chan *probe
-	window      *requestWindow
+
+	commits, stalledCommits *commitPipeline
+	stalledRegions          *stalledRegions
 	// committingCount is the number of members in the running batches.
 	committingCount atomic.Int64
-	// isLastBatchWide is what isWideBatch returned for the last batch of commits.
-	isLastBatchWide atomic.Bool
 
 	// ctx ends at Close.
 	ctx        context.Context
@@ -46,35 +45,26 @@ type Client struct {
 // NewClient returns a client, which must be closed before meta and router. registerer may be nil.
 func NewClient(meta *metaclient.Client, router *routing.Router, limits GroupLimits, logger *slog.Logger, registerer prometheus.Registerer) *Client {
 	client := &Client{
-		meta:        meta,
-		router:      router,
-		logger:      logger,
-		metrics:     newMetrics(registerer),
-		secondaries: make(chan secondaryLocks, maxQueuedSecondaryCount),
-		deferred:    newDeferredResolutions(),
-		groupQueue:  make(chan *groupMember, maxQueuedItemCount),
-		limits:      limits.applyDefaults(),
-		probeQueue:  make(chan *probe, maxQueuedItemCount),
+		meta:           meta,
+		router:         router,
+		logger:         logger,
+		metrics:        newMetrics(registerer),
+		secondaries:    make(chan secondaryLocks, maxQueuedSecondaryCount),
+		deferred:       newDeferredResolutions(),
+		stalledRegions: newStalledRegions(),
+		limits:         limits.applyDefaults(),
+		probeQueue:     make(chan *probe, maxQueuedItemCount),
 	}
-	client.window = newRequestWindow(client.limits.MinWindowRequestCount, client.metrics.windowWaits)
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
 	client.goroutines.Go(func() { client.deferred.run(client.ctx) })
-	commits := batcher[*groupMember]{
-		queue:    client.groupQueue,
-		getSize:  func(member *groupMember) int { return member.sizeBytes },
-		fullSize: fullGroupBytes,
-		runBatch: client.commitBatch,
-		window:   client.window,
-		isWide:   client.isLastBatchWide.Load,
-	}
+	client.commits, client.stalledCommits = client.startCommitPipeline(), client.startCommitPipeline()
 	probes := batcher[*probe]{
 		queue:    client.probeQueue,
 		getSize:  func(request *probe) int { return len(request.keys) },
 		fullSize: fullProbeBatchSize,
 		runBatch: client.sendProbes,
 	}
-	client.goroutines.Go(func() { commits.run(client.ctx) })
 	client.goroutines.Go(func() { probes.run(client.ctx) })
 	return client
 }

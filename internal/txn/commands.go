@@ -33,6 +33,8 @@ type commandSender[Item any] struct {
 	// rejectionDeadline, if not zero, is when a failed attempt ends the sending with a *routing.UnavailableError.
 	// Unlike a context's deadline, it does not cancel a request that is only slow.
 	rejectionDeadline time.Time
+	// onStall, if not nil, receives each region whose command has failed without bringing a newer route, concurrently.
+	onStall func(*routing.Region)
 }
 
 func (s commandSender[Item]) send(ctx context.Context, client *Client, items []Item) error {
@@ -81,6 +83,11 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 	start := time.Now()
 	response, err := routing.Call(ctx, batch.Store, s.method, request)
 	observeSince(client.metrics.storeRequestSeconds, start)
+	if _, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError {
+		for _, group := range groups {
+			s.reportStall(client, group.Region)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +100,7 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 		case result.GetRegionError() != nil:
 			client.metrics.rejectedCommands.Inc()
 			client.router.UpdateRoutes(result.GetRegionError().GetRoutes())
+			s.reportStall(client, groups[i].Region)
 			rejected = append(rejected, groups[i].Items...)
 		case result.GetStatus() == mvcc.StatusInvalid:
 			return nil, fmt.Errorf("region %d refused a command as invalid", groups[i].Region.ID)
@@ -103,6 +111,12 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 		}
 	}
 	return rejected, nil
+}
+
+func (s commandSender[Item]) reportStall(client *Client, region *routing.Region) {
+	if s.onStall != nil && client.router.Snapshot().Find(region.Span.Start) == region {
+		s.onStall(region)
+	}
 }
 
 func getPrimaryKey(transaction mvcc.Transaction) keys.Key { return transaction.PrimaryKey }

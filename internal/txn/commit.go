@@ -79,6 +79,8 @@ type committer struct {
 	afterPrewrite func(context.Context) error
 	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
 	rejectionDeadline time.Time
+	// onStall is that of the prewrites' commandSender.
+	onStall func(*routing.Region)
 	// isBusy predicts that more requests will soon follow, which can carry this one's resolutions.
 	isBusy bool
 	// mutations is in key order and not empty, and chunks partitions it.
@@ -213,7 +215,7 @@ func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
 func (c *committer) prewrite(ctx context.Context, method writeMethod, mutations []mvcc.Mutation) error {
 	sender := commandSender[mvcc.Mutation]{
 		method: method, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
-		rejectionDeadline: c.rejectionDeadline, abortedStartTimestamps: c.abortedStartTimestamps,
+		rejectionDeadline: c.rejectionDeadline, onStall: c.onStall, abortedStartTimestamps: c.abortedStartTimestamps,
 	}
 	return sender.send(ctx, c.client, mutations)
 }
@@ -237,6 +239,7 @@ func (c *committer) buildPrewrite(_ *routing.Region, mutations []mvcc.Mutation) 
 }
 
 func (c *committer) acceptPrewrite(leader *routing.Store, region *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
+	c.client.stalledRegions.remove(region)
 	switch result.GetStatus() {
 	case mvcc.StatusOK:
 		c.mutex.Lock()

@@ -39,6 +39,8 @@ type commitGroup struct {
 	attempt attempt
 	// isBusy is set if the gateway was committing several write-only transactions when the group began.
 	isBusy bool
+	// onStall is that of the prewrites' commandSender.
+	onStall func(*routing.Region)
 	// isStartTSUsed is set if attempt.startTS may have a rollback record.
 	isStartTSUsed bool
 	// isStalled is set if all members write to a region that was unavailable.
@@ -150,7 +152,7 @@ func (g *commitGroup) commit(ctx context.Context) (protocol.Timestamp, error) {
 		return 0, err
 	}
 	committer := g.client.newCommitter(g.attempt, mutations)
-	committer.isBusy = g.isBusy
+	committer.isBusy, committer.onStall = g.isBusy, g.onStall
 	if g.hasRejectionTimeout() {
 		committer.rejectionDeadline = time.Now().Add(groupRejectionTimeout)
 	}

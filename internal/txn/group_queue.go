@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -86,10 +85,16 @@ func (c *Client) renewAttempt(ctx context.Context, current *attempt) error {
 
 // waitForGroup queues the member, and returns nil when it is done.
 func (c *Client) waitForGroup(member *groupMember) error {
-	if submit(member.ctx, c, c.groupQueue, member, member.done) == nil {
+	err := submit(member.ctx, c, c.commits.queue, member, member.done)
+	if err == nil && errors.Is(member.err, errRegionStalled) {
+		c.metrics.stalledCommits.Inc()
+		member.done = make(chan struct{})
+		err = submit(member.ctx, c, c.stalledCommits.queue, member, member.done)
+	}
+	if err == nil {
 		return nil
 	}
-	err := c.explainTimeout(member)
+	err = c.explainTimeout(member)
 	if member.isClaimed.CompareAndSwap(false, true) {
 		return err
 	}
@@ -101,54 +106,6 @@ func (c *Client) waitForGroup(member *groupMember) error {
 	case <-timer.C:
 		return &UnknownOutcomeError{Cause: err}
 	}
-}
-
-// commitBatch commits members in one or more concurrent groups.
-func (c *Client) commitBatch(members []*groupMember) {
-	observeSince(c.metrics.queueSeconds, members[0].queueTime)
-	isBusy := c.committingCount.Add(int64(len(members))) > 1
-	defer c.committingCount.Add(-int64(len(members)))
-	var running sync.WaitGroup
-	defer running.Wait()
-	isWide := c.isWideBatch(members)
-	if c.isLastBatchWide.Store(isWide); isWide {
-		c.metrics.wideBatches.Inc()
-	}
-	partition := partitionMembers(c.router.Snapshot(), members, c.limits.TargetStoreCount)
-	if len(partition) > 1 {
-		c.metrics.partitionedBatches.Inc()
-	}
-	for i, part := range partition {
-		c.metrics.groupSize.Observe(float64(len(part)))
-		group := c.newCommitGroup(part)
-		group.isBusy = isBusy
-		finish := c.window.add(c.estimateRequestCount(part))
-		runGroup := func() {
-			defer finish()
-			group.run(c.ctx)
-		}
-		if i == len(partition)-1 {
-			runGroup()
-		} else {
-			running.Go(runGroup)
-		}
-	}
-}
-
-// isWideBatch reports whether members write to many stores of a cluster that is so small that further
-// members would share those requests.
-func (c *Client) isWideBatch(members []*groupMember) bool {
-	storeCount := len(*c.meta.GetDirectory())
-	return storeCount > c.limits.TargetStoreCount && storeCount <= c.limits.MaxWideBatchStoreCount &&
-		exceedsTargetStoreCount(c.router.Snapshot(), members, c.limits.TargetStoreCount)
-}
-
-// estimateRequestCount returns an upper bound of the stores that members write to.
-func (c *Client) estimateRequestCount(members []*groupMember) (count int) {
-	for _, member := range members {
-		count += len(member.mutations)
-	}
-	return min(count, len(*c.meta.GetDirectory()))
 }
 
 // explainTimeout returns the error of a member that stops waiting, with the key range that it probably waited for.
