@@ -26,6 +26,7 @@ import (
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
 	"tessel/internal/timeutil"
+	"tessel/internal/txn"
 	"tessel/internal/workload/history"
 )
 
@@ -61,7 +62,12 @@ var rarePathCounters = []string{
 	"tessel_store_late_increment_versions_total",
 	"tessel_store_duplicate_prewrites_total",
 	"tessel_store_increment_overflows_total",
+	"tessel_store_aborted_attempts_total",
 	"tessel_txn_group_splits_total",
+	"tessel_txn_wide_batches_total",
+	"tessel_txn_partitioned_batches_total",
+	"tessel_txn_window_waits_total",
+	"tessel_txn_stalled_commits_total",
 	"reordered_messages",
 	"duplicated_messages",
 	"duplicated_requests",
@@ -144,6 +150,14 @@ func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(int64(limit)))
 }
 
+// drawGroupLimits makes a gateway treat a few stores as a small, a medium or a large cluster.
+func drawGroupLimits(random *rand.Rand) txn.GroupLimits {
+	medium := txn.GroupLimits{TargetStoreCount: drawItem(random, 1, 2), MinWindowRequestCount: drawItem(random, 4, 16)}
+	large := medium
+	large.MaxWideBatchStoreCount = 2
+	return drawItem(random, txn.GroupLimits{}, medium, large)
+}
+
 // startSimulation starts a cluster with the stores of options, and draws its other options.
 func startSimulation(t *testing.T, seed uint64, random *rand.Rand, options testcluster.Options) *simulation {
 	s := &simulation{t: t, seed: seed, random: random, messages: newMessageFaults(seed), backupVolume: vfs.NewMem()}
@@ -168,6 +182,7 @@ func runSimulation(t *testing.T, seed uint64) map[string]float64 {
 		StoreCount:    drawItem(random, 3, 4, 4, 5),
 		Retention:     drawItem(random, server.MinRetention, 5*time.Second, time.Minute),
 		StoreDownTime: drawItem(random, 2*time.Second, time.Minute),
+		GroupLimits:   drawGroupLimits(random),
 	})
 	s.setMeanDelay(drawItem(random, 500*time.Microsecond, 2*time.Millisecond, 5*time.Millisecond))
 	s.messageFaultPercent = drawItem(random, 0, 1, 3)
