@@ -56,10 +56,11 @@ func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey) {
 // CompareRows orders rows a and b of flat columns.
 func CompareRows(columns []*vector.Vector, keys []plan.SortKey, a, b int) int {
 	for i, key := range keys {
-		if column := columns[i]; column.Nulls == nil && len(column.Ints) > 0 && column.Ints[a] == column.Ints[b] {
-			continue
-		}
-		if order := key.Compare(columns[i].Get(a), columns[i].Get(b)); order != 0 {
+		if column := columns[i]; column.Nulls == nil && len(column.Ints) > 0 {
+			if inversion := int64(getInversion(key)); column.Ints[a] != column.Ints[b] {
+				return cmp.Compare(column.Ints[a]^inversion, column.Ints[b]^inversion)
+			}
+		} else if order := key.Compare(columns[i].Get(a), columns[i].Get(b)); order != 0 {
 			return order
 		}
 	}
@@ -110,11 +111,7 @@ func (s *sorter) separateNulls(entries []entry, isNull []bool, nullsFirst bool) 
 // sortByPrefix sorts values that are not NULL. Strings are equal before offset.
 func (s *sorter) sortByPrefix(entries []entry, keyIndex, offset int) {
 	column := s.columns[keyIndex]
-	var inversion uint64
-	if s.keys[keyIndex].IsDescending {
-		inversion = math.MaxUint64
-	}
-	storage := column.Storage()
+	inversion, storage := getInversion(s.keys[keyIndex]), column.Storage()
 	for i := range entries {
 		entries[i].prefix = getPrefix(column, storage, entries[i].row, offset) ^ inversion
 	}
@@ -136,6 +133,14 @@ func (s *sorter) sortByPrefix(entries []entry, keyIndex, offset int) {
 			s.sortByComparison(run, keyIndex)
 		}
 	}
+}
+
+// getInversion returns the mask whose XOR with prefixes makes them ascend in the order of key.
+func getInversion(key plan.SortKey) uint64 {
+	if key.IsDescending {
+		return math.MaxUint64
+	}
+	return 0
 }
 
 func getPrefix(column *vector.Vector, storage vector.Storage, row uint32, offset int) uint64 {
