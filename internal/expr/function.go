@@ -74,6 +74,8 @@ type Call struct {
 	zoneCache   *zoneCache
 	// repeatedInts holds constant arguments, repeated for every row.
 	repeatedInts [2]repeatedInt
+	// expandedDatums holds arguments that a kernel needs as datums.
+	expandedDatums [2][]types.Datum
 }
 
 // getCached returns build(key), and reuses the result while key stays the same.

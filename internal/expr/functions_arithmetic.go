@@ -150,9 +150,9 @@ func checkNumeric(value types.Numeric, err error) (datum, error) {
 }
 
 func (r *registry) defineNumericArithmetic() {
-	r.define("+(numeric, numeric) numeric", liftExactNumerics(types.Numeric.Add), withKernel(addFixed))
-	r.define("-(numeric, numeric) numeric", liftExactNumerics(types.Numeric.Subtract), withKernel(subtractFixed))
-	r.define("*(numeric, numeric) numeric", liftExactNumerics(types.Numeric.Multiply), withKernel(multiplyFixed))
+	r.define("+(numeric, numeric) numeric", liftExactNumerics(types.Numeric.Add), withKernel(newNumericKernel(addFixed, types.NumericAdd)))
+	r.define("-(numeric, numeric) numeric", liftExactNumerics(types.Numeric.Subtract), withKernel(newNumericKernel(subtractFixed, types.NumericSubtract)))
+	r.define("*(numeric, numeric) numeric", liftExactNumerics(types.Numeric.Multiply), withKernel(newNumericKernel(multiplyFixed, types.NumericMultiply)))
 	r.define("/(numeric, numeric) numeric", liftNumerics(types.Numeric.Divide))
 	r.define("% mod(numeric, numeric) numeric", liftNumerics(types.Numeric.Modulo))
 	r.define("div(numeric, numeric) numeric", liftNumerics(func(a, b types.Numeric) (types.Numeric, error) {

@@ -108,6 +108,31 @@ func multiplyFixed(call *Call, arguments []*vector.Vector, result *vector.Vector
 	return simd.MultiplyInts(result.Ints, call.expandInts(arguments, 0), call.expandInts(arguments, 1)) && isInRange(result)
 }
 
+// newNumericKernel returns the kernel that applies computeFixed, or operator if a coefficient needs 128 bits or the scales vary.
+func newNumericKernel(computeFixed kernel, operator types.NumericOperator) kernel {
+	return func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+		if computeFixed(call, arguments, result) {
+			return true
+		}
+		result.Ints, result.Scale, result.Datums = result.Ints[:0], 0, vector.ResizeSlice(result.Datums, result.Length)
+		if !types.CombineNumerics(operator, result.Datums, call.expandDatums(arguments, 0), call.expandDatums(arguments, 1)) {
+			return false
+		}
+		result.NarrowNumerics()
+		return true
+	}
+}
+
+// expandDatums returns one datum for each row of the flat or constant argument at index.
+func (c *Call) expandDatums(arguments []*vector.Vector, index int) []types.Datum {
+	argument := arguments[index]
+	if len(argument.Datums) == argument.Length && argument.Nulls == nil {
+		return argument.Datums
+	}
+	c.expandedDatums[index] = argument.AppendToDatums(c.expandedDatums[index][:0])
+	return c.expandedDatums[index]
+}
+
 // nullifyEqualInts implements NULLIF of integers or fixed-point values with a constant.
 func nullifyEqualInts(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	source, constant := arguments[0], arguments[1].Get(0)

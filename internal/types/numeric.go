@@ -97,26 +97,6 @@ func (n Numeric) Fixed() (coefficient int64, scale int, ok bool) {
 	return n.coefficient, int(n.scale), n.magnitude == "" && !n.IsNaN()
 }
 
-// FixedWords returns the coefficient as high*2^64 + low. ok is false if n is NaN or
-// the magnitude of its coefficient has more than 120 bits.
-func (n Numeric) FixedWords() (high, low int64, ok bool) {
-	if n.magnitude == "" {
-		return 0, n.coefficient, !n.IsNaN()
-	}
-	pair, ok := n.getWordPair()
-	if !ok || pair.high>>56 != 0 {
-		return 0, 0, false
-	}
-	high, low = int64(pair.high), int64(pair.low)
-	if n.coefficient < 0 {
-		if high, low = ^high, -low; low == 0 {
-			high++
-		}
-	}
-	// low was unsigned; if it reads as negative, it has lost 2^64.
-	return high - low>>63, low, true
-}
-
 // ToFixed returns n * 10^scale. ok is false unless that is exactly an int64.
 func (n Numeric) ToFixed(scale int) (coefficient int64, ok bool) {
 	coefficient, ownScale, ok := n.Fixed()

@@ -56,3 +56,29 @@ func TestNumericArithmeticMatchesRationals(t *testing.T) {
 		}
 	})
 }
+
+func TestNumericBatchesMatchSingleValues(t *testing.T) {
+	operations := map[types.NumericOperator]func(a, b types.Numeric) types.Numeric{
+		types.NumericAdd: types.Numeric.Add, types.NumericSubtract: types.Numeric.Subtract, types.NumericMultiply: types.Numeric.Multiply,
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		for range 50 {
+			a, b := drawNumeric(t), drawNumeric(t)
+			left, right := []types.Datum{types.NewNumeric(a), types.NewNumeric(b)}, []types.Datum{types.NewNumeric(b), types.NewNumeric(a)}
+			for operator, compute := range operations {
+				if actual := make([]types.Datum, 2); types.CombineNumerics(operator, actual, left, right) {
+					require.Equal(t, []types.Datum{types.NewNumeric(compute(a, b)), types.NewNumeric(compute(b, a))}, actual)
+				} else if max(a.Scale()-b.Scale(), b.Scale()-a.Scale()) <= types.MaxFixedScale {
+					alignedSum := a.Abs().Add(b.Abs())
+					require.Greater(t, max(alignedSum.Coefficient().BitLen(), compute(a, b).Coefficient().BitLen()), 128)
+				}
+			}
+			high, low := make([]int64, 1), make([]uint64, 1)
+			require.False(t, types.SplitNumerics(high, low, left[:1], a.Scale()+1))
+			fits := types.SplitNumerics(high, low, left[:1], a.Scale())
+			require.Equal(t, a.Coefficient().BitLen() <= 120, fits)
+			joined := new(big.Int).Lsh(big.NewInt(high[0]), 64)
+			require.True(t, !fits || joined.Add(joined, new(big.Int).SetUint64(low[0])).Cmp(a.Coefficient()) == 0, "words of %s", a)
+		}
+	})
+}

@@ -6,6 +6,9 @@ import (
 	"math/bits"
 )
 
+// wordPairSize is the number of bytes in the magnitude of a wordPair.
+const wordPairSize = 16
+
 // wordPair is a coefficient whose magnitude fits 128 bits, as that of any numeric(38) does.
 // Arithmetic on it needs no big.Int.
 type wordPair struct {
@@ -21,14 +24,17 @@ func (n Numeric) getWordPair() (pair wordPair, ok bool) {
 		pair.low = uint64(max(n.coefficient, -n.coefficient))
 		return pair, !n.IsNaN()
 	}
-	// A magnitude has at least 8 bytes, so two overlapping loads cover it.
-	magnitude := viewBytes(n.magnitude)
-	if len(magnitude) < 8 || len(magnitude) > 16 {
+	if len(n.magnitude) < wordPairSize/2 || len(n.magnitude) > wordPairSize {
 		return pair, false
 	}
-	pair.high = binary.BigEndian.Uint64(magnitude) >> (8 * uint(16-len(magnitude)))
-	pair.low = binary.BigEndian.Uint64(magnitude[len(magnitude)-8:])
+	pair.high, pair.low = loadMagnitude(n.magnitude)
 	return pair, true
+}
+
+// loadMagnitude returns the words of a magnitude of 8 to 16 bytes, which two overlapping loads cover.
+func loadMagnitude(magnitude string) (high, low uint64) {
+	data := viewBytes(magnitude)
+	return binary.BigEndian.Uint64(data) >> (8 * uint(wordPairSize-len(data))), binary.BigEndian.Uint64(data[len(data)-8:])
 }
 
 // alignWordPairs returns both coefficients at the greater scale, if they fit.
@@ -96,17 +102,29 @@ func NumericFromWords(high, low uint64, scale int) Numeric {
 
 // toNumeric accepts a negative zero.
 func (p wordPair) toNumeric(scale int) Numeric {
-	sign, maxFixed := int64(1), uint64(math.MaxInt64)
+	if coefficient, isFixed := p.getFixed(); isFixed {
+		return NumericFromFixed(coefficient, scale)
+	}
+	return p.storeMagnitude(new([wordPairSize]byte), scale)
+}
+
+// getFixed returns p as an int64, if it fits.
+func (p wordPair) getFixed() (coefficient int64, isFixed bool) {
 	if p.isNegative {
-		sign, maxFixed = -1, maxFixed+1
+		return -int64(p.low), p.high == 0 && p.low <= -math.MinInt64
 	}
-	if p.high == 0 && p.low <= maxFixed {
-		return NumericFromFixed(sign*int64(p.low), scale)
+	return int64(p.low), p.high == 0 && p.low <= math.MaxInt64
+}
+
+// storeMagnitude returns p, which does not fit an int64, as a Numeric that owns buffer.
+func (p wordPair) storeMagnitude(buffer *[wordPairSize]byte, scale int) Numeric {
+	binary.BigEndian.PutUint64(buffer[:], p.high)
+	binary.BigEndian.PutUint64(buffer[8:], p.low)
+	sign := int64(1)
+	if p.isNegative {
+		sign = -1
 	}
-	var magnitude [16]byte
-	binary.BigEndian.PutUint64(magnitude[:], p.high)
-	binary.BigEndian.PutUint64(magnitude[8:], p.low)
-	return Numeric{coefficient: sign, magnitude: string(magnitude[bits.LeadingZeros64(p.high)/8:]), scale: int32(scale)}
+	return Numeric{coefficient: sign, magnitude: viewString(buffer[bits.LeadingZeros64(p.high)/8:]), scale: int32(scale)}
 }
 
 // multiplyWordPairs returns the product of the coefficients, if one fits 64 bits and the product 128.

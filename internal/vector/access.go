@@ -103,6 +103,22 @@ func (v *Vector) convertToDatums() {
 	v.Ints, v.Scale = v.Ints[:0], 0
 }
 
+// NarrowNumerics changes a flat numeric vector from StorageDatums to StorageInts, if its values allow that.
+func (v *Vector) NarrowNumerics() {
+	coefficients, commonScale := ResizeSlice(v.Ints, v.Length), -1
+	for row, value := range v.Datums {
+		if coefficients[row] = 0; v.Nulls != nil && v.Nulls[row] {
+			continue
+		}
+		coefficient, scale, isFixedPoint := value.Numeric().Fixed()
+		if !isFixedPoint || commonScale >= 0 && scale != commonScale {
+			return
+		}
+		coefficients[row], commonScale = coefficient, scale
+	}
+	v.Ints, v.Scale, v.Datums = coefficients, max(commonScale, 0), v.Datums[:0]
+}
+
 // AppendDatum adds value to a flat vector.
 func (v *Vector) AppendDatum(value types.Datum) {
 	v.Resize(v.Length + 1)

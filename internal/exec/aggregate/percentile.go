@@ -2,137 +2,77 @@ package aggregate
 
 import (
 	"math"
-	"math/rand/v2"
 	"slices"
 	"unsafe"
 
-	"tessel/internal/exec/rowsort"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
-// percentile retains every value. It finds numbers by selection, in linear time, and other values by sorting.
+// percentile computes percentile_cont and percentile_disc.
 type percentile struct {
 	withoutInts
 	call *plan.AggregateCall
 	// fractions has the first argument of each group.
 	fractions []types.Datum
-	// values, sortKeys and groups have an element for each row. sortKeys is nil if the values are their own keys.
-	values, sortKeys *vector.Vector
-	groups           []uint32
-	valuesSize       int64
-	// The rows of a group are rowsByGroup[offsets[group]:offsets[group+1]]. offsets is empty until a result is read.
-	offsets, rowsByGroup []uint32
-	// groupValues holds the values of one group.
-	groupValues vector.Vector
+	// values is filled by another call if isShared.
+	values   *orderedSet
+	isShared bool
 }
 
 func newPercentile(call *plan.AggregateCall) accumulator {
-	a := &percentile{call: call, values: vector.New(call.Arguments[1].Type)}
-	if key := call.OrderBy[0].Expr; key.Type != a.values.Type {
-		a.sortKeys = vector.New(key.Type)
+	columnTypes := slices.Compact([]types.Type{call.Arguments[1].Type, call.OrderBy[0].Expr.Type})
+	return &percentile{call: call, values: &orderedSet{orderBy: call.OrderBy, columnTypes: columnTypes}}
+}
+
+// shareValues makes a read the values of one of calls that accumulates the same, if there is one.
+func (a *percentile) shareValues(calls []call) {
+	value, filter := a.call.Arguments[1], a.call.Filter
+	if value.IsVolatile() || filter.IsVolatile() {
+		return
 	}
-	return a
+	for i := range calls {
+		other, isPercentile := calls[i].accumulator.(*percentile)
+		if isPercentile && other.call.Arguments[1].Equal(value) && other.call.Filter.Equal(filter) &&
+			other.call.OrderBy[0].Expr.Equal(a.call.OrderBy[0].Expr) && other.call.OrderBy[0].IsDescending == a.call.OrderBy[0].IsDescending {
+			a.values, a.isShared = other.values, true
+			return
+		}
+	}
 }
 
 func (a *percentile) resize(groupCount int) {
-	a.fractions, a.offsets = extend(a.fractions, groupCount, types.Null), a.offsets[:0]
-	if groupCount == 0 {
-		a.groups, a.valuesSize = a.groups[:0], 0
-		if a.values.Reset(a.values.Type); a.sortKeys != nil {
-			a.sortKeys.Reset(a.sortKeys.Type)
-		}
+	if a.fractions = extend(a.fractions, groupCount, types.Null); !a.isShared {
+		a.values.resize(groupCount)
 	}
 }
 
 func (a *percentile) add(groups []uint32, inputs []*vector.Vector, counts []int64) error {
-	for row, group := range groups {
-		if counts[group] == 0 {
-			a.fractions[group] = inputs[0].Get(row).Clone()
+	if len(counts) > len(groups) || slices.Contains(counts, 0) {
+		for row, group := range groups {
+			if counts[group] == 0 && a.fractions[group].IsNull() {
+				a.fractions[group] = inputs[0].Get(row).Clone()
+			}
 		}
 	}
-	a.groups, a.offsets = vector.ResizeSlice(a.groups, len(a.groups)+len(groups)), a.offsets[:0]
-	copy(a.groups[a.values.Length:], groups)
-	a.values.Append(inputs[1])
-	if a.valuesSize += inputs[1].MemorySize(); a.sortKeys != nil {
-		a.sortKeys.Append(inputs[2])
-		a.valuesSize += inputs[2].MemorySize()
+	if !a.isShared {
+		a.values.add(groups, inputs[1:])
 	}
 	return nil
 }
 
-// getMemorySize includes what reading the results will take.
 func (a *percentile) getMemorySize() int64 {
-	return a.valuesSize + 8*int64(len(a.groups)) + int64(unsafe.Sizeof(types.Datum{})+4)*int64(cap(a.fractions))
-}
-
-// loadGroup returns the function that gives the value at a position in the order of one group.
-func (a *percentile) loadGroup(group int) func(position int) types.Datum {
-	if len(a.offsets) == 0 {
-		a.offsets = extend(a.offsets, len(a.fractions)+1, 0)
-		a.rowsByGroup = rowsort.SortByBucket(a.rowsByGroup, a.offsets, a.groups)
+	size := int64(unsafe.Sizeof(types.Datum{})+4) * int64(cap(a.fractions))
+	if !a.isShared {
+		size += a.values.memorySize
 	}
-	rows, values := a.rowsByGroup[a.offsets[group]:a.offsets[group+1]], &a.groupValues
-	values.Gather(a.values, rows)
-	if len(values.Ints)+len(values.Floats) == 0 || slices.ContainsFunc(values.Floats, math.IsNaN) {
-		keys := a.sortKeys
-		if keys == nil {
-			keys = a.values
-		}
-		rowsort.SortRows(rows, []*vector.Vector{keys}, a.call.OrderBy)
-		return func(position int) types.Datum { return a.values.Get(int(rows[position])) }
-	}
-	return func(position int) types.Datum {
-		if a.call.OrderBy[0].IsDescending {
-			position = values.Length - 1 - position
-		}
-		selectElement(values.Ints, position)
-		selectElement(values.Floats, position)
-		return values.Get(position)
-	}
-}
-
-// selectElement reorders values, which may be empty, so that the element at position is the one that sorting would put there.
-func selectElement[T int64 | float64](values []T, position int) {
-	for len(values) > 1 {
-		pivot := values[rand.IntN(len(values))]
-		lessCount := partitionValues(values, pivot, false)
-		if position < lessCount {
-			values = values[:lessCount]
-			continue
-		}
-		if lessCount == 0 {
-			// The pivot is the minimum, so only the removal of its duplicates makes progress.
-			if lessCount = partitionValues(values, pivot, true); position < lessCount {
-				return
-			}
-		}
-		values, position = values[lessCount:], position-lessCount
-	}
-}
-
-// partitionValues moves to the front the values that are less than pivot, or equal to it if includesPivot, and
-// returns their number. It has no branch on the values.
-func partitionValues[T int64 | float64](values []T, pivot T, includesPivot bool) (count int) {
-	for i, value := range values {
-		var increment int
-		if includesPivot {
-			if value <= pivot {
-				increment = 1
-			}
-		} else if value < pivot {
-			increment = 1
-		}
-		values[i], values[count] = values[count], value
-		count += increment
-	}
-	return count
+	return size
 }
 
 func (a *percentile) getResult(group int, count int64) (types.Datum, error) {
-	fraction, getValue := a.fractions[group], a.loadGroup(group)
+	fraction, getValue := a.fractions[group], func(position int) types.Datum { return a.values.getValue(group, position) }
 	if !a.call.Arguments[0].Type.IsArray || fraction.IsNull() {
 		return a.findPercentile(getValue, int(count), fraction)
 	}
@@ -162,7 +102,7 @@ func (a *percentile) findPercentile(getValue func(position int) types.Datum, cou
 		return low, nil
 	}
 	high := getValue(int(position) + 1)
-	if a.values.Type.Class() == types.ClassFloat {
+	if a.call.Arguments[1].Type.Class() == types.ClassFloat {
 		return types.NewFloat(low.Float() + weight*(high.Float()-low.Float())), nil
 	}
 	interpolated, err := interpolateIntervals(low.Interval(), high.Interval(), weight)

@@ -3,6 +3,7 @@ package aggregate
 import (
 	"math"
 	"math/big"
+	"math/bits"
 	"unsafe"
 
 	"tessel/internal/kernel"
@@ -27,6 +28,18 @@ func newSum(resultType types.Type) accumulator {
 
 const unknownScale = -1
 
+// wideCoefficients holds a batch of numerics of one scale, as the coefficients high<<64 + low.
+type wideCoefficients struct {
+	high []int64
+	low  []uint64
+}
+
+// split replaces the coefficients, and reports whether all values have scale and fit.
+func (w *wideCoefficients) split(values []types.Datum, scale int) bool {
+	w.high, w.low = vector.ResizeSlice(w.high, len(values)), vector.ResizeSlice(w.low, len(values))
+	return types.SplitNumerics(w.high, w.low, values, scale)
+}
+
 // exactSum adds integers or numerics without overflow. While all inputs have one
 // scale, a sum is the 128-bit coefficient carries<<64 + sums, of which the loop
 // touches only the low word unless that overflows.
@@ -37,10 +50,10 @@ type exactSum struct {
 	sums       []int64
 	// carries is nil until a low word overflows.
 	carries []int64
-	// highWords and lowWords are the coefficients of a batch of wide inputs. highWordTotal
-	// is the sum of the magnitudes of all high words, which bounds the carries.
-	highWords, lowWords []int64
-	highWordTotal       int64
+	// words has the coefficients of a batch of wide inputs. highWordTotal is at least
+	// the sum of the magnitudes of all high words, which bounds the carries.
+	words         wideCoefficients
+	highWordTotal int64
 	// numerics is nil until an input is too wide or has another scale. From then on it
 	// holds the sums.
 	numerics []types.Numeric
@@ -96,17 +109,18 @@ func (a *exactSum) add(groups []uint32, inputs []*vector.Vector, counts []int64)
 	return nil
 }
 
-// splitWords sets highWords and lowWords, and reports whether they can be added without overflow.
+// splitWords sets words, and reports whether they can be added without overflow.
 func (a *exactSum) splitWords(values []types.Datum) (fits bool) {
 	const maxHighWordTotal = 1 << 62
-	a.highWords, a.lowWords = vector.ResizeSlice(a.highWords, len(values)), vector.ResizeSlice(a.lowWords, len(values))
-	for row, value := range values {
-		high, low, ok := value.Numeric().FixedWords()
-		if a.highWordTotal += max(high, -high); !ok || value.Numeric().Scale() != a.scale || a.highWordTotal > maxHighWordTotal {
-			return false
-		}
-		a.highWords[row], a.lowWords[row] = high, low
+	if !a.words.split(values, a.scale) {
+		return false
 	}
+	minimum, maximum := vector.FindBounds(a.words.high)
+	growth, fits := types.MultiplyInts(max(maximum, -minimum), int64(len(values)))
+	if !fits || growth > maxHighWordTotal-a.highWordTotal {
+		return false
+	}
+	a.highWordTotal += growth
 	return true
 }
 
@@ -114,15 +128,12 @@ func (a *exactSum) addWords(groups []uint32) {
 	if a.carries == nil {
 		a.carries = make([]int64, len(a.sums))
 	}
+	sums, carries, highWords, lowWords := a.sums, a.carries[:len(a.sums)], a.words.high[:len(groups)], a.words.low[:len(groups)]
 	for row, group := range groups {
-		low := a.lowWords[row]
-		sum, ok := types.AddInts(a.sums[group], low)
-		var carry int64
-		if !ok {
-			carry = low>>63 | 1
-		}
-		a.sums[group] = sum
-		a.carries[group] += a.highWords[row] + carry
+		// Inverting the sign bit adds 2^63, which makes the sum unsigned.
+		sum, carry := bits.Add64(uint64(sums[group]^math.MinInt64), lowWords[row], 0)
+		sums[group] = int64(sum) ^ math.MinInt64
+		carries[group] += highWords[row] + int64(carry)
 	}
 }
 

@@ -37,6 +37,9 @@ func NewTable(aggregate *plan.Aggregate, environment *expr.Environment) *Table {
 	}
 	for i := range t.calls {
 		t.calls[i].initialize(&aggregate.Calls[i], environment)
+		if accumulator, isPercentile := t.calls[i].accumulator.(*percentile); isPercentile {
+			accumulator.shareValues(t.calls[:i])
+		}
 	}
 	t.resize()
 	return t
