@@ -25,7 +25,7 @@ type callMemo struct {
 		argument int64
 		code     uint32
 	}
-	// windowCodes repeats the codes of the arguments from windowStart on, for a SIMD look-up. The last element stays 0.
+	// windowCodes replaces slots for the arguments from windowStart on, for a SIMD look-up. The last element stays 0.
 	windowStart int64
 	windowCodes [memoWindowSize + 1]uint32
 	// results starts with NULL.
@@ -95,6 +95,18 @@ func (m *callMemo) findWindowCodes(arguments *vector.Vector) bool {
 	return minCode != 0
 }
 
+// locateCode returns the address of the code of argument, which is 0 if the memo has no result for it.
+func (m *callMemo) locateCode(argument int64) *uint32 {
+	if offset := uint64(argument - m.windowStart); offset < memoWindowSize {
+		return &m.windowCodes[offset]
+	}
+	slot := &m.slots[hashInt(argument, memoSlotBitCount)]
+	if slot.argument != argument {
+		slot.argument, slot.code = argument, 0
+	}
+	return &slot.code
+}
+
 // computeCodes sets the memo's codes, and evaluates the call for the arguments that it lacks.
 func (n *callNode) computeCodes(arguments *vector.Vector) error {
 	m := n.memo
@@ -103,19 +115,16 @@ func (n *callNode) computeCodes(arguments *vector.Vector) error {
 			m.codes[row] = 0
 			continue
 		}
-		slot := &m.slots[hashInt(argument, memoSlotBitCount)]
-		if slot.code == 0 || slot.argument != argument {
+		code := m.locateCode(argument)
+		if *code == 0 {
 			value, err := n.evaluateRow(row)
 			if err != nil {
 				return err
 			}
-			slot.argument, slot.code = argument, uint32(m.results.Length)
-			if offset := uint64(argument - m.windowStart); offset < memoWindowSize {
-				m.windowCodes[offset] = slot.code
-			}
+			*code = uint32(m.results.Length)
 			m.results.AppendDatum(value)
 		}
-		m.codes[row] = slot.code
+		m.codes[row] = *code
 	}
 	return nil
 }

@@ -234,7 +234,7 @@ func extractField(call *Call, arguments []datum) (datum, error) {
 			return types.Null, err
 		}
 	}
-	selected, err := lookupField(arguments[0].Text(), source)
+	selected, err := getCached(call, arguments[0].Text(), func(name string) (field, error) { return lookupField(name, source) })
 	if err != nil {
 		return types.Null, err
 	}
