@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sort"
 
+	"tessel/internal/exec/keytable"
 	"tessel/internal/exec/rowsort"
 	"tessel/internal/exec/window"
 	"tessel/internal/plan"
@@ -30,6 +31,8 @@ func (x *execution) runWindow(node *plan.Node, out consumer) (err error) {
 	}
 	sorter := x.newSorter(node.Inputs[0], slices.Concat(keys, node.Window.OrderBy))
 	defer sorter.release()
+	sorter.buffer = reuseOperator(x, node, func() *rowBuffer { return sorter.buffer })
+	sorter.buffer.clear()
 	p := &windowPartitioner{
 		sorter: sorter, partitionKeys: keys, partition: vector.NewBatch(sorter.layout.Types),
 		memory: x.budget.newReservation("partition of a window"), writer: x.newRowWriter(node, out),
@@ -41,13 +44,52 @@ func (x *execution) runWindow(node *plan.Node, out consumer) (err error) {
 	if err := x.run(node.Inputs[0], sorter.asConsumer()); err != nil {
 		return err
 	}
-	if err := sorter.visitSorted(p.add); err != nil {
+	if err := p.addAll(node); err != nil {
 		return err
 	}
 	if err := p.finishPartition(); err != nil {
 		return err
 	}
 	return p.writer.flush()
+}
+
+// addAll passes the rows of the sorter to add. Unless they have spilled, it omits those
+// that the RankLimit of node allows to omit before it sorts the others.
+func (p *windowPartitioner) addAll(node *plan.Node) error {
+	sorter, keyCount := p.sorter, len(p.partitionKeys)
+	x, rows := sorter.execution, sorter.buffer.rows
+	if node.Window.RankLimit == nil || len(sorter.runs) > 0 || rows.RowCount == 0 {
+		return sorter.visitSorted(p.add)
+	}
+	limit, err := node.Window.RankLimit.Evaluate(x.environment, nil)
+	if err != nil {
+		return err
+	}
+	groups, groupCount := p.numberPartitions(node)
+	if groups == nil {
+		return sorter.visitSorted(p.add)
+	}
+	keyColumns := sorter.listKeyColumns(rows)
+	order := rowsort.SelectLeadingRows(keyColumns[keyCount], sorter.keys[keyCount], groups, groupCount, int(max(limit.Int(), 1)))
+	rowsort.SortRows(order, keyColumns, sorter.keys)
+	return p.add(rows, order)
+}
+
+// numberPartitions returns an ID of the partition of each buffered row, and the number of IDs. It
+// returns nil if the budget has no memory for that, or if most rows are the only ones of their partitions.
+func (p *windowPartitioner) numberPartitions(node *plan.Node) (ids []uint32, count int) {
+	defer p.memory.release()
+	table := reuseOperator(p.sorter.execution, node, func() *keytable.Table { return keytable.New(plan.ListTypes(node.Window.PartitionBy)) })
+	table.Reset()
+	rows := p.sorter.buffer.rows
+	for ids = make([]uint32, 0, rows.RowCount); len(ids) < rows.RowCount; {
+		batch := rows.Slice(len(ids), min(len(ids)+vector.BatchSize, rows.RowCount))
+		ids = append(ids, table.Insert(p.sorter.listKeyColumns(batch)[:len(p.partitionKeys)], batch.RowCount)...)
+		if size := table.MemorySize(); 2*table.Count() > rows.RowCount || size > p.memory.budget.getAvailable()/2 || p.memory.resize(size) != nil {
+			return nil, 0
+		}
+	}
+	return ids, table.Count()
 }
 
 // add receives the next rows. Its last partition may continue in the next call.

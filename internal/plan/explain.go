@@ -149,6 +149,7 @@ func (d *description) describeOperator(node *Node, inputs []columnNames) {
 			d.columns = append(d.columns, input.formatAggregate(string(call.WindowFunction)+string(call.Function), call.AggregateCall))
 		}
 		d.addProperty("Functions", d.columns[len(input):]...)
+		d.addProperty("Rank Limit", input.format(node.Window.RankLimit))
 	default:
 		d.addProperty("Filter", input.format(node.Filter))
 		d.addProperty("Sort Key", input.formatSortKeys(node.SortKeys)...)

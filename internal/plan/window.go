@@ -126,6 +126,9 @@ type Window struct {
 	PartitionBy []*expr.Expr
 	OrderBy     []SortKey
 	Calls       []WindowCall
+	// RankLimit is nil, or a row-independent integer. Rows whose row_number exceeds it may then be
+	// omitted, together with all their peers.
+	RankLimit *expr.Expr
 }
 
 // NewWindow returns the columns of input followed by the result of each call.

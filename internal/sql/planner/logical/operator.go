@@ -181,7 +181,7 @@ func (o Aggregate) MapExpressions(r Rewriter) Operator {
 
 // MapExpressions implements Operator.
 func (o Window) MapExpressions(r Rewriter) Operator {
-	return Window{r.ApplyAll(o.PartitionBy), r.ApplyToKeys(o.OrderBy), mapEach(o.Calls, func(call plan.WindowCall) plan.WindowCall {
+	return Window{PartitionBy: r.ApplyAll(o.PartitionBy), OrderBy: r.ApplyToKeys(o.OrderBy), Calls: mapEach(o.Calls, func(call plan.WindowCall) plan.WindowCall {
 		call.AggregateCall = r.applyToCall(call.AggregateCall)
 		call.Frame.Start.Offset, call.Frame.End.Offset = r.Apply(call.Frame.Start.Offset), r.Apply(call.Frame.End.Offset)
 		return call

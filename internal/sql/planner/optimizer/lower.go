@@ -207,7 +207,8 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 		return stream{node: plan.NewWorkTable(l.parameters[operator.ID.Index], plan.ListTypes(node.Defined)), layout: node.Defined}
 	case logical.Filter:
 		input := l.lowerInput(node, r)
-		input.node = plan.NewFilter(input.node, compileOperator(l, operator, input.layout).Condition)
+		condition := compileOperator(l, operator, input.layout).Condition
+		input.node = plan.NewFilter(addRankLimit(input.node, condition), condition)
 		return input
 	case logical.Barrier:
 		l.barrierOperands = append(l.barrierOperands, operator.Operands...)
@@ -268,7 +269,8 @@ func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r r
 	if len(defined) == 0 {
 		return l.lower(node.Inputs[0], r)
 	}
-	project.Values = selectElements(project.Values, indexes)
+	// The right input of an anti join below may define the same columns; see convertToAntiJoins.
+	project.Values, r.columns = selectElements(project.Values, indexes), r.columns.Subtract(logical.CollectColumns(defined...))
 	input := l.lowerInput(logical.New(project, defined, node.Inputs[0]), r)
 	_, kept := selectColumns(input.layout, r.columns)
 	input.node = newProject(input.node, l.newCompiler(input.layout).ApplyAll(slices.Concat(kept, project.Values)))

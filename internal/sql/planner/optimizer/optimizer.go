@@ -7,7 +7,8 @@
 //     constraints across join equalities, and turns outer joins into inner joins.
 //  3. decorrelate turns correlated subqueries into plain joins where that is possible
 //     and cheaper. The others run once per row. pushFilters then runs again.
-//  4. reorderJoins orders inner joins greedily by estimated size.
+//  4. convertToAntiJoins finds the left joins that keep only rows without a match, and
+//     reorderJoins orders inner joins greedily by estimated size.
 //  5. A lowering pass prunes columns, derives key ranges, selects join methods, and
 //     keeps each operator on the stores for as long as it can run there.
 //  6. plan.Distribute moves the operators that need an exchange to the stores.
@@ -54,5 +55,5 @@ func (l *lowering) rewrite(node *logical.Node) *logical.Node {
 	if decorrelated := (decorrelator{l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}
-	return l.reorderJoins(node)
+	return l.reorderJoins(l.convertToAntiJoins(node))
 }

@@ -32,3 +32,4 @@ SELECT f, percentile_disc(0.9) WITHIN GROUP (ORDER BY coalesce(s::float8, 'NaN')
 SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY body) FROM documents;
 SELECT i % 3, stddev(i * 1000000007::bigint), var_pop(i * 0.25), variance(4611686018427387904 + i), min(i), max(-i) FROM generate_series(-50, 250) i GROUP BY 1;
 SELECT min(i * 7 % 31), max(i * 7 % 31) FROM generate_series(-50, 250) i;
+SELECT f, percentile_disc(0.5) WITHIN GROUP (ORDER BY n), percentile_disc(0.9) WITHIN GROUP (ORDER BY n), percentile_cont(0.3) WITHIN GROUP (ORDER BY n), percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FILTER (WHERE k > 2) FROM b GROUP BY f;

@@ -33,3 +33,12 @@ SELECT b.id, b.k, x.f FROM b LEFT JOIN (SELECT f, avg(n) AS mean, max(s) AS top 
 SELECT b.id, b.k, x.f FROM b  JOIN (SELECT f, avg(n) AS mean, max(s) AS top FROM a GROUP BY f) x ON x.f = b.f AND b.id <> x.top * 1.5 WHERE x.f IS NOT FALSE;
 SELECT b.id, b.k, x.f FROM b  JOIN (SELECT f, avg(n) AS mean, max(s) AS top FROM a GROUP BY f) x ON x.f = b.f AND b.k = x.top * 0.5 + 1 WHERE x.f IS NOT FALSE;
 SELECT id, k FROM b WHERE n >= (SELECT -0.333 * min(id) + avg(n) FROM a WHERE a.f = b.f);
+SELECT * FROM a LEFT JOIN b ON b.s = a.s WHERE b.id IS NULL;
+SELECT a.id, coalesce(b.t, 'none') FROM a LEFT JOIN b ON b.n = a.n AND b.k > a.s WHERE b.n IS NULL AND (b.f OR a.f) ORDER BY b.k, a.id LIMIT 4;
+SELECT a.id, b.id FROM a LEFT JOIN b ON b.k = a.k WHERE b.s IS NULL;
+SELECT a.id, b.id FROM a LEFT JOIN b ON b.s = a.s OR b.k = a.k WHERE b.s IS NULL;
+SELECT a.id, b.id FROM a LEFT JOIN b ON b.s IS NOT DISTINCT FROM a.s WHERE b.s IS NULL;
+SELECT a.id, b.id, c.t FROM a LEFT JOIN (b LEFT JOIN c ON c.id = b.id) ON b.k = a.k WHERE c.t IS NULL;
+SELECT a.id, x.one, c.id FROM a LEFT JOIN (SELECT k, 1 AS one FROM b GROUP BY k) x ON x.k = a.k LEFT JOIN c ON c.id = coalesce(x.one, a.id) WHERE x.k IS NULL;
+SELECT b.k, count(*), count(b.id) FROM a LEFT JOIN b USING (k) WHERE b.ts IS NULL GROUP BY b.k;
+SELECT id, (SELECT count(*) FROM a LEFT JOIN b ON b.k = a.k AND b.s = c.s WHERE b.k IS NULL) FROM c;

@@ -11,3 +11,11 @@ SELECT id FROM a ORDER BY row_number() OVER (ORDER BY id DESC) LIMIT 3;
 SELECT id, sum((SELECT count(*) FROM b WHERE b.k = a.k)) OVER (ORDER BY id) FROM a;
 -- parameters: 2 | 1 day
 SELECT id, count(*) OVER (ORDER BY id ROWS $1 PRECEDING), count(*) OVER (ORDER BY ts RANGE $2 PRECEDING) FROM a;
+SELECT id, r FROM (SELECT id, row_number() OVER (PARTITION BY f ORDER BY ts DESC, id) AS r FROM a) x WHERE r = 1;
+SELECT id, r FROM (SELECT id, row_number() OVER (ORDER BY t NULLS FIRST, id DESC) AS r FROM a) x WHERE 5 > r AND r >= 2;
+SELECT * FROM (SELECT k, s, rank() OVER w AS r, dense_rank() OVER w AS dense FROM b WINDOW w AS (PARTITION BY k % 2, f ORDER BY s DESC NULLS LAST)) x WHERE r <= 2;
+SELECT * FROM (SELECT s, dense_rank() OVER (PARTITION BY f ORDER BY s) AS r FROM b) x WHERE r <= 2;
+SELECT * FROM (SELECT id, row_number() OVER w AS r, lead(id) OVER w, cume_dist() OVER w FROM a WINDOW w AS (PARTITION BY f ORDER BY id)) x WHERE r = 2;
+SELECT * FROM (SELECT n, rank() OVER (PARTITION BY f ORDER BY n / 7) AS r FROM b) x WHERE r <> 1 AND r < 4.5;
+SELECT count(*) FROM (SELECT rank() OVER (ORDER BY s) AS r FROM b) x WHERE r <= -1;
+SELECT count(*) FROM (SELECT rank() OVER (ORDER BY s) AS r FROM b) x WHERE r <= 9223372036854775807;
