@@ -45,8 +45,10 @@ type joinTable struct {
 }
 
 func (x *execution) newJoinTable(node *plan.Node) *joinTable {
+	buffer := x.newRowBuffer(node.Inputs[1], "hash table of a join")
+	buffer.keepsDictionaries = !retainsUnmatchedLeft(node.Join.Kind)
 	return &joinTable{
-		execution: x, node: node, buffer: x.newRowBuffer(node.Inputs[1], "hash table of a join"),
+		execution: x, node: node, buffer: buffer,
 		keys: keytable.New(plan.ListTypes(node.Join.RightKeys)), rightKeys: expr.CompileAll(node.Join.RightKeys, x.environment),
 	}
 }
@@ -73,6 +75,11 @@ func (t *joinTable) build() error {
 		t.keys.Reset()
 	}
 	t.keys.Reserve(rows.RowCount)
+	for i, key := range join.RightKeys {
+		if key.Kind == expr.KindColumn && rows.RowCount > vector.BatchSize {
+			t.keys.ReserveRange(i, rows.Columns[key.Index].Values())
+		}
+	}
 	t.rowCount, t.hasNullKey, t.offsets, t.ids = rows.RowCount, false, nil, slices.Grow(t.ids[:0], rows.RowCount)
 	rowsSize := t.buffer.size
 	err := t.execution.emitAll(rows, func(batch *vector.Batch) error {
@@ -89,7 +96,11 @@ func (t *joinTable) build() error {
 	if err != nil {
 		return err
 	}
-	if t.keys.BuildFilter(); t.keys.Count() < t.rowCount {
+	readsRows := join.Kind.HasRightColumns() || join.Condition != nil || join.MarkCondition != nil
+	if t.keys.BuildFilter(); !readsRows {
+		return nil
+	}
+	if t.keys.Count() < t.rowCount {
 		t.offsetBuffer = vector.ResizeSlice(t.offsetBuffer, t.keys.Count()+1)
 		clear(t.offsetBuffer)
 		t.offsets, t.rowsByKey = t.offsetBuffer, rowsort.SortByBucket(t.rowsByKey, t.offsetBuffer, t.ids)
@@ -110,7 +121,7 @@ func (t *joinTable) build() error {
 // encodeIfRepetitive returns column with a dictionary if it has few distinct strings.
 // The output of the join then carries codes, which are cheap to copy and to group.
 func encodeIfRepetitive(column *vector.Vector) *vector.Vector {
-	if column.Type.Class() != types.ClassString || column.Length < minEncodedRowCount {
+	if column.Type.Class() != types.ClassString || column.Dictionary != nil || column.Length < minEncodedRowCount {
 		return column
 	}
 	distinct, codes := keytable.New([]types.Type{column.Type}), make([]uint32, column.Length)

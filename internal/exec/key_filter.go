@@ -9,8 +9,14 @@ import (
 	"tessel/internal/vector"
 )
 
-// maxOutputFilterSize is the size of one input of a join, in bytes, up to which its keys filter the other.
-const maxOutputFilterSize = 1 << 20
+const (
+	// maxOutputFilterSize is the size of one input of a join, in bytes, up to which its keys filter the other.
+	maxOutputFilterSize = 1 << 20
+	// Up to smallOutputFilterSize, a filter is cheap enough to use whatever the estimates are.
+	smallOutputFilterSize = 64 << 10
+	// leftRowsPerFilterByte amounts to 4 to 8 left rows for each packed integer key.
+	leftRowsPerFilterByte = 2
+)
 
 // outputFilter removes the rows of a fragment that the join of the next stage cannot match.
 type outputFilter struct {
@@ -28,18 +34,29 @@ func (s *preparedStage) findFilterSource(leaf *plan.Node) *exchangeInput {
 			continue
 		}
 		var source *plan.Node
+		maxSize := int64(maxOutputFilterSize)
 		if left, right := skipUnaryNodes(node.Inputs[0]), skipUnaryNodes(node.Inputs[1]); left == leaf && needsRightRows(node.Join.Kind) {
-			source = right
+			source, maxSize = right, getMaxLeftFilterSize(node)
 		} else if right == leaf && node.Join.Kind.CanBroadcast() {
 			source = left
 		}
 		for _, input := range s.inputs {
-			if input.leaf == source && !input.isRetained() && input.rows.Size() <= min(maxOutputFilterSize, input.execution.budget.limit/256) {
+			if input.leaf == source && !input.isRetained() && input.rows.Size() <= min(maxSize, input.execution.budget.limit/256) {
 				return input
 			}
 		}
 	}
 	return nil
+}
+
+// getMaxLeftFilterSize returns the bytes of the right input of the Join node up to which it should filter the
+// left. Every store builds a table of all keys, which pays only if there are several left rows for each.
+func getMaxLeftFilterSize(node *plan.Node) int64 {
+	// Below another operator, the filter would see more rows than the join does.
+	if node.Join.LeftRowCount == 0 || node.Inputs[0].Kind != plan.KindExchange {
+		return maxOutputFilterSize
+	}
+	return int64(min(max(node.Join.LeftRowCount/leftRowsPerFilterByte, smallOutputFilterSize), maxOutputFilterSize))
 }
 
 // skipUnaryNodes returns the leaf or the binary operator below node, which is in a stage. The operators

@@ -7,6 +7,7 @@ import (
 	"tessel/internal/exec/spill"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -129,11 +130,13 @@ func (f *spillFile) write(b *Budget, data []byte) (extent spill.Extent, err erro
 	return f.Append(data)
 }
 
-// rowBuffer collects rows in flat columns. It must be released.
+// rowBuffer collects rows. It must be released.
 type rowBuffer struct {
 	reservation
 	mutex sync.Mutex
 	rows  *vector.Batch
+	// The columns of rows are flat unless keepsDictionaries is set.
+	keepsDictionaries bool
 }
 
 func (x *execution) newRowBuffer(node *plan.Node, purpose string) *rowBuffer {
@@ -144,10 +147,22 @@ func (x *execution) newRowBuffer(node *plan.Node, purpose string) *rowBuffer {
 func (b *rowBuffer) add(batch *vector.Batch) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	start := b.rows.RowCount
-	b.rows.Append(batch)
 	// A row without columns still costs an index wherever rows are ordered or joined.
-	return b.grow(b.rows.Slice(start, b.rows.RowCount).MemorySize() + 4*int64(batch.RowCount))
+	growth := 4 * int64(batch.RowCount)
+	for i, column := range b.rows.Columns {
+		start, hadDictionary := column.Length, column.Dictionary != nil
+		if !b.keepsDictionaries || column.Type.Class() != types.ClassString {
+			column.Append(batch.Columns[i])
+		} else if column.AppendCoded(batch.Columns[i], vector.BatchSize); hadDictionary && column.Dictionary == nil {
+			start = 0 // The earlier rows have become strings too.
+		} else if !hadDictionary && column.Dictionary != nil {
+			growth += column.Dictionary.MemorySize()
+		}
+		added := column.Slice(start, column.Length)
+		growth += added.MemorySize()
+	}
+	b.rows.RowCount += batch.RowCount
+	return b.grow(growth)
 }
 
 // clear removes every row.

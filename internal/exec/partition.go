@@ -45,10 +45,11 @@ type partitionBuffers struct {
 	buffered   vector.Batch
 	partitions []uint8
 
-	gathered   vector.Batch
-	hashes     []uint64
-	sortedRows []uint32
-	encoded    []byte
+	gathered        vector.Batch
+	hashes          []uint64
+	entryPartitions []uint8
+	sortedRows      []uint32
+	encoded         []byte
 }
 
 var partitionBufferPool = sync.Pool{New: func() any { return new(partitionBuffers) }}
@@ -73,14 +74,30 @@ func (p *partitioner) add(batch *vector.Batch) error {
 	if len(p.Boundaries) > 0 {
 		return p.addByRange(batch, keys[0])
 	}
-	p.hashes = vector.ResizeSlice(p.hashes, batch.RowCount)
-	keytable.HashKeys(p.hashes, keys)
-	start, shift := len(p.partitions), p.shift&63
+	start := len(p.partitions)
 	p.partitions = vector.ResizeSlice(p.partitions, start+batch.RowCount)
-	for row, partitions := 0, p.partitions[start:][:len(p.hashes)]; row < len(partitions); row++ {
-		partitions[row] = uint8(p.hashes[row] >> shift)
+	partitions, dictionary := p.partitions[start:], keys[0].Dictionary
+	if len(keys) > 1 || dictionary == nil || dictionary.Length > batch.RowCount/2 {
+		p.computePartitions(partitions, keys)
+		return p.buffer(batch)
+	}
+	p.entryPartitions = vector.ResizeSlice(p.entryPartitions, dictionary.Length)
+	entryPartitions := p.entryPartitions
+	p.computePartitions(entryPartitions, []*vector.Vector{dictionary})
+	for row, code := range keys[0].Codes[:len(partitions)] {
+		partitions[row] = entryPartitions[code]
 	}
 	return p.buffer(batch)
+}
+
+// computePartitions fills partitions with the hash partition of each row of keys.
+func (p *partitioner) computePartitions(partitions []uint8, keys []*vector.Vector) {
+	p.hashes = vector.ResizeSlice(p.hashes, len(partitions))
+	keytable.HashKeys(p.hashes, keys)
+	shift := p.shift & 63
+	for row, hash := range p.hashes[:len(partitions)] {
+		partitions[row] = uint8(hash >> shift)
+	}
 }
 
 // addByRange emits each run of rows in one partition as a chunk. Once the runs are too short, it buffers the rest.

@@ -83,13 +83,7 @@ func (d *decoder) readColumn(column *Vector, rowCount int) {
 		if previous != nil && len(previous.Strings) > 0 && slices.Equal(previous.Strings, column.Dictionary.Strings) && slices.Equal(previous.Nulls, column.Dictionary.Nulls) {
 			column.Dictionary = previous
 		}
-		column.Codes = ResizeSlice(column.Codes, rowCount)
-		d.ints = d.readPacked(d.ints, rowCount)
-		for row, code := range d.ints {
-			if column.Codes[row] = uint32(code); uint64(code) >= uint64(column.Dictionary.Length) {
-				d.fail("code %d is outside a dictionary of %d entries", code, column.Dictionary.Length)
-			}
-		}
+		column.Codes = d.readCodes(column.Codes, rowCount, column.Dictionary.Length)
 	default:
 		d.readValues(column, flags, rowCount)
 	}
@@ -144,6 +138,31 @@ func (d *decoder) readStrings(values []string) {
 
 // readPacked returns count values in the capacity of buffer. They are arbitrary after an error.
 func (d *decoder) readPacked(buffer []int64, count int) []int64 {
+	packed, minimum := d.locatePacked(count)
+	if d.err != nil {
+		return ResizeSlice(buffer, count)
+	}
+	return packed.UnpackInts(buffer, d.selection, minimum)
+}
+
+// readCodes is readPacked for the codes of a dictionary of entryCount entries.
+func (d *decoder) readCodes(buffer []uint32, count, entryCount int) []uint32 {
+	packed, minimum := d.locatePacked(count)
+	if packed.Width > kernel.MaxCodeWidth || uint64(minimum) >= uint64(entryCount) {
+		d.fail("codes of width %d from %d on are outside a dictionary of %d entries", packed.Width, minimum, entryCount)
+	}
+	if d.err != nil {
+		return ResizeSlice(buffer, count)
+	}
+	codes := packed.UnpackCodes(buffer, d.selection, uint32(minimum))
+	if _, maxCode := FindBounds(codes); int(maxCode) >= entryCount {
+		d.fail("code %d is outside a dictionary of %d entries", maxCode, entryCount)
+	}
+	return codes
+}
+
+// locatePacked consumes count packed values, and sets selection to all of them.
+func (d *decoder) locatePacked(count int) (packed kernel.Packed, minimum int64) {
 	minimum, size := binary.Varint(d.data)
 	if size <= 0 {
 		d.fail("minimum of packed integers is truncated")
@@ -156,7 +175,7 @@ func (d *decoder) readPacked(buffer []int64, count int) []int64 {
 	// The kernel reads whole groups and padding, for which the following bytes serve if there are enough.
 	packed, readSize := kernel.Packed{Data: d.data, Width: width}, getPackedSize(kernel.CountGroups(count)*kernel.GroupSize, width)+kernel.Padding
 	if d.readBytes(getPackedSize(count, width)); d.err != nil {
-		return ResizeSlice(buffer, count)
+		return packed, minimum
 	}
 	if len(packed.Data) < readSize {
 		d.padded = ResizeSlice(d.padded, readSize)
@@ -164,5 +183,5 @@ func (d *decoder) readPacked(buffer []int64, count int) []int64 {
 		packed.Data = d.padded
 	}
 	d.selection = kernel.SelectRange(d.selection, 0, count)
-	return packed.UnpackInts(buffer, d.selection, minimum)
+	return packed, minimum
 }

@@ -70,8 +70,12 @@ func (c *codec) appendColumn(buffer []byte, column *Vector) []byte {
 	}
 	buffer = binary.AppendUvarint(buffer, uint64(values.Length))
 	buffer = c.appendValues(buffer, values)
-	c.ints = ResizeSlice(c.ints, len(column.Codes))
-	for row, code := range column.Codes {
+	codes := column.Codes
+	if minimum, maximum := FindBounds(codes); minimum == maximum {
+		codes = codes[:1] // Equal values take no bits, so their number does not affect the encoding.
+	}
+	c.ints = ResizeSlice(c.ints, len(codes))
+	for row, code := range codes {
 		c.ints[row] = int64(code)
 	}
 	return appendPacked(buffer, c.ints)

@@ -2,6 +2,7 @@ package keytable
 
 import (
 	"math"
+	"slices"
 
 	"tessel/internal/kernel"
 	"tessel/internal/types"
@@ -19,6 +20,8 @@ const (
 	// each key, which is about the memory of the hashed index.
 	minDirectLength     = 1 << 14
 	directEntriesPerKey = 16
+	// maxGrowthFactor limits one step of the stored words toward expectedCount, which may be far too high.
+	maxGrowthFactor = 8
 )
 
 // Table maps keys to IDs 0, 1, 2, ... in the order of their first insertion.
@@ -67,6 +70,14 @@ func (t *Table) Reset() {
 
 // Reserve announces that the table will have up to count keys, which avoids rebuilds.
 func (t *Table) Reserve(count int) { t.expectedCount = count }
+
+// ReserveRange announces the flat values that the key column at index of an empty table will receive.
+// For integers, this avoids a rebuild for each doubling of their range.
+func (t *Table) ReserveRange(index int, values *vector.Vector) {
+	if c := &t.columns[index]; c.valueType.Class() == types.ClassInt {
+		c.updateExtent(values)
+	}
+}
 
 // Count returns the number of keys.
 func (t *Table) Count() int { return t.count }
@@ -161,6 +172,9 @@ func (t *Table) insertPacked(rowCount int) {
 func (t *Table) storeNewKeys(keys []*vector.Vector) {
 	for i := range t.columns {
 		c := &t.columns[i]
+		if t.count > vector.BatchSize && t.count+len(t.newRows) > cap(c.words.Ints) {
+			c.words.Ints = slices.Grow(c.words.Ints, max(min(t.expectedCount, maxGrowthFactor*t.count)-t.count, 0))
+		}
 		c.words.AppendRows(t.inserter.readers[i].words, t.newRows)
 		if c.retainsValues() {
 			c.values.AppendRows(keys[i], t.newRows)

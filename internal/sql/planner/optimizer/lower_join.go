@@ -185,6 +185,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	j.join.HasSmallRightInput = j.join.Kind.CanBroadcast() && canRunOnStores(operator) &&
 		buildCount <= maxBroadcastRowCount && buildCount*minBroadcastRatio <= j.left.RowCount
 	j.join.HasSmallLeftInput = j.join.Kind.CanBroadcast() && j.left.RowCount*minBroadcastRatio <= buildCount
+	j.join.LeftRowCount = j.left.RowCount
 	if !j.join.HasSmallRightInput {
 		left = left.prune(r.columns).gatherFor(r)
 	}
