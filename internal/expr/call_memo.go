@@ -15,6 +15,8 @@ const (
 	memoWindowSize = 8192
 	// minMemoizedRowCount is the batch size that justifies allocating a memo.
 	minMemoizedRowCount = 256
+	// maxDeduplicatedCount is the number of results up to which equal ones share a code, as the months of many dates do.
+	maxDeduplicatedCount = 32
 )
 
 // callMemo remembers the results of a call without a kernel whose only varying
@@ -30,17 +32,19 @@ type callMemo struct {
 	windowCodes [memoWindowSize + 1]uint32
 	// results starts with NULL.
 	results vector.Vector
-	// rowCount is the number of rows that have used the memo.
-	rowCount int
+	// firstResults has up to maxDeduplicatedCount of the results after that NULL.
+	firstResults []types.Datum
+	// rowCount is the number of rows that have used the memo, and missCount that of the evaluations.
+	rowCount, missCount int
 	// dictionary is nil, or an immutable copy of results.
 	dictionary *vector.Vector
 	codes      []uint32
 	output     vector.Vector
 }
 
-// isIneffective reports whether the memo is full although most rows have added a result.
+// isIneffective reports whether the memo is full although most rows have missed it.
 func (m *callMemo) isIneffective() bool {
-	return m.results.Length > 2*memoSlotCount && 8*m.results.Length > 7*m.rowCount
+	return m.missCount > 2*memoSlotCount && 8*m.missCount > 7*m.rowCount
 }
 
 // findMemoizedArgument returns the index of the argument that a callMemo of e needs, or -1.
@@ -107,6 +111,18 @@ func (m *callMemo) locateCode(argument int64) *uint32 {
 	return &slot.code
 }
 
+// addResult returns the code of value, which is never 0.
+func (m *callMemo) addResult(value types.Datum) uint32 {
+	if m.missCount++; len(m.firstResults) < maxDeduplicatedCount {
+		if index := slices.Index(m.firstResults, value); index >= 0 {
+			return uint32(index + 1)
+		}
+		m.firstResults = append(m.firstResults, value)
+	}
+	m.results.AppendDatum(value)
+	return uint32(m.results.Length - 1)
+}
+
 // computeCodes sets the memo's codes, and evaluates the call for the arguments that it lacks.
 func (n *callNode) computeCodes(arguments *vector.Vector) error {
 	m := n.memo
@@ -121,8 +137,7 @@ func (n *callNode) computeCodes(arguments *vector.Vector) error {
 			if err != nil {
 				return err
 			}
-			*code = uint32(m.results.Length)
-			m.results.AppendDatum(value)
+			*code = m.addResult(value)
 		}
 		m.codes[row] = *code
 	}

@@ -32,9 +32,10 @@ func TestWideNumericKernelsAgreeWithRows(t *testing.T) {
 
 func TestMemoizedCallsAgreeWithRows(t *testing.T) {
 	s, rowTypes := newSampler(t), []types.Type{types.Date}
-	e, err := new(Resolver).Call("extract", NewConstant(types.NewString("julian"), types.Text), NewColumn(0, types.Date))
-	require.NoError(t, err)
-	for _, dateCount := range []int64{10, memoSlotCount, 2 * memoWindowSize} {
+	for i := range 6 {
+		fieldName, dateCount := []string{"julian", "month"}[i%2], []int64{10, memoSlotCount, 2 * memoWindowSize}[i/2]
+		e, err := new(Resolver).Call("extract", NewConstant(types.NewString(fieldName), types.Text), NewColumn(0, types.Date))
+		require.NoError(t, err)
 		evaluator := Compile(e, &Environment{})
 		for range 10 {
 			rows := make([][]types.Datum, 4*minMemoizedRowCount)

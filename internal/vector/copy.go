@@ -1,6 +1,8 @@
 package vector
 
 import (
+	"slices"
+
 	"tessel/internal/kernel"
 	"tessel/internal/types"
 )
@@ -108,8 +110,25 @@ func (v *Vector) AppendRows(source *Vector, rows []uint32) {
 		gatherValues(v.Datums[offset:], values.Datums, codes, rows)
 	}
 	if values.Nulls != nil {
-		gatherValues(v.EnsureNulls()[offset:], values.Nulls, codes, rows)
+		v.gatherNulls(values.Nulls, codes, rows)
 	}
+}
+
+// gatherNulls is gatherValues for the flags of the last rows of v. It leaves Nulls nil if none of
+// them is NULL, because kernels are faster without it.
+func (v *Vector) gatherNulls(nulls []bool, codes, rows []uint32) {
+	offset := v.Length - len(rows)
+	if v.Nulls == nil {
+		v.spareNulls = ResizeSlice(v.spareNulls, len(rows))
+		if gatherValues(v.spareNulls, nulls, codes, rows); !slices.Contains(v.spareNulls, true) {
+			return
+		}
+		if offset == 0 {
+			v.Nulls, v.spareNulls = v.spareNulls, nil
+			return
+		}
+	}
+	gatherValues(v.EnsureNulls()[offset:], nulls, codes, rows)
 }
 
 // adoptStorage reports whether physical values of source can be copied to v

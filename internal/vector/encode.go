@@ -105,14 +105,28 @@ func (c *codec) appendValues(buffer []byte, values *Vector) []byte {
 		for row, value := range values.Strings {
 			c.ints[row], totalLength = int64(len(value)), totalLength+len(value)
 		}
-		buffer = slices.Grow(appendPacked(buffer, c.ints), totalLength)
-		for _, value := range values.Strings {
-			buffer = append(buffer, value...)
-		}
+		buffer = appendStrings(appendPacked(buffer, c.ints), values.Strings, totalLength)
 	case StorageDatums:
 		for _, value := range values.Datums {
 			buffer = types.AppendDatum(buffer, value)
 		}
+	}
+	return buffer
+}
+
+// appendStrings appends the totalLength bytes of values.
+func appendStrings(buffer []byte, values []string, totalLength int) []byte {
+	start := len(buffer)
+	buffer = slices.Grow(buffer, totalLength)[:start+totalLength]
+	output := buffer[start:]
+	for _, value := range values {
+		if first, last, isShort := LoadShortText(value); isShort {
+			binary.LittleEndian.PutUint64(output, first)
+			binary.LittleEndian.PutUint64(output[len(value)-8:], last)
+		} else {
+			copy(output, value)
+		}
+		output = output[len(value):]
 	}
 	return buffer
 }

@@ -23,7 +23,7 @@ func drawDatum(t *rapid.T, valueType types.Type) types.Datum {
 	case valueType == types.Float8:
 		return types.NewFloat(float64(number) / 8)
 	case valueType == types.Text:
-		return types.NewString(rapid.StringN(0, 5, -1).Draw(t, "text"))
+		return types.NewString(rapid.StringN(0, 20, -1).Draw(t, "text"))
 	case valueType == types.IntervalType:
 		return types.NewInterval(types.Interval{Months: int32(choice), Microseconds: number})
 	case choice == 8:

@@ -29,11 +29,18 @@ type Runs struct {
 	words, sums []int64
 }
 
-// FindRuns evaluates the keys of batch. The result is valid until the next call on t.
+// FindRuns evaluates the keys of batch. If each of its first rows is a run, it makes every row
+// a run without comparing the others. The result is valid until the next call on t.
 func (t *Table) FindRuns(batch *vector.Batch) (*Runs, error) {
 	keys, err := t.keyEvaluators.Evaluate(batch)
 	if err != nil {
 		return nil, err
+	}
+	if all := (vector.Batch{Columns: keys, RowCount: batch.RowCount}); batch.RowCount > clusterSampleLength {
+		if t.runs.find(all.Slice(0, clusterSampleLength).Columns, clusterSampleLength); t.runs.Keys.RowCount == clusterSampleLength {
+			t.runs.Keys, t.runs.starts = all, vector.ListRows(t.runs.starts, batch.RowCount+1)
+			return &t.runs, nil
+		}
 	}
 	t.runs.find(keys, batch.RowCount)
 	return &t.runs, nil

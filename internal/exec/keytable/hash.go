@@ -48,6 +48,10 @@ func HashKeys(hashes []uint64, keys []*vector.Vector) {
 			for row, word := 0, hashValue(0); row < len(hashes); row++ {
 				hashes[row] = mixWord(hashes[row], word)
 			}
+		case len(key.Strings) > 0 && key.Nulls == nil:
+			for row, text := range key.Strings[:len(hashes)] {
+				hashes[row] = mixWord(hashes[row], hashText(text))
+			}
 		case key.Dictionary == nil:
 			for row := range hashes {
 				hashes[row] = mixWord(hashes[row], hashValue(row))
@@ -77,7 +81,7 @@ func newValueHasher(values *vector.Vector) func(index int) int64 {
 		case values.Nulls != nil && values.Nulls[index]:
 			return nullWord
 		case storage == vector.StorageStrings:
-			return int64(xxhash.Sum64String(values.Strings[index]))
+			return hashText(values.Strings[index])
 		case class == types.ClassInt:
 			return values.Ints[index]
 		case storage == vector.StorageInts:
@@ -86,6 +90,13 @@ func newValueHasher(values *vector.Vector) func(index int) int64 {
 		word, encoded = hashDatum(values.Get(index).Normalize(), class, encoded)
 		return word
 	}
+}
+
+func hashText(text string) int64 {
+	if first, last, isShort := vector.LoadShortText(text); isShort {
+		return int64(mixWord(mixWord(0, int64(first))+uint64(len(text)), int64(last)))
+	}
+	return int64(xxhash.Sum64String(text))
 }
 
 // hashFixed returns a hash that trailing fractional zeros do not change.
