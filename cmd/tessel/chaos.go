@@ -46,7 +46,8 @@ func newChaosCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "data-dir", "", "directory of the cluster (default: a temporary one, kept only after a failure)")
 	flags.DurationVar(&options.Duration, "duration", options.Duration, "time after which no further fault begins")
-	flags.StringSliceVar(&options.FaultNames, "faults", nil, "kinds of fault (default: all of "+strings.Join(chaos.ListFaultNames(), ", ")+")")
+	flags.StringSliceVar(&options.FaultNames, "faults", nil,
+		"kinds of fault, or "+chaos.ControlFaultName+" to measure the load alone (default: all of "+strings.Join(chaos.ListFaultNames(), ", ")+")")
 	flags.DurationVar(&options.MaxHoldTime, "max-hold-time", options.MaxHoldTime, "longest time until a fault is healed")
 	flags.DurationVar(&options.FaultInterval, "fault-interval", 0, "time between a recovery and the next fault")
 	flags.Float64Var(&options.ChurnRatePerMinute, "churn-rate", options.ChurnRatePerMinute, "forced splits, merges and moves per minute")

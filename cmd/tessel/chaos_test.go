@@ -10,7 +10,7 @@ import (
 
 func TestChaos(t *testing.T) {
 	output := requireSuccess(t, "workload", "chaos", "--duration", "20s", "--max-hold-time", "2s", "--rows", "2000", "--think-time", "100ms", "--faults",
-		"kill-store,pause-meta-leader,kill-gateway-in-commit,one-way-store,stall-disk-store,old-disk-store,restart-cluster")
+		"kill-store,pause-meta-leader,kill-gateway-in-commit,one-way-store,stall-disk-store,old-disk-store,restart-cluster,none")
 	t.Log(output)
 	require.Contains(t, output, "msg=recovered")
 	require.Contains(t, output, "\n0 violations")

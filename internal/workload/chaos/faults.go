@@ -80,6 +80,9 @@ func listFaultKinds() []faultKind {
 	}
 }
 
+// ControlFaultName is a kind that injects nothing, and runs only if it is named. Its waits are those of the load alone.
+const ControlFaultName = "none"
+
 // ListFaultNames returns the kinds of fault.
 func ListFaultNames() (names []string) {
 	for _, kind := range listFaultKinds() {

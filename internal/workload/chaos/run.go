@@ -41,7 +41,7 @@ type Options struct {
 	History history.Options
 	// Duration is the time after which no further fault begins.
 	Duration time.Duration
-	// FaultNames restricts the faults to some of ListFaultNames.
+	// FaultNames restricts the faults to some of ListFaultNames and ControlFaultName.
 	FaultNames []string
 	// MaxHoldTime is the longest time between injecting and healing a fault.
 	MaxHoldTime time.Duration
@@ -66,7 +66,7 @@ func NewOptions() Options {
 // Validate returns an error that names an invalid option.
 func (o Options) Validate() error {
 	for _, name := range o.FaultNames {
-		if !slices.Contains(ListFaultNames(), name) {
+		if name != ControlFaultName && !slices.Contains(ListFaultNames(), name) {
 			return fmt.Errorf("there is no fault %q; the faults are %v", name, ListFaultNames())
 		}
 	}
@@ -177,6 +177,9 @@ func (r *runner) runFaults(ctx context.Context) error {
 	kinds := slices.DeleteFunc(listFaultKinds(), func(kind faultKind) bool {
 		return len(r.options.FaultNames) > 0 && !slices.Contains(r.options.FaultNames, kind.name)
 	})
+	if slices.Contains(r.options.FaultNames, ControlFaultName) {
+		kinds = append(kinds, faultKind{ControlFaultName, (*runner).holdFault})
+	}
 	if err := r.waitForRecovery(context.WithoutCancel(ctx)); err != nil {
 		return fmt.Errorf("before the first fault: %w", err)
 	}
