@@ -13,7 +13,9 @@ import (
 const (
 	// slowCallTime is how long a call takes before the client checks that it can reach the leader.
 	slowCallTime = 250 * time.Millisecond
-	probeTimeout = 500 * time.Millisecond
+	// The timeout of that check doubles, up to maxProbeDoublingCount times, whenever it has expired once for each meta node.
+	minProbeTimeout       = 500 * time.Millisecond
+	maxProbeDoublingCount = 3
 )
 
 // leadership is how the client reaches the leader of one term.
@@ -65,22 +67,33 @@ func (c *Client) suspectLeader() {
 
 // switchRelays sends the calls through the next meta node whenever the current one is unreachable.
 // No election ends a partition that separates the leader from this client alone.
+//
+// A switch cancels the calls in flight. With a constant timeout, a client whose responses are all slower than
+// that, as in an overload, would never complete a call.
 func (c *Client) switchRelays(addresses []string) {
-	for timeutil.Sleep(c.ctx, retryDelay) {
-		select {
-		case <-c.hasSuspicion:
-		case <-c.ctx.Done():
-			return
-		}
-		if known := c.leader.Load(); !c.probeLeader(known) {
+	// timeoutCount is the number of probes that have timed out since the last one that was answered within minProbeTimeout.
+	timeoutCount := 0
+	for timeutil.Sleep(c.ctx, retryDelay) && c.hasSuspicion.Wait(c.ctx) {
+		known, start := c.leader.Load(), time.Now()
+		timeout := minProbeTimeout << min(timeoutCount/len(addresses), maxProbeDoublingCount)
+		isReachable := c.probeLeader(known, timeout)
+		if !isReachable {
 			next := addresses[(slices.Index(addresses, known.address)+1)%len(addresses)]
 			c.replaceLeadership(known, leadership{address: next, isRelayed: true, term: known.term})
+		}
+		if duration := time.Since(start); duration >= timeout {
+			timeoutCount++
+		} else if isReachable && duration < minProbeTimeout {
+			timeoutCount = 0
+		}
+		if timeoutCount >= len(addresses) {
+			c.suspectLeader() // Only a further probe can restore minProbeTimeout before the next failure.
 		}
 	}
 }
 
-func (c *Client) probeLeader(known *leadership) (isReachable bool) {
-	ctx, cancel := context.WithTimeout(known.ctx, probeTimeout)
+func (c *Client) probeLeader(known *leadership, timeout time.Duration) (isReachable bool) {
+	ctx, cancel := context.WithTimeout(known.ctx, timeout)
 	defer cancel()
 	var err error
 	if known.isRelayed || known.address == "" {

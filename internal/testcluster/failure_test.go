@@ -78,6 +78,35 @@ func TestFollowerRelaysForNodesCutOffFromMetaLeader(t *testing.T) {
 	})
 }
 
+func TestClientWithSlowResponsesKeepsMetaLeader(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		measureTimestampCall := func() time.Duration {
+			start := time.Now()
+			_, err := cluster.Meta.GetTimestamp(t.Context())
+			require.NoError(t, err)
+			return time.Since(start)
+		}
+		setClientDelay := func(delay time.Duration) {
+			cluster.Network.SetDelay(func(_, destination string) time.Duration {
+				if destination == "client" {
+					return delay
+				}
+				return time.Millisecond
+			})
+		}
+		leader := cluster.GetMetaLeaderName()
+		setClientDelay(900 * time.Millisecond)
+		for range 10 {
+			measureTimestampCall()
+		}
+		// Once responses are fast again, so is the detection of a partition.
+		setClientDelay(time.Millisecond)
+		time.Sleep(3 * time.Second)
+		cluster.Network.Partition([]string{leader}, []string{"client"})
+		require.Less(t, measureTimestampCall(), failoverBound)
+	})
+}
+
 func TestCommitsContinueWhileLeaderIsCutOffFromClientOrOracle(t *testing.T) {
 	for name, listHosts := range map[string]func(*testcluster.Cluster) []string{
 		"client": func(*testcluster.Cluster) []string { return []string{"client"} },
