@@ -152,6 +152,10 @@ var mutations = []mutation{
 		"= predecessor.recovery, predecessor.voteLimits", "= nil, predecessor.voteLimits", "replication",
 	},
 	{
+		"a stopped replica's successor uses a prefetched report", "replication/report_prefetch.go",
+		"p.isLive() || r.recovery.hasPredecessor", "p.isLive()", "replication",
+	},
+	{
 		"every region counts as newer than the process", "replication/recovery.go",
 		"return h.config.FirstNewRegionID == 0 || regionID < h.config.FirstNewRegionID", "return false", "replication",
 	},

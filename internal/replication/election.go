@@ -12,6 +12,9 @@ const (
 	preVoteTicks = 2
 	// electionTicks is the time that an election gets before the next one starts.
 	electionTicks = 5
+	// electionSyncCount is the number of syncs that it gets at least. The candidate and then a voter each
+	// wait for the sync in progress and for their own.
+	electionSyncCount = 4
 	// campaignBackoffTicks is added to these times for each campaign after the first.
 	campaignBackoffTicks = 3
 	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
@@ -28,6 +31,8 @@ type election struct {
 	attemptCount int
 	// preVoteDeadline is the tick at which the pre-votes of the last campaign are overdue.
 	preVoteDeadline tick
+	// voteTick is when the term or the vote last changed.
+	voteTick tick
 	// isUrgent exempts the next campaign from pacing, because a request is waiting for a leader.
 	isUrgent bool
 	// isDesignated is true from a split until the replica that the split names has become the leader.
@@ -89,6 +94,12 @@ func (r *Replica) postponeCampaignLocked(ticks tick) {
 	r.election.campaignTick = max(r.election.campaignTick, r.host.getTick()+ticks+backoff+r.getCampaignDelayLocked())
 }
 
+// mayVotesBeSyncingLocked reports whether slow disks explain why the current term has no leader yet. A campaign
+// would then discard its votes. The local disk stands for those of the other voters.
+func (r *Replica) mayVotesBeSyncingLocked(now tick) bool {
+	return now < r.election.voteTick+electionSyncCount*r.host.logWriter.estimateSyncTicks(now)
+}
+
 func (r *Replica) tickFollowerLocked(round *tickRound) {
 	e := &r.election
 	if r.host.isDiskSlow(nil) {
@@ -104,7 +115,7 @@ func (r *Replica) tickFollowerLocked(round *tickRound) {
 	if e.campaignTick == 0 {
 		r.postponeCampaignLocked(0)
 	}
-	if round.now >= e.campaignTick && (e.isUrgent || round.takeBudget()) {
+	if round.now >= e.campaignTick && !r.mayVotesBeSyncingLocked(round.now) && (e.isUrgent || round.takeBudget()) {
 		r.campaignLocked(&round.output)
 	}
 }
@@ -136,11 +147,22 @@ func (r *Replica) campaignLocked(output *dispatcher) {
 	}
 }
 
-// wakeFollowersLocked replaces the heartbeats of a leader whose disk is a straggler, each of which would end a campaign.
-func (r *Replica) wakeFollowersLocked(output *dispatcher) {
+// sendPreVoteGrantLocked delivers a grant that Raft would defer until the log writer is done, even the replica's own.
+// A pre-vote changes no durable state, and behind a slow sync it would arrive after its round has timed out.
+func (r *Replica) sendPreVoteGrantLocked(grant *raftpb.Message, output *dispatcher) {
+	if grant.GetTo() == uint64(r.replicaID) {
+		r.inbox.pushEnvelope(envelope{message: grant})
+		output.schedule(r)
+	} else if e := r.newEnvelope(grant); e.peer != nil {
+		output.send(&e)
+	}
+}
+
+// notifyFollowersLocked replaces the heartbeats of a leader that needs a successor, each of which would end a campaign.
+func (r *Replica) notifyFollowersLocked(kind envelopeKind, output *dispatcher) {
 	for _, m := range r.members {
 		if m.peer != nil {
-			r.sendNoticeLocked(slowLeader, m, output)
+			r.sendNoticeLocked(kind, m, output)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type Host struct {
 	peerChanges     workQueue[peerChange]
 	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
 	hasSlowSync atomic.Bool
+	// slowSyncStart is the tick at which hasSlowSync was set, while it is.
+	slowSyncStart atomic.Int64
 	// hasSlowLink is true while the node's latency is far above its peers'. The ticker writes it.
 	hasSlowLink atomic.Bool
 	startTime   time.Time

@@ -19,6 +19,8 @@ const (
 	diskProbeTicks = 5
 	// slowSyncTicks is the duration of a sync after which busy regions replace this node as their leader.
 	slowSyncTicks = 5
+	// successorTicks is the time that this takes, or in which the peers report that their disks are slow too.
+	successorTicks = 3
 	// diskStallTicks is the duration of a sync after which the node tells its peers to replace it.
 	diskStallTicks = 20
 	// replyTicks is how long a node sends heartbeats to a peer that asked for them.
@@ -121,6 +123,9 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 	h, delay := d.host, time.Since(due)
 	timeout := d.updateTimeout(delay)
 	hasSlowSync := h.logWriter.getSyncTicks(now) > slowSyncTicks+timeout-suspicionTicks
+	if !h.hasSlowSync.Load() {
+		h.slowSyncStart.Store(int64(now))
+	}
 	hasDiskChanged := h.hasSlowSync.Swap(hasSlowSync) != hasSlowSync
 	if hasDiskChanged || due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
 		d.lastHeartbeat = now

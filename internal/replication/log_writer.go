@@ -23,6 +23,8 @@ type logWriter struct {
 	isCheckpointDue syncutil.Signal
 	// syncStart is the tick at which the current sync began, or 0.
 	syncStart atomic.Int64
+	// lastSyncDuration is the time.Duration of the last completed sync.
+	lastSyncDuration atomic.Int64
 
 	mutex       sync.Mutex
 	batch       *pebble.Batch
@@ -130,6 +132,11 @@ func (w *logWriter) getSyncTicks(now tick) tick {
 	return 0
 }
 
+// estimateSyncTicks returns the whole ticks that the last or the current sync has taken, up to diskStallTicks.
+func (w *logWriter) estimateSyncTicks(now tick) tick {
+	return min(max(tick(time.Duration(w.lastSyncDuration.Load())/tickInterval), w.getSyncTicks(now)-1), diskStallTicks)
+}
+
 func (w *logWriter) isStalled(now tick) bool { return w.getSyncTicks(now) > diskStallTicks }
 
 func (w *logWriter) run() {
@@ -149,7 +156,9 @@ func (w *logWriter) run() {
 		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {
-			h.metrics.syncSeconds.Observe(time.Since(start).Seconds())
+			duration := time.Since(start)
+			w.lastSyncDuration.Store(int64(duration))
+			h.metrics.syncSeconds.Observe(duration.Seconds())
 		}
 
 		for _, completion := range completions {

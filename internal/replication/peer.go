@@ -30,6 +30,10 @@ type peer struct {
 	probeLatency atomic.Int64
 	// isReportRequested is true while a ReportLogPositions call is in flight.
 	isReportRequested atomic.Bool
+	// hasPrefetchedReports belongs to the task that has set isReportRequested.
+	hasPrefetchedReports bool
+	// prefetchedReports maps a prefetchedReportKey to a *protocol.LogPositionReport.
+	prefetchedReports sync.Map
 
 	// outboxMutex also keeps batches in order.
 	outboxMutex sync.Mutex

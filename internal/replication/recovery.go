@@ -28,6 +28,8 @@ type recovery struct {
 	// newest is the descriptor with the highest epoch in any report, or nil.
 	newest  *protocol.RegionDescriptor
 	reports map[*peer]*protocol.LogPositionReport
+	// hasPredecessor means that the replica replaces one that may have acknowledged entries in this process.
+	hasPredecessor bool
 }
 
 // voteLimits bounds what a replica may have voted for or acknowledged on a lost disk state.
@@ -120,7 +122,7 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 		for i, r := range replicas {
 			regionIDs[i] = uint64(r.regionID)
 		}
-		reports := p.fetchReports(regionIDs)
+		reports := p.fetchRecoveryReports(regionIDs)
 		if reports == nil {
 			return // The next tick repeats the request.
 		}

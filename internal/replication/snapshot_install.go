@@ -109,7 +109,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		replica.recovery, replica.voteLimits = predecessor.recovery, predecessor.voteLimits
 	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.mayPredateStart(region.ID()) {
 		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
-		replica.recovery = new(recovery)
+		replica.recovery = &recovery{hasPredecessor: predecessor != nil}
 	}
 	replica.postponeCampaignLocked(electionTicks)
 	h.index.update(func() {

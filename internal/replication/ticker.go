@@ -177,13 +177,20 @@ func (r *Replica) tick(round *tickRound) bool {
 	case r.recovery != nil:
 		unreported, isComplete := r.checkRecoveryLocked()
 		for _, p := range unreported {
-			round.unreported[p] = append(round.unreported[p], r)
+			if r.usePrefetchedReportLocked(p) {
+				round.output.schedule(r)
+			} else {
+				round.unreported[p] = append(round.unreported[p], r)
+			}
 		}
 		if isComplete {
 			round.output.schedule(r)
 		}
 	case r.isLeader() && r.isDiskStragglerLocked(nil):
-		r.wakeFollowersLocked(&round.output)
+		r.notifyFollowersLocked(slowLeader, &round.output)
+	case r.isLeader() && !r.hasLiveQuorumLocked() && isJoint(r.state.Region):
+		// A voter that still reaches this leader would refuse the pre-votes of the others. The inquiry makes it forget the leader.
+		r.notifyFollowersLocked(leaderInquiry, &round.output)
 	case r.isLeader():
 		r.tickLeaderLocked(round)
 	default:
@@ -193,7 +200,9 @@ func (r *Replica) tick(round *tickRound) bool {
 	if len(r.proposals.queued) > 0 {
 		round.output.schedule(r)
 	}
-	if r.proposals.abandonAppended(round.now); !r.proposals.isEmpty() && !r.hasLiveQuorumLocked() {
+	// A leader learns of its successor through a worker, and all workers may wait for the disk.
+	isDeposedByDisk := r.isDiskStragglerLocked(nil) && round.now >= tick(r.host.slowSyncStart.Load())+successorTicks
+	if r.proposals.abandonAppended(round.now); !r.proposals.isEmpty() && (isDeposedByDisk || !r.hasLiveQuorumLocked()) {
 		r.proposals.rejectQueued(newNotLeaderError(r.regionID))
 		r.proposals.abandonAppended(neverTick)
 	}

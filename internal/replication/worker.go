@@ -118,6 +118,10 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 		if state.GetTerm() != r.term {
 			r.handleNewTermLocked()
 		}
+		if hasNewVote {
+			r.election.voteTick = r.host.getTick()
+			r.postponeCampaignLocked(electionTicks)
+		}
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 	var completion logCompletion
@@ -127,7 +131,9 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 			committed = message
 		case raftpb.MsgStorageAppend:
 			for _, response := range message.Responses {
-				if !r.isRepeatedAcknowledgementLocked(response) {
+				if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
+					r.sendPreVoteGrantLocked(response, output)
+				} else if !r.isRepeatedAcknowledgementLocked(response) {
 					r.addDeferredMessage(&completion, response)
 				}
 			}
@@ -230,7 +236,6 @@ func (r *Replica) handleNewTermLocked() {
 	r.reads.confirmation = stampedConfirmation{}
 	r.reads.invalidateFloor()
 	r.reads.failWaits()
-	r.postponeCampaignLocked(electionTicks)
 	r.host.changes.add(r)
 }
 

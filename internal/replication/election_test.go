@@ -1,0 +1,70 @@
+package replication
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+)
+
+func TestLeaderWithSlowDiskEndsProposalsWithoutWorker(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(0))
+		region := c.getRegion(0, makeKey(0))
+		c.stallDisk(0)
+		appended := c.submitIncrement(0, region, makeKey(0))
+		// All workers may wait for the disk, so that the leader does not learn of its successor.
+		defer c.pause(0, firstRegionID)()
+		queued := c.submitIncrement(0, region, makeKey(0))
+		time.Sleep(failoverTime)
+		require.Len(t, appended, 1)
+		require.Len(t, queued, 1)
+		require.ErrorIs(t, (<-appended).Err, ErrOutcomeUnknown)
+		requireRejection(t, (<-queued).Err, codeNotLeader)
+		require.EqualValues(t, 2, c.read(1, makeKey(0)).count)
+	})
+}
+
+func TestLeaderWithoutJointQuorumIsReplaced(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		host := c.getHost(0)
+		proposeMoveStep := func() {
+			region := c.getRegion(0, makeKey(0))
+			next, err := planMoveStep(region, c.nodes[1].id, c.nodes[3].id)
+			require.NoError(t, err)
+			command := &protocol.AdminCommand{Kind: commandChangeReplicas, Epoch: region.Epoch, Regions: []*protocol.RegionDescriptor{next}}
+			require.NoError(t, host.proposeAdminCommand(t.Context(), firstRegionID, command))
+		}
+		proposeMoveStep()
+		time.Sleep(time.Second)
+		// The leader reaches only the outgoing voter.
+		c.network.Partition([]string{"node0"}, []string{"node2", "node3"})
+		proposeMoveStep()
+		require.True(t, isJoint(c.getRegion(0, makeKey(0))))
+		time.Sleep(failoverTime)
+		index, _ := c.findLeader(makeKey(0))
+		_, err := c.tryIncrement(index, makeKey(0), 0)
+		require.NoError(t, err)
+	})
+}
+
+func TestSlowSyncsDoNotRestartElection(t *testing.T) {
+	for _, syncDuration := range []time.Duration{230 * time.Millisecond, 370 * time.Millisecond, 530 * time.Millisecond, 830 * time.Millisecond} {
+		t.Run(syncDuration.String(), func(t *testing.T) {
+			runVoters(t, func(t *testing.T, c *testCluster) {
+				_, before := c.waitForLeader(makeKey(0))
+				c.crash(0)
+				for _, node := range c.nodes {
+					node.beforeSync.Store(new(func() { time.Sleep(syncDuration) }))
+					defer node.beforeSync.Store(nil)
+				}
+				c.waitUntil("a follower leads", func() bool { return c.countLeaders(1, 2) > 0 })
+				time.Sleep(10 * syncDuration)
+				_, after := c.waitForLeader(makeKey(0))
+				require.Equal(t, before.Term+1, after.Term)
+			})
+		})
+	}
+}
