@@ -199,8 +199,9 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 	}
 	position := logPosition{request.GetLogTerm(), request.GetIndex()}
 	if request.GetType() == raftpb.MsgPreVote {
-		// One node's connectivity problem must not cause an election.
-		if r.hasLiveLeaderLocked() {
+		// One node's connectivity problem must not cause an election. But a replica that lags may follow a node
+		// that shares no region with its own, and whose failure it would not detect.
+		if r.hasLiveLeaderLocked() && (r.isLeader() || r.leader.peer == nil || r.leader.peer.regionCount.Load() > 0) {
 			return false
 		} else if request.GetTerm() <= r.term {
 			return true // Raft rejects it, and so tells the candidate the current term.

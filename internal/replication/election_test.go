@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/protocol"
 )
@@ -67,4 +68,22 @@ func TestSlowSyncsDoNotRestartElection(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFollowerDoesNotProtectLeaderThatItDoesNotMonitor(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.isolate(2)
+		c.move(makeKey(0), 0, 3)
+		c.setLeader(firstRegionID, 3)
+		leader, lagging := c.getHost(3).GetReplica(firstRegionID), c.getHost(2).GetReplica(firstRegionID)
+		c.crash(3)
+		c.network.Reset("node2")
+		c.network.Heal()
+		// Node 2 has missed the move, and gets a single message from node 3.
+		heartbeat := lagging.newLocalMessage(raftpb.MsgHeartbeat, uint64(leader.replicaID), leader.term)
+		lagging.inbox.pushEnvelope(envelope{message: heartbeat, epoch: leader.epoch, peer: lagging.host.peers.getPeer(c.nodes[3].id)})
+		lagging.schedule()
+		time.Sleep(failoverTime)
+		require.Equal(t, 1, c.countLeaders(1))
+	})
 }
