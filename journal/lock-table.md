@@ -150,6 +150,6 @@ Not built: one request for all lock extensions of a gateway, and reading the row
 
 To keep the retry of a large group from dialing the primary's store from 270 stores, a prewrite waited 1 s before it asked for the outcome of
 its own earlier attempt. But a canceled prewrite can be applied after its rollback, and then nothing else removes that lock. A group with a
-duplicate key stalled its hot rows for 1 to 3 s with no fault, and `TestFailover` exceeded its bound in 5 of about 70 runs of seed 417. The delay now
-applies only above 64 stores: 0 of 88 runs failed, with a longest wait of 0.96 s for that fault. Larger clusters can still have this stall.
-A retry that named the `start_ts` of its rolled-back attempts would need neither the delay nor the look-up. That has not been built.
+duplicate key stalled its hot rows for 1 to 3 s with no fault, and `TestFailover` exceeded its bound in 5 of about 70 runs of seed 417. The delay then
+applied only above 64 stores: 0 of 88 runs failed, with a longest wait of 0.96 s for that fault. Larger clusters still had this stall.
+A retry now [names the `start_ts` of its rolled-back attempts](commit-stalls.md), and needs neither the delay nor the look-up.

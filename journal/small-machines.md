@@ -51,7 +51,7 @@ machine then missed heartbeats and lost its leaderships, which made more groups 
 
 The window alone did not help. It makes groups larger, and a large group that fails in one region is rolled back and retried. The retry met its own old locks on all
 stores, and each looked up the outcome after 20 ms. The last row was not measured without the window, nor its two changes apart, and it ran on a freshly loaded cluster
-while the row before it did not. The delay stalled small clusters, so it now applies [only above 64 stores](lock-table.md).
+while the row before it did not. The delay stalled small clusters, and [has been replaced](commit-stalls.md).
 
 Stores still dial each other for outcomes. Sending those look-ups through a node that they are already connected to would remove the cause instead of its triggers.
 

@@ -69,7 +69,7 @@ func planOutage(f *txntest.Fixture, isLeaderLost bool) outagePlan {
 	return plan
 }
 
-// The primary's region is unavailable, so no look-up of the failed attempt's outcome can succeed.
+// Two replicas of the primary's region are silent, so a look-up of the failed attempt's outcome would be slow.
 func TestRerunRemovesLateLockOfItsFailedAttemptWithoutLookUp(t *testing.T) {
 	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 		plan := planOutage(f, true)
