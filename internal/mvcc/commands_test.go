@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"testing"
@@ -49,9 +50,9 @@ func (s *testStore) commit(transaction mvcc.Transaction, commitTS timestamp) mvc
 }
 
 // write commits a mutation at commitTS, in a transaction that starts just before.
-func (s *testStore) write(commitTS timestamp, mutation mvcc.Mutation) {
-	transaction := newTransaction(commitTS-1, string(mutation.Key))
-	s.lockEach(transaction, mutation)
+func (s *testStore) write(commitTS timestamp, mutations ...mvcc.Mutation) {
+	transaction := newTransaction(commitTS-1, string(mutations[0].Key))
+	require.Equal(s.t, mvcc.StatusOK, s.prewrite(transaction, mutations...))
 	require.Equal(s.t, mvcc.StatusCommitted, s.commit(transaction, commitTS).Status)
 }
 
@@ -156,6 +157,37 @@ func TestH20DeletedRowStaysDeletedAfterEachCollectCommand(t *testing.T) {
 	require.Less(t, sizeBytes, int64(30))
 	require.Equal(t, sizeBytes, s.regions[0].attributes.SizeBytes)
 	require.Empty(t, s.listGarbage(keys.Key("a"), collection))
+}
+
+func TestCollectionThatEndsInAPauseIsRepeatedCompletely(t *testing.T) {
+	s := openSplitStore(t)
+	// With three versions a row, the record limit of an iterator falls between the versions of one row.
+	const rowCount, versionCount = 3000, 3
+	for version := range timestamp(versionCount) {
+		puts := make([]mvcc.Mutation, rowCount)
+		for i := range puts {
+			puts[i] = s.newPut(fmt.Sprintf("a%04d", i), int64(version))
+		}
+		s.write(2*version+2, puts...)
+	}
+	expectedRows := s.readAll(10)
+	collection := mvcc.Collection{SafePoint: 10, Pause: func(mvcc.CollectionWork) error { return context.Canceled }}
+	regionID := s.findRegion(keys.Key("a")).descriptor.ID()
+	require.ErrorIs(t, s.engine.CollectGarbage(regionID, collection, func(*protocol.Collect) error { return nil }), context.Canceled)
+	require.True(t, s.engine.MayHaveGarbage(regionID, collection))
+
+	var visitedCount, deletedCount int
+	collection.Pause = func(work mvcc.CollectionWork) error {
+		visitedCount, deletedCount = visitedCount+work.VisitedRecordCount, deletedCount+work.DeletedRecordCount
+		return nil
+	}
+	s.applyAll(keys.Key("a"), s.listGarbage(keys.Key("a"), collection)...)
+	require.Equal(t, rowCount*(versionCount-1), deletedCount)
+	require.Equal(t, (rowCount+1)*versionCount, visitedCount, "each version and each outcome is visited once")
+	require.Equal(t, expectedRows, s.readAll(10))
+	require.False(t, s.engine.MayHaveGarbage(regionID, collection))
+	require.True(t, s.engine.MayHaveGarbage(regionID, mvcc.Collection{SafePoint: 10, OutcomeHorizon: 10}))
+	require.True(t, s.engine.MayHaveGarbage(regionID, mvcc.Collection{SafePoint: 10, DroppedSpans: []keys.Span{keys.FullSpan()}}))
 }
 
 func TestDroppedSpanIsCleared(t *testing.T) {

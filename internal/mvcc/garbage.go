@@ -3,14 +3,21 @@ package mvcc
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
-// maxCollectKeyCount bounds the deletions of one Collect command.
-const maxCollectKeyCount = 2048
+const (
+	// maxCollectKeyCount bounds the deletions of one Collect command.
+	maxCollectKeyCount = 2048
+	// recordsPerIterator is the number of records after which a collection pauses at the next row key.
+	recordsPerIterator = 4096
+)
+
+var errPauseDue = errors.New("the iterator has visited recordsPerIterator records")
 
 // minTimestamp is the lowest timestamp that was reported since the last reset.
 type minTimestamp struct{ value atomic.Uint64 }
@@ -38,6 +45,13 @@ type Collection struct {
 	// OutcomeHorizon is a safe point at or below which the whole cluster has no lock of a committed transaction.
 	OutcomeHorizon protocol.Timestamp
 	DroppedSpans   []keys.Span
+	// Pause, if not nil, may delay the collection, or end it with an error. It receives the work since its last call.
+	Pause func(CollectionWork) error
+}
+
+// CollectionWork counts the operations of a collection.
+type CollectionWork struct {
+	VisitedRecordCount, DeletedRecordCount, CommandCount int
 }
 
 // collector turns the garbage of one region into Collect commands.
@@ -47,6 +61,15 @@ type collector struct {
 	region  *region
 	propose func(*protocol.Collect) error
 	command protocol.Collect
+	// work is what the next call of Pause receives.
+	work CollectionWork
+}
+
+// MayHaveGarbage reports whether CollectGarbage would read any record of the region.
+func (e *Engine) MayHaveGarbage(id protocol.RegionID, collection Collection) bool {
+	r := e.getRegion(id)
+	return r != nil && (r.versionGarbageTS.get() <= collection.SafePoint || r.outcomeGarbageTS.get() <= collection.OutcomeHorizon ||
+		slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps))
 }
 
 // CollectGarbage finds the garbage of a region and passes it to propose, in commands that must be
@@ -109,7 +132,47 @@ func (c *collector) flush() error {
 	}
 	c.command.SafePoint = uint64(c.SafePoint)
 	defer c.command.Reset()
-	return c.propose(&c.command)
+	if err := c.propose(&c.command); err != nil {
+		return err
+	}
+	c.work.DeletedRecordCount, c.work.CommandCount = len(c.command.StorageKeys), 1
+	return c.reportWork()
+}
+
+func (c *collector) reportWork() error {
+	work := c.work
+	if c.work = (CollectionWork{}); c.Pause == nil {
+		return nil
+	}
+	return c.Pause(work)
+}
+
+// visitRegion visits the region's records in one keyspace. An iterator pins memtables and files, so it is
+// closed for a pause. All records of a row key come from one iterator, and so from one state of Pebble.
+func (c *collector) visitRegion(space keyspace, visit func(storageKey, value []byte) error) error {
+	for rest := c.region.Span; !rest.IsEmpty(); {
+		var lastKey keys.Key
+		recordCount, resumeKey := 0, rest.End
+		err := visitRecords(c.engine.db, space, rest, func(storageKey, value []byte) error {
+			if key, _ := decodeStorageKey(storageKey); recordCount == recordsPerIterator-1 {
+				lastKey = bytes.Clone(key)
+			} else if recordCount >= recordsPerIterator && !bytes.Equal(key, lastKey) {
+				resumeKey = bytes.Clone(key)
+				return errPauseDue
+			}
+			recordCount++
+			c.work.VisitedRecordCount++
+			return visit(storageKey, value)
+		})
+		if err != nil && !errors.Is(err, errPauseDue) {
+			return err
+		}
+		if err := c.reportWork(); err != nil {
+			return err
+		}
+		rest.Start = resumeKey
+	}
+	return nil
 }
 
 func (c *collector) collectDroppedSpans() error {
@@ -142,7 +205,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		}
 		return c.deleteRecord(storageKey, getVersionSize(storageKey, []byte{byte(KindDelete)}))
 	}
-	err := visitRecords(c.engine.db, versionKeyspace, c.region.Span, func(storageKey, stored []byte) (err error) {
+	err := c.visitRegion(versionKeyspace, func(storageKey, stored []byte) (err error) {
 		key, commitTS := decodeStorageKey(storageKey)
 		if !bytes.Equal(key, currentKey) {
 			currentKey, newerCommitTS, err = append(currentKey[:0], key...), 0, finishKey()
@@ -171,7 +234,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 
 func (c *collector) collectOutcomes() (protocol.Timestamp, error) {
 	nextGarbageTS := protocol.MaxTimestamp
-	err := visitRecords(c.engine.db, outcomeKeyspace, c.region.Span, func(storageKey, value []byte) error {
+	err := c.visitRegion(outcomeKeyspace, func(storageKey, value []byte) error {
 		_, startTS := decodeStorageKey(storageKey)
 		garbageTS := max(startTS, decodeTimestamp(value))
 		if garbageTS <= c.OutcomeHorizon {

@@ -4,10 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -15,9 +11,8 @@ import (
 	"tessel/internal/replication"
 )
 
-// maxConcurrentCollections bounds the regions that one request collects at once.
-const maxConcurrentCollections = 4
-
+// handleCollectGarbage accepts the regions that have no lock at or below the safe point, which is all that
+// the next outcome horizon requires. runCollector deletes their garbage after the response.
 func (s *Store) handleCollectGarbage(
 	ctx context.Context, request *protocol.CollectGarbageRequest,
 ) (*protocol.CollectGarbageResponse, error) {
@@ -43,26 +38,15 @@ func (s *Store) handleCollectGarbage(
 	if err != nil {
 		return nil, err
 	}
-	var mutex sync.Mutex
-	var collectedSpans []keys.Span
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentCollections)
-	for _, region := range regions {
-		group.Go(func() error {
-			if err := s.collectRegion(ctx, region, collection); err != nil {
-				s.logger.Debug("cannot collect garbage", "region", region.ID(), "error", err)
-				return ctx.Err()
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			collectedSpans = append(collectedSpans, region.Span())
-			return nil
-		})
+	acceptedSpans := make([]keys.Span, len(regions))
+	var jobs []collectionJob
+	for i, region := range regions {
+		if acceptedSpans[i] = region.Span(); s.rows.MayHaveGarbage(region.ID(), collection) {
+			jobs = append(jobs, collectionJob{region: region, collection: collection})
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	rejected := keys.NewSpanSet(spans...).Subtract(keys.NewSpanSet(collectedSpans...))
+	s.collections.push(jobs)
+	rejected := keys.NewSpanSet(spans...).Subtract(keys.NewSpanSet(acceptedSpans...))
 	return &protocol.CollectGarbageResponse{Rejection: s.newRejection(rejected.Spans())}, nil
 }
 
@@ -92,18 +76,4 @@ func (s *Store) findLockFreeRegions(
 		s.logger.Debug("cannot resolve all locks below the safe point", "error", err)
 	}
 	return regions, errors.Join(closeErr, ctx.Err())
-}
-
-func (s *Store) collectRegion(ctx context.Context, region *protocol.RegionDescriptor, collection mvcc.Collection) error {
-	return s.rows.CollectGarbage(region.ID(), collection, func(collect *protocol.Collect) error {
-		command := &protocol.Command{Operation: &protocol.Command_Collect{Collect: collect}}
-		err := s.runOwnCommands(ctx, newRegionCommand(region, command))
-		if err == nil {
-			s.metrics.collectedRecords.Add(float64(len(collect.GetStorageKeys())))
-			if slices.ContainsFunc(collect.GetStorageKeys(), mvcc.IsOutcomeKey) {
-				s.metrics.outcomeCollections.Inc()
-			}
-		}
-		return err
-	})
 }

@@ -53,6 +53,7 @@ type Store struct {
 	loads        loadTracker
 	logger       *slog.Logger
 	metrics      metrics
+	collections  collectionQueue
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -107,7 +108,7 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 	}
 }
 
-// Open loads the node's replicas, registers the data services on config.Server and starts the lock sweeper.
+// Open loads the node's replicas, registers the data services on config.Server and starts the lock sweeper and the garbage collector.
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	host, err := replication.Open(replication.Config{
@@ -138,6 +139,7 @@ func Open(config Config) (*Store, error) {
 		transactions: txn.NewClient(config.Meta, config.Router, txn.GroupLimits{}, config.Logger, nil),
 		logger:       config.Logger,
 		metrics:      newMetrics(config.Registerer, rows),
+		collections:  collectionQueue{signal: syncutil.NewSignal()},
 		cancel:       cancel,
 	}
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
@@ -150,6 +152,7 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)
 	s.goroutines.Go(func() { s.runSweeper(ctx) })
+	s.goroutines.Go(func() { s.runCollector(ctx) })
 	return s, nil
 }
 
