@@ -120,6 +120,7 @@ func (m *machine) Publish() {
 	published.mutex.Unlock()
 	if len(m.resolvedGroups) > 0 && published.locks.isEmpty() {
 		m.engine.lockedRegions.setMember(published, false)
+		published.recentWrites.shrink(m.batch.Attributes.SizeBytes)
 	}
 
 	// An idle replica keeps no buffers.

@@ -9,6 +9,8 @@ const (
 	maxRecentWriteCount = 4096
 	// recentWriteSlack is how many log entries a prewrite's check may lag behind that of an earlier one.
 	recentWriteSlack = 16
+	// A region without locks keeps one write for each regionBytesPerWrite of its size, and at least minRetainedWriteCount.
+	regionBytesPerWrite, minRetainedWriteCount = 4 << 10, 32
 )
 
 // recentWrites tells which keys and which transactions were written after a log index.
@@ -47,6 +49,15 @@ func (w *recentWrites) getSince(index uint64) []recentWrite {
 func (w *recentWrites) forgetThrough(index uint64) {
 	if index > w.floorIndex {
 		w.floorIndex, w.writes = index, w.getSince(index)
+	}
+}
+
+// shrink frees the oldest writes of a region that has regionSizeBytes and may stay idle. Otherwise each
+// replica of a small region would keep a hash of every row that was loaded into it.
+func (w *recentWrites) shrink(regionSizeBytes int64) {
+	if limit := max(int(regionSizeBytes/regionBytesPerWrite), minRetainedWriteCount); len(w.writes) > limit {
+		w.forgetThrough(w.writes[len(w.writes)-limit/2].index)
+		w.writes = append([]recentWrite(nil), w.writes...)
 	}
 }
 
