@@ -219,6 +219,40 @@ func TestH17RegionIsAcceptedOnlyOnceItHasNoOldLock(t *testing.T) {
 	})
 }
 
+func TestQueuedCollectionSkipsRegionThatHasMerged(t *testing.T) {
+	for _, merges := range []bool{false, true} {
+		txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+			rows := make([]int, 2000)
+			for i := range rows {
+				rows[i] = txntest.LeftRow + i
+			}
+			var commitTimestamps []protocol.Timestamp
+			for counter := range int64(5) {
+				commitTimestamps = append(commitTimestamps, f.Commit(f.BeginPut(f.Transactions, counter, rows...)))
+			}
+			f.WaitUntil("the locks are resolved", func() bool { return len(f.ListLocks()) == 0 })
+			// The first collection pauses for seconds, during which the second is queued.
+			region := f.FindRegionWithLeader(txntest.EncodeKey(txntest.LeftRow))
+			for _, safePoint := range commitTimestamps[3:] {
+				response, err := routing.Call(f.T.Context(), f.Router.GetStore(region.Leader), protocol.StoreCollectGarbage,
+					&protocol.CollectGarbageRequest{Spans: protocol.NewSpans([]keys.Span{region.Span}), SafePoint: uint64(safePoint)})
+				require.NoError(f.T, err)
+				require.Nil(f.T, response.GetRejection())
+			}
+			if merges {
+				require.NoError(f.T, f.Meta.MergeRegion(f.T.Context(), region.ID))
+			}
+			time.Sleep(10 * time.Second)
+			reader, err := f.Transactions.BeginAt(commitTimestamps[3])
+			require.NoError(f.T, err)
+			defer reader.Close()
+			_, err = reader.Get(f.T.Context(), txntest.EncodeKey(txntest.LeftRow))
+			_, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err)
+			require.Equal(f.T, !merges, isTooOld, "merges %t, error %v", merges, err)
+		})
+	}
+}
+
 func TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		orphanLocks(f, txntest.LeftRow, txntest.RightRow, 1, 0, txn.LockTTL)
