@@ -56,6 +56,9 @@ The thresholds are now `txn.GroupLimits`, and two thirds of the seeds lower them
 
 A run that misses one of them takes more seeds, up to 256, before it fails.
 
+**`TestFailover` failed in 1 of 96 seeds.** In seed 467, a writer of a burst waited 1.73 s during `pause-store`, against a bound of 1.5 s. The cause was not found, so these changes are not ruled out.
+That seed then passed 135 times on the new code (median wait 0.91 s, maximum 1.33 s) and 138 times on the old (0.88 s and 1.40 s). With only that fault, 497 pauses on the new code and 500 on the old stayed within the bound.
+
 ## Chaos
 
 ```sh
