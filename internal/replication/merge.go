@@ -129,16 +129,16 @@ func (h *Host) checkMergeOnAllNodes(
 		}
 		cancel()
 	})
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupCtx := errgroup.WithContext(ctx)
 	for _, replica := range left.Replicas {
 		request := &protocol.MergeCheckRequest{
 			ToNodeId: replica.NodeId, LeftRegionId: left.RegionId, Merge: merge, ExpectsFreeze: expectsFreeze,
 		}
 		group.Go(func() (err error) {
 			if replica.Node() == h.config.NodeID {
-				_, err = h.handleCheckMerge(ctx, request)
+				_, err = h.handleCheckMerge(groupCtx, request)
 			} else {
-				_, err = protocol.CheckMerge.Call(ctx, h.config.Client, h.peers.getPeer(replica.Node()).getAddress(), request)
+				_, err = protocol.CheckMerge.Call(groupCtx, h.config.Client, h.peers.getPeer(replica.Node()).getAddress(), request)
 			}
 			return err
 		})
