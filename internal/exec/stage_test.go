@@ -127,3 +127,24 @@ func TestSetOperationOfGatewayRowsSpills(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, fmt.Sprintf("1; %d", rowCount+2), formatRows(root.Types, rows))
 }
+
+func TestRankLimitDoesNotChangeLeadingRows(t *testing.T) {
+	database := exectest.NewDatabase(1)
+	scan := loadClusteredTable(database, newTable(100, 2, types.Int8, types.Int8, types.Int8, types.Text), 9000, rand.New(rand.NewPCG(1, 1)))
+	columns, limit := scan.ListColumns(), newInt(3)
+	rank := requireValue(plan.ResolveWindowCall(new(expr.Resolver), "rank", nil))
+	for _, partitionBy := range [][]*expr.Expr{nil, columns[:1], columns[3:], {newOperator("%", columns[1], newInt(2))}} {
+		queryLeadingRows := func(rankLimit *expr.Expr, memoryLimit int64) []row {
+			window := plan.NewWindow(plan.NewGather(scan), plan.Window{
+				PartitionBy: partitionBy, OrderBy: []plan.SortKey{{Expr: columns[2], IsDescending: true}}, Calls: []plan.WindowCall{rank}, RankLimit: rankLimit,
+			})
+			root := plan.Distribute(plan.NewFilter(window, newOperator("<=", window.ListColumns()[len(columns)], limit)))
+			return sortRows(requireValue(database.Query(t.Context(), root, exec.Options{MemoryLimit: memoryLimit, SpillDirectory: newSpillDirectory()})))
+		}
+		expected := queryLeadingRows(nil, 0)
+		require.NotEmpty(t, expected)
+		for _, memoryLimit := range []int64{0, 2 << 20} {
+			require.Equal(t, expected, queryLeadingRows(limit, memoryLimit), "partitions by %v within %d bytes", partitionBy, memoryLimit)
+		}
+	}
+}
