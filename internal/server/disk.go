@@ -52,7 +52,7 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 			return nil, nil, fmt.Errorf("the data directory %s belongs to a %s node", n.config.DataDir, role.Label())
 		}
 	}
-	n.limitHeap(cacheBytes)
+	n.limitHeap(ctx, cacheBytes)
 	engine, err := storage.Open(storage.Config{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
 		Hooks: n.config.Hooks,

@@ -15,8 +15,9 @@ const maxHugePageBytes = 8 << 30
 // Go gives no such advice itself, and many kernels wait for it. So the heap grows once, without
 // touching its pages, and keeps that address range and its advice for later allocations.
 // The caller then runs a collection, which frees the range.
-func adviseHugePages(sizeBytes int64) error {
+func adviseHugePages(sizeBytes int64) (addressRange, error) {
 	reserved := make([]byte, min(sizeBytes, maxHugePageBytes))
 	pageOffset := -int(uintptr(unsafe.Pointer(&reserved[0]))) & (unix.Getpagesize() - 1)
-	return unix.Madvise(reserved[pageOffset:], unix.MADV_HUGEPAGE)
+	advised := addressRange{start: uintptr(unsafe.Pointer(&reserved[0])), sizeBytes: int64(len(reserved))}
+	return advised, unix.Madvise(reserved[pageOffset:], unix.MADV_HUGEPAGE)
 }

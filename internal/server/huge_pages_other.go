@@ -4,4 +4,4 @@ package server
 
 import "errors"
 
-func adviseHugePages(int64) error { return errors.ErrUnsupported }
+func adviseHugePages(int64) (addressRange, error) { return addressRange{}, errors.ErrUnsupported }

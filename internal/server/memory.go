@@ -43,12 +43,13 @@ func scanFile(path, format string) (value int64, ok bool) {
 }
 
 // limitHeap configures the garbage collector of the process, except for what GOGC and GOMEMLIMIT set.
-// It asks for huge pages, and returns in adviceErr why the heap gets none.
+// It asks for huge pages in the advised range, which follows the padding and the ballast,
+// and returns in adviceErr why the heap gets none.
 //
 // A gateway's live heap is so small that it would collect several times a second, and each collection
 // delays all requests. Go has no setting for a minimum heap size, so the caller keeps the returned
 // ballast reachable. Its pages are never touched, and take no memory.
-func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte, adviceErr error) {
+func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte, advised addressRange, adviceErr error) {
 	// Go clears a whole allocation, which makes it resident, if its first page has been used before. So the
 	// padding takes the used pages at the end of the heap, and no collection frees any until the others follow it.
 	percent := debug.SetGCPercent(-1)
@@ -56,12 +57,12 @@ func limitHeap(limitBytes, ballastLimitBytes int64) (ballast []byte, adviceErr e
 	if os.Getenv("GOGC") == "" {
 		ballast, percent = make([]byte, min(limitBytes/ballastDivisor, ballastLimitBytes)), gcPercent
 	}
-	adviceErr = adviseHugePages(limitBytes)
+	advised, adviceErr = adviseHugePages(limitBytes)
 	runtime.KeepAlive(padding)
 	debug.SetGCPercent(percent)
 	debug.FreeOSMemory()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(limitBytes + int64(len(ballast)))
 	}
-	return ballast, adviceErr
+	return ballast, advised, adviceErr
 }

@@ -28,7 +28,7 @@ func TestLimitHeapLeavesItsAllocationsUntouched(t *testing.T) {
 	runtime.GC()
 	var before, after syscall.Rusage
 	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
-	ballast, _ := limitHeap(4<<30, maxBallastBytes) // The kernel may lack huge pages.
+	ballast, _, _ := limitHeap(4<<30, maxBallastBytes) // The kernel may lack huge pages.
 	require.NoError(t, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
 	require.Len(t, ballast, maxBallastBytes)
 	require.Less(t, int(after.Maxrss-before.Maxrss)<<10, maxBallastBytes/2, "growth of the peak resident size in bytes")

@@ -176,16 +176,21 @@ func (n *node) ownsProcess() bool { return n.config.Network == (transport.TCP{})
 
 // limitHeap gives the Go heap what the memory limit leaves beside the engine's cache, which Pebble
 // allocates outside the heap.
-func (n *node) limitHeap(cacheBytes int64) {
+func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 	if n.ownsProcess() {
 		ballastLimitBytes := int64(maxBallastBytes)
 		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			ballastLimitBytes = maxGatewayBallastBytes
 		}
-		ballast, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
+		ballast, advised, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
 		if adviceErr != nil {
 			n.config.Logger.Debug("the heap gets no huge pages", "cause", adviceErr)
+			return
 		}
+		n.tasks.Go(func() error {
+			prefaultHeap(ctx, advised, func() int64 { return readRetainedHeapBytes() - heapPaddingBytes - int64(len(ballast)) })
+			return nil
+		})
 	}
 }
