@@ -213,10 +213,3 @@ func (s *Segment) evictColumn(c *column) {
 		s.table.store.metrics.evictedBytes.Add(float64(c.size))
 	}
 }
-
-// EvictIdleColumns evicts the columns that have been unused for columnIdleTimeout.
-func (s *Store) EvictIdleColumns() {
-	for _, candidate := range s.listEvictionCandidates(false) {
-		candidate.segment.evictColumn(candidate.column)
-	}
-}

@@ -76,10 +76,6 @@ func startStore(ctx context.Context, node *node) error {
 	router.UseFailureDetector(regions.Host().IsSuspected)
 	router.ServeRelay(server)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
-	node.tasks.Go(func() error {
-		releaseIdleMemory(ctx, engine, segments)
-		return nil
-	})
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
 		Scheduler:         node.startScheduler(),

@@ -111,8 +111,6 @@ func Open(config Config) (*Engine, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
 	options.TargetFileSizes[0] = 4 << 20
-	options.Cache = pebble.NewCache(cacheSize)
-	defer options.Cache.Unref()
 	options.EnsureDefaults()
 	db, err := pebble.Open(config.Directory, options)
 	if errors.Is(err, syscall.EAGAIN) {
