@@ -68,8 +68,53 @@ Ten processes and four busy loops were pinned to one core for 60 s, under the hi
 A low-priority thread that holds a mutex, or that the garbage collector waits for, stops its whole process. The peers' ticks are
 punctual meanwhile, so their timeouts do not grow.
 
+## Faults back to back
+
+On saturated cores and without an interval, 47 of 212 losses took over 1.5 s. Two methods separated the causes.
+
+**A control.** `--faults none` holds no fault. With four clusters on 8 cores, 9 of 66 such periods had a wait above 1.5 s, up to 3.3 s. In the traces of slow faults
+that were read, elections ended about 1 s after the fault. The long waits were spilling queries that need over a second anyway, and bursts of writers that take turns on one row.
+
+**Virtual time.** An overlay changed `TestFailover` to 10 faults of a store per seed, each 100 to 800 ms after all nodes were live again, with syncs of 5 ms. It logged each replica that
+could not serve for 400 ms, which also finds the blocked regions that no client happened to need: 19 faults left a region waiting for a report, and clients noticed 7.
+
+| Wait | Cause | Fix | Why only timing changes |
+| --- | --- | --- | --- |
+| 3 to 5 s; 10.7 s in its test | A restarted node creates the replicas of missed splits while it catches up, one generation per tick. Each waited for the report of a voter that had failed meanwhile. | The first request to a peer also covers the 1,024 newest region IDs. Such a report is used if the peer is suspected. | It is the report that the replica would have got had it existed at the start. A replica with a predecessor in this process does not use it. |
+| Until healed (3.9 s) | A partial partition began as a move entered joint consensus. The leader reached only the outgoing voter, which refused all pre-votes. | That leader sends inquiries instead of heartbeats | It starts an ordinary election |
+| Until healed (3.5 s), at most 5 s | A follower had missed a move, and trusted a leader whose node it did not monitor | It grants pre-votes | The same |
+| 2.1 s | A leader with a stalled disk processed no more messages, probably because all workers waited for a sync. It kept its proposals until the gateway's ping failed. | The ticker ends them after 300 ms more | Queued ones are rejected, and appended ones get an unknown outcome, as after any timeout |
+| See below | Raft defers pre-vote grants, even a replica's own, until the log writer is done. Each campaign then discarded the last one's answers. | Grants go out at once. An election gets four sync durations, counted from the vote. | A pre-vote changes no durable state |
+| 15 s, then "no reachable meta leader" | Each probe that took over 500 ms switched to a relay, which cancels all calls. With responses of 900 ms, none ever completed. | The timeout doubles after each round, up to 4 s. The first call then takes 3.6 s, and later ones one round trip. | Only a timeout |
+
+Each has a test that fails without its fix. The last was found by reading and reproduced on virtual time; no log shows that it caused the error of [fault-testing.md](fault-testing.md).
+
+| All syncs take | From a crash to a new leader: before | After |
+| --- | --- | --- |
+| 230 ms | 1.2 s | One election |
+| 370 ms | 2.9 s, two elections | One election |
+| 830 ms | None within 60 s | One election |
+
+| Longest wait | Count | Before: above 1.5 s, maximum | After |
+| --- | --- | --- | --- |
+| Virtual time: crash, power loss, pause or isolation of a store | 1,044 | 10, 5.09 s | 0, 1.47 s |
+| Virtual time: stalled disk | 275 | 3, 4.40 s | 0, 1.31 s |
+| Virtual time: partial partition | 281 | 2, 1.57 s | 2, 1.63 s |
+| Saturated processes: store | 98 | 16, 2.97 s | 19, 3.89 s |
+| Saturated processes: meta leader | 97 | 9, 2.47 s | 3, 2.17 s |
+| Saturated processes: no fault | 33 | 5, 3.29 s | 4, 2.01 s |
+
+The virtual runs are seeds 101 to 260; a seed does not fix the interleaving. A run before the last two corrections had 5 waits above 1.5 s, one of them 1.8 s on a contended row, so 0 is not a bound.
+In about 10 seeds of each run a statement timed out; after the changes, only `verify_replicas`, which needs every store.
+The real runs were two old and two new clusters together on the same 8 cores, twice for 4 minutes. **They show no gain**: these causes affect under 1% of faults, and the lack of CPU time over 10%.
+
+A wrong first version extended an election on each tick while the replica had a pending log write. A follower defers its completions, so it never campaigned; `TestRandomLossOfNode` caught that.
+Ending a slow leader's proposals on the first tick failed two tests: it knows of its own disk before it knows of the others.
+
 ## Left as it is
 
+- The 3.9 s above was a query during `isolate-store` that ended after the healing. That run had no trace, and 171 traced isolations of the old code took at most 2.2 s. It is not explained.
+- After a partition heals, delayed pre-vote grants can make a stale replica raise the term. The region then has no leader for about 0.5 s.
 - A replica that has restarted waits up to 10 s for a voter that fails before it has reported. That is two failures at once, and the wait is what P6 rests on.
 - In a partial partition, a client may discover several broken links one after another, at 0.7 s each. The test allows 3 s.
 - A refused connection could prove a crash at once, and save 0.5 s. A power loss gives no such sign, so it would not lower the bound.
