@@ -58,7 +58,7 @@ func TestSpillingDoesNotChangeResults(t *testing.T) {
 		require.Equal(t, sqlerror.OutOfMemory, sqlerror.GetCode(err), name)
 		directory.Limit = 1000
 		_, err = query(exec.Options{MemoryLimit: memoryLimit, SpillDirectory: directory})
-		require.Equal(t, sqlerror.DiskFull, sqlerror.GetCode(err), name)
+		require.Equal(t, sqlerror.ConfigurationLimitExceeded, sqlerror.GetCode(err), name)
 		require.Zero(t, directory.Size(), name)
 		require.Empty(t, requireValue(directory.FS.List(directory.Path)), name)
 	}

@@ -17,7 +17,8 @@ var (
 	errUnresponsive = errors.New("the store does not respond")
 )
 
-// StoreError reports a call that got no response. It may have run, unless it wraps transport.ErrNotSent.
+// StoreError reports a call that got no response, or failed for a reason that is local to the store.
+// It may have run, unless it wraps transport.ErrNotSent.
 type StoreError struct {
 	NodeID protocol.NodeID
 	Cause  error
@@ -65,6 +66,16 @@ func (r *Router) GetStore(id protocol.NodeID) *Store {
 		value, _ = r.stores.LoadOrStore(id, store)
 	}
 	return value.(*Store)
+}
+
+// ListHealthyStores returns the stores that neither this router nor meta suspects.
+func (r *Router) ListHealthyStores() (stores []*Store) {
+	for _, entry := range *r.meta.GetDirectory() {
+		if store := r.GetStore(entry.ID()); store.isHealthy() {
+			stores = append(stores, store)
+		}
+	}
+	return stores
 }
 
 func (r *Router) newCallScope() *callScope {

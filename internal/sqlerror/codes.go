@@ -89,6 +89,7 @@ const (
 	DiskFull                            Code = "53100"
 	OutOfMemory                         Code = "53200"
 	TooManyConnections                  Code = "53300"
+	ConfigurationLimitExceeded          Code = "53400"
 	ProgramLimitExceeded                Code = "54000"
 	StatementTooComplex                 Code = "54001"
 	TooManyColumns                      Code = "54011"
@@ -104,3 +105,6 @@ const (
 	InternalError                       Code = "XX000"
 	DataCorrupted                       Code = "XX001"
 )
+
+// IsDiskFailure reports whether c means that a node could not use its disk.
+func (c Code) IsDiskFailure() bool { return c == DiskFull || c == IOError }

@@ -78,7 +78,7 @@ func (f *File) Append(data []byte) (Extent, error) {
 	extent := Extent{offset: f.size, length: len(data), checksum: crc32.ChecksumIEEE(data)}
 	f.size += int64(len(data))
 	if f.directory.size.Add(int64(len(data))) > f.directory.Limit {
-		return extent, sqlerror.New(sqlerror.DiskFull, "temporary files exceed their limit of %d bytes", f.directory.Limit)
+		return extent, sqlerror.New(sqlerror.ConfigurationLimitExceeded, "temporary files exceed their limit of %d bytes", f.directory.Limit)
 	}
 	if _, err := f.file.WriteAt(data, extent.offset); err != nil {
 		return extent, wrapError(err)
@@ -93,7 +93,7 @@ func (f *File) Read(extent Extent) ([]byte, error) {
 		return nil, wrapError(err)
 	}
 	if crc32.ChecksumIEEE(data) != extent.checksum {
-		return nil, sqlerror.New(sqlerror.DataCorrupted, "temporary file has a wrong checksum at offset %d", extent.offset)
+		return nil, wrapError(fmt.Errorf("wrong checksum at offset %d", extent.offset))
 	}
 	return data, nil
 }

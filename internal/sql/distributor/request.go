@@ -35,7 +35,10 @@ func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDe
 	response, err := routing.Call(ctx, group.Store, protocol.StoreRunFragment, g.newRequest(group, mayDecline))
 	result := &answer{group: group, response: response}
 	if err == nil && response.Error != nil {
-		err = convertQueryError(response.Error)
+		if err = convertQueryError(response.Error); sqlerror.GetCode(err).IsDiskFailure() {
+			group.Store.MarkSlow()
+			err = &routing.StoreError{NodeID: group.Store.ID, Cause: err}
+		}
 	} else if err == nil {
 		err = result.readRemainders(g.Router)
 	}

@@ -3,6 +3,7 @@ package distributor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -27,6 +28,10 @@ type stage struct {
 	// inputs holds the outputs of each input of request.
 	inputs [][]*outputs
 	result *outputs
+	// failedDisks holds the stores that could not use a task's temporary files, and diskErr the last such error.
+	// They get no further task, but still supply their outputs.
+	failedDisks []*routing.Store
+	diskErr     error
 }
 
 // taskResult is the response to a task, or the error of its call.
@@ -83,7 +88,22 @@ func (s *stage) runTasks(ctx context.Context, tasks []task) error {
 			}
 		}
 	}
+	if s.diskErr != nil {
+		return s.diskErr
+	}
 	return sqlerror.New(sqlerror.ConnectionFailure, "stores failed repeatedly, and %d tasks of the query remain", len(tasks))
+}
+
+// listExecutors returns the stores that hold inputs, or else one other store, except for failedDisks.
+func (s *stage) listExecutors() ([]*routing.Store, error) {
+	hasFailedDisk := func(store *routing.Store) bool { return slices.Contains(s.failedDisks, store) }
+	if holders := slices.DeleteFunc(s.getDistribution().listStores(), hasFailedDisk); len(holders) > 0 || s.diskErr == nil {
+		return holders, nil
+	}
+	if others := slices.DeleteFunc(s.Router.ListHealthyStores(), hasFailedDisk); len(others) > 0 {
+		return []*routing.Store{others[rand.IntN(len(others))]}, nil
+	}
+	return nil, s.diskErr
 }
 
 // runRound runs tasks until all are done or one reports lost stores.
@@ -93,7 +113,10 @@ func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, l
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	// Each store runs one task at a time, so a slow client holds at most one page per store.
-	idle := s.getDistribution().listStores()
+	idle, err := s.listExecutors()
+	if err != nil {
+		return nil, nil, err
+	}
 	results := make(chan taskResult, len(idle))
 	for runningCount := 0; ; runningCount-- {
 		for i := 0; i < len(idle) && len(tasks) > 0 && lostStores == nil; {
@@ -110,6 +133,11 @@ func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, l
 			return slices.Concat(remaining, tasks), lostStores, nil
 		}
 		result := <-results
+		if failure := result.response.GetError(); sqlerror.Code(failure.GetCode()).IsDiskFailure() {
+			s.failedDisks, s.diskErr = append(s.failedDisks, result.store), convertQueryError(failure)
+			tasks = append(tasks, result.task)
+			continue
+		}
 		lost, err := s.acceptResult(ctx, result)
 		if err != nil {
 			return nil, nil, err

@@ -8,6 +8,7 @@ import (
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/sqlerror"
 )
 
 // A coordinator's page may be coordinatedPageFactor times the size of a store's own. It is shared evenly
@@ -75,7 +76,7 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 	for range request.Assignments {
 		result := <-results
 		switch response := result.response; {
-		case result.err != nil:
+		case result.err != nil || sqlerror.Code(response.Error.GetCode()).IsDiskFailure():
 			combined.Remainders = append(combined.Remainders, &protocol.Remainder{AssignmentIndex: result.assignmentIndex, IsUnanswered: true})
 		case response.Error != nil:
 			return response, nil
