@@ -189,3 +189,11 @@ Reading found no change that can alter an outcome or a result.
 and its other bound, 20 ms, is what guards the fix. But 4.5 s is not as strict: it only records a remaining defect, which the promises now list.
 
 **Not done:** a single chaos run of 2 hours, and any run on separate machines.
+
+## A run under the race detector
+
+`go test -race` on the packages of `internal`, except `simulation`, `protocolmodel`, `sqltest` and `mutation`, reported no data race after `d77435e`.
+Two packages failed for other reasons, at a load average above 100, and were not run again:
+
+- `TestPgbench`: a store missed its heartbeats twice, and the load's transaction failed with 40001 because its locks had expired.
+- `sql/distributor`: an internal check of ThreadSanitizer aborted the process, so that package was not covered.
