@@ -197,3 +197,11 @@ Two packages failed for other reasons, at a load average above 100, and were not
 
 - `TestPgbench`: a store missed its heartbeats twice, and the load's transaction failed with 40001 because its locks had expired.
 - `sql/distributor`: an internal check of ThreadSanitizer aborted the process, so that package was not covered.
+
+## Reproducing the stall in a zone partition
+
+This bug is open. `go test ./internal/simulation -run TestFailover -first-seed 3021012 -seeds 1`, in 30 processes with `GOMAXPROCS=2`, failed in 2 of 178 runs, or about once a minute.
+Each time a query began within 0.3 s of the partition, and waited 3.5 to 3.6 s, until the healing.
+
+A goroutine dump just before the healing, in one failing run, showed four queries in flight and four fragments waiting in `Host.PassBarrier`. At least one query had retried its range more than ten times.
+So the gateway is not blocked on a dead connection: it keeps retrying a range whose barrier does not pass. A region that gets no leader is a guess; the next step is to log its replicas' Raft state at that moment.
