@@ -45,7 +45,7 @@ The release differs from `be60d86` in how a starting node reserves its heap.
 | Baseline 3 | 50 | 1,941 | 918,517 | 3,057; 4,871 | 10,002; 10,142 | 10,035; 27,558 | 34,374; 59,277 | 53,510; 69,141 | 10,207; 10,428 | |
 | New 3 | 72 | 10,001 | 0 | 8,135; 0 | 4.2; 21 | 7.7; 43 | 21; 76 | 156; 459 | 19; 65 | 13; 27 |
 
-The new runs rank as the time that their vCPUs waited for the host does: 240, 34 and 97 s in about 525 s, which include the other loads of [Performance](../docs/performance.md#other-loads-and-the-targets).
+The new runs rank as the time that their vCPUs waited for the host does: 240, 34 and 97 s in about 525 s, which include the other loads of [the record of 0.1.0](figures-of-0.1.0.md#other-loads-and-the-targets).
 That may be why the first missed the scan target. **The load is slower than the baseline's** in all three pairs; the cause was not looked for.
 
 At 5,000 transfers/s, the stores still used 13.6 to 14.3 cores, against 16.4 to 17.1 at 10,000. Most of their cost is not proportional to the transfers.

@@ -19,6 +19,8 @@ The first sketch of the watermark was a counter raised between prewrite and comm
 that raised it has committed, so a cache loaded in between would be wrong for good. Using the change's start timestamp
 as both watermark and version solves that, and needs no hook in the commit. The proof is in `internal/sql/catalog/doc.go`.
 
+The watermark has since become a new timestamp, so that table locks can raise it too, and the repair of aborted changes is gone. See [schema-order.md](schema-order.md).
+
 ## Measurements
 
 In-memory cluster on virtual time, 2 ms round trip between nodes, no disk latency. The slow path was forced by raising

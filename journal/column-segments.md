@@ -153,7 +153,7 @@ segments, once, and the gateway reads them from a follower. In a run with `kill 
 **Retention deletes.** A table of 500,000 rows with increasing keys took 20,000 inserts, 20,000 deletes and 2,000 updates a second
 for 140 s, with 10 s of retention and 8 MiB regions. Bases stayed at 1.6 MB and overlays at 10 to 16 MB, nothing was built from Pebble
 again, and of 269 scans only the first read the row store. The machine was too loaded to judge latency. In
-[30 minutes of the ledger](../docs/performance.md#thirty-minutes-with-retention), bases stayed at 4.7 to 4.9 GB and overlays at 1.2 to 1.4 GB.
+[30 minutes of the ledger](figures-of-0.1.0.md#thirty-minutes-with-retention), bases stayed at 4.7 to 4.9 GB and overlays at 1.2 to 1.4 GB.
 
 **Data larger than memory** was limited by allocation, not by the disk: with a 64 MiB store limit, a scan of 4 million rows that read
 14 MB of columns took 22 to 46 ms from the page cache and 47 to 116 ms cold. With buffers reused across segments it took 10 to 18

@@ -32,7 +32,7 @@ Ratios in the other journal files come from the subtraction alone, at lower writ
 
 ## Roofline
 
-[The bytes per row](simd-operators.md#roofline-of-the-scan-queries) of the five scans, at 18 GB/s for one core, give the bounds in [Performance](../docs/performance.md#scans-against-duckdb).
+[The bytes per row](simd-operators.md#roofline-of-the-scan-queries) of the five scans, at 18 GB/s for one core, give the bounds in [the record of 0.1.0](figures-of-0.1.0.md#scans-against-duckdb).
 The heavy queries also count hash probes, at the 2 ns of [a table that fits the cache](large-aggregates.md#problem). These are estimates.
 
 | Query | Scan | Exchange | Probes | Bound |

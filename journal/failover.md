@@ -115,6 +115,41 @@ Ending a slow leader's proposals on the first tick failed two tests: it knows of
 
 - The 3.9 s above was a query during `isolate-store` that ended after the healing. That run had no trace, and 171 traced isolations of the old code took at most 2.2 s. It is not explained.
 - After a partition heals, delayed pre-vote grants can make a stale replica raise the term. The region then has no leader for about 0.5 s.
-- A replica that has restarted waits up to 10 s for a voter that fails before it has reported. That is two failures at once, and the wait is what P6 rests on.
-- In a partial partition, a client may discover several broken links one after another, at 0.7 s each. The test allows 3 s.
 - A refused connection could prove a crash at once, and save 0.5 s. A power loss gives no such sign, so it would not lower the bound.
+
+## Partial partitions, and two old seeds
+
+The bound of a partial partition had been raised to 3 s, and is 1.5 s again. An overlay logged each call over 90 ms, each retry and each replica without a leader.
+
+| Cause | Wait | Fix |
+| --- | --- | --- |
+| A node tried its paths to meta one after another | 500 ms for each cut path | The others are probed once the first has taken a fifth of its timeout. |
+| A follower that was cut off from its leader held each read, and gateways kept choosing it | 128 ms for each statement | It rejects reads at once after a failed campaign, or without a live quorum. |
+| A store asked its owner for outcomes after its calls to meta had already left that gateway | 0.7 s, at any time during the partition | The router skips the gateways that the path to meta avoids. |
+| The release of a row lock was lost with the link | The lease, 2.5 s | It is repeated through a relay if the store fails within 1.2 s. The first version chose no relay for a store that had just handed over its leadership. |
+
+Each row is one run of consecutive seeds from 100, with these faults only. The commit path and the row locks changed between the runs, so the gains of the fixes were not measured one by one.
+
+| Code | Partial partitions of a store: count, maximum | Of the meta leader | Paused store | Waits above 1.5 s |
+| --- | --- | --- | --- | --- |
+| Batches, before row locks | 225, 1.62 s | 86, 1.55 s | 89, 1.71 s | 4 of 400 |
+| Row locks, and the first two fixes | 185, 3.53 s | 65, 0.99 s | 70, 1.51 s | 8 of 320 |
+| All four, without the choice of a relay | 185, 3.12 s | 65, 1.23 s | 70, 1.87 s | 4 of 320 |
+
+**The bound is still missed.** Each of the four waits of the last run was a commit, and their traces show waits for row locks that follow one another after the 0.7 s of the failover.
+
+With all fixes, guards in prewrites and all 17 kinds of fault, seeds 1 to 60 had 10 of 240 waits above 1.5 s, at most 2.54 s. Two were in the 27 partial partitions. All ten were commits, and nine of them
+writers of a burst; they were not traced. Graceful stops, which have no failover, reached 0.99 s.
+
+Two options were not built. Moving the leadership to the follower that reaches both sides would let every replica serve, but one follower's broken link would then change the leader.
+A store could hand over its leaderships once a gateway needs a relay for it, but an overloaded cluster would then move leaders by itself.
+
+**Seed 3021012.** A store that had restarted created a missing replica during the partition, and that replica waited for the isolated voter's report. The store had not asked that voter,
+if the region had been split off and moved while it was down; `TestMissedSplitDoesNotWaitForNewVoterThatFailedAfterRestart` shows it, and [old-disks.md](old-disks.md) has the fix. The seed then passed 13 runs, with at most
+1.56 s in the zone partition. That proves little, because it had failed in 2 of 178.
+
+**Seed 467** still fails: 2 of 17 runs had a wait above 1.5 s, at most 1.98 s. Its bursts of 28 writers contend for a few rows, and the network delays one write in a hundred 30-fold. In two traces, the writer
+was in the queue of a row lock while the holders before it met such delays or the failover. No timeout of the replication expired after the election.
+
+**A needless election.** A test of the journal failed in some runs on one core, because the leader changed 5 s after a restart. Both followers had woken, by a pre-vote and by a change of liveness, just as
+the leader went idle, and took its silence for a failure. A follower that is awake now asks its leader after 2 s.

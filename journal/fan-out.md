@@ -1,5 +1,7 @@
 # Scans of thousands of stores
 
+The coordinators are now [the stores' owners](fleet-runs.md#where-a-scans-time-went).
+
 ## Problem
 
 On 90 one-core machines with 3 stores each, 1,000 transfers and 67 queries a second collapsed the cluster. Such a machine saturates at

@@ -81,7 +81,7 @@ The documents were read again for promises, and a coverage profile of 24 simulat
 Reading the code against the documents found one broken promise that no history would have shown: a gateway that was cut off from meta never learned of a
 revocation, and went on serving open transactions and stale reads. It now trusts its cached privileges for one second after its last answered request.
 
-**The limit of P6 stays.** Take replicas A, B and C, where C lags. In one run, A and B acknowledge a write, A returns with a disk from just before it, and B is
+**The limit of P6 stayed** until [old-disks.md](old-disks.md). Take replicas A, B and C, where C lags. In one run, A and B acknowledge a write, A returns with a disk from just before it, and B is
 unreachable. In another, there was no write, all three lose power, and B never returns. A and C hold the same bytes in both, so they must either lose the write
 in the first run or stay unavailable for good in the second, with a majority of intact replicas. Only a witness of every acknowledgement could tell the two apart; the
 heartbeat is a witness twice a second. The first run has two faulty replicas of three. The second is an ordinary outage, so the region resumes.
@@ -126,7 +126,7 @@ A load of 24 stores on four cores at nice 19 once failed with "no reachable meta
 
 ## The check with 20,000 seeds
 
-A checker that wrote none of the code started on `8542130`, found one bug, and started again on its fix, `03c634e`. [The promises](../docs/promises.md#evidence) have the amounts and the waits.
+A checker that wrote none of the code started on `8542130`, found one bug, and started again on its fix, `03c634e`. [The figures below](#evidence) have the amounts and the waits.
 Each cluster was pinned to 4 cores (70 stores: 7 or 8), and the simulation to the others. CI ran on the machine during parts of the check.
 
 ### A full disk on one store failed a query
@@ -200,8 +200,82 @@ Two packages failed for other reasons, at a load average above 100, and were not
 
 ## Reproducing the stall in a zone partition
 
-This bug is open. `go test ./internal/simulation -run TestFailover -first-seed 3021012 -seeds 1`, in 30 processes with `GOMAXPROCS=2`, failed in 2 of 178 runs, or about once a minute.
+The cause and its fix are in [failover.md](failover.md#partial-partitions-and-two-old-seeds). `go test ./internal/simulation -run TestFailover -first-seed 3021012 -seeds 1`, in 30 processes with `GOMAXPROCS=2`, failed in 2 of 178 runs, or about once a minute.
 Each time a query began within 0.3 s of the partition, and waited 3.5 to 3.6 s, until the healing.
 
 A goroutine dump just before the healing, in one failing run, showed four queries in flight and four fragments waiting in `Host.PassBarrier`. At least one query had retried its range more than ten times.
 So the gateway is not blocked on a dead connection: it keeps retrying a range whose barrier does not pass. A region that gets no leader is a guess; the next step is to log its replicas' Raft state at that moment.
+
+## The figures of release 0.1.0
+
+They were part of the promises' page at that release, when a restarted replica still gave up on a voter after 10 s.
+
+### Recovery times
+
+The target is 1.5 s after the loss of a store or the meta leader. The table has the longest wait of any client per fault, with 120 region changes a minute. Four clusters ran this command for 4 minutes each, together on a 32-core AMD EPYC that stayed a third idle. No statement timed out or lost its connection.
+
+```sh
+tessel workload chaos --fault-interval 2s --max-hold-time 4s \
+  --faults kill-store,pause-store,isolate-store,kill-meta-leader,pause-meta-leader,isolate-meta-leader
+```
+
+| Fault | Count | Median | Maximum |
+| --- | --- | --- | --- |
+| `kill-store` | 28 | 0.78 s | 0.95 s |
+| `pause-store` | 29 | 0.80 s | 0.90 s |
+| `isolate-store` | 27 | 0.82 s | 0.98 s |
+| `kill-meta-leader` | 27 | 0.62 s | 0.74 s |
+| `pause-meta-leader` | 28 | 0.65 s | 0.81 s |
+| `isolate-meta-leader` | 27 | 0.68 s | 0.89 s |
+
+**On saturated cores the target is missed**, and the load alone causes such waits. Four clusters at a time shared 8 cores of a busy machine and ran the command without `--fault-interval`, with the control `none` among the faults. These are four runs of 4 minutes:
+
+| Case | Count | Above 1.5 s | Median | Maximum |
+| --- | --- | --- | --- | --- |
+| No fault (`none`) | 33 | 4 | 0.78 s | 2.0 s |
+| The three faults of a store | 98 | **19** | 1.11 s | 3.9 s |
+| The three faults of the meta leader | 97 | **3** | 0.91 s | 2.2 s |
+
+The chaos runs [below](#evidence) have no interval either. These waits are from the default run of 61 minutes, on 4 cores:
+
+| Case | Count | Above 1.5 s | Median | Maximum |
+| --- | --- | --- | --- | --- |
+| The three faults of a store | 52 | 0 | 0.87 s | 1.43 s |
+| The three faults of the meta leader | 52 | 0 | 0.70 s | 1.15 s |
+| A store is cut off from only some nodes | 17 | 0 | 0.78 s | 1.19 s |
+| A store's disk stalls | 17 | 3 | 0.86 s | 2.9 s |
+| A store's disk is slow | 17 | 12 | 2.2 s | 3.2 s |
+| A restart of the whole cluster | 17 | 17 | 1.7 s | 3.0 s |
+| After a region regains its majority | 17 | 5 | 1.2 s | 2.8 s |
+| The locks of a killed gateway (bound: 5 s) | 34 | 27 | 2.7 s | 3.2 s |
+
+The target was also missed in these cases:
+
+- With 600 region changes a minute, **4 of 21** faults of a store took over 1.5 s, and at most 2.2 s.
+- With 24 stores on 4 cores and 70 on 7, commits waited up to **7.2 s and 10.8 s**. The 24 stores reach 4.2 s there without a fault; on 12 cores, their 8 losses of a store or the meta leader took at most 0.83 s.
+- When a region loses its majority to a partition, write-only commits on other regions can share a group with its writers for the first 2 s. They took up to 3.2 s of virtual time.
+
+In a partial partition, a client may find several broken links one after another, at 0.7 s each. If a store fails before it has answered the first request of a restarted one, the restarted replicas wait up to 10 s for its report.
+
+### Evidence
+
+These runs are of commit `03c634e`, on one 32-core AMD EPYC. **This code has not run on separate machines**, so only the simulation has tested its `fsync`. Earlier commits had [a few faults there](figures-of-0.1.0.md#many-machines), with the power loss of one machine at a time.
+
+| `tessel workload chaos` | Minutes | Faults | Commits | Results checked |
+| --- | --- | --- | --- | --- |
+| The defaults, with all 39 kinds of fault | 61 | 676 | 296,437 | 335,478 |
+| `--churn-rate 600 --region-size 16KiB` | 38 | 269 | 155,346 | 166,242 |
+| The same, with only old and empty disks | 7 | 37 | 31,399 | 34,620 |
+| Only `full-disk-store`, with 16 readers | 10 | 351 | 11,924 | 139,979 |
+| `--stores 24`, with bursts of 150 writers and `--burst-rows 60` | 4 | 35 | 19,517 | 3,109 |
+| The same with `--stores 70` | 4 | 32 | 19,295 | 2,775 |
+| **Sum of these runs, two or three of which ran at a time** | 124 | 1,400 | 533,918 | 682,203 |
+
+None of them had a violation or skipped a result.
+
+| Check | Amount | Failures |
+| --- | --- | --- |
+| `TestSimulation` | 20,000 seeds, 5.8 million commits, 5.8 million results checked | 0 |
+| `TestFailover` | 480 seeds | **1**: while a zone was cut off for 3.5 s, one query waited until the partition ended. The bound is 3 s. No result was wrong, and the cause is unknown. |
+
+On the commit before, `8542130`, the tests caught all 70 [mutations](../docs/testing.md#mutations) and 5,500 other seeds passed. **Two of its seven chaos runs failed** (43 minutes, 475 faults): a query returned 53100 because one store's disk was full. `03c634e` fixes that.

@@ -1,5 +1,7 @@
 # Group commit, and what a transfer costs
 
+[Batches](batches.md) have replaced the groups described here.
+
 ## The problem
 
 A transfer writes five rows in about five regions: ten log entries on three replicas, and about ten calls. Without batching it cost

@@ -37,3 +37,25 @@ balance of their table already spreads them. A round of split and moves takes ab
 The tests use a model of 3, 6 and 36 stores with 4% of noise, and a whole cluster on virtual time. In the model, a hot range ends with no store
 above 1.6 times the mean, and merges back into one region after the load. On the ledger with 6 stores at 5,000 transfers/s it started no
 operator, as intended. A gain in throughput needs stores with their own cores, and has not been measured.
+
+## Hot ranges in a fleet
+
+The first region of `accounts` takes 64% of the credits, and the busiest merchant fills a region every few seconds. The design above failed both: one halving took 10 to 15 s, and a region lost its reports at each split,
+so a growing end never had the two that a move needs. The changes replace the figures above:
+
+| Change | Reason |
+| --- | --- |
+| Samples belong to keys, and are assigned to regions at the report. Reports come each second. | They stay valid across splits, so the store decides whether a load has lasted: for three reports. With two, a burst that straddles a report would count. |
+| A row counts 4 units, not 1 | A replica's row costs about 45 µs |
+| Up to 23 split keys | One round takes a region from 60 times the threshold to 4 times |
+| Load per machine and core | Three stores share one core, and a growing end needs more than one |
+| Many operators for a machine in one pass | One a second would take a minute for 60 parts |
+| Filled regions leave a machine with three times the threshold | Scans wait for it. Its older regions stay: moving them would load a machine that is saturated already. |
+
+A model of 300 machines, in which operators take one report interval, has a range that costs its leader 6 cores. The highest load of a core falls below 0.2 after 7 or 8 reports. Two wrong guesses on the way:
+
+- Splitting every part that was still too large before moving any kept the whole load on one machine for more than 12 reports. Only a region with a third of its machine's load is now split first.
+- Trying leader transfers first took 18 reports: a transfer within an overloaded triple gains little, and pins the region.
+
+The count balancer also moved a growing end off its large machine after each split, until it learned to leave new regions on hot machines alone. On a simulated cluster of 24 machines with slow first packets, a region with
+8,000 rows/s was on half of the machines after 7.5 to 12 s.

@@ -13,7 +13,7 @@ deletions also leave tombstones that every later scan must step over.
 memory and as one Pebble record. Resolving them is one deletion, and the command names only the transaction. Pebble's lock records
 are read only at a restart or after a Raft snapshot. A split rewrites the records that it cuts.
 
-Groups of up to 128 keys are indexed in a per-region B-tree. Larger ones stay in a list and are binary-searched, so a reader
+Groups of up to 128 keys are indexed in a per-region B-tree ([now up to 8](store-cpu.md#the-hottest-region)). Larger ones stay in a list and are binary-searched, so a reader
 pays for a million-row transaction per 512 KiB chunk, not per lock, and Go's garbage collector sees two pointers per chunk.
 
 Options not taken:

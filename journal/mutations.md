@@ -49,3 +49,14 @@ Thousands of passing fault runs prove nothing if the checks cannot see a broken 
 | reader skips a lock whose outcome was collected | `store`: TestH19LockWithCollectedOutcomeIsReadAgainAfterItsRemoval |
 | old disk is accepted | `testcluster`: TestH42EmptyOrOldDiskRejoinsAsNewNode |
 | unknown outcome is reported as a failure | `txn`: TestH10LostCommitResponseIsNeverReportedAsFailure |
+
+## Batches, owners, row locks and guards
+
+Each hazard of these parts now has a deterministic test, which its mutation names. Four of 33 mutations survived the first version of those tests, because another rule hid them:
+
+| Broken rule | What hid it | Repair |
+| --- | --- | --- |
+| A silent owner counts as an acknowledgement | A commit of one row needs its primary lock anyway, and the held prewrite arrived before the check | Rows on six stores, read during the fault |
+| A retry reuses its `start_ts` | An increment renews one that is 200 ms old | Inserts |
+| An outcome look-up passes no barrier | A new leader's floor pushes its first commit too | A commit before the test |
+| A schema change does not compare the catalog's version | The write conflict on the version key | None found: no test needs both, and the mutation is not in the list |

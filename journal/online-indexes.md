@@ -22,7 +22,7 @@ may be deleted after a newer row has taken its value. A blind delete would remov
 reads the entry first in that state.
 
 Building inside the user's transaction was rejected: it cannot see rows that commit meanwhile, and its size is limited.
-It is used only for a table that the same transaction has created.
+It was used only for a table that the same transaction had created, until [table locks](schema-order.md) removed both objections.
 
 ## Speed
 

@@ -58,6 +58,6 @@ once before the query, so `secret = 'x' AND id = 1 / 0` fails with or without su
 
 ## Cost
 
-[Performance](../docs/performance.md#cost-of-tls-and-privilege-checks) has the figures. Go writes each TLS record of 16 KiB with its
+[The record of 0.1.0](figures-of-0.1.0.md#cost-of-tls-and-privilege-checks) has the figures. Go writes each TLS record of 16 KiB with its
 own system call. I expected to need a buffer below TLS, but at 3% of a transfer's CPU time I did not build one. Large
 exchanges between stores and snapshots are not measured, and would gain most from it.

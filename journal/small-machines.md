@@ -1,5 +1,7 @@
 # Ninety one-core machines, and the run on a thousand that did not happen
 
+[Later runs](fleet-runs.md) follow the rebuilt write path.
+
 ## Set-up
 
 90 one-core virtual machines with 3 stores each, in 3 zones; 3 meta nodes of 2 cores, 6 gateways of 4 cores and a client of 8. The round trip was 2 ms, through

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The wide profile misses three targets: a scan p99 of 200 ms, a lookup p99 of 10 ms, and 20 KB for an idle replica. [The manual](../docs/performance.md#failover-and-many-regions) has the figures.
+The wide profile misses three targets: a scan p99 of 200 ms, a lookup p99 of 10 ms, and 20 KB for an idle replica. [The record of 0.1.0](figures-of-0.1.0.md#failover-and-many-regions) has the figures.
 All runs here used 30 stores on a 32-vCPU guest. The full load is 5,000 transfers and 67 queries a second.
 
 ## Roofline

@@ -1,5 +1,7 @@
 # The packets and fsyncs of a write on a large cluster
 
+[Batches](batches.md) have since replaced the deferred resolutions and the random primary key of a group.
+
 ## The problem
 
 On one machine, a commit group has 50 to 100 members and every store gets work from each, so messages and fsyncs are shared. On a hundred

@@ -2,15 +2,16 @@ package console
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 )
 
@@ -18,24 +19,27 @@ const (
 	// sampleLifetime is how long requests share a sample.
 	sampleLifetime = time.Second
 	metaTimeout    = 4 * time.Second
-	// catalogTimeout is short, because the console is needed most while regions are unavailable.
-	catalogTimeout = time.Second
+	// probeTimeout bounds the calls that may fail without a failure of the sample. It is short, because the console is needed most while regions are unavailable.
+	probeTimeout = time.Second
 )
 
 // sample is the state of the cluster at about one time. It is immutable.
 type sample struct {
-	status   *protocol.GetClusterStatusResponse
-	activity *protocol.GetClusterActivityResponse
-	gateways []*protocol.GatewayAnswer
-	routes   *routing.Table
+	// lockOwners is parallel to the result of selectOldestLocks, or nil.
+	lockOwners []activity.LockOwner
+	status     *protocol.GetClusterStatusResponse
+	activity   *protocol.GetClusterActivityResponse
+	gateways   []*protocol.GatewayAnswer
+	routes     *routing.Table
 	// formatter is from an earlier sample, or empty, if isCatalogStale.
 	formatter      catalog.KeyFormatter
 	isCatalogStale bool
 
 	// summarize derives these from the fields above.
-	nodeNames map[protocol.NodeID]string
-	tables    []*tableRegions
-	loads     map[protocol.RegionID]load
+	nodes        map[protocol.NodeID]*protocol.Node
+	regionHealth healthCounts
+	tables       []*tableRegions
+	loads        map[protocol.RegionID]load
 }
 
 type sampler struct {
@@ -52,7 +56,7 @@ func (s *sampler) getSample(ctx context.Context) (*sample, error) {
 			// Other requests may wait for the result.
 			taken, err := s.takeSample(context.WithoutCancel(ctx))
 			if err != nil {
-				return nil, fmt.Errorf("the meta group has not answered: %w", err)
+				return nil, s.describeMetaFailure(context.WithoutCancel(ctx), err)
 			}
 			s.last, s.lastTime = taken, time.Now()
 		}
@@ -73,13 +77,21 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 	})
 	calls.Go(func() (err error) {
 		taken.activity, err = metaclient.Call(ctx, s.Meta, protocol.GetClusterActivity, &protocol.GetClusterActivityRequest{})
+		if err != nil {
+			return err
+		}
+		var owners []*protocol.RowLockOwner
+		for _, held := range taken.selectOldestLocks() {
+			owners = append(owners, &protocol.RowLockOwner{Id: held.StartTs, ProcessId: held.ProcessId})
+		}
+		taken.lockOwners, err = s.Activity.FindLockOwners(ctx, owners)
 		return err
 	})
 	calls.Go(func() (err error) {
 		taken.gateways, err = s.Activity.CallGateways(ctx, &protocol.GatewayCall{ListsStatements: true})
 		return err
 	})
-	catalogCtx, cancelCatalog := context.WithTimeout(ctx, catalogTimeout)
+	catalogCtx, cancelCatalog := context.WithTimeout(ctx, probeTimeout)
 	defer cancelCatalog()
 	if snapshot, err := s.Catalog.GetCurrentSnapshot(catalogCtx); err == nil {
 		taken.formatter = snapshot.MapKeyPrefixes()
@@ -95,10 +107,21 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 }
 
 func (s *sample) summarize() {
-	s.nodeNames = map[protocol.NodeID]string{}
+	s.nodes = map[protocol.NodeID]*protocol.Node{}
 	for _, status := range s.status.Nodes {
-		s.nodeNames[status.Node.ID()] = status.Node.Name
+		s.nodes[status.Node.ID()] = status.Node
 	}
 	s.loads = sumLoads(s.activity.Stores)
 	s.tables = s.listTables()
+	s.regionHealth = s.countUnhealthy(s.listRegions(keys.FullSpan()))
+}
+
+// listRegions returns the known regions that overlap span, in key order.
+func (s *sample) listRegions(span keys.Span) (regions []*routing.Region) {
+	for _, region := range s.routes.Cut(span) {
+		if region != nil {
+			regions = append(regions, region)
+		}
+	}
+	return regions
 }

@@ -3,7 +3,6 @@ package expr
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tessel/internal/sqlerror"
@@ -12,8 +11,8 @@ import (
 
 func (r *registry) defineJSONEditing() {
 	r.define("jsonb_set(jsonb, _text, jsonb, bool?) jsonb; #-(jsonb, _text) jsonb", editJSONPath)
-	r.define("jsonb_strip_nulls(jsonb) jsonb", func(_ *Call, arguments []datum) (datum, error) {
-		document, err := types.DecodeJSON(arguments[0].Text())
+	r.define("jsonb_strip_nulls(jsonb) jsonb", func(call *Call, arguments []datum) (datum, error) {
+		document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 		stripJSONNulls(document)
 		return types.NewJSONB(document), err
 	})
@@ -62,8 +61,8 @@ type jsonEdit struct {
 	isDeletion, createsLast bool
 }
 
-func editJSONPath(_ *Call, arguments []datum) (datum, error) {
-	document, err := types.DecodeJSON(arguments[0].Text())
+func editJSONPath(call *Call, arguments []datum) (datum, error) {
+	document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 	if err != nil {
 		return types.Null, err
 	}
@@ -73,7 +72,7 @@ func editJSONPath(_ *Call, arguments []datum) (datum, error) {
 	edit := jsonEdit{isDeletion: len(arguments) == 2}
 	if !edit.isDeletion {
 		edit.createsLast = getOptional(arguments, 3, types.NewBool(true)).Bool()
-		if edit.replacement, err = types.DecodeJSON(arguments[2].Text()); err != nil {
+		if edit.replacement, err = types.DecodeJSON(arguments[2].Text(), call.Environment.Monitor); err != nil {
 			return types.Null, err
 		}
 	}
@@ -101,7 +100,7 @@ func (e jsonEdit) apply(value any, path []datum) (_ any, err error) {
 			container[step] = e.replacement
 		}
 	case []any:
-		index, parseErr := strconv.Atoi(step)
+		index, parseErr := parseJSONIndex(step)
 		if parseErr != nil {
 			return nil, sqlerror.New(sqlerror.InvalidTextRepresentation, "the path element %q is not an integer", step)
 		}

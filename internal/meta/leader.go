@@ -9,6 +9,7 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
 
@@ -27,11 +28,11 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness     livenessTracker
-	heartbeats   heartbeatGate
-	gatewayCalls callRelay
+	liveness            livenessTracker
+	heartbeats, changes *commandBatcher
+	gatewayCalls        callRelay
 	// operatorEnds fires after Scheduler.Finish.
-	operatorEnds broadcast
+	operatorEnds syncutil.Broadcast
 }
 
 // startLeader starts to serve in term. The returned function stops and waits for that.
@@ -46,8 +47,9 @@ func (s *Service) startLeader(ctx context.Context, replica *replication.Replica,
 			}
 		}
 		s.config.Logger.Info("leading the meta group", "term", term)
+		started.startBatchers()
 		s.serving.Store(started)
-		s.leaderChanges.fire()
+		s.leaderChanges.Fire()
 		for _, task := range []func(){started.runReservations, started.runRegistry, started.runGroupRepair, started.runScheduler, started.runGC} {
 			started.tasks.Go(task)
 		}

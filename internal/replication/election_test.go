@@ -87,3 +87,72 @@ func TestFollowerDoesNotProtectLeaderThatItDoesNotMonitor(t *testing.T) {
 		require.Equal(t, 1, c.countLeaders(1))
 	})
 }
+
+func TestFollowerThatIsCutOffFromLeaderRejectsReadsAtOnce(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.network.Partition([]string{"node0"}, []string{"node2"})
+		c.increment(makeKey(0))
+		time.Sleep(failoverTime)
+		start := time.Now()
+		_, err := c.tryRead(2, makeKey(0), c.getTimestamp())
+		requireRejection(t, err, codeUnavailable)
+		require.Less(t, time.Since(start), settleTime)
+	})
+}
+
+func TestFollowerThatMissedTheElectionOfAnUnreachableLeaderDelaysOnlyOneRead(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.waitUntilIdle()
+		c.network.Partition([]string{"node1"}, []string{"node2"})
+		time.Sleep(failoverTime)
+		require.NoError(t, c.getHost(0).TransferLeader(t.Context(), firstRegionID, c.getHost(1).config.NodeID))
+		expected := c.increment(makeKey(0))
+		_, err := c.tryRead(2, makeKey(0), c.getTimestamp())
+		requireRejection(t, err, codeUnavailable)
+		start := time.Now()
+		_, err = c.tryRead(2, makeKey(0), c.getTimestamp())
+		requireRejection(t, err, codeUnavailable)
+		require.Less(t, time.Since(start), refusalTimeout/2)
+		c.network.Heal()
+		require.Equal(t, expected, c.read(2, makeKey(0)))
+	})
+}
+
+func TestFollowersThatWakeKeepIdleLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		_, before := c.waitForLeader(makeKey(0))
+		for index := 1; index <= 2; index++ {
+			r := c.getHost(index).GetReplica(firstRegionID)
+			r.mutex.Lock()
+			r.wakeLocked()
+			r.mutex.Unlock()
+		}
+		c.waitUntilIdle()
+		_, after := c.waitForLeader(makeKey(0))
+		require.Equal(t, before.Term, after.Term)
+	})
+}
+
+// The deposed leader sends its heartbeats only to a failed node and to a live one that has deleted its replica,
+// so no response tells it the current term.
+func TestDeposedLeaderVotesForMemberThatItDoesNotKnow(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.splitEvenly(2) // The second region keeps nodes 0 and 2 exchanging heartbeats.
+		c.waitUntilIdle()
+		c.isolate(0)
+		c.setLeader(firstRegionID, 1)
+		c.move(makeKey(0), 2, 3)
+		c.waitUntil("node 2 has deleted its replica", func() bool { return c.getHost(2).GetReplica(firstRegionID) == nil })
+		expected, err := c.tryIncrement(1, makeKey(0), 0)
+		require.NoError(t, err)
+		c.network.Reset("node0") // This drops the messages of the new term that are in flight.
+		c.crash(1)
+		c.network.Heal()
+		c.network.Partition([]string{"node0"}, []string{"node3"})
+		time.Sleep(failoverTime)
+		require.True(t, c.getHost(0).GetReplica(firstRegionID).IsActiveLeader(), c.describeReplicas())
+		c.network.Heal()
+		require.Equal(t, expected, c.read(3, makeKey(0)))
+		require.Equal(t, expected, c.read(0, makeKey(0)))
+	})
+}

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/replication/liveness"
 )
 
 const slowLinkDelay = 150 * time.Millisecond
@@ -24,7 +26,7 @@ func TestNodeOnSlowLinkHandsOverItsLeaderships(t *testing.T) {
 		require.Error(t, c.getHost(0).TransferLeader(t.Context(), firstRegionID, c.nodes[0].id))
 
 		c.network.SetDelay(func(string, string) time.Duration { return networkDelay })
-		time.Sleep((slowLatencyHoldTicks + 10) * tickInterval)
+		time.Sleep((liveness.SlowLatencyHoldTicks + 10) * tickInterval)
 		require.NoError(t, c.getHost(0).TransferLeader(t.Context(), firstRegionID, c.nodes[0].id))
 	})
 }

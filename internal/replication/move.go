@@ -164,7 +164,7 @@ func (a *applier) applyChangeReplicas(region *protocol.RegionDescriptor) bool {
 		r.stop()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.startRemovalLocked(false)
+		r.startRemovalLocked(false, 0)
 		return false
 	}
 	state := &protocol.RegionState{Region: region}

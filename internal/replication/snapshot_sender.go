@@ -6,15 +6,13 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
 	"tessel/internal/protocol"
-	"tessel/internal/storage"
+	"tessel/internal/replication/snapshot"
 )
 
 const (
-	snapshotChunkSize    = 1 << 20
 	snapshotChunkTimeout = 30 * time.Second
 	maxSnapshotSends     = 4
 	snapshotRetryTicks   = 3
@@ -39,7 +37,7 @@ type snapshotJob struct {
 }
 
 func (s *snapshotSender) initialize(host *Host) {
-	s.host, s.limiter = host, rate.NewLimiter(rate.Limit(host.config.SnapshotRate), snapshotChunkSize)
+	s.host, s.limiter = host, rate.NewLimiter(rate.Limit(host.config.SnapshotRate), snapshot.ChunkSize)
 	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, maxSnapshotSends, 1
 	s.jobs.runBatch = func(jobs []snapshotJob) { s.runJob(jobs[0]) }
 }
@@ -63,7 +61,11 @@ func (r *Replica) requestSnapshotLocked(m *member) {
 
 func (s *snapshotSender) runJob(job snapshotJob) {
 	h, r, receiver := s.host, job.replica, job.receiver
-	header, view := r.captureSnapshot(receiver)
+	var header *protocol.SnapshotHeader
+	var view *pebble.Snapshot
+	if r.mayCreateReplica(receiver) {
+		header, view = r.captureSnapshot(receiver)
+	}
 	isComplete := false
 	if header != nil {
 		err := s.streamSnapshot(receiver.peer, header, view)
@@ -81,13 +83,23 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 	h.metrics.snapshotsSent.Inc()
 	receiver.missingSince = 0
 	if r.isLeader() {
-		// The index is committed, so it is in the log of the leader of any later term too.
-		acknowledgement := r.newLocalMessage(raftpb.MsgAppResp, receiver.replicaID, r.term)
-		*acknowledgement.Index = header.Applied.AppliedIndex
-		r.inbox.pushEnvelope(envelope{message: acknowledgement})
+		r.inbox.pushEnvelope(envelope{message: r.getAdapter().forgeSnapshotAcknowledgement(receiver.replicaID, r.term, header.Applied.AppliedIndex)})
 		r.requestHeartbeatLocked(receiver)
 		r.schedule()
 	}
+}
+
+// mayCreateReplica is false if receiver is a learner only in an outdated descriptor. A new learner needs no
+// recovery, but that node may have been a voter since, on a disk state that it has lost.
+func (r *Replica) mayCreateReplica(receiver *member) bool {
+	r.mutex.Lock()
+	isVoter := receiver.isVoter()
+	r.mutex.Unlock()
+	if isVoter {
+		return true
+	}
+	_, err := r.host.ConfirmLeadership(r.host.ctx, r.regionID)
+	return err == nil
 }
 
 // captureSnapshot returns nil if the receiver can no longer use a snapshot of this replica.
@@ -111,31 +123,18 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 // streamSnapshot returns errSnapshotComplete on success.
 func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.SnapshotHeader, view *pebble.Snapshot) error {
 	chunk := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), Header: header}
-	for spanIndex, span := range s.host.config.StateMachine.EngineSpans(header.State.Region.Span()) {
-		err := storage.ScanSpan(view, span, func(key, value []byte) error {
-			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
-			if len(chunk.Records) < cmp.Or(s.host.config.Engine.Hooks.SnapshotChunkSize, snapshotChunkSize) {
-				return nil
-			}
-			return s.sendChunk(receiver, chunk)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	chunk.IsLast = true
-	return s.sendChunk(receiver, chunk)
-}
-
-func appendSnapshotRecord(records []byte, spanIndex int, key, value []byte) []byte {
-	return appendBytes(appendBytes(appendUvarints(records, uint64(spanIndex)), key), value)
+	chunkSize := cmp.Or(s.host.config.Engine.Hooks.SnapshotChunkSize, snapshot.ChunkSize)
+	return s.host.getLayout(header).Stream(view, chunkSize, func(records []byte, isLast bool) error {
+		chunk.Records, chunk.IsLast = records, isLast
+		return s.sendChunk(receiver, chunk)
+	})
 }
 
 // sendChunk sends chunk and resets it to be the next one.
 func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk) error {
 	h := s.host
-	for size := len(chunk.Records); size > 0; size -= snapshotChunkSize {
-		if err := s.limiter.WaitN(h.ctx, min(size, snapshotChunkSize)); err != nil {
+	for size := len(chunk.Records); size > 0; size -= snapshot.ChunkSize {
+		if err := s.limiter.WaitN(h.ctx, min(size, snapshot.ChunkSize)); err != nil {
 			return err
 		}
 	}
@@ -147,6 +146,6 @@ func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk
 	} else if response.IsComplete {
 		return errSnapshotComplete
 	}
-	chunk.Header, chunk.SessionId, chunk.Records = nil, response.SessionId, chunk.Records[:0]
+	chunk.Header, chunk.SessionId = nil, response.SessionId
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"tessel/internal/invariants"
 	"tessel/internal/protocol"
 )
 
@@ -29,7 +30,7 @@ func (w *worker) process(r *Replica) {
 		r.mutex.Unlock()
 		return
 	}
-	r.finishRecoveryLocked()
+	r.advanceRecoveryLocked()
 	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
 	r.pendingWriteCount -= completionCount
 	hasEarlierWrites := r.pendingWriteCount > 0
@@ -43,26 +44,32 @@ func (w *worker) process(r *Replica) {
 	// barrier cannot enter.
 	r.appendProposalsLocked()
 
-	var committed *raftpb.Message
 	if r.raft.HasReady() {
-		committed = r.handleReadyLocked(&w.output)
+		r.handleReadyLocked(&w.output)
 	}
-	if committed != nil {
+	if due := r.takeDueBacklogLocked(); !due.isEmpty() {
 		r.mutex.Unlock()
-		w.prepareForApply(committed.Entries)
+		w.prepareForApply(due.size)
 		start := time.Now()
-		w.applier.applyEntries(r, committed.Entries, &w.output)
+		w.applier.applyEntries(r, due.entries, &w.output)
 		r.host.metrics.applySeconds.Observe(time.Since(start).Seconds())
 		r.mutex.Lock()
-		r.finishApplyLocked(committed)
+		r.finishApplyLocked(due.responses)
+	}
+	if !r.backlog.isEmpty() {
+		r.listForTicksLocked()
 	}
 	r.truncateLogLocked()
+	r.completeRecoveryLocked()
+	if invariants.Enabled {
+		r.checkInvariantsLocked()
+	}
 	r.notifyProgressLocked()
 	if r.inbox.deferCompletions(r.canDeferCompletionsLocked(hasEarlierWrites)) {
 		r.schedule()
 	}
-	if r.pendingWriteCount > 0 && r.commitIndex > r.appliedIndex {
-		r.host.logWriter.nonEmpty.Notify() // A committed entry may be in a background write.
+	if r.pendingWriteCount > 0 && r.hasUnsyncedCommitLocked() {
+		w.output.needsSync = true // A committed entry may be in a background write.
 	}
 	r.mutex.Unlock()
 }
@@ -73,15 +80,12 @@ func (r *Replica) canDeferCompletionsLocked(hasEarlierWrites bool) bool {
 	if r.isLeader() {
 		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.isQuorum(r.self)
 	}
-	return r.role == raft.StateFollower && r.commitIndex == r.appliedIndex
+	return r.role == raft.StateFollower && !r.hasUnsyncedCommitLocked()
 }
 
 // prepareForApply keeps a long apply from delaying the worker's messages and its other replicas.
-func (w *worker) prepareForApply(entries []*raftpb.Entry) {
-	for _, entry := range entries {
-		w.appliedSize += len(entry.Data)
-	}
-	if w.appliedSize >= maxBatchApplySize {
+func (w *worker) prepareForApply(size int) {
+	if w.appliedSize += size; w.appliedSize >= w.output.host.scheduler.limits.applySize {
 		w.output.host.scheduler.putBack(w.batch)
 		w.batch = nil
 		w.flush()
@@ -93,24 +97,24 @@ func (w *worker) flush() {
 	w.appliedSize = 0
 }
 
-func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
+func (r *Replica) finishApplyLocked(responses []*raftpb.Message) {
 	if r.isStopped {
 		return
 	}
-	for _, response := range committed.GetResponses() {
+	for _, response := range responses {
 		r.stepLocalLocked(response)
 	}
 	r.resumeTimeoutNowLocked()
 	if r.isLeader() {
 		r.updateRetentionLocked()
 	}
-	if r.raft.HasReady() || len(r.proposals.queued) > 0 && !r.proposals.isDeferred && r.appliedIndex == r.log.lastIndex {
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
 		r.schedule()
 	}
 }
 
-// handleReadyLocked sends Raft's messages, starts its log write, and returns its committed entries or nil.
-func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Message) {
+// handleReadyLocked sends Raft's messages, starts its log write, and adds its committed entries to the backlog.
+func (r *Replica) handleReadyLocked(output *dispatcher) {
 	ready := r.raft.Ready()
 	hasNewVote := false
 	if state := ready.HardState; state != nil {
@@ -119,8 +123,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 			r.handleNewTermLocked()
 		}
 		if hasNewVote {
-			r.election.voteTick = r.host.getTick()
-			r.postponeCampaignLocked(electionTicks)
+			r.election.RecordVote(r.getTurnLocked())
 		}
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
@@ -128,7 +131,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageApply:
-			committed = message
+			r.backlog.add(message)
 		case raftpb.MsgStorageAppend:
 			for _, response := range message.Responses {
 				if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
@@ -155,7 +158,6 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 			r.handleNewRoleLocked(&state)
 		}
 	}
-	return committed
 }
 
 // isRepeatedAcknowledgementLocked reports whether response tells the leader nothing new. Raft answers
@@ -206,10 +208,11 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 		}
 		return
 	}
-	completion.isBackground = !hasNewVote && r.isBackgroundWriteLocked(entries)
+	completion.isPassive = true
+	output.needsSync = output.needsSync || hasNewVote || !r.isBackgroundWriteLocked(entries)
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.
-	hasConfChange := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	hasConfChange := slices.ContainsFunc(entries, isConfChange)
 	r.writeLocked(func(w *logWriter) {
 		if len(entries) > 0 {
 			r.log.deleteSpilledOutside(w.batch, r.regionID, 1, entries[0].GetIndex()-1)
@@ -243,7 +246,7 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 	r.role, r.leader = state.RaftState, r.findSender(state.Lead)
 	r.timers.transferee = nil
 	if r.leader != nil {
-		r.election.reset()
+		r.election.Reset()
 	}
 	if r.isLeader() {
 		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.lastIndex, r.log.lastIndex, r.log.lastIndex

@@ -20,7 +20,8 @@ import (
 const (
 	maxBackupInterval = 8 * time.Second
 	backupTimeout     = 10 * time.Second
-	clearTargetSQL    = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota, history_items, history_secrets;
+	clearTargetSQL    = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota, history_items, history_secrets,
+	history_debits, history_credits, history_retired, history_archive;
 		DROP SEQUENCE IF EXISTS history_sequence; DROP ROLE IF EXISTS history_auditor`
 )
 

@@ -27,8 +27,7 @@ const (
 	zoneCount          = 3
 
 	nodeFailoverBound = 1500 * time.Millisecond
-	// partitionBound applies if clients must discover several unreachable links, one after another.
-	partitionBound = 3 * time.Second
+	zoneFailoverBound = 3 * time.Second
 )
 
 // failover is a fault that leaves every region a majority.
@@ -40,7 +39,7 @@ type failover struct {
 }
 
 func newFailovers() map[string]failover {
-	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, partitionBound}}
+	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, zoneFailoverBound}}
 	targets := map[string]func(*simulation) string{
 		"store":       func(s *simulation) string { return drawItem(s.random, s.ListNames("store")...) },
 		"meta-leader": func(s *simulation) string { return s.GetMetaLeaderName() },
@@ -80,11 +79,7 @@ func newFailovers() map[string]failover {
 	}
 	for targetName, drawTarget := range targets {
 		for faultName, inject := range nodeFaults {
-			bound := nodeFailoverBound
-			if faultName == "partial-partition" {
-				bound = partitionBound
-			}
-			failovers[faultName+"-"+targetName] = failover{bound: bound, inject: func(s *simulation) func() {
+			failovers[faultName+"-"+targetName] = failover{bound: nodeFailoverBound, inject: func(s *simulation) func() {
 				name := drawTarget(s)
 				s.logf("%s %s", faultName, name)
 				return inject(s, name)
@@ -169,7 +164,7 @@ func TestFailover(t *testing.T) {
 
 func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall time.Duration)) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount})
+	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount, GatewayCount: 2})
 	s.setMeanDelay(drawItem(random, 200*time.Microsecond, time.Millisecond))
 	failovers := newFailovers()
 	var longest longestStall
@@ -191,6 +186,7 @@ func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall
 		}
 	})
 	for code := range report.ErrorCounts {
-		assert.Contains(t, []string{"40001", "23505", "22003"}, code, "a statement failed for a reason other than a conflict")
+		// The writers lock rows in random order, so some of them deadlock.
+		assert.Contains(t, []string{"40001", "40P01", "23505", "23514", "22003"}, code, "a statement failed for a reason other than a conflict")
 	}
 }

@@ -19,7 +19,7 @@ type Image struct {
 	Statistics map[keys.TableID]storedStatistics
 }
 
-// ReadImage returns the catalog that reader sees, without the indexes and constraints that are still being built.
+// ReadImage returns the catalog that reader sees, without what is temporary, and without the indexes and constraints that are still being built.
 func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Image, error) {
 	snapshot, err := c.GetSnapshot(ctx, reader.ReadTS())
 	if err != nil {
@@ -27,7 +27,10 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	}
 	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}}
 	counterIDs := []keys.TableID{rowIDCounter}
-	for _, relation := range snapshot.ListRelations() {
+	for _, relation := range snapshot.ListObjects() {
+		if relation.IsTemporary() || relation.ID == publicSchemaID {
+			continue
+		}
 		definition := *relation
 		if relation.Table != nil {
 			table := relation.Table.Clone()
@@ -61,7 +64,11 @@ func (i *Image) Encode() ([]byte, error) { return encodeValue(i) }
 // DecodeImage is the inverse of Encode.
 func DecodeImage(encoded []byte) (*Image, error) {
 	image := &Image{}
-	return image, decodeValue(encoded, image)
+	err := decodeValue(encoded, image)
+	for i := range image.Relations {
+		image.Relations[i].setDefaults()
+	}
+	return image, err
 }
 
 func (i *Image) listStorageIDs() (ids []keys.TableID) {

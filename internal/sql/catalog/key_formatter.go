@@ -12,9 +12,9 @@ func (f KeyFormatter) GetTableName(key keys.Key) string {
 		return ""
 	}
 	if codec := table.FindIndex(keys.DecodeTableID(key)); codec != nil {
-		return codec.Index.Name
+		return FormatName(table.Schema, codec.Index.Name)
 	}
-	return table.Name
+	return table.FormatName()
 }
 
 // FormatKey returns key with its column values, if it belongs to a table.

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sqlerror"
 )
@@ -18,8 +19,6 @@ const (
 	catalogSchema     = "pg_catalog"
 	informationSchema = "information_schema"
 	clusterSchema     = "tessel"
-	// UserSchema holds every stored relation.
-	UserSchema = "public"
 )
 
 // Object IDs. Those that PostgreSQL fixes have its values.
@@ -30,7 +29,10 @@ const (
 	firstSystemTableOID = 12_000
 )
 
-var schemaOIDs = map[string]int64{catalogSchema: 11, UserSchema: 2200, informationSchema: 11_000, clusterSchema: 11_001}
+// fixedTableOIDs holds the tables of pg_catalog whose object IDs pg_dump has as constants.
+var fixedTableOIDs = map[string]int64{
+	"pg_type": 1247, "pg_class": 1259, "pg_attrdef": 2604, "pg_constraint": 2606, "pg_namespace": 2615, "pg_extension": 3079, "pg_collation": 3456,
+}
 
 // The object ID of a stored relation is its ID shifted left. The low bits number its parts.
 const (
@@ -43,6 +45,10 @@ const (
 
 func getOID(relation *catalog.Relation) int64 { return int64(relation.ID) << partBits }
 
+func isClass(relation *catalog.Relation) bool {
+	return relation.Namespace == nil && relation.UserType == nil
+}
+
 // findOwner returns the stored relation that the object with the ID oid is or belongs to, or nil.
 func findOwner(state State, oid int64) *catalog.Relation {
 	return state.Snapshot().LookupID(keys.TableID(oid >> partBits))
@@ -50,7 +56,7 @@ func findOwner(state State, oid int64) *catalog.Relation {
 
 // findRelation returns the stored relation with the object ID oid, or nil.
 func findRelation(state State, oid int64) *catalog.Relation {
-	if relation := findOwner(state, oid); relation != nil && getOID(relation) == oid {
+	if relation := findOwner(state, oid); relation != nil && getOID(relation) == oid && isClass(relation) {
 		return relation
 	}
 	return nil
@@ -67,6 +73,8 @@ type class struct {
 	// table is set for a stored table and for an index, which also has index.
 	table *schema.Table
 	index *schema.Index
+	// relation is the stored relation that the class is or belongs to, or nil.
+	relation *catalog.Relation
 }
 
 func listClasses(state State) []class {
@@ -75,17 +83,19 @@ func listClasses(state State) []class {
 		classes = append(classes, describeVirtualTable(table))
 	}
 	for _, relation := range state.Snapshot().ListRelations() {
-		classes = append(classes, describeRelation(relation)...)
+		if state.SearchPath().CanSee(relation.Schema) {
+			classes = append(classes, describeRelation(relation)...)
+		}
 	}
 	return classes
 }
 
 // findClass returns the class with the object ID oid.
 func findClass(state State, oid int64) (class, bool) {
-	if index := oid - firstSystemTableOID; index >= 0 && index < int64(len(state.Registry().tables)) {
+	if index := slices.IndexFunc(state.Registry().tables, func(table *Table) bool { return table.oid == oid }); index >= 0 {
 		return describeVirtualTable(state.Registry().tables[index]), true
 	}
-	if relation := findOwner(state, oid); relation != nil {
+	if relation := findOwner(state, oid); relation != nil && isClass(relation) {
 		for _, candidate := range describeRelation(relation) {
 			if candidate.oid == oid {
 				return candidate, true
@@ -100,19 +110,35 @@ func (c *class) addColumn(column schema.Column) {
 	c.columns = append(c.columns, column)
 }
 
-func (c *class) isVisible() bool { return c.schemaName == UserSchema || c.schemaName == catalogSchema }
+// isVisible reports whether the name of c denotes it without a schema.
+func (c *class) isVisible(state State) bool {
+	return c.schemaName == catalogSchema || c.relation != nil && state.SearchPath().FindSchema(state.Snapshot(), "", c.name) == c.schemaName
+}
+
+func (c *class) getOwnerID() catalog.RoleID {
+	if c.relation == nil {
+		return catalog.AdministratorID
+	}
+	return c.relation.Owner
+}
+
+func formatQualifiedName(schemaName, name string) string {
+	return expr.QuoteIdentifier(schemaName) + "." + expr.QuoteIdentifier(name)
+}
 
 func describeVirtualTable(table *Table) class {
 	described := class{oid: table.oid, schemaName: table.Schema, name: table.Name, kind: "v"}
 	for _, column := range table.Columns {
-		described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
+		if column.Name != planner.TableOIDColumn {
+			described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
+		}
 	}
 	return described
 }
 
 // describeRelation returns the class of relation, followed by those of its indexes.
 func describeRelation(relation *catalog.Relation) []class {
-	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: relation.Table}
+	described := class{oid: getOID(relation), relation: relation, schemaName: relation.Schema, name: relation.Name, kind: "S", table: relation.Table}
 	if relation.View != nil {
 		described.kind = "v"
 		for _, column := range relation.View.Columns {
@@ -136,9 +162,9 @@ func listIndexes(owner class) (classes []class) {
 		indexes = append([]schema.Index{primaryKey}, indexes...)
 	}
 	for i, index := range indexes {
-		described := class{oid: owner.oid + firstIndexPart + 2*int64(i), schemaName: UserSchema, name: index.Name, kind: "i", table: table, index: &index}
-		for _, ordinal := range index.Columns {
-			described.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+		described := class{oid: owner.oid + firstIndexPart + 2*int64(i), relation: owner.relation, schemaName: owner.schemaName, name: index.Name, kind: "i", table: table, index: &index}
+		for _, ordinal := range slices.Concat(index.Columns, index.Included) {
+			described.addColumn(table.GetIndexColumn(&index, ordinal))
 		}
 		classes = append(classes, described)
 	}
@@ -147,23 +173,46 @@ func listIndexes(owner class) (classes []class) {
 
 // listTables returns the classes of the stored tables.
 func listTables(state State) []class {
-	return slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
+	tables := slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
+	for i, table := range tables {
+		tables[i] = describeRelation(qualifyTable(state, table.relation))[0]
+	}
+	return tables
+}
+
+// qualifyTable returns a table with expressions that the session can resolve. One that no longer binds stays as it is stored.
+func qualifyTable(state State, relation *catalog.Relation) *catalog.Relation {
+	if needsQualifiedNames(state) {
+		if table, err := planner.QualifyTable(state.Names(), relation.Table); err == nil {
+			qualified := *relation
+			qualified.Table = table
+			return &qualified
+		}
+	}
+	return relation
 }
 
 // resolveRelationName returns the object ID of a relation whose name is written as in SQL.
-func resolveRelationName(state State, text string) (int64, error) {
-	if relation := state.Snapshot().Lookup(text); relation != nil && text == strings.ToLower(text) {
-		// nextval takes this path for every row.
-		return getOID(relation), nil
+func resolveRelationName(state State, text string) (oid int64, err error) {
+	// nextval takes this path for every row.
+	names := strings.Split(text, ".")
+	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyz0123456789_.") != "" || slices.Contains(names, "") {
+		if names, err = parser.ParseQualifiedName(text); err != nil {
+			return 0, err
+		}
 	}
-	names, err := parser.ParseQualifiedName(text)
-	if err != nil {
-		return 0, err
-	}
-	name := names[len(names)-1]
-	for _, candidate := range listClasses(state) {
-		if candidate.name == name && ((len(names) == 1 && candidate.isVisible()) || (len(names) == 2 && candidate.schemaName == names[0])) {
-			return candidate.oid, nil
+	if schemaName, name := strings.Join(names[:len(names)-1], "."), names[len(names)-1]; len(names) <= 2 {
+		if table := state.Registry().LookupTable(schemaName, name); table != nil {
+			return table.oid, nil
+		}
+		snapshot := state.Snapshot()
+		schemaName = state.SearchPath().FindSchema(snapshot, schemaName, name)
+		if relation := snapshot.Lookup(schemaName, name); relation != nil && isClass(relation) {
+			return getOID(relation), nil
+		}
+		if owner := snapshot.FindIndexOwner(schemaName, name); owner != nil {
+			classes := describeRelation(owner)
+			return classes[slices.IndexFunc(classes, func(candidate class) bool { return candidate.name == name })].oid, nil
 		}
 	}
 	return 0, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", strings.Join(names, "."))
@@ -171,10 +220,22 @@ func resolveRelationName(state State, text string) (int64, error) {
 
 func formatKeyColumns(index class) string {
 	names := make([]string, len(index.columns))
-	for i, column := range index.columns {
-		names[i] = expr.QuoteIdentifier(column.Name)
+	for i := range names {
+		names[i] = formatIndexColumn(index, i)
 	}
-	return "(" + strings.Join(names, ", ") + ")"
+	keyCount := len(index.index.Columns)
+	text := "(" + strings.Join(names[:keyCount], ", ") + ")"
+	if keyCount < len(names) {
+		text += " INCLUDE (" + strings.Join(names[keyCount:], ", ") + ")"
+	}
+	return text
+}
+
+func formatIndexColumn(index class, position int) string {
+	if position < len(index.index.Columns) && index.index.Columns[position] < 0 {
+		return "(" + index.columns[position].Name + ")"
+	}
+	return expr.QuoteIdentifier(index.columns[position].Name)
 }
 
 func formatIndexDefinition(index class) string {
@@ -182,7 +243,11 @@ func formatIndexDefinition(index class) string {
 	if index.index.IsUnique {
 		command = "CREATE UNIQUE INDEX "
 	}
-	return command + expr.QuoteIdentifier(index.name) + " ON public." + expr.QuoteIdentifier(index.table.Name) + " USING btree " + formatKeyColumns(index)
+	command += expr.QuoteIdentifier(index.name) + " ON " + formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
+	if index.index.Predicate != "" {
+		command += " WHERE (" + index.index.Predicate + ")"
+	}
+	return command
 }
 
 // constraint is a primary key, a unique constraint or a CHECK.
@@ -204,7 +269,27 @@ func listConstraints(table class) (constraints []constraint) {
 		}
 	}
 	for i, check := range table.table.Checks {
+		if check.IsFromDomain {
+			continue
+		}
 		constraints = append(constraints, constraint{table.oid + firstCheckPart + int64(i), check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil})
 	}
 	return constraints
+}
+
+// listOrdinals returns the columns of table that c constrains.
+func (c constraint) listOrdinals(table *schema.Table) (ordinals []int) {
+	if c.index != nil {
+		return c.index.index.Columns
+	}
+	node, err := parser.ParseExpression(c.argument)
+	if err != nil {
+		return nil
+	}
+	for _, name := range parser.ListColumnNames(node) {
+		if ordinal, isFound := table.FindColumn(name); isFound {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
 }

@@ -53,3 +53,43 @@ SELECT a.id, g.* FROM a LEFT JOIN generate_series(1, a.s) WITH ORDINALITY g ON t
 SELECT a.id, g.* FROM a LEFT JOIN LATERAL (SELECT a.id AS copy, i FROM generate_series(1, a.s) i) g ON true;
 SELECT a.id, count(*), sum(i) FROM a, generate_series(1, a.k * 1500) i GROUP BY 1;
 SELECT id, (SELECT sum(i * a.s) FROM b, generate_series(b.k, a.k) i) FROM a;
+-- Aggregates of two variables and variances of floats have PostgreSQL's digits for rows in the same order.
+SELECT corr(y, x), covar_pop(y, x), covar_samp(y, x), regr_avgx(y, x), regr_avgy(y, x), regr_intercept(y, x), regr_r2(y, x), regr_slope(y, x),
+       regr_sxx(y, x), regr_sxy(y, x), regr_syy(y, x), regr_count(y, x), var_samp(x), stddev_pop(y)
+FROM (SELECT (i * 7654321 % 1009 / 7.0)::real, nullif(i, 9) / 3::float8 FROM generate_series(1, 40) i) v (y, x);
+SELECT regr_avgy(y, 1), regr_avgx(1, y), regr_sxx(y, y), corr(y, y), var_pop(y) FROM (VALUES (7654321::real), ('Infinity'), ('NaN'), (NULL)) v (y) GROUP BY y;
+SELECT regr_count(DISTINCT k, s), regr_count(k, random()), regr_avgx(DISTINCT k, s) IS NULL, regr_count(k, NULL), regr_sxx(k, NULL) FROM b;
+-- fails
+SELECT regr_sxx(x, x) FROM (VALUES (1e300::float8), (-1e300)) v (x);
+-- fails
+SELECT var_pop(x) FROM (VALUES (1e300::float8), (-1e300)) v (x);
+-- RANGE offsets at the limits of a type.
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 3 PRECEDING AND 3 FOLLOWING), count(*) OVER (ORDER BY x RANGE BETWEEN 2 FOLLOWING AND UNBOUNDED FOLLOWING),
+       count(*) OVER (ORDER BY x DESC RANGE BETWEEN UNBOUNDED PRECEDING AND 2 PRECEDING), count(*) OVER (ORDER BY x DESC NULLS LAST RANGE BETWEEN 1 FOLLOWING AND 9223372036854775807 FOLLOWING)
+FROM unnest('{-9223372036854775808, -9223372036854775807, 0, 9223372036854775806, 9223372036854775807, NULL}'::bigint[]) x;
+SELECT x, count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING), count(*) OVER (ORDER BY x RANGE BETWEEN 'inf' FOLLOWING AND 'inf' FOLLOWING),
+       count(*) OVER (ORDER BY x DESC RANGE BETWEEN 'inf' PRECEDING AND 'inf' PRECEDING), count(*) OVER (ORDER BY x DESC RANGE BETWEEN 1e308 PRECEDING AND 'inf' FOLLOWING)
+FROM unnest('{-inf, -1e308, 0, 1e308, inf, NaN, NULL}'::float8[]) x;
+SELECT x, count(*) OVER (ORDER BY x RANGE '1 month -29 days' PRECEDING) FROM unnest('{2023-02-28, 2023-03-01, 2023-03-02, infinity}'::date[]) x;
+-- fails
+SELECT count(*) OVER (ORDER BY x RANGE 'NaN' PRECEDING) FROM unnest('{1, 2}'::float8[]) x;
+-- fails
+SELECT count(*) OVER (ORDER BY n RANGE 'NaN' PRECEDING) FROM a;
+-- Constants and repeated outputs in grouping sets.
+SELECT 'all' AS label, 'all' AS other, count(*) FROM a GROUP BY ROLLUP (label) ORDER BY label;
+SELECT 1 AS x, 1 AS y, 1 + k AS z, count(*) FROM b GROUP BY CUBE (x, 2), k;
+SELECT 'p'::text, grouping('p'::text), f FROM a GROUP BY GROUPING SETS (('p'::text, f), ());
+SELECT k AS x, k AS y, count(*) FROM b GROUP BY x, ROLLUP (y);
+SELECT k + 1 AS x, k + 1 AS y FROM b GROUP BY 2, ROLLUP (1);
+SELECT 5 AS x, count(*) FROM empty GROUP BY x;
+-- DISTINCT ON precedes set-returning functions that are not among the keys of a sorted query.
+SELECT DISTINCT ON (k) k, id, generate_series(1, s) FROM a ORDER BY k, id DESC;
+SELECT DISTINCT ON (k) k, unnest(ARRAY[id, -id]), generate_series(1, 3) FROM a ORDER BY k DESC, id LIMIT 7 OFFSET 1;
+SELECT DISTINCT ON (k) k, generate_series(1, 3) g FROM a ORDER BY k, g DESC;
+-- A subscript of jsonb is a step of a path.
+SELECT id, body[0], body['0'], body[-1], body[' 1'], body['b'], body[0][0], body[NULL], body[id::smallint], ('{"2": 1}'::jsonb)[id] FROM documents;
+-- fails
+SELECT body[1::bigint] FROM documents;
+-- Powers of bases near 1.
+SELECT round((1 + 1e-500) ^ 2e500, 30), (1 - 1e-30) ^ 3e30, 1.000001 ^ 12345678, (-1.00001) ^ 100001, (-1.0) ^ 1e30, 0.99999 ^ -54321.5, 0.5 ^ 1e20;
+SELECT (1 + 1e-18) ^ 9000000000000000001, (1 - 1e-9) ^ -2000000000, 1.01 ^ 30000, 0.5 ^ 1e30;

@@ -1,0 +1,265 @@
+package parser
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tessel/internal/expr"
+	"tessel/internal/sqlerror"
+)
+
+// Excerpter returns the text that the client wrote for a part of a statement, so that the catalog can store it.
+// It returns a text only after parsing it to the same tree. libpg_query's deparser is no alternative: it omits
+// required parentheses, as in (a OR b) IS NULL.
+type Excerpter struct {
+	statement Statement
+	// tokens excludes comments, and has offsets into statement.Source. It is nil until the first use.
+	tokens []*pg.ScanToken
+}
+
+// NewExcerpter returns an Excerpter for the nodes of statement.
+func NewExcerpter(statement Statement) *Excerpter { return &Excerpter{statement: statement} }
+
+// scanTokens returns the tokens of text other than comments, with offset added to their positions.
+func scanTokens(text string, offset int32) ([]*pg.ScanToken, error) {
+	scanned, err := pg.Scan(text)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	for i, token := range scanned.Tokens {
+		// The scanner reports a wrong end for some quoted tokens, such as U&"a".
+		end := len(text)
+		if i+1 < len(scanned.Tokens) {
+			end = int(scanned.Tokens[i+1].Start)
+		}
+		token.Start, token.End = offset+token.Start, offset+int32(len(strings.TrimRight(text[:end], whitespace)))
+	}
+	return slices.DeleteFunc(scanned.Tokens, isComment), nil
+}
+
+func isComment(token *pg.ScanToken) bool {
+	return token.Token == pg.Token_SQL_COMMENT || token.Token == pg.Token_C_COMMENT
+}
+
+// findToken returns the index of the first token that starts at or after location.
+func findToken(tokens []*pg.ScanToken, location int32) int {
+	index, _ := slices.BinarySearchFunc(tokens, location, func(token *pg.ScanToken, location int32) int { return int(token.Start - location) })
+	return index
+}
+
+func (e *Excerpter) loadTokens() (err error) {
+	if e.tokens == nil {
+		e.tokens, err = scanTokens(e.statement.Text, e.statement.location)
+	}
+	return err
+}
+
+func (e *Excerpter) getText(firstIndex, lastIndex int) string {
+	return e.statement.Source[e.tokens[firstIndex].Start:e.tokens[lastIndex].End]
+}
+
+// ExtractExpression returns the text of an expression, which ParseExpression parses to node.
+func (e *Excerpter) ExtractExpression(node *pg.Node) (string, error) {
+	if err := e.loadTokens(); err != nil {
+		return "", err
+	}
+	firstLocation, lastLocation := int32(math.MaxInt32), int32(0)
+	visitLocations(node, func(message protoreflect.Message, field protoreflect.FieldDescriptor) {
+		if location := int32(message.Get(field).Int()); location > 0 {
+			firstLocation, lastLocation = min(firstLocation, location), max(lastLocation, location)
+		}
+	})
+	// Only opening parentheses precede the first location. Any token can follow the last one, as in IS NOT NULL.
+	first, depth := findToken(e.tokens, firstLocation), 0
+	for last := first; last < len(e.tokens); last++ {
+		switch token := e.tokens[last].Token; {
+		case token == pg.Token_ASCII_40:
+			depth++
+		case token == pg.Token_ASCII_41 && depth > 0:
+			depth--
+		case token == pg.Token_ASCII_41 && first > 0:
+			first--
+		}
+		if depth == 0 && e.tokens[last].Start >= lastLocation {
+			if parsed, err := ParseExpression(e.getText(first, last)); err == nil && IsSameTree(parsed, node) {
+				return e.getText(first, last), nil
+			}
+		}
+	}
+	return "", newUnstorableError(e.statement.Text)
+}
+
+// ExtractViewQuery returns the text of the query of a CREATE VIEW without WITH CHECK OPTION.
+func (e *Excerpter) ExtractViewQuery(view *pg.ViewStmt) (string, error) {
+	if err := e.loadTokens(); err != nil {
+		return "", err
+	}
+	name := findToken(e.tokens, view.View.Location)
+	keyword := name + 1
+	for e.tokens[keyword].Token != pg.Token_AS || e.tokens[keyword-1].Token == pg.Token_ASCII_46 {
+		keyword++
+	}
+	text := e.getText(keyword+1, len(e.tokens)-1)
+	if e.tokens[name-2].Token == pg.Token_RECURSIVE {
+		table, columns := quoteNames(view.View.Relname), quoteNames(ListNames(view.Aliases)...)
+		text = "WITH RECURSIVE " + table + " (" + columns + ") AS (" + text + ") SELECT " + columns + " FROM " + table
+	}
+	return text, checkText(ParseQuery, text, view.Query)
+}
+
+func quoteNames(names ...string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+	}
+	return strings.Join(quoted, ", ")
+}
+
+// Edits holds changes of a syntax tree. Keys outside that tree are ignored.
+type Edits struct {
+	// Literals has new values of string literals.
+	Literals map[*pg.A_Const]string
+	// Relations and Types have the schemas that are to qualify names, in place of any that they have.
+	Relations map[*pg.RangeVar]string
+	Types     map[*pg.TypeName]string
+	// Columns has the unqualified names that replace column references.
+	Columns map[*pg.ColumnRef]string
+}
+
+// RenameColumn returns an expression with newName in place of each unqualified reference to oldName.
+func RenameColumn(expression, oldName, newName string) (string, error) {
+	return EditText(ParseExpression, expression, func(node *pg.Node) Edits {
+		edits := Edits{Columns: map[*pg.ColumnRef]string{}}
+		visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+			if reference, isColumn := message.Interface().(*pg.ColumnRef); isColumn && len(reference.Fields) == 1 && reference.Fields[0].GetString_().GetSval() == oldName {
+				edits.Columns[reference] = newName
+			}
+		})
+		return edits
+	})
+}
+
+// ListColumnNames returns the distinct columns that an expression on one table names.
+func ListColumnNames(node *pg.Node) (names []string) {
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		if column, isColumn := message.Interface().(*pg.ColumnRef); isColumn {
+			if name := column.Fields[len(column.Fields)-1].GetString_(); name != nil && !slices.Contains(names, name.Sval) {
+				names = append(names, name.Sval)
+			}
+		}
+	})
+	return names
+}
+
+// RemoveColumnQualifiers returns the text of an expression on one table, with no table name before its columns.
+func RemoveColumnQualifiers(text string) (string, error) {
+	return EditText(ParseExpression, text, func(node *pg.Node) Edits {
+		edits := Edits{Columns: map[*pg.ColumnRef]string{}}
+		visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+			if column, isColumn := message.Interface().(*pg.ColumnRef); isColumn && len(column.Fields) > 1 {
+				if name := column.Fields[len(column.Fields)-1].GetString_(); name != nil {
+					edits.Columns[column] = name.Sval
+				}
+			}
+		})
+		return edits
+	})
+}
+
+// EditText returns text with the edits that findEdits returns for its tree. parse is ParseExpression or ParseQuery.
+func EditText(parse func(string) (*pg.Node, error), text string, findEdits func(*pg.Node) Edits) (string, error) {
+	node, err := parse(text)
+	if err != nil {
+		return "", err
+	}
+	// replacement stands for tokenCount tokens.
+	type replacement struct {
+		text       string
+		tokenCount int
+	}
+	edits, replacements := findEdits(node), map[int32]replacement{}
+	if len(edits.Literals)+len(edits.Relations)+len(edits.Types)+len(edits.Columns) == 0 {
+		return text, nil
+	}
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		switch edited := message.Interface().(type) {
+		case *pg.A_Const:
+			if value, isEdited := edits.Literals[edited]; isEdited {
+				edited.GetSval().Sval, replacements[edited.Location] = value, replacement{"'" + strings.ReplaceAll(value, "'", "''") + "'", 1}
+			}
+		case *pg.RangeVar:
+			if name, isEdited := edits.Relations[edited]; isEdited {
+				edited.Schemaname, replacements[edited.Location] = name, replacement{expr.QuoteIdentifier(name) + ".", 2 * min(len(edited.Schemaname), 1)}
+			}
+		case *pg.ColumnRef:
+			if name, isEdited := edits.Columns[edited]; isEdited {
+				replacements[edited.Location] = replacement{expr.QuoteIdentifier(name), 2*len(edited.Fields) - 1}
+				edited.Fields = []*pg.Node{pg.MakeStrNode(name)}
+			}
+		case *pg.TypeName:
+			if name, isEdited := edits.Types[edited]; isEdited && len(edited.Names) == 1 {
+				edited.Names, replacements[edited.Location] = []*pg.Node{pg.MakeStrNode(name), edited.Names[0]}, replacement{expr.QuoteIdentifier(name) + ".", 0}
+			}
+		}
+	})
+	tokens, err := scanTokens(text, 0)
+	if err != nil {
+		return "", err
+	}
+	for _, location := range slices.Backward(slices.Sorted(maps.Keys(replacements))) {
+		first, replaced := findToken(tokens, location-int32(len(expressionPrefix))), replacements[location]
+		end := tokens[first].Start
+		if last := first + replaced.tokenCount - 1; last >= first {
+			if last+2 < len(tokens) && tokens[last+1].Token == pg.Token_UESCAPE {
+				last += 2
+			}
+			end = tokens[last].End
+		}
+		text = text[:tokens[first].Start] + replaced.text + text[end:]
+	}
+	return text, checkText(parse, text, node)
+}
+
+// checkText fails unless text parses to expected.
+func checkText(parse func(string) (*pg.Node, error), text string, expected *pg.Node) error {
+	if parsed, err := parse(text); err != nil || !IsSameTree(parsed, expected) {
+		return newUnstorableError(text)
+	}
+	return nil
+}
+
+func newUnstorableError(text string) error {
+	return sqlerror.New(sqlerror.InternalError, "cannot store the definition in %q: its text parses to a different syntax tree", text)
+}
+
+// IsSameTree reports whether a and b differ only in their locations.
+func IsSameTree(a, b *pg.Node) bool {
+	a, b = proto.CloneOf(a), proto.CloneOf(b)
+	visitLocations(a, protoreflect.Message.Clear)
+	visitLocations(b, protoreflect.Message.Clear)
+	return proto.Equal(a, b)
+}
+
+// visitLocations calls visit for each location field of the tree at root.
+func visitLocations(root proto.Message, visit func(protoreflect.Message, protoreflect.FieldDescriptor)) {
+	message := root.ProtoReflect()
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case strings.HasSuffix(string(field.Name()), "location"):
+			visit(message, field)
+		case field.Message() != nil && field.IsList():
+			for i := range value.List().Len() {
+				visitLocations(value.List().Get(i).Message().Interface(), visit)
+			}
+		case field.Message() != nil:
+			visitLocations(value.Message().Interface(), visit)
+		}
+		return true
+	})
+}

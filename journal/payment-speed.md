@@ -1,0 +1,64 @@
+# Round trips of a payment, and the look-ups of a lock storm
+
+On 32 cores, payments sent statement by statement reached 12,000 a second (target 18,000), pipelined ones 23,000 (25,000), and a lock storm was slower than in release 0.1.0.
+Unless a line says otherwise, each figure here is **one run** of about 7 s on 32 cores with six stores, and the stores' write path changed between some of them. Runs in which the host
+took more than a few CPU seconds from the machine are left out or marked. [Performance](../docs/performance.md#payments) has the repeated runs. `PROFILE_DIRECTORY` makes the scripts save the profiles.
+
+## Statement by statement
+
+**Roofline.** The client's six round trips cost about 0.45 ms of CPU in `pgbench` and its kernel, and 0.2 ms in the gateway's socket calls; the commit costs about 0.3 ms, as in a pipeline. That allows 33,000 payments a second.
+With 512 clients in a closed loop, 18,000 a second also need a mean latency of 28 ms.
+
+**Profile.** At 12,055/s the gateway took 10.2 cores, the stores 7.6, and 8 were idle. A payment waited 14 times: for 6 statements, 4 timestamps, 3 lock calls and the commit. A woken goroutine waited 0.5 ms for a
+thread, although most processors were idle, so each round trip of the gateway took 1.5 to 4 ms. The lock calls took 1.1 cores of the gateway and 1.5 of the stores, plus their packets.
+
+| Change | Gain |
+| --- | --- |
+| A write by primary key starts without its timestamp. It needs one only for a read behind a barrier, or to check the catalog at the first write of a table, which overlaps the lock call. | Of 4 waits for the oracle, 2 are gone and 1 overlaps a lock call. Its own run was lost to a busy host. |
+| The lock requests of many sessions share a call, a barrier and a snapshot. Two calls to a store are in flight. | With the row above, on 4 busy cores: 1,524/s, then 1,941 to 2,551. |
+| Releases share one timer and one callback; members of a batch no longer select on a shared channel | Each was about 1.5% of the gateway's profile. With all of the above: 16,411/s. |
+| Four calls in flight instead of two, and the concurrent check below | 16,746/s, within the noise |
+| The local cluster's gateway gets 12 processors instead of 32. The scheduler had taken 22% of its time. | 19,374/s, and 0.50 instead of 0.62 ms of the gateway's CPU. With 1,024 clients, 25,656/s against 23,193. |
+
+The price of the last row is that a large query or import has at most 12 cores of that gateway; `GOMAXPROCS` overrides it. A gateway on its own machine is not affected.
+
+Not built:
+
+- **No timestamp at all for a new table.** The commit would find the changed definition, but a transaction that has returned rows would then fail with 40001, where PostgreSQL succeeds.
+- **`FOR UPDATE` before its timestamp.** It needs a barrier that ignores the replica's safe timestamp, for about 6% of the latency.
+- **A shared call that waits.** One row that a prewrite holds would delay all requests. The store undoes such a request, and the gateway sends it alone.
+
+## Pipelined
+
+The machine was 70% idle, so the rate was 512 clients over the latency. The mean commit took 20 ms, but its steps only 14 ms in the mean batch: clients that commit together return together, and the large batches were the slow ones.
+The leader checked all keys of a region on one goroutine, at about 15 µs each. It now divides more than 64 keys among goroutines. In adjacent runs, that took 21,612/s to 25,696/s, and the commit from 20.7 to 16.9 ms.
+
+## The gateway's share of a transfer
+
+At 25,000 transfers/s all nodes took 0.65 ms for each, and the gateway 0.19: 30% in the scheduler, 13% in socket calls, 5% in decoding messages, and under 3% in any other function.
+With 12 processors it took 0.17 of 0.60 ms. Two goroutine switches and three system calls for each transfer remain, about 0.07 ms.
+
+## The lock storm
+
+**Roofline.** A read that meets a lock of an undecided transaction needs two more round trips (to the gateway, and to the primaries' regions), a second barrier, and the rest of each commit entry in flight there.
+That is about 5 ms under this load. A dense scan takes 9 to 15 ms, so a ratio of 1.2 is out of reach even at the median, unless the scan runs during the look-up. That was not built.
+
+**Profile**, on 4 million transfers. The storm added 5 cores to 19, with 11,600 requests to the stores a second. Its live transfers each extended their own lock and sent their own notices. A store's look-up took 21 ms in the mean.
+With 3,000 paused transfers and no other load, 30% of the stores' CPU went to finding primary locks, at about ten cache misses each, twice for each look-up.
+
+| Change | Gain |
+| --- | --- |
+| One heartbeat for all slow commits of a gateway: one timestamp, and one request to each store. The reader asks the gateways and the primaries' regions at the same time, in up to 8 look-ups instead of 4. | 9,700 requests a second, and a look-up of 11 ms. Medians: locked lookups 12 to 15 ms instead of 18 to 25, scans 27 to 28 instead of 32 to 45 (two runs, with a busy host during parts of them, against three). |
+| A region counts its primary locks in a map by `start_ts`, and a look-up lists its transactions in one byte string | Answering look-ups took 0.75 instead of 3.8 s of CPU in 5 s of scans on 4 busy cores. The latency there did not change. |
+| A region with 32 holders, instead of 128, checks only new outcomes for resolutions | That check took 0.5 cores. Its gain was not measured alone. |
+
+Garbage collection is the likely cause of the slowest requests, but they were not traced to it. A store stops for up to 9 ms and marks for 40 to 55 ms about every 15 s, and a wide read meets the collections of all seven processes.
+The storm's 1,800 transfers a second also join no batch, and raise the log entries to 25,000 a second. Letting them share a tick would only speed up the test's own faults, so it was not tried.
+
+## The repeated runs
+
+The three runs of `e56e8b6` gave 23,756, 12,278 and 20,999 pipelined payments a second, and 11,717, 7,584 and 10,640 statement by statement. The host took 88, 215 and 11 CPU seconds during them.
+The third was slow without much stolen time, but so was release 0.1.0 beside it. **A regression between the idle runs above and that commit is not ruled out.**
+The idle runs of 25,696/s and 19,374/s had all changes above; the second set `GOMAXPROCS=12` by hand, and the first had no limit on the gateway.
+
+A lone client's transfer, statement by statement, took 7.1, 17.2 and 10.4 ms against 6.9, 11.5 and 9.0 ms of release 0.1.0 in the runs before each. It is still slower.

@@ -1,0 +1,68 @@
+# Row locks and statement snapshots
+
+## The problem
+
+Release 0.1.0 ran every level as snapshot isolation. At READ COMMITTED a statement missed writes that were acknowledged before it began, so a refund guarded by `NOT EXISTS` was paid twice.
+`FOR UPDATE` did not block: 37% of statement-by-statement payments failed with 40001, eight outbox workers published 7,510 messages for 1,590 rows, and an `UPDATE` of 100,000 rows failed after 13 s
+beside 50 small writes a second.
+
+## The design
+
+Each write carries the timestamp at which its own key was read, and the prewrite checks that one. All safety is in that check. Row locks only keep it from failing, so they can live in the leader's memory,
+and be taken in the round trip that reads the newest version. Only the chosen options were built; the others were rejected by argument.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Where locks live | The leader's memory, under a lease of 2.5 s | The Raft log: an entry and an fsync for each statement |
+| A changed row | Run the plan again with only the locked table replaced by the newest rows, as PostgreSQL does | Restart the statement on a new snapshot: it finds rows that PostgreSQL does not. Patch the newest rows into the snapshot: subqueries on the same table see them. |
+| `LIMIT` with `SKIP LOCKED` | The session locks candidates in order, and reads four times as many when they run out | A lock operator in the plan: every optimizer rule would need to know it |
+| A prewrite meets a row lock | It fails at once, and the transaction reruns or queues | Waiting in the prewrite: a second kind of wait for deadlock detection, inside a batch |
+| A credit | An increment lock, compatible with itself | No lock until the commit: code that takes its accounts in key order then deadlocks |
+| A read after a credit | The lock becomes exclusive. It waits for older increments whose owners are running, and passes the rest. | Waiting for all increments: any two such transactions deadlock |
+| `FOR UPDATE` without a write | Write the row back | A lock record without a version: a holder that had lost its lock would not notice the next one. The price is a 40001 at REPEATABLE READ that PostgreSQL does not give. |
+| `FOR SHARE` | An empty increment, and after the prewrite a check that only sharers have written the row since | Write the row back: sharers would fail each other. Ask whether the lock is still held: see below. |
+| Deadlocks | A waiter that holds locks follows the edges from store to store, through older transactions only | A detector on meta: traffic to one node for every wait |
+
+Prewrites that take no row locks register with the table from their check until they are applied. Without that, a lock granted in between reads the row too early, and its holder fails.
+
+The reruns' reservations and the probes of inserts and increments were two separate mechanisms. Both are now row locks.
+
+## What went wrong
+
+- The first version let a transfer of leadership drop the locks, since that is safe. Five of the first scripted tests then failed on a healthy cluster: placement moves leaders within seconds of each split.
+  A leader now sends its locks to its successor, and passes their owners' notices on. Having the new leader fetch them would cost a round trip after every election, with or without locks.
+- A handover first gave each lock a new lease, so moves could keep a crashed gateway's locks. It now carries the rest of the old one.
+- The comparison with PostgreSQL found that REPEATABLE READ waited for a row that had already changed, where PostgreSQL fails at once, and that an insert with a certain duplicate waited for its other
+  unique key, and could deadlock.
+- A row whose primary key changed during the wait looked deleted, and was skipped. Its deletion now carries a mark.
+- A statement that had waited for a migration's row decoded it under the old definition; see [schema-order](schema-order.md).
+- One of 256 simulation seeds reported a lost update under a row lock. The test that reproduces it loses a `FOR SHARE` lock, and then waits for the row to update it: the new leader's grant passed for the old
+  lock. A request now says which rows were already read, and a new grant for those never counts as held. Failing every such wait would refuse ordinary upgrades, which wait for other sharers.
+  A handover that arrived after its target had begun to lead had the same effect; that case was found by reading the code.
+- That repair kept the wrong question. A sharer that had never lost its lock passed, although the holder of an earlier, lost exclusive lock had written the row: its prewrite claims a row lock, and is admitted.
+  An independent reading for the [model](protocol-model.md) found it, and a test lost an update through SQL. Terms of grants were also unsound after a merge or a timed-out wait for a prewrite. They are deleted.
+  The leader now walks the versions after the earlier read, and accepts only increments that left the row unchanged. Comparing the value alone would miss `FOR UPDATE`; an owner in each mutation would cost 8 bytes and keep the other holes.
+- A request for several rows read one again at a later timestamp, and then recorded that timestamp for all of them. If another's lock was lost meanwhile, the commit overlooked the writes in between: a lost update.
+  It was found while explaining missing increments after a power loss in the simulation, which did not recur. The model has one row and could not; it now has the rule as a mutation.
+- A shared lock that became exclusive without a write, through `ON CONFLICT DO UPDATE ... WHERE false`, was not checked at all.
+
+Of 4,000 generated interleavings, 725 ended in a documented difference and none in another. About a dozen had looked undocumented: an insert that waits on one side only
+closed a cycle whose victim was another session, or PostgreSQL's timers chose two victims.
+
+## Figures
+
+One gateway, one meta node, three stores and pgbench shared 3 cores of a machine with a load average of 45, so only the counts and CPU times mean much. Runs took 8 to 10 s.
+
+| Workload | Result |
+| --- | --- |
+| Payment statement by statement (idempotency key, `FOR UPDATE`, guarded debit, Zipf credit), 400 clients | 1,751/s, none failed; 1,377 µs of the cluster's CPU each, and 232 µs of pgbench's |
+| The same, 128 clients | 1,308/s, none failed; 1,919 µs |
+| The same, 400 clients, three runs after later work on the stores | 2,156 to 2,177/s, none failed; 1,090 to 1,120 µs, and 190 µs |
+| 16 clients on one row with `FOR UPDATE` | 91/s, none failed. One client alone: 107/s. |
+| `UPDATE` of 100,000 rows beside 50 small writes a second | 1.4 and 1.8 s, 0.7 to 0.8 s when idle |
+
+Locking every row made an idle `UPDATE` of a million rows take 13.8 and 14.5 s, against 4.8 and 5.1 s in 0.1.0: each batch waits for 1,024 seeks, and both sides miss the cache in a map of all locks.
+An autocommit write therefore locks only its first batch unless that meets another writer, and reruns with all locks after a conflict. That took 8.7 s in a run whose `INSERT`, which locks nothing, was also
+1.7 times slower than 0.1.0's; the machine was too busy to say more. The price is the rerun: with all locks from the start, the contended `UPDATE` above took 1.1 s.
+
+In the profile of the first run, row locks take 12% of the gateway's time and 9% of a store's. The client's six round trips take about 30% of the gateway's.
