@@ -26,12 +26,6 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} regions have no live majority. Restart their stores, and keep their disks."
-      - alert: TesselRegionsWaiting
-        expr: tessel_replication_waiting_replicas > 0
-        for: 30s
-        labels: {severity: critical}
-        annotations:
-          summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a node that its log names. Start that node, or run tessel node abandon."
       - alert: TesselRegionsUnderReplicated
         expr: max(tessel_cluster_regions{state="under_replicated"}) > 0
         for: 15m
@@ -48,7 +42,7 @@ groups:
         expr: min(tessel_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: critical}
         annotations:
-          summary: A node certificate or its authority expires within 30 days, which stops the cluster. Rotate it.
+          summary: A node certificate expires within 30 days, which stops the cluster. Rotate it.
 
   - name: tessel-latency
     rules:

@@ -1,5 +1,7 @@
 # Batches whose members fail alone
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## The problem
 
 0.1.0 merged concurrent write-only transactions into a group, which committed or failed as a whole. On a fleet each group

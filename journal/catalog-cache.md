@@ -1,5 +1,7 @@
 # Catalog cache
 
+> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/catalog-cache.md`.
+
 ## Problem
 
 The catalog is versioned data, read at the transaction's timestamp T. Read for every transaction, it puts 25,000 reads

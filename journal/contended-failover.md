@@ -1,5 +1,7 @@
 # Contended rows and schema changes during a failover
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## Problem
 
 After row locks and guards, about 2 of 32 seeds of `TestFailover` made a client wait over 1.5 s. The failover took 0.7 to 0.8 s; the rest was the slowest transaction of a burst,

@@ -1,5 +1,7 @@
 # A control plane for 3,000 stores
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## The problem
 
 With 2,940 stores on 980 one-core machines, the meta group elected 17 leaders in 6 minutes and `ledger init` failed twice. Each store had three long polls open, downloaded the whole

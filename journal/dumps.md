@@ -1,5 +1,7 @@
 # Schemas, types and dumps
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 - Stored SQL is text. Each name outside `public` is qualified when it is stored, so no session's `search_path` changes its meaning.
 - A temporary table is an ordinary table in a schema of its session. That costs a catalog change for each one, and needs no second storage path.
 - Index expressions and generated columns bind without a catalog. So the writer, the backfill and the optimizer derive the same expression from the

@@ -1,5 +1,7 @@
 # Failover within 1.5 s, every time
 
+> What the unreleased commit `4dbd9b3` added to this entry describes that commit, not the product: `git diff 50e1114 4dbd9b3 -- journal/failover.md`.
+
 ## Problem
 
 After the loss of a store, the longest wait of any client had a median of 0.9 s, but 23 of 87 losses took over 1.5 s. A stalled disk

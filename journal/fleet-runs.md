@@ -1,5 +1,7 @@
 # The fleet profile on real machines
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 All runs used `scripts/run-fleet` on virtual machines of shared hosts, connected through software tunnels that use their cores: 3 meta nodes of 2 cores, 4 gateways of 8 cores
 with the load generators, and 90 one-core machines with 3 stores each. The ledger had 2 million transfers in 15,000 regions, with TLS, 67 queries/s and 400 forced region changes a minute.
 A scan of a fact table covered 7,200 regions. Each row is one run of 40 to 50 s, so a difference below about a third is noise. No run had a wrong answer.

@@ -1,5 +1,7 @@
 # Joins that nobody tuned for
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 TPC-H's queries ran on generated data with the specification's distributions at scale 1, on 3 stores and a gateway that shared 3 cores with
 other work. DuckDB 1.5.1 had 3 threads. Each time is the minimum of 5 runs.
 

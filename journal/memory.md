@@ -1,5 +1,7 @@
 # One memory pool for each node, and finishing work in an overload
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 Figures are single runs on three cores of a machine with a load average of 40 to 107. Memory is a process's peak resident size.
 
 ## The problem

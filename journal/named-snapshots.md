@@ -1,5 +1,7 @@
 # Named snapshots
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 An end-of-day close has to be readable for days, and history ended after 10 minutes.
 
 ## Options

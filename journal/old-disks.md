@@ -1,5 +1,7 @@
 # Old disks: proofs instead of a timeout
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## Problem
 
 A restarted replica waited 10 s for an unreachable voter's report, and then resumed without it. With A restored from a copy, C lagging and B paused for 13 s, A and C elected a

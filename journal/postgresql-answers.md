@@ -1,5 +1,7 @@
 # Finding silent differences from PostgreSQL
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 A few wrong answers were reported for grouping sets, frames, subscripts and numerics. Three methods looked for the others, each against PostgreSQL 15.18 and a running cluster.
 
 | Method | Found |

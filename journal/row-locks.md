@@ -1,5 +1,7 @@
 # Row locks and statement snapshots
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## The problem
 
 Release 0.1.0 ran every level as snapshot isolation. At READ COMMITTED a statement missed writes that were acknowledged before it began, so a refund guarded by `NOT EXISTS` was paid twice.

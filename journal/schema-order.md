@@ -1,5 +1,7 @@
 # Ordering schema changes against writes
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## Problem
 
 A writer compared its tables' definitions at its oracle timestamp. The region of its primary key could then raise the commit above a `TRUNCATE`, so

@@ -1,5 +1,7 @@
 # A store's CPU time for a write
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## The problem
 
 With batches and ticked links, CPU on the one-core machines limited the fleet: 1.6 ms of store CPU for a transfer on 90 machines at 23,000 transfers/s.

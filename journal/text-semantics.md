@@ -1,5 +1,7 @@
 # Zones, templates, regular expressions and char(n)
 
+> This entry describes the unreleased commit `4dbd9b3`, not the product.
+
 ## Problem
 
 Outside checks found wrong answers in time zones and templates, and the manual excused others in regular expressions and `char(n)`.

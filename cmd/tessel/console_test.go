@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
-	"github.com/chromedp/chromedp/kb"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
@@ -38,7 +37,7 @@ func (c monitoredCluster) openConsole(t *testing.T) page {
 		require.Equal(t, http.StatusUnauthorized, getHTTPStatus(t, replaceUser(t, match[1]+path, url.UserPassword("metrics", secrets.HTTPMetricsPassword))))
 	}
 	consoleURL := replaceUser(t, match[1], url.UserPassword(match[2], strings.TrimSpace(string(password))))
-	require.Equal(t, http.StatusBadRequest, getHTTPStatus(t, consoleURL+"/overview.json?table_id=-1"))
+	require.Equal(t, http.StatusBadRequest, getHTTPStatus(t, consoleURL+"/overview.json?first_index=-1"))
 
 	executable, err := exec.LookPath("chromium")
 	require.NoError(t, err, "run .ci/install-monitoring")
@@ -92,8 +91,6 @@ func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
 	// Markers expire, so they are checked first. The split at the table's creation may still have one at 0%.
 	page.waitForValue(`[...document.querySelectorAll(".heat-row .marker.split")].map(marker => marker.style.left)`, "50%")
 	c.runSQL(t, "CREATE USER ann PASSWORD 'secret'")
-	require.Error(t, runSQL(t.Context(), c.GetSQLURLs()[1], "SELEKT 'secret'"))
-	page.waitForText("#statements tbody tr", "1 × 42601")
 	stop := c.repeatSQL(t, strings.Repeat(lookUp+"'secret';", 200))
 	page.waitForText("#statements", lookUp+"?")
 	page.waitForText("#statements", "CREATE USER ann PASSWORD ?")
@@ -101,7 +98,7 @@ func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
 	page.waitForText("#changes", markupKey)
 	page.waitForText(".heat-label", markupTable+"\n2 regions")
 	// All look-ups go to the second region.
-	page.waitForValue(`[...document.querySelector(".cells").children].slice(0, 2).map(cell => cell.style.backgroundColor.endsWith(" 0%)"))`, "true,false")
+	page.waitForValue(`[...document.querySelector(".cells").children].slice(0, 2).map(cell => cell.style.background.endsWith(" 0%)"))`, "true,false")
 	page.click(".cell:nth-child(2)")
 	page.waitForText("#cell-details", markupKey)
 	page.requireNoInjection()
@@ -117,16 +114,9 @@ func (c monitoredCluster) testZoom(t *testing.T, page page) {
 	page.click(".cell:nth-child(6)")
 	page.waitForText(".heat-label", "wide\n2 regions")
 	page.click(".cell:nth-child(2)")
-	page.waitForText("#cell-details", "wide, from (10000) to (11000)")
-	// The zoom and the focus outlast a refresh with other regions, and one Tab leaves the row.
-	c.runSQL(t, "CALL tessel.split_at('wide', '500'); CALL tessel.split_at('wide', '10500')")
-	page.waitForText("#cell-details", "wide, from (10000) to (10500)")
-	require.NoError(t, chromedp.Do(page.ctx, chromedp.KeyEvent(kb.ArrowRight)))
-	page.waitForText("#cell-details", "wide, from (10500) to (11000)")
-	require.NoError(t, chromedp.Do(page.ctx, chromedp.KeyEvent(kb.ArrowLeft+kb.Tab)))
-	page.waitForValue(`!document.activeElement.classList.contains("cell")`, "true")
+	page.waitForText("#cell-details", "From (10000)")
 	page.click("#zoom-out")
-	page.waitForText(".heat-label", "wide\n258 regions")
+	page.waitForText(".heat-label", "wide\n256 regions")
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.Reload()))
 	page.waitForText("#table-count", "2 tables")
 }

@@ -18,6 +18,5 @@ func newDemoCommand() *cobra.Command {
 		return demo.Run(command.Context(), options)
 	})
 	command.Flags().DurationVar(&options.Duration, "duration", 0, "how long the load runs (default: until Ctrl-C)")
-	command.Flags().IntVar(&options.BasePort, "base-port", 0, "SQL port; the console and the other nodes take the next 15 ports (default: free ports)")
 	return command
 }

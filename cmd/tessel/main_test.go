@@ -42,7 +42,7 @@ func runTessel(arguments ...string) (string, error) {
 	return string(output), err
 }
 
-func requireSuccess(t testing.TB, arguments ...string) string {
+func requireSuccess(t *testing.T, arguments ...string) string {
 	t.Helper()
 	output, err := runTessel(arguments...)
 	require.NoError(t, err, output)

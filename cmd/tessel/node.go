@@ -27,9 +27,6 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 		if config.Logger, err = server.NewLogger(command.ErrOrStderr(), level, logFormat); err != nil {
 			return err
 		}
-		if err := server.RestartWithTimerSlack(); err != nil {
-			config.Logger.Info("the node keeps the default timer slack", "cause", err)
-		}
 		if command.Flags().Changed("credentials-dir") {
 			if config.Credentials, err = credentials.LoadNode(credentialsPath); err != nil {
 				return err
@@ -66,7 +63,6 @@ func newMetaCommand() *cobra.Command {
 	addStorageFlags(command, &config.RegionSize, &config.Retention)
 	flags := command.Flags()
 	flags.StringVar(&config.Listen, "listen", server.DefaultMetaListen, "host:port on which to serve other nodes")
-	flags.DurationVar(&config.MergeHoldTime, "merge-hold-time", server.DefaultMergeHoldTime, "how long the regions of a forced split or a split by load are not merged")
 	flags.DurationVar(&config.StoreDownTime, "store-down-time", server.DefaultStoreDownTime, "how long a store is down before its replicas are replaced")
 	flags.IntVar(&config.InitialStoreCount, "initial-stores", 0, "number of stores that a new cluster waits for")
 	return command
@@ -89,8 +85,7 @@ func newGatewayCommand() *cobra.Command {
 	command.Flags().DurationVar(&config.ShutdownDelay, "shutdown-delay", 0, "how long open connections are served after SIGTERM; set it above the pools' connection lifetime")
 	command.Flags().DurationVar(&config.SlowQueryThreshold, "slow-query-threshold", defaultSlowQueryThreshold, "duration from which a statement is logged, without its values; 0 logs none")
 	addCommitFaultsFlag(command, &config.AllowsCommitFaults)
-	command.Flags().IntVar(&config.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through the gateways that own them")
+	command.Flags().IntVar(&config.MaxFanOut, "max-fan-out", routing.DefaultMaxFanOut, "number of stores above which scans go through coordinating stores")
 	command.Flags().StringVar(&config.SQLListen, "listen", server.DefaultSQLListen, "host:port on which to serve the PostgreSQL protocol")
-	command.Flags().StringVar(&config.PeerListen, "peer-listen", "", "host:port on which to serve other nodes (default: a free port on the host of --listen)")
 	return command
 }

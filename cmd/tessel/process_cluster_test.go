@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -56,7 +54,7 @@ func reserveAddress(t *testing.T) string {
 }
 
 // startProcessCluster starts gateway-1 and the meta nodes and stores, whose names are numbered from 1.
-func startProcessCluster(t *testing.T, metaCount, storeCount int, metaFlags ...string) *processCluster {
+func startProcessCluster(t *testing.T, metaCount, storeCount int) *processCluster {
 	c := &processCluster{t: t, directory: t.TempDir(), addresses: map[string]string{}, processes: map[string]*exec.Cmd{}}
 	t.Cleanup(func() {
 		for name := range c.processes {
@@ -69,7 +67,7 @@ func startProcessCluster(t *testing.T, metaCount, storeCount int, metaFlags ...s
 	}
 	c.setMetaNodes(names...)
 	for _, name := range names {
-		c.startNode(name, append([]string{"--region-size", "256KiB", "--initial-stores", fmt.Sprint(storeCount)}, metaFlags...)...)
+		c.startNode(name, "--region-size", "256KiB", "--initial-stores", fmt.Sprint(storeCount))
 	}
 	for i := range storeCount {
 		c.startNode(fmt.Sprint("store-", i+1))
@@ -118,7 +116,6 @@ func (c *processCluster) startNode(name string, flags ...string) {
 	process.Stdout, process.Stderr = log, log
 	require.NoError(c.t, process.Start())
 	c.processes[name] = process
-	c.capMemory(name)
 	require.NoError(c.t, log.Close())
 }
 
@@ -184,17 +181,6 @@ func (c *processCluster) waitForStatus(pattern string) {
 	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
 		output, _ := runTessel(c.withURL("node status")...)
 		require.Regexp(t, pattern, output)
-	}, processTimeout, 4*processPollInterval)
-}
-
-// waitForMetrics waits until the metrics of a node contain expected.
-func (c *processCluster) waitForMetrics(name, expected string) {
-	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
-		response, err := http.Get("http://" + c.getAddress(name+httpSuffix) + "/metrics")
-		require.NoError(t, err)
-		metrics, err := io.ReadAll(response.Body)
-		require.NoError(t, errors.Join(err, response.Body.Close()))
-		require.True(t, strings.Contains(string(metrics), expected), "%s lacks %q", name, expected)
 	}, processTimeout, 4*processPollInterval)
 }
 

@@ -42,8 +42,6 @@ type Job struct {
 	// FS has the directory that Location may name.
 	FS       vfs.FS
 	Location *protocol.BackupLocation
-	// ReadTS is the time that Create backs up.
-	ReadTS protocol.Timestamp
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)
 }
@@ -58,7 +56,7 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if err := destination.Create(ctx); err != nil {
 		return "", err
 	}
-	reader, err := j.Transactions.BeginAt(j.ReadTS)
+	reader, err := j.Transactions.Begin(ctx)
 	if err != nil {
 		return "", err
 	}

@@ -23,15 +23,6 @@ func NewSerializationFailure(detail string) *sqlerror.Error {
 		WithDetail("%s", detail).WithHint("The transaction did not commit and can be retried.")
 }
 
-// HideUnknownOutcome takes the error of an auxiliary transaction. Whatever became of that one, the
-// client's own transaction has not committed.
-func HideUnknownOutcome(err error) error {
-	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
-		return sqlerror.New(sqlerror.SerializationFailure, "an internal transaction of the statement has failed: %v", unknown.Cause)
-	}
-	return err
-}
-
 // Convert returns err with a SQLSTATE. Except for StatementCompletionUnknown, every code means
 // that the transaction has not committed.
 func Convert(err error) *sqlerror.Error {
@@ -42,18 +33,12 @@ func Convert(err error) *sqlerror.Error {
 		return sqlerror.From(err)
 	case HasType[*txn.ConflictError](err):
 		return NewSerializationFailure(err.Error())
-	case HasType[*txn.DeadlockError](err):
-		return sqlerror.New(sqlerror.DeadlockDetected, "deadlock detected").WithDetail("%s", err.Error())
-	case errors.Is(err, txn.ErrLockNotAvailable), errors.Is(err, txn.ErrLockTimeout):
-		return sqlerror.Wrap(sqlerror.LockNotAvailable, err)
 	case HasType[*txn.DuplicateKeyError](err):
 		return sqlerror.Wrap(sqlerror.UniqueViolation, err)
 	case HasType[*txn.SnapshotTooOldError](err), errors.Is(err, metaclient.ErrBelowSafePoint):
 		return sqlerror.Wrap(sqlerror.SnapshotTooOld, err)
 	case HasType[*txn.DiskFullError](err):
 		return sqlerror.Wrap(sqlerror.DiskFull, err).WithHint("Find the store in tessel.nodes, and free or add space. Reads, DELETE, TRUNCATE and DROP still work.")
-	case errors.Is(err, txn.ErrStoreOutOfMemory):
-		return sqlerror.Wrap(sqlerror.OutOfMemory, err).WithHint("Retry with smaller or fewer concurrent transactions.")
 	case HasType[*txn.TooLargeError](err):
 		return sqlerror.Wrap(sqlerror.ProgramLimitExceeded, err)
 	case errors.Is(err, txn.ErrAbandoned):

@@ -2,9 +2,8 @@ package console
 
 import (
 	"cmp"
-	"encoding/base64"
-	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"slices"
 	"strconv"
@@ -29,31 +28,24 @@ const (
 // selection is what the page has asked for.
 type selection struct {
 	nodeFilter, tableFilter string
-	// Unless tableID is 0, the heat map has only the regions of that table that overlap span.
-	tableID keys.TableID
-	span    keys.Span
-	// statementOrder is a key of statementMeasures.
-	statementOrder string
+	// Unless tableID is 0, the heat map has only regionCount regions of that table, from firstIndex.
+	tableID                 keys.TableID
+	firstIndex, regionCount int
 }
 
 func parseSelection(parameters url.Values) (selection, error) {
-	tableID, err := strconv.ParseUint(cmp.Or(parameters.Get("table_id"), "0"), 10, 32)
-	if err != nil {
-		return selection{}, fmt.Errorf("the parameter table_id must be an unsigned integer: %w", err)
-	}
-	selected := selection{
-		nodeFilter: parameters.Get("node_filter"), tableFilter: parameters.Get("table_filter"),
-		tableID: keys.TableID(tableID), statementOrder: parameters.Get("statement_order"),
-	}
-	for name, bound := range map[string]*keys.Key{"start_key": &selected.span.Start, "end_key": &selected.span.End} {
-		if *bound, err = base64.StdEncoding.DecodeString(parameters.Get(name)); err != nil {
-			return selection{}, fmt.Errorf("the parameter %s must be base64: %w", name, err)
+	var numbers []int
+	for _, name := range []string{"table_id", "first_index", "region_count"} {
+		number, err := strconv.ParseUint(cmp.Or(parameters.Get(name), "0"), 10, 32)
+		if err != nil {
+			return selection{}, fmt.Errorf("the parameter %s must be an unsigned integer: %w", name, err)
 		}
+		numbers = append(numbers, int(number))
 	}
-	if statementMeasures[selected.statementOrder] == nil {
-		return selection{}, errors.New("the parameter statement_order must be empty, rate, p99 or errors")
-	}
-	return selected, nil
+	return selection{
+		nodeFilter: parameters.Get("node_filter"), tableFilter: parameters.Get("table_filter"),
+		tableID: keys.TableID(numbers[0]), firstIndex: numbers[1], regionCount: numbers[2],
+	}, nil
 }
 
 // overview is all that the page shows. The page and the gateway come from one binary, so it needs no version.
@@ -65,8 +57,8 @@ type overview struct {
 	NodeCount     int               `json:"nodeCount"`
 	LiveNodeCount int               `json:"liveNodeCount"`
 	RegionCount   int               `json:"regionCount"`
-	RegionHealth  healthCounts      `json:"regionHealth"`
 	ChangeCounts  map[string]uint64 `json:"changeCounts"`
+	StatementRate float64           `json:"statementRate"`
 	LockCount     uint64            `json:"lockCount"`
 
 	HeatRows        []heatRow      `json:"heatRows"`
@@ -75,11 +67,8 @@ type overview struct {
 	Nodes           []nodeRow      `json:"nodes"`
 	NodeMatchCount  int            `json:"nodeMatchCount"`
 	Statements      []statementRow `json:"statements"`
-	// StatementTotal covers all StatementCount texts, also those beyond Statements.
-	StatementTotal statementRow `json:"statementTotal"`
-	StatementCount int          `json:"statementCount"`
-	Locks          []lockRow    `json:"locks"`
-	Lags           []lagRow     `json:"lags"`
+	Locks           []lockRow      `json:"locks"`
+	Lags            []lagRow       `json:"lags"`
 }
 
 func (s *sample) describe(selected selection) *overview {
@@ -88,13 +77,12 @@ func (s *sample) describe(selected selection) *overview {
 		RegionCount: s.routes.Len(), Changes: s.describeChanges(), Lags: s.describeLags(),
 		ChangeCounts: map[string]uint64{"split": counts.GetSplitCount(), "merge": counts.GetMergeCount(), "move": counts.GetMoveCount()},
 	}
-	described.RegionHealth, described.Warnings = s.regionHealth, s.listHealthWarnings()
 	if s.isCatalogStale {
 		described.Warnings = append(described.Warnings, "The catalog is unavailable, so tables may be missing.")
 	}
 	described.HeatRows, described.TableMatchCount = s.describeHeatMap(selected)
 	s.describeNodes(described, selected.nodeFilter)
-	s.describeStatements(described, selected.statementOrder)
+	s.describeStatements(described)
 	s.describeLocks(described)
 	return described
 }
@@ -110,9 +98,6 @@ func selectFirst[Row any](rows []Row, maxCount int, compare func(a, b Row) int) 
 }
 
 func (s *sample) formatKey(key keys.Key) string {
-	if len(key) == keys.TablePrefixLength {
-		return "the start"
-	}
 	return parser.Truncate(s.formatter.FormatKey(key), maxKeyBytes)
 }
 
@@ -178,10 +163,53 @@ func (s *sample) describeChanges() (rows []changeRow) {
 		rows = append(rows, changeRow{
 			Kind: change.Kind, AgeSeconds: s.getAgeSeconds(change), RegionID: change.RegionId,
 			Table: s.formatter.GetTableName(change.Key), Key: s.formatKey(change.Key),
-			Source: s.nodes[protocol.NodeID(change.SourceNodeId)].GetName(), Target: s.nodes[protocol.NodeID(change.TargetNodeId)].GetName(),
+			Source: s.nodeNames[protocol.NodeID(change.SourceNodeId)], Target: s.nodeNames[protocol.NodeID(change.TargetNodeId)],
 		})
 	}
 	return rows
+}
+
+type statementRow struct {
+	Text       string  `json:"text"`
+	Rate       float64 `json:"rate"`
+	ErrorCount uint64  `json:"errorCount"`
+	// Concurrency is the mean number of running executions.
+	Concurrency float64 `json:"concurrency"`
+	P50Seconds  float64 `json:"p50Seconds"`
+	P99Seconds  float64 `json:"p99Seconds"`
+	MaxSeconds  float64 `json:"maxSeconds"`
+	histogram   activity.Histogram
+}
+
+func (s *sample) describeStatements(described *overview) {
+	byText, missingCount := map[string]statementRow{}, 0
+	for _, gateway := range s.gateways {
+		if gateway.IsMissing {
+			missingCount++
+		}
+		windowSeconds := max(gateway.WindowSeconds, 1)
+		for _, latency := range gateway.Statements {
+			row, rate := byText[latency.Text], float64(activity.Histogram(latency.BucketCounts).Count())/windowSeconds
+			described.StatementRate += rate
+			row.Text, row.Rate, row.ErrorCount = latency.Text, row.Rate+rate, row.ErrorCount+latency.ErrorCount
+			row.Concurrency += latency.TotalSeconds / windowSeconds
+			for bucket, count := range latency.BucketCounts {
+				row.histogram = row.histogram.Add(bucket, count)
+			}
+			byText[latency.Text] = row
+		}
+	}
+	if missingCount > 0 {
+		described.Warnings = append(described.Warnings, fmt.Sprintf("%d of %d gateways have not reported their statements.", missingCount, len(s.gateways)))
+	}
+	described.Statements = selectFirst(slices.Collect(maps.Values(byText)), maxStatementCount, func(a, b statementRow) int {
+		return cmp.Or(cmp.Compare(b.Concurrency, a.Concurrency), cmp.Compare(a.Text, b.Text))
+	})
+	for i := range described.Statements {
+		row := &described.Statements[i]
+		getSeconds := func(quantile float64) float64 { return row.histogram.FindQuantile(quantile).Seconds() }
+		row.P50Seconds, row.P99Seconds, row.MaxSeconds = getSeconds(0.5), getSeconds(0.99), getSeconds(1)
+	}
 }
 
 type lockRow struct {
@@ -189,36 +217,20 @@ type lockRow struct {
 	Table      string  `json:"table"`
 	Key        string  `json:"key"`
 	LockCount  uint64  `json:"lockCount"`
-	// Gateway is empty if the locks are abandoned. ProcessID is 0 if they belong to no single session.
-	Gateway     string `json:"gateway"`
-	User        string `json:"user"`
-	ProcessID   uint32 `json:"processId"`
-	WaiterCount uint32 `json:"waiterCount"`
 	// StartTS is too large for a JSON number.
 	StartTS uint64 `json:"startTs,string"`
 }
 
-func (s *sample) selectOldestLocks() []*protocol.HeldLocks {
+func (s *sample) describeLocks(described *overview) {
 	var holders []*protocol.HeldLocks
 	for _, store := range s.activity.Stores {
+		described.LockCount += store.LockCount
 		holders = append(holders, store.OldestLocks...)
 	}
-	return selectFirst(holders, maxLockCount, func(a, b *protocol.HeldLocks) int { return cmp.Compare(b.AgeSeconds, a.AgeSeconds) })
-}
-
-func (s *sample) describeLocks(described *overview) {
-	for _, store := range s.activity.Stores {
-		described.LockCount += store.LockCount
-	}
-	for i, held := range s.selectOldestLocks() {
-		var owner activity.LockOwner
-		if s.lockOwners != nil {
-			owner = s.lockOwners[i]
-		}
+	for _, held := range selectFirst(holders, maxLockCount, func(a, b *protocol.HeldLocks) int { return cmp.Compare(b.AgeSeconds, a.AgeSeconds) }) {
 		described.Locks = append(described.Locks, lockRow{
 			AgeSeconds: held.AgeSeconds, Table: s.formatter.GetTableName(held.FirstKey), Key: s.formatKey(held.FirstKey),
 			LockCount: held.LockCount, StartTS: held.StartTs,
-			Gateway: owner.Gateway, User: owner.User, ProcessID: owner.ProcessID, WaiterCount: held.WaiterCount,
 		})
 	}
 }
@@ -231,7 +243,7 @@ type lagRow struct {
 
 func (s *sample) describeLags() (rows []lagRow) {
 	for id, lag := range protocol.MergeFollowerLags(s.activity.Stores) {
-		rows = append(rows, lagRow{Store: s.nodes[id].GetName(), RegionCount: lag.RegionCount, LagSeconds: lag.LagSeconds})
+		rows = append(rows, lagRow{Store: s.nodeNames[id], RegionCount: lag.RegionCount, LagSeconds: lag.LagSeconds})
 	}
 	return selectFirst(rows, maxLagCount, func(a, b lagRow) int { return cmp.Compare(b.LagSeconds, a.LagSeconds) })
 }

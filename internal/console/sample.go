@@ -2,16 +2,15 @@ package console
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 )
 
@@ -19,27 +18,24 @@ const (
 	// sampleLifetime is how long requests share a sample.
 	sampleLifetime = time.Second
 	metaTimeout    = 4 * time.Second
-	// probeTimeout bounds the calls that may fail without a failure of the sample. It is short, because the console is needed most while regions are unavailable.
-	probeTimeout = time.Second
+	// catalogTimeout is short, because the console is needed most while regions are unavailable.
+	catalogTimeout = time.Second
 )
 
 // sample is the state of the cluster at about one time. It is immutable.
 type sample struct {
-	// lockOwners is parallel to the result of selectOldestLocks, or nil.
-	lockOwners []activity.LockOwner
-	status     *protocol.GetClusterStatusResponse
-	activity   *protocol.GetClusterActivityResponse
-	gateways   []*protocol.GatewayAnswer
-	routes     *routing.Table
+	status   *protocol.GetClusterStatusResponse
+	activity *protocol.GetClusterActivityResponse
+	gateways []*protocol.GatewayAnswer
+	routes   *routing.Table
 	// formatter is from an earlier sample, or empty, if isCatalogStale.
 	formatter      catalog.KeyFormatter
 	isCatalogStale bool
 
 	// summarize derives these from the fields above.
-	nodes        map[protocol.NodeID]*protocol.Node
-	regionHealth healthCounts
-	tables       []*tableRegions
-	loads        map[protocol.RegionID]load
+	nodeNames map[protocol.NodeID]string
+	tables    []*tableRegions
+	loads     map[protocol.RegionID]load
 }
 
 type sampler struct {
@@ -56,7 +52,7 @@ func (s *sampler) getSample(ctx context.Context) (*sample, error) {
 			// Other requests may wait for the result.
 			taken, err := s.takeSample(context.WithoutCancel(ctx))
 			if err != nil {
-				return nil, s.describeMetaFailure(context.WithoutCancel(ctx), err)
+				return nil, fmt.Errorf("the meta group has not answered: %w", err)
 			}
 			s.last, s.lastTime = taken, time.Now()
 		}
@@ -77,21 +73,13 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 	})
 	calls.Go(func() (err error) {
 		taken.activity, err = metaclient.Call(ctx, s.Meta, protocol.GetClusterActivity, &protocol.GetClusterActivityRequest{})
-		if err != nil {
-			return err
-		}
-		var owners []*protocol.RowLockOwner
-		for _, held := range taken.selectOldestLocks() {
-			owners = append(owners, &protocol.RowLockOwner{Id: held.StartTs, ProcessId: held.ProcessId})
-		}
-		taken.lockOwners, err = s.Activity.FindLockOwners(ctx, owners)
 		return err
 	})
 	calls.Go(func() (err error) {
 		taken.gateways, err = s.Activity.CallGateways(ctx, &protocol.GatewayCall{ListsStatements: true})
 		return err
 	})
-	catalogCtx, cancelCatalog := context.WithTimeout(ctx, probeTimeout)
+	catalogCtx, cancelCatalog := context.WithTimeout(ctx, catalogTimeout)
 	defer cancelCatalog()
 	if snapshot, err := s.Catalog.GetCurrentSnapshot(catalogCtx); err == nil {
 		taken.formatter = snapshot.MapKeyPrefixes()
@@ -107,21 +95,10 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 }
 
 func (s *sample) summarize() {
-	s.nodes = map[protocol.NodeID]*protocol.Node{}
+	s.nodeNames = map[protocol.NodeID]string{}
 	for _, status := range s.status.Nodes {
-		s.nodes[status.Node.ID()] = status.Node
+		s.nodeNames[status.Node.ID()] = status.Node.Name
 	}
 	s.loads = sumLoads(s.activity.Stores)
 	s.tables = s.listTables()
-	s.regionHealth = s.countUnhealthy(s.listRegions(keys.FullSpan()))
-}
-
-// listRegions returns the known regions that overlap span, in key order.
-func (s *sample) listRegions(span keys.Span) (regions []*routing.Region) {
-	for _, region := range s.routes.Cut(span) {
-		if region != nil {
-			regions = append(regions, region)
-		}
-	}
-	return regions
 }

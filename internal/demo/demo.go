@@ -38,8 +38,6 @@ type Options struct {
 	Executable string
 	// Duration is how long the load runs. With 0, it runs until the context ends.
 	Duration time.Duration
-	// BasePort is the SQL port, which the other ports follow. With 0, Run chooses free ports.
-	BasePort int
 	Output   io.Writer
 }
 
@@ -60,9 +58,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
 	shape := localcluster.NewOptions()
 	shape.StoreCount, shape.RegionSize = storeCount, regionSize
-	if options.BasePort != 0 {
-		shape.BasePort = options.BasePort
-	} else if err := shape.ChooseFreePorts(); err != nil {
+	if err := shape.ChooseFreePorts(); err != nil {
 		return err
 	}
 	cluster, err := localcluster.Create(directory, shape)

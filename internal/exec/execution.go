@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"runtime/debug"
-	"time"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -58,8 +57,6 @@ type execution struct {
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.
 	broadcastTables map[*plan.Node]*joinTable
-	// rowFilters is immutable. It holds the filters that joins above have for each Gather.
-	rowFilters map[*plan.Scan][]rowFilter
 	// partition is nil outside runPartitions, and partitionLevel is the number of nested calls.
 	partition      *partitionScope
 	partitionLevel int
@@ -98,7 +95,7 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	case plan.KindBroadcast:
 		return x.newChunkReader(node, out.newSink())(x.broadcasts[node.Index])
 	case plan.KindWorkTable:
-		return x.workTables[node.Index](out)
+		return x.workTables[node.Index](out.newSink())
 	case plan.KindValues:
 		return x.runValues(node, out)
 	case plan.KindVirtualScan:
@@ -136,34 +133,11 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	}
 }
 
-// checkCanceled is called between batches. In an overload, it is where a long query waits for a processor.
 func (x *execution) checkCanceled() error {
-	switch x.budget.processors.Yield(x.ctx); {
-	case x.ctx.Err() != nil:
-		return context.Cause(x.ctx)
-	case x.budget.isRefused.Load():
-		return ErrNotAdmitted
+	if x.ctx.Err() == nil {
+		return nil
 	}
-	return nil
-}
-
-// getStartTime returns when the statement began, by its gateway's clock. Work without a statement begins now.
-func (x *execution) getStartTime() time.Time {
-	if x.environment.StatementTime == 0 {
-		return time.Now()
-	}
-	return types.TimestampToTime(x.environment.StatementTime)
-}
-
-// emitInParts passes batch to next in parts of at most vector.MaxBatchBytes. Each operator that
-// can repeat a long value emits through it, so that no consumer copies gigabytes for one batch.
-func (x *execution) emitInParts(batch *vector.Batch, next sink) error {
-	return batch.VisitParts(func(part *vector.Batch, _ int64) error {
-		if err := x.checkCanceled(); err != nil {
-			return err
-		}
-		return next(part)
-	})
+	return context.Cause(x.ctx)
 }
 
 // withParameters returns a scope in which the parameters from firstIndex on are values.
@@ -176,8 +150,8 @@ func (x *execution) withParameters(firstIndex int, values ...types.Datum) *execu
 	return &scope
 }
 
-// workTable passes all rows of a work table to out, in their order if they have one.
-type workTable func(out consumer) error
+// workTable passes all rows of a work table to next, in order.
+type workTable func(next sink) error
 
 // withWorkTable returns a scope in which the work table numbered index holds rows.
 func (x *execution) withWorkTable(index int, rows workTable) *execution {

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"context"
-	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -28,7 +27,7 @@ type Fragment struct {
 	execution *execution
 	// nodes holds the root and its first inputs. The last is the scan.
 	nodes []*plan.Node
-	// stages has the streaming operator of each node, or nil for a scan without rowFilters and for a
+	// stages has the streaming operator of each node, or nil for the scan and for a
 	// root that collects its input.
 	stages []stage
 	// counters is nil, or has those of the page. The first belong to nodes.
@@ -39,27 +38,16 @@ type Fragment struct {
 	topN        *topN
 	limit       *sharedLimit
 
-	// evaluatorSize is the bytes of the compiled expressions of one worker, or 0 if they are few.
-	evaluatorSize int64
-
 	keyFilters []keyFilter
-	rowFilters []rowFilter
-	// outputFilter is nil, or applies the rowFilters with IsOnOutput.
-	outputFilter stage
+	// filterTable is nil unless outputFilter is set and prepared.
+	outputFilter outputFilter
+	filterTable  *joinTable
 	// partitioning has no keys unless the output feeds a stage.
 	partitioning partitioning
 	// output is nil once it is retained.
 	output     *PartitionSet
 	outputSize atomic.Int64
-	// MaxOutputSize, if positive, bounds OutputSize. It is set before the first worker.
-	MaxOutputSize int64
 }
-
-// memoryBytesPerPlanByte estimates a decoded plan from its encoding.
-const memoryBytesPerPlanByte = 16
-
-// ErrOutputTooLarge is the cause of the error of a fragment whose page exceeds MaxOutputSize.
-var ErrOutputTooLarge = errors.New("a few rows of the table yield more output than a store can return at once")
 
 // decodeFragment returns a fragment whose operators are not prepared.
 func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragment, error) {
@@ -67,21 +55,15 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 	if err := message.decode(encoded); err != nil {
 		return nil, err
 	}
-	x := &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts}
-	budget.StartTime = x.getStartTime()
-	if err := budget.AddBuffer(int64(len(encoded)) + memoryBytesPerPlanByte*int64(len(message.Plan))); err != nil {
-		return nil, err
-	}
 	root, err := plan.DecodeFragment(message.Plan)
 	if err != nil {
 		return nil, err
 	}
 	f := &Fragment{
-		execution:    x,
+		execution:    &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
 		nodes:        []*plan.Node{root},
-		partitioning: message.Partitioning, rowFilters: message.RowFilters, output: newPartitionSet(budget),
+		partitioning: message.Output.Partitioning, outputFilter: message.Output.Filter, output: newPartitionSet(budget),
 	}
-	f.evaluatorSize = x.limitEvaluators(root.CountVectorNodes())
 	f.execution.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
 		f.nodes = append(f.nodes, node.Inputs[0])
@@ -112,15 +94,7 @@ func PrepareFragment(ctx context.Context, encoded []byte, budget *Budget) (f *Fr
 			return nil, err
 		}
 	}
-	for _, filter := range f.rowFilters {
-		if err := f.prepareRowFilter(filter); err != nil {
-			return nil, err
-		}
-	}
-	for i, filter := range f.keyFilters {
-		f.keyFilters[i].mayMatchRange = filter.table.keys.NewRangeTest()
-	}
-	return f, f.Scan().Table.Validate()
+	return f, getFirstError(f.prepareOutputFilter(), f.Scan().Table.Validate())
 }
 
 func (f *Fragment) prepareNode(index int) (err error) {
@@ -132,7 +106,7 @@ func (f *Fragment) prepareNode(index int) (err error) {
 	case node.Kind == plan.KindProject:
 		f.stages[index] = x.newProjectStage(node)
 	case node.Kind == plan.KindJoin && node.Join.Kind.CanBroadcast():
-		table := x.newBroadcastTable(node)
+		table := x.newJoinTable(node)
 		f.stages[index] = x.newProbeStage(table)
 		f.addKeyFilter(node.Inputs[0], table)
 		err = table.load(func(out consumer) error { return x.run(node.Inputs[1], out) })
@@ -208,17 +182,15 @@ func (l *sharedLimit) newStage(next sink) sink {
 func (f *Fragment) newOutput() (*chunkWriter, sink) {
 	writer := f.execution.newChunkWriter(f.nodes[0].Types, f.partitioning, f.addChunks)
 	add := f.countRows(0, writer.add)
-	if f.outputFilter != nil {
-		add = f.outputFilter(add)
+	if f.filterTable != nil {
+		add = f.execution.newProbeStage(f.filterTable)(add)
 	}
 	return writer, add
 }
 
 // addChunks retains chunks of the output. It is safe for concurrent use.
 func (f *Fragment) addChunks(chunks []byte) error {
-	if size := f.outputSize.Add(int64(len(chunks))); f.MaxOutputSize > 0 && size > f.MaxOutputSize {
-		return sqlerror.Wrap(sqlerror.OutOfMemory, ErrOutputTooLarge).WithDetail("The limit is %d bytes.", f.MaxOutputSize)
-	}
+	f.outputSize.Add(int64(len(chunks)))
 	return f.output.Add(chunks)
 }
 
@@ -261,20 +233,6 @@ func (f *Fragment) NewWorker() *Worker {
 	return worker
 }
 
-// ReserveWorkers charges the evaluators of up to workerCount workers, and returns their number. A plan
-// with large expressions gets fewer, down to one.
-func (f *Fragment) ReserveWorkers(workerCount int) (int, error) {
-	if f.evaluatorSize == 0 {
-		return workerCount, nil
-	}
-	budget := f.execution.budget
-	workerCount = max(min(workerCount, int(budget.getAvailable()/2/f.evaluatorSize)), 1)
-	if err := budget.AddBuffer(int64(workerCount) * f.evaluatorSize); err != nil {
-		return 0, err
-	}
-	return workerCount, nil
-}
-
 // Push processes one batch of the scan, and does not retain it.
 func (w *Worker) Push(batch *vector.Batch) (err error) {
 	defer recoverAsError(&err)
@@ -307,10 +265,6 @@ func (f *Fragment) FinishOrRetain(minRetainedSize int64) (page []byte, rows *Par
 		return nil, nil, err
 	}
 	if f.output.Size() < minRetainedSize {
-		// The page is a second copy of the rows, including those that have spilled.
-		if err := f.execution.budget.AddBuffer(2*f.output.Size() - f.output.memory.size); err != nil {
-			return nil, nil, err
-		}
 		page, err = f.output.AppendChunks(f.newPageHeader(), AllPartitions())
 		return page, nil, err
 	}

@@ -210,11 +210,7 @@ func (p *joinProber) emitPairs(pairs rowPairs) error {
 			p.isMatched[row] = true
 		}
 	}
-	output := p.gatherPairs(pairs)
-	if p.hasLongValue || p.offsets != nil {
-		return p.execution.emitInParts(output, p.next)
-	}
-	return p.next(output)
+	return p.next(p.gatherPairs(pairs))
 }
 
 // padUntil pairs the left rows from nextLeftRow to end with the right row of NULLs.

@@ -31,12 +31,8 @@ type joinTable struct {
 	rowCount int
 	columns  vector.Batch
 
-	keys *keytable.Table
-	// isBroadcast is set if the table serves a whole fragment, so that a slower build pays.
-	isBroadcast bool
-	hasNullKey  bool
-	// hasLongValue is that of columns.
-	hasLongValue bool
+	keys       *keytable.Table
+	hasNullKey bool
 	// offsets is nil if the keys are unique; an ID is then also a row. Otherwise the
 	// rows of an ID are rowsByKey[offsets[id]:offsets[id+1]].
 	offsets, rowsByKey []uint32
@@ -55,12 +51,6 @@ func (x *execution) newJoinTable(node *plan.Node) *joinTable {
 		execution: x, node: node, buffer: buffer,
 		keys: keytable.New(plan.ListTypes(node.Join.RightKeys)), rightKeys: expr.CompileAll(node.Join.RightKeys, x.environment),
 	}
-}
-
-func (x *execution) newBroadcastTable(node *plan.Node) *joinTable {
-	table := x.newJoinTable(node)
-	table.isBroadcast = true
-	return table
 }
 
 // release empties the table, which may then be loaded again.
@@ -84,8 +74,26 @@ func (t *joinTable) build() error {
 	if t.keys.Count() > 0 {
 		t.keys.Reset()
 	}
+	t.keys.Reserve(rows.RowCount)
+	for i, key := range join.RightKeys {
+		if key.Kind == expr.KindColumn && rows.RowCount > vector.BatchSize {
+			t.keys.ReserveRange(i, rows.Columns[key.Index].Values())
+		}
+	}
 	t.rowCount, t.hasNullKey, t.offsets, t.ids = rows.RowCount, false, nil, slices.Grow(t.ids[:0], rows.RowCount)
-	if err := t.insertKeys(); err != nil {
+	rowsSize := t.buffer.size
+	err := t.execution.emitAll(rows, func(batch *vector.Batch) error {
+		keys, err := t.rightKeys.Evaluate(batch)
+		if err != nil {
+			return err
+		}
+		t.ids = append(t.ids, t.keys.Insert(keys, batch.RowCount)...)
+		for _, key := range keys {
+			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
+		}
+		return t.buffer.resize(rowsSize + t.keys.MemorySize())
+	})
+	if err != nil {
 		return err
 	}
 	readsRows := join.Kind.HasRightColumns() || join.Condition != nil || join.MarkCondition != nil
@@ -107,36 +115,7 @@ func (t *joinTable) build() error {
 	for i, column := range t.columns.Columns {
 		t.columns.Columns[i] = encodeIfRepetitive(column)
 	}
-	t.hasLongValue = t.columns.HasLongValue()
 	return nil
-}
-
-// insertKeys sets ids and hasNullKey.
-func (t *joinTable) insertKeys() error {
-	keys, rows, rowsSize := t.node.Join.RightKeys, t.buffer.rows, t.buffer.size
-	if len(keys) == 1 && keys[0].Kind == expr.KindColumn {
-		var isInserted bool
-		if t.ids, isInserted = t.keys.InsertSparse(t.ids, rows.Columns[keys[0].Index], t.isBroadcast); isInserted {
-			return t.buffer.resize(rowsSize + t.keys.MemorySize())
-		}
-	}
-	t.keys.Reserve(rows.RowCount)
-	for i, key := range keys {
-		if key.Kind == expr.KindColumn && rows.RowCount > vector.BatchSize {
-			t.keys.ReserveRange(i, rows.Columns[key.Index].Values())
-		}
-	}
-	return t.execution.emitAll(rows, func(batch *vector.Batch) error {
-		keys, err := t.rightKeys.Evaluate(batch)
-		if err != nil {
-			return err
-		}
-		t.ids = append(t.ids, t.keys.Insert(keys, batch.RowCount)...)
-		for _, key := range keys {
-			t.hasNullKey = t.hasNullKey || key.Values().Nulls != nil && len(key.SelectNotNull(nil)) < key.Length
-		}
-		return t.buffer.resize(rowsSize + t.keys.MemorySize())
-	})
 }
 
 // encodeIfRepetitive returns column with a dictionary if it has few distinct strings.

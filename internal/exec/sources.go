@@ -50,15 +50,18 @@ func (x *execution) runValues(node *plan.Node, out consumer) error {
 
 func (x *execution) runVirtualScan(node *plan.Node, out consumer) error {
 	scan := node.VirtualScan
+	rows, err := x.virtualTables.ReadVirtualTable(x.ctx, scan.SchemaName, scan.Table.Name)
+	if err != nil {
+		return err
+	}
 	writer, selected := x.newRowWriter(node, out), make([]types.Datum, len(scan.Columns))
-	err := x.virtualTables.ReadVirtualTable(x.ctx, scan.SchemaName, scan.Table.Name, func(row []types.Datum) error {
+	for _, row := range rows {
 		for i, ordinal := range scan.Columns {
 			selected[i] = row[ordinal]
 		}
-		return writer.write(selected...)
-	})
-	if err != nil {
-		return err
+		if err := writer.write(selected...); err != nil {
+			return err
+		}
 	}
 	return writer.flush()
 }

@@ -2,7 +2,6 @@ package exec
 
 import (
 	"math"
-	"slices"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -45,9 +44,6 @@ func (x *execution) newFilterStage(node *plan.Node) stage {
 }
 
 func (x *execution) newProjectStage(node *plan.Node) stage {
-	computesLongValues := slices.ContainsFunc(node.Expressions, func(e *expr.Expr) bool {
-		return e.Kind != expr.KindColumn && e.Type.Class() != types.ClassInt && e.Type.Class() != types.ClassFloat
-	})
 	return func(next sink) sink {
 		evaluators := reuseOperator(x, node, func() expr.Evaluators { return expr.CompileAll(node.Expressions, x.environment) })
 		var output vector.Batch
@@ -55,9 +51,7 @@ func (x *execution) newProjectStage(node *plan.Node) stage {
 			if output.Columns, err = evaluators.Evaluate(batch); err != nil {
 				return err
 			}
-			if output.RowCount = batch.RowCount; computesLongValues {
-				return x.emitInParts(&output, next)
-			}
+			output.RowCount = batch.RowCount
 			return next(&output)
 		}
 	}

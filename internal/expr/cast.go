@@ -74,7 +74,6 @@ var otherCasts = map[[2]types.Type]CastContext{
 }
 
 func getCastContext(source, target types.Type) CastContext {
-	source, target = source.WithoutPadding(), target.WithoutPadding()
 	if context, ok := otherCasts[[2]types.Type{source, target}]; ok {
 		return context
 	}
@@ -114,18 +113,14 @@ func isRelabeling(source, target types.Type) bool {
 	case source.IsInteger() && target.IsInteger():
 		return source.Kind <= target.Kind
 	case target == types.Text || target == types.Varchar:
-		return isTextual(source) && source.Kind != types.KindPaddedChar
+		return isTextual(source)
 	}
 	return source == target || (source == types.Float4 && target == types.Float8) || (isObjectID(source) && isObjectID(target))
 }
 
 // castValue evaluates the KindCast node cast on a value that is not NULL.
 func castValue(environment *Environment, cast *Expr, value types.Datum) (types.Datum, error) {
-	if environment.Literals != nil && isUnknown(cast.Arguments[0].Type) {
-		environment = environment.Literals
-	}
-	source, value := convertPadding(cast.Arguments[0].Type, cast.Type, value)
-	value, err := convertValue(environment, source.WithoutModifier(), cast.Type.WithoutModifier(), value)
+	value, err := convertValue(environment, cast.Arguments[0].Type.WithoutModifier(), cast.Type.WithoutModifier(), value)
 	if err != nil {
 		return types.Null, err
 	}
@@ -143,8 +138,6 @@ func convertValue(environment *Environment, source, target types.Type, value typ
 		})
 	case source == types.Bool && isTextual(target) && target != types.Name:
 		return types.NewString(strconv.FormatBool(value.Bool())), nil
-	case source == types.Inet && isTextual(target) && target != types.Name:
-		return parseValue(environment, target, string(types.AppendAddress(nil, value.Inet().Addr()))+"/"+strconv.Itoa(value.Inet().Bits()))
 	case isTextual(source) || (isJSON(source) && isJSON(target)):
 		return parseValue(environment, target, value.Text())
 	case isTextual(target):
@@ -164,7 +157,7 @@ var relativeDays = map[string]int64{"yesterday": -1, "today": 0, "tomorrow": 1}
 
 // parseValue extends types.ParseText by the words that refer to the transaction time.
 func parseValue(environment *Environment, target types.Type, text string) (types.Datum, error) {
-	value, err := types.InputSettings{Zone: environment.getLocation(), DateOrder: environment.DateOrder, Monitor: environment.Monitor}.ParseText(target, text)
+	value, err := types.ParseText(target, text, environment.getLocation())
 	if err == nil || target.Category() != types.CategoryDateTime {
 		return value, err
 	}

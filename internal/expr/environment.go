@@ -14,17 +14,12 @@ type Environment struct {
 	// TransactionTime is the timestamptz that now() returns.
 	TransactionTime int64 `cbor:"2,keyasint,omitempty"`
 	// StatementTime is the timestamptz that statement_timestamp() returns.
-	StatementTime int64           `cbor:"3,keyasint,omitempty"`
-	TimeZone      TimeZone        `cbor:"4,keyasint"`
-	DateOrder     types.DateOrder `cbor:"5,keyasint,omitempty"`
-	// Literals, if not nil, is the environment in which the statement was prepared, and in which its literals are read.
-	Literals *Environment `cbor:"6,keyasint,omitempty"`
+	StatementTime int64    `cbor:"3,keyasint,omitempty"`
+	TimeZone      TimeZone `cbor:"4,keyasint"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
-	// Monitor may be nil. Each row of a batch may be a call such as repeat(name, 1000000).
-	Monitor types.Monitor `cbor:"-"`
-	// MaxRowCount, if positive, bounds the rows that an Evaluator computes at once. See LimitRows.
-	MaxRowCount int `cbor:"-"`
+	// Monitor may be nil.
+	Monitor Monitor `cbor:"-"`
 }
 
 // TimeZone is a time zone that serializes as its name. The zero value is UTC.

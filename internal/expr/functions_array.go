@@ -15,13 +15,9 @@ func newTextArray(texts []string) datum {
 	return types.NewArray(elements)
 }
 
-// isSameAs returns a test of the elements of the first argument of call for IS NOT DISTINCT FROM value.
-func isSameAs(call *Call, value datum) func(datum) bool {
-	elementType := call.Expr.Arguments[0].Type.Element()
-	return func(element datum) bool {
-		order, _ := compareAs(elementType, element, value) // Only jsonb could fail, which checkDatumComparisons rejects.
-		return order == 0
-	}
+// isSameAs returns a test for IS NOT DISTINCT FROM value.
+func isSameAs(value datum) func(datum) bool {
+	return func(element datum) bool { return types.Compare(element, value) == 0 }
 }
 
 // countCommonElements counts the elements of candidates that equal an element of array.
@@ -47,11 +43,11 @@ func liftBound(getBound func(length int) int) implementation {
 }
 
 func (r *registry) defineArrays() {
-	r.define("array_length array_upper(anyarray, int4) int4", liftBound(func(length int) int { return length }), inPlace)
-	r.define("array_lower(anyarray, int4) int4; array_ndims(anyarray) int4", liftBound(func(int) int { return 1 }), inPlace)
+	r.define("array_length array_upper(anyarray, int4) int4", liftBound(func(length int) int { return length }))
+	r.define("array_lower(anyarray, int4) int4; array_ndims(anyarray) int4", liftBound(func(int) int { return 1 }))
 	r.define("cardinality(anyarray) int4", func(_ *Call, arguments []datum) (datum, error) {
 		return types.NewInt(int64(arguments[0].ArrayLength())), nil
-	}, inPlace)
+	})
 	r.define("subscript(anyarray, int8) anyelement", func(_ *Call, arguments []datum) (datum, error) {
 		if position := arguments[1].Int(); position >= 1 {
 			return getOptional(arguments[0].Elements(), int(position-1), types.Null), nil
@@ -62,19 +58,19 @@ func (r *registry) defineArrays() {
 		end := max(min(arguments[2].Int(), int64(arguments[0].ArrayLength())), 0)
 		return types.NewArray(arguments[0].Elements()[min(max(arguments[1].Int(), 1)-1, end):end]), nil
 	})
-	r.define("array_position(anyarray, anyelement) int4", func(call *Call, arguments []datum) (datum, error) {
-		if index := slices.IndexFunc(arguments[0].Elements(), isSameAs(call, arguments[1])); index >= 0 {
+	r.define("array_position(anyarray, anyelement) int4", func(_ *Call, arguments []datum) (datum, error) {
+		if index := slices.IndexFunc(arguments[0].Elements(), isSameAs(arguments[1])); index >= 0 {
 			return types.NewInt(int64(index + 1)), nil
 		}
 		return types.Null, nil
 	}, acceptingNull)
 	r.define("array_positions(anyarray, anyelement) _int4", listPositions, acceptingNull)
 	r.define("array_replace(anyarray, anyelement, anyelement) anyarray", replaceElements, acceptingNull)
-	r.define("array_remove(anyarray, anyelement) anyarray", func(call *Call, arguments []datum) (datum, error) {
+	r.define("array_remove(anyarray, anyelement) anyarray", func(_ *Call, arguments []datum) (datum, error) {
 		if arguments[0].IsNull() {
 			return types.Null, nil
 		}
-		return types.NewArray(slices.DeleteFunc(arguments[0].Elements(), isSameAs(call, arguments[1]))), nil
+		return types.NewArray(slices.DeleteFunc(arguments[0].Elements(), isSameAs(arguments[1]))), nil
 	}, acceptingNull)
 	r.define("|| array_cat(anyarray, anyarray) anyarray; || array_append(anyarray, anyelement) anyarray;"+
 		"|| array_prepend(anyelement, anyarray) anyarray", concatenateArrays, acceptingNull)
@@ -88,29 +84,29 @@ func (r *registry) defineArrays() {
 		return types.NewBool(countCommonElements(arguments[0], arguments[1]) > 0), nil
 	})
 	r.define("array_to_string(anyarray, text, text?) text", joinArray, acceptingNull)
-	r.define("string_to_array(text, text, text?) _text", splitString, acceptingNull, splittingAtDelimiter)
+	r.define("string_to_array(text, text, text?) _text", splitString, acceptingNull)
 }
 
-func listPositions(call *Call, arguments []datum) (datum, error) {
+func listPositions(_ *Call, arguments []datum) (datum, error) {
 	if arguments[0].IsNull() {
 		return types.Null, nil
 	}
 	var positions []datum
 	for index, element := range arguments[0].Elements() {
-		if isSameAs(call, arguments[1])(element) {
+		if types.Compare(element, arguments[1]) == 0 {
 			positions = append(positions, types.NewInt(int64(index+1)))
 		}
 	}
 	return types.NewArray(positions), nil
 }
 
-func replaceElements(call *Call, arguments []datum) (datum, error) {
+func replaceElements(_ *Call, arguments []datum) (datum, error) {
 	if arguments[0].IsNull() {
 		return types.Null, nil
 	}
 	elements, size := arguments[0].Elements(), 0
 	for index, element := range elements {
-		if isSameAs(call, arguments[1])(element) {
+		if types.Compare(element, arguments[1]) == 0 {
 			elements[index], size = arguments[2], size+len(arguments[2].Text())
 		}
 	}
@@ -143,7 +139,7 @@ func joinArray(call *Call, arguments []datum) (datum, error) {
 		return types.Null, nil
 	}
 	nullText := getOptional(arguments, 2, types.Null)
-	if err := call.reserveResult(arguments[0].ArrayLength() * (len(arguments[1].Text()) + len(nullText.Text()))); err != nil {
+	if err := checkStringLength(arguments[0].ArrayLength() * (len(arguments[1].Text()) + len(nullText.Text()))); err != nil {
 		return types.Null, err
 	}
 	var parts []string
@@ -158,28 +154,21 @@ func joinArray(call *Call, arguments []datum) (datum, error) {
 }
 
 // splitString splits into characters for a NULL delimiter, and not at all for an empty one.
-func splitString(call *Call, arguments []datum) (datum, error) {
+func splitString(_ *Call, arguments []datum) (datum, error) {
 	text, delimiter, nullText := arguments[0], arguments[1], getOptional(arguments, 2, types.Null)
 	if text.IsNull() {
 		return types.Null, nil
 	}
-	parts := strings.SplitSeq(text.Text(), delimiter.Text())
+	parts := []string{text.Text()}
 	if text.Text() == "" {
-		return types.NewArray(nil), nil
-	} else if delimiter == types.NewString("") {
-		parts = slices.Values([]string{text.Text()})
+		parts = nil
+	} else if delimiter != types.NewString("") {
+		parts = strings.Split(text.Text(), delimiter.Text())
 	}
-	var elements []datum
-	for part := range parts {
-		element := types.NewString(part)
+	return types.MapElements(newTextArray(parts), func(element datum) (datum, error) {
 		if element == nullText {
-			element = types.Null
+			return types.Null, nil
 		}
-		if elements = append(elements, element); len(elements)%types.ElementsPerCheck == 0 {
-			if err := call.Environment.report(0); err != nil {
-				return types.Null, err
-			}
-		}
-	}
-	return types.NewArray(elements), nil
+		return element, nil
+	})
 }

@@ -2,6 +2,7 @@ package expr
 
 import (
 	"math"
+	"strings"
 	"time"
 
 	"tessel/internal/sqlerror"
@@ -225,11 +226,7 @@ func makeTimestamp(call *Call, arguments []datum) (datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	name := getOptional(arguments, 6, types.Null).Text()
-	if startsWithAny(name, digitCharacters) {
-		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "the numeric time zone %q must start with + or -", name)
-	}
-	if startsWithAny(name, "+-") {
+	if name := getOptional(arguments, 6, types.Null).Text(); strings.IndexAny(name, "+-") == 0 {
 		// As in a literal, and unlike in AT TIME ZONE, a bare offset is positive east of Greenwich.
 		return types.ParseText(types.TimestampTZ, types.FormatText(types.Timestamp, types.NewInt(local), nil)+" "+name, nil)
 	}
@@ -240,16 +237,9 @@ func makeTimestamp(call *Call, arguments []datum) (datum, error) {
 // getOptionalZone returns the zone that arguments[index] names, or else the zone of the result type.
 func getOptionalZone(call *Call, arguments []datum, index int) (*time.Location, error) {
 	if index < len(arguments) {
-		return resolveZoneArgument(call, arguments[index].Text())
+		return getCached(call, arguments[index].Text(), types.LoadTimeZone)
 	}
 	return call.Environment.GetZone(call.Expr.Type), nil
-}
-
-func resolveZoneArgument(call *Call, name string) (*time.Location, error) {
-	if call.Expr.Function.Name == "date_trunc" {
-		return getCached(call, name, types.ResolveCalendarZone)
-	}
-	return getCached(call, name, types.ResolveTimeZone)
 }
 
 // convertSeconds rounds seconds to microseconds. ok is false if they do not fit.
@@ -298,12 +288,7 @@ func convertZone(convert func(int64, *time.Location) int64) implementation {
 			if err != nil {
 				return types.Null, err
 			}
-			result := convert(arguments[1].Int(), zone)
-			if call.Expr.Type.Kind == types.KindTimestamp && types.IsRegionalAbbreviation(arguments[0].Text()) {
-				// PostgreSQL takes the offset of an abbreviation from the local time, even in a repeated hour.
-				result = arguments[1].Int() + (result - types.FromLocal(result, zone))
-			}
-			return checkTimestamp(result)
+			return checkTimestamp(convert(arguments[1].Int(), zone))
 		}
 		offset := arguments[0].Interval()
 		if offset.Months != 0 || offset.Days != 0 || max(offset.Microseconds, ^offset.Microseconds) > 7*types.MicrosecondsPerDay {

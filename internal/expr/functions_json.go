@@ -114,18 +114,12 @@ func findJSONIndex(document string, index int) string {
 	return ""
 }
 
-// parseJSONIndex parses a step of a path as an array index: a 32-bit integer after optional whitespace.
-func parseJSONIndex(step string) (int, error) {
-	index, err := strconv.ParseInt(strings.TrimLeft(step, " \t\n\v\f\r"), 10, 32)
-	return int(index), err
-}
-
 func findJSONPath(document string, path []datum) string {
 	for _, step := range path {
 		if step.IsNull() || document == "" {
 			return ""
 		}
-		if index, err := parseJSONIndex(step.Text()); err == nil && getJSONType(document) == "array" {
+		if index, err := strconv.Atoi(step.Text()); err == nil && getJSONType(document) == "array" {
 			document = findJSONIndex(document, index)
 		} else {
 			document = findJSONKey(document, step.Text())
@@ -136,11 +130,6 @@ func findJSONPath(document string, path []datum) string {
 
 func extractJSON(call *Call, arguments []datum) (datum, error) {
 	document := strings.TrimSpace(arguments[0].Text())
-	if call.Expr.Function.Arguments[0] == types.JSON {
-		if err := types.CheckJSONEscapes(document); err != nil {
-			return types.Null, err
-		}
-	}
 	switch function := call.Expr.Function; {
 	case function.IsVariadic:
 		document = findJSONPath(document, arguments[1:])
@@ -172,11 +161,11 @@ func convertJSONMember(member string, target types.Type) datum {
 
 func liftJSONPair(compute func(left, right any) (datum, error)) implementation {
 	return func(call *Call, arguments []datum) (datum, error) {
-		left, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
+		left, err := types.DecodeJSON(arguments[0].Text())
 		if err != nil {
 			return types.Null, err
 		}
-		right, err := getCached(call, arguments[1].Text(), func(text string) (any, error) { return types.DecodeJSON(text, call.Environment.Monitor) })
+		right, err := getCached(call, arguments[1].Text(), types.DecodeJSON)
 		if err != nil {
 			return types.Null, err
 		}
@@ -239,7 +228,7 @@ func decodeWithKeys(call *Call, arguments []datum) (document any, keys []datum, 
 	if keys = arguments[1:]; call.Expr.Arguments[1].Type.IsArray {
 		keys = slices.DeleteFunc(arguments[1].Elements(), datum.IsNull)
 	}
-	document, err = types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
+	document, err = types.DecodeJSON(arguments[0].Text())
 	return document, keys, err
 }
 
@@ -272,8 +261,8 @@ func deleteJSONKeys(call *Call, arguments []datum) (datum, error) {
 	}
 }
 
-func deleteJSONElement(call *Call, arguments []datum) (datum, error) {
-	document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
+func deleteJSONElement(_ *Call, arguments []datum) (datum, error) {
+	document, err := types.DecodeJSON(arguments[0].Text())
 	array, isArray := document.([]any)
 	if !isArray {
 		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot delete by index from a JSON %s", getJSONType(arguments[0].Text()))

@@ -3,6 +3,7 @@ package expr
 import (
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tessel/internal/sqlerror"
@@ -11,8 +12,8 @@ import (
 
 func (r *registry) defineJSONEditing() {
 	r.define("jsonb_set(jsonb, _text, jsonb, bool?) jsonb; #-(jsonb, _text) jsonb", editJSONPath)
-	r.define("jsonb_strip_nulls(jsonb) jsonb", func(call *Call, arguments []datum) (datum, error) {
-		document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
+	r.define("jsonb_strip_nulls(jsonb) jsonb", func(_ *Call, arguments []datum) (datum, error) {
+		document, err := types.DecodeJSON(arguments[0].Text())
 		stripJSONNulls(document)
 		return types.NewJSONB(document), err
 	})
@@ -61,8 +62,8 @@ type jsonEdit struct {
 	isDeletion, createsLast bool
 }
 
-func editJSONPath(call *Call, arguments []datum) (datum, error) {
-	document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
+func editJSONPath(_ *Call, arguments []datum) (datum, error) {
+	document, err := types.DecodeJSON(arguments[0].Text())
 	if err != nil {
 		return types.Null, err
 	}
@@ -72,7 +73,7 @@ func editJSONPath(call *Call, arguments []datum) (datum, error) {
 	edit := jsonEdit{isDeletion: len(arguments) == 2}
 	if !edit.isDeletion {
 		edit.createsLast = getOptional(arguments, 3, types.NewBool(true)).Bool()
-		if edit.replacement, err = types.DecodeJSON(arguments[2].Text(), call.Environment.Monitor); err != nil {
+		if edit.replacement, err = types.DecodeJSON(arguments[2].Text()); err != nil {
 			return types.Null, err
 		}
 	}
@@ -100,7 +101,7 @@ func (e jsonEdit) apply(value any, path []datum) (_ any, err error) {
 			container[step] = e.replacement
 		}
 	case []any:
-		index, parseErr := parseJSONIndex(step)
+		index, parseErr := strconv.Atoi(step)
 		if parseErr != nil {
 			return nil, sqlerror.New(sqlerror.InvalidTextRepresentation, "the path element %q is not an integer", step)
 		}

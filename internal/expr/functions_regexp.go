@@ -1,262 +1,246 @@
 package expr
 
 import (
+	"cmp"
+	"errors"
+	"regexp"
+	"regexp/syntax"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"tessel/internal/expr/regex"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
 func (r *registry) defineRegexp() {
 	r.defineMatching("~", compileRegexpMatcher)
-	r.define("regexp_like(text, text, text?) bool", liftRegexp(matchPattern, optionFlags))
-	r.define("regexp_count(text, text, int4?, text?) int4", liftRegexp(countMatches, optionStart, optionFlags))
-	r.define("regexp_match(text, text, text?) _text", liftRegexp(findGroups, optionFlags))
-	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags), listingMatches)
-	r.define("regexp_substr(text, text, int4?, int4?, text?, int4?) text",
-		liftRegexp(findSubstring, optionStart, optionOccurrence, optionFlags, optionGroup))
-	r.define("regexp_instr(text, text, int4?, int4?, int4?, text?, int4?) int4",
-		liftRegexp(findPosition, optionStart, optionOccurrence, optionEnd, optionFlags, optionGroup))
-	r.define("regexp_replace(text, text, text, text?) text", liftRegexp(replaceMatches, optionReplacement, optionGlobalFlags))
-	r.define("regexp_replace(text, text, text, int4, int4?, text?) text",
-		liftRegexp(replaceMatches, optionReplacement, optionStart, optionOccurrenceOrAll, optionGlobalFlags))
-	findFirstGroup := liftRegexp(func(s *regexpSearch) (datum, error) {
-		s.group = 1
-		return findSubstring(s)
-	})
-	r.define("substring(text, text) text", findFirstGroup)
-	r.define("substring(text, text, text) text", func(call *Call, arguments []datum) (datum, error) {
-		pattern, err := convertSimilarPattern(call, arguments[1:])
-		if err != nil {
-			return types.Null, err
+	r.define("regexp_like(text, text, text?) bool", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		return types.NewBool(pattern.MatchString(text))
+	}))
+	r.define("regexp_count(text, text) int4", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		return types.NewInt(int64(len(pattern.FindAllStringIndex(text, -1))))
+	}))
+	r.define("substring(text, text) text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		return getOptional(findGroups(pattern, text), 0, types.Null)
+	}))
+	r.define("regexp_match(text, text, text?) _text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		if groups := findGroups(pattern, text); groups != nil {
+			return types.NewArray(groups)
 		}
-		return findFirstGroup(call, []datum{arguments[0], pattern})
-	})
+		return types.Null
+	}))
+	r.define("regexp_substr(text, text) text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		if bounds := pattern.FindStringIndex(text); bounds != nil {
+			return types.NewString(text[bounds[0]:bounds[1]])
+		}
+		return types.Null
+	}))
+	r.define("regexp_instr(text, text) int4", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
+		if bounds := pattern.FindStringIndex(text); bounds != nil {
+			return types.NewInt(int64(utf8.RuneCountInString(text[:bounds[0]]) + 1))
+		}
+		return types.NewInt(0)
+	}))
+	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern))
+	r.define("regexp_replace(text, text, text, text?) text", replaceMatches)
 }
 
-// regexpMonitor adapts an Environment to package regex.
-type regexpMonitor Environment
+func splitByPattern(pattern *regexp.Regexp, text string) datum {
+	return newTextArray(pattern.Split(text, -1))
+}
 
-func (m *regexpMonitor) Report(growth int64) error { return (*Environment)(m).report(growth) }
+// translatedEscapes maps PostgreSQL's escapes to those of package regexp.
+var translatedEscapes = map[string]string{"y": `\b`, "Y": `\B`, "Z": `\z`, "b": `\x08`, "B": `\\`}
 
-func compileRegexpMatcher(source string, ignoresCase bool) (matcher, error) {
+// translatePattern returns pattern in the syntax of package regexp. translateWordEdge gets the letter of each \m and \M.
+func translatePattern(pattern string, translateWordEdge func(escape string) string) string {
+	translated, _ := rewritePattern(pattern, `\`, func(character string, isEscaped bool) string {
+		switch {
+		case !isEscaped:
+			return character
+		case character == "m" || character == "M":
+			return translateWordEdge(character)
+		default:
+			return cmp.Or(translatedEscapes[character], `\`+character)
+		}
+	})
+	return translated
+}
+
+// compileRegexp compiles a pattern with PostgreSQL's flags and defaults.
+func compileRegexp(pattern, flags string) (*regexp.Regexp, error) {
+	if unknown := strings.Trim(flags, "icns"); unknown != "" {
+		return nil, sqlerror.New(sqlerror.InvalidParameterValue, "invalid regular expression option: %q", unknown[:1])
+	}
+	mode := "s"
+	if strings.LastIndex(flags, "n") > strings.LastIndex(flags, "s") {
+		mode = "m"
+	}
+	if strings.LastIndex(flags, "i") > strings.LastIndex(flags, "c") {
+		mode += "i"
+	}
+	translated := "(?" + mode + ")" + translatePattern(pattern, func(string) string { return `\b` })
+	tree, err := syntax.Parse(translated, syntax.Perl)
+	if parseError, ok := errors.AsType[*syntax.Error](err); ok && isUnsupportedSyntax(parseError) {
+		return nil, sqlerror.Unsupported("a back reference or lookaround in a regular expression")
+	}
+	compiled, err := regexp.Compile(translated)
+	if err != nil {
+		return nil, sqlerror.New(sqlerror.InvalidRegularExpression, "invalid regular expression: %v", err)
+	}
+	if !hasLazyQuantifier(tree) {
+		compiled.Longest()
+	}
+	return compiled, checkWordEdges(pattern)
+}
+
+func isUnsupportedSyntax(err *syntax.Error) bool {
+	return err.Code == syntax.ErrInvalidPerlOp || err.Code == syntax.ErrInvalidNamedCapture ||
+		(err.Code == syntax.ErrInvalidEscape && strings.ContainsAny(err.Expr, "123456789"))
+}
+
+func hasLazyQuantifier(tree *syntax.Regexp) bool {
+	return tree.Flags&syntax.NonGreedy != 0 || slices.ContainsFunc(tree.Sub, hasLazyQuantifier)
+}
+
+func compileRegexpMatcher(pattern string, ignoresCase bool) (matcher, error) {
 	flags := ""
 	if ignoresCase {
 		flags = "i"
 	}
-	pattern, err := regex.Compile(source, flags)
+	compiled, err := compileRegexp(pattern, flags)
+	if err != nil {
+		return nil, err
+	}
+	automaton, err := newAutomaton(compiled)
+	if err != nil {
+		return nil, err
+	}
 	return func(environment *Environment, text string) (bool, error) {
-		return pattern.Matches(text, (*regexpMonitor)(environment))
-	}, err
-}
-
-// regexpOption is the meaning of an argument after the text and the pattern.
-type regexpOption int
-
-const (
-	optionFlags regexpOption = iota
-	// optionGlobalFlags also allows the flag g.
-	optionGlobalFlags
-	optionReplacement
-	optionStart
-	optionOccurrence
-	optionOccurrenceOrAll
-	optionEnd
-	optionGroup
-)
-
-// regexpSearch holds the arguments of a regexp function.
-type regexpSearch struct {
-	pattern           *regex.Pattern
-	monitor           regex.Monitor
-	text, replacement string
-	// start is a byte offset. occurrence counts from 1, and is 0 for all matches.
-	start, occurrence, group int
-	returnsEnd               bool
-}
-
-// setNumber applies an integer option, and reports whether value is valid for it.
-func (s *regexpSearch) setNumber(option regexpOption, value int) bool {
-	switch option {
-	case optionStart:
-		skipped, _ := types.SplitAtCharacter(s.text, max(value-1, 0))
-		s.start = len(skipped) + int(toInt(utf8.RuneCountInString(skipped) < value-1))
-		return value > 0
-	case optionEnd:
-		s.returnsEnd = value == 1
-		return value == 0 || value == 1
-	case optionGroup:
-		s.group = value
-		return value >= 0
-	}
-	s.occurrence = value
-	return value > 0 || (value == 0 && option == optionOccurrenceOrAll)
-}
-
-// liftRegexp lifts a function of (text, pattern, options...).
-func liftRegexp(compute func(*regexpSearch) (datum, error), options ...regexpOption) implementation {
-	return func(call *Call, arguments []datum) (_ datum, err error) {
-		s := regexpSearch{monitor: (*regexpMonitor)(call.Environment), text: arguments[0].Text(), occurrence: 1}
-		source, flags := arguments[1].Text(), ""
-		for i, argument := range arguments[2:] {
-			switch option := options[i]; option {
-			case optionFlags:
-				flags = argument.Text()
-			case optionGlobalFlags:
-				// An occurrence takes precedence over the flag.
-				if flags = strings.ReplaceAll(argument.Text(), "g", ""); flags != argument.Text() && (i == 0 || options[i-1] != optionOccurrenceOrAll) {
-					s.occurrence = 0
-				}
-			case optionReplacement:
-				s.replacement = argument.Text()
-			default:
-				if !s.setNumber(option, int(argument.Int())) {
-					return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "invalid value %d for argument %d of %s", argument.Int(), i+3, call.Expr.Function.Name)
-				}
+		if len(text)*len(pattern) <= stepsPerReport {
+			if isMatch, isDecided := automaton.match(text); isDecided {
+				return isMatch, nil
 			}
+			return compiled.MatchString(text), nil
 		}
-		key := source
-		if flags != "" {
-			key += "\x00" + flags
-		}
-		if s.pattern, err = getCached(call, key, func(string) (*regex.Pattern, error) { return regex.Compile(source, flags) }); err != nil {
-			return types.Null, err
-		}
-		return compute(&s)
+		reader := &monitoredReader{text: strings.NewReader(text), environment: environment, stepsPerRune: len(pattern)}
+		isMatch := compiled.MatchReader(reader)
+		return isMatch, reader.err
+	}, nil
+}
+
+// stepsPerReport bounds the product of text and pattern bytes that is matched after a cancellation.
+const stepsPerReport = 1 << 16
+
+// monitoredReader ends its text early once the Monitor reports an error.
+type monitoredReader struct {
+	text                    *strings.Reader
+	environment             *Environment
+	stepsPerRune, stepCount int
+	err                     error
+}
+
+func (r *monitoredReader) ReadRune() (character rune, size int, err error) {
+	if r.stepCount += r.stepsPerRune; r.stepCount > stepsPerReport && r.err == nil {
+		r.stepCount, r.err = 0, r.environment.report(0)
 	}
-}
-
-// visitMatches calls visit for the selected occurrence, or for all, until that returns an error.
-func (s *regexpSearch) visitMatches(visit func(spans []regex.Span) error) (err error) {
-	count := 0
-	searchErr := s.pattern.VisitMatches(s.text, s.start, s.monitor, func(spans []regex.Span) bool {
-		if count++; count >= s.occurrence {
-			err = visit(spans)
-		}
-		return err == nil && count != s.occurrence
-	})
-	if searchErr != nil {
-		return searchErr
+	if r.err != nil {
+		return 0, 0, r.err
 	}
-	return err
+	return r.text.ReadRune()
 }
 
-func (s *regexpSearch) getText(span regex.Span) datum {
-	if span.Start < 0 {
-		return types.Null
+// getRegexp returns the compiled pattern for a search of text, which cannot be canceled.
+func getRegexp(call *Call, text, pattern, flags string) (*regexp.Regexp, error) {
+	const maxSearchCost = 1 << 30
+	if len(text)*len(pattern) > maxSearchCost {
+		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "a text of %d bytes is too long for a pattern of %d bytes in %s",
+			len(text), len(pattern), call.Expr.Function.Name)
 	}
-	return types.NewString(s.text[span.Start:span.End])
+	return getCached(call, flags+"\x00"+pattern, func(string) (*regexp.Regexp, error) { return compileRegexp(pattern, flags) })
 }
 
-// selectGroups returns the groups, or the whole match if the pattern has none.
-func selectGroups(spans []regex.Span) []regex.Span { return spans[min(1, len(spans)-1):] }
-
-func (s *regexpSearch) listGroups(spans []regex.Span) datum {
-	var groups []datum
-	for _, span := range selectGroups(spans) {
-		groups = append(groups, s.getText(span))
+// findMatches returns the bounds of the groups of the first match, or with the flag g of all matches.
+func findMatches(call *Call, text, pattern, flags string) (*regexp.Regexp, [][]int, error) {
+	compiled, err := getRegexp(call, text, pattern, strings.ReplaceAll(flags, "g", ""))
+	if err != nil {
+		return nil, nil, err
 	}
-	return types.NewArray(groups)
-}
-
-// findSpan returns the selected group of the selected occurrence.
-func (s *regexpSearch) findSpan() (regex.Span, error) {
-	span := regex.Span{Start: -1, End: -1}
-	err := s.visitMatches(func(spans []regex.Span) error {
-		if groups := selectGroups(spans); s.group == 0 {
-			span = spans[0]
-		} else if s.group <= len(groups) {
-			span = groups[s.group-1]
-		}
-		return nil
-	})
-	return span, err
-}
-
-func matchPattern(s *regexpSearch) (datum, error) {
-	isMatch, err := s.pattern.Matches(s.text, s.monitor)
-	return types.NewBool(isMatch), err
-}
-
-func countMatches(s *regexpSearch) (datum, error) {
-	count := int64(0)
-	s.occurrence = 0
-	err := s.visitMatches(func([]regex.Span) error {
-		count++
-		return nil
-	})
-	return types.NewInt(count), err
-}
-
-func findSubstring(s *regexpSearch) (datum, error) {
-	span, err := s.findSpan()
-	return s.getText(span), err
-}
-
-func findPosition(s *regexpSearch) (datum, error) {
-	span, err := s.findSpan()
-	if s.returnsEnd {
-		span.Start = span.End
+	matchLimit := 1
+	if strings.Contains(flags, "g") {
+		matchLimit = -1
 	}
-	if span.Start < 0 {
-		return types.NewInt(0), err
-	}
-	return types.NewInt(int64(utf8.RuneCountInString(s.text[:span.Start]) + 1)), err
-}
-
-func findGroups(s *regexpSearch) (datum, error) {
-	groups := types.Null
-	err := s.visitMatches(func(spans []regex.Span) error {
-		groups = s.listGroups(spans)
-		return nil
-	})
-	return groups, err
+	return compiled, compiled.FindAllStringSubmatchIndex(text, matchLimit), nil
 }
 
 // listMatches returns the groups of each match as the literal of an array, because arrays do not nest.
-func listMatches(s *regexpSearch) (datum, error) {
-	var literals []string
-	err := s.visitMatches(func(spans []regex.Span) error {
-		literals = append(literals, types.FormatText(types.Text.Array(), s.listGroups(spans), nil))
-		return nil
-	})
+func listMatches(call *Call, arguments []datum) (datum, error) {
+	text := arguments[0].Text()
+	_, matches, err := findMatches(call, text, arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
+	literals := make([]string, len(matches))
+	for i, bounds := range matches {
+		literals[i] = types.FormatText(types.Text.Array(), types.NewArray(listGroups(text, bounds)), nil)
+	}
 	return newTextArray(literals), err
 }
 
-// splitByPattern ignores an empty match at either end of the text, or directly after another match.
-func splitByPattern(s *regexpSearch) (datum, error) {
-	var parts []string
-	end := 0
-	s.occurrence = 0
-	err := s.visitMatches(func(spans []regex.Span) error {
-		if match := spans[0]; match.Start < len(s.text) && match.End > end {
-			parts, end = append(parts, s.text[end:match.Start]), match.End
+// liftRegexp lifts a function of (text, pattern [, flags]).
+func liftRegexp(compute func(pattern *regexp.Regexp, text string) datum) implementation {
+	return func(call *Call, arguments []datum) (datum, error) {
+		pattern, err := getRegexp(call, arguments[0].Text(), arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
+		if err != nil {
+			return types.Null, err
 		}
-		return nil
-	})
-	return newTextArray(append(parts, s.text[end:])), err
+		return compute(pattern, arguments[0].Text()), nil
+	}
 }
 
-func replaceMatches(s *regexpSearch) (datum, error) {
+// findGroups returns the groups of the first match, or the whole match if the
+// pattern has no groups. It returns nil if there is no match.
+func findGroups(pattern *regexp.Regexp, text string) []datum {
+	return listGroups(text, pattern.FindStringSubmatchIndex(text))
+}
+
+func listGroups(text string, bounds []int) []datum {
+	if len(bounds) > 2 {
+		bounds = bounds[2:]
+	}
+	var groups []datum
+	for group := range slices.Chunk(bounds, 2) {
+		if group[0] < 0 {
+			groups = append(groups, types.Null)
+		} else {
+			groups = append(groups, types.NewString(text[group[0]:group[1]]))
+		}
+	}
+	return groups
+}
+
+func replaceMatches(call *Call, arguments []datum) (datum, error) {
+	text, flags := arguments[0].Text(), getOptional(arguments, 3, types.Null).Text()
+	pattern, matches, err := findMatches(call, text, arguments[1].Text(), flags)
+	if err != nil {
+		return types.Null, err
+	}
+	template, _ := rewritePattern(arguments[2].Text(), `\`, func(character string, isEscaped bool) string {
+		switch {
+		case isEscaped && character == "&":
+			return "${0}"
+		case isEscaped && character >= "1" && character <= "9":
+			return "${" + character + "}"
+		case isEscaped && character != `\`:
+			character = `\` + character
+		}
+		return strings.ReplaceAll(character, "$", "$$")
+	})
 	var result []byte
 	end := 0
-	err := s.visitMatches(func(spans []regex.Span) error {
-		result, end = append(result, s.text[end:spans[0].Start]...), spans[0].End
-		for rest := s.replacement; rest != "" && checkStringLength(len(result)) == nil; rest = rest[1:] {
-			if rest[0] != '\\' || !startsWithAny(rest[1:], `&123456789\`) {
-				result = append(result, rest[0])
-				continue
-			}
-			rest = rest[1:]
-			if group := strings.IndexByte("&123456789", rest[0]); group < 0 {
-				result = append(result, '\\')
-			} else if group < len(spans) {
-				result = append(result, s.getText(spans[group]).Text()...)
-			}
+	for _, match := range matches {
+		if err := checkStringLength(len(result) + len(template) + strings.Count(template, "${")*(match[1]-match[0])); err != nil {
+			return types.Null, err
 		}
-		return checkStringLength(len(result))
-	})
-	return types.NewString(string(result) + s.text[end:]), err
+		result, end = pattern.ExpandString(append(result, text[end:match[0]]...), template, text, match), match[1]
+	}
+	return types.NewString(string(result) + text[end:]), nil
 }

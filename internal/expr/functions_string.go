@@ -9,7 +9,6 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"hash"
-	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -138,9 +137,9 @@ func (r *registry) defineStrings() {
 	r.define("split_part(text, text, int4) text", splitPart, returningSubstring)
 	r.define("replace(text, text, text) text", replaceAll)
 	r.define("translate(text, text, text) text", translateCharacters)
-	r.define("repeat(text, int4) text", func(call *Call, arguments []datum) (datum, error) {
+	r.define("repeat(text, int4) text", func(_ *Call, arguments []datum) (datum, error) {
 		text, count := arguments[0].Text(), int(max(arguments[1].Int(), 0))
-		if err := call.reserveResult(len(text) * count); err != nil {
+		if err := checkStringLength(len(text) * count); err != nil {
 			return types.Null, err
 		}
 		return types.NewString(strings.Repeat(text, count)), nil
@@ -186,10 +185,6 @@ func overlayString(_ *Call, arguments []datum) (datum, error) {
 func takeEnd(call *Call, arguments []datum) (datum, error) {
 	text, count := arguments[0].Text(), int(arguments[1].Int())
 	length := countCharacters(text)
-	if count == math.MinInt32 && call.Expr.Function.Name == "right" {
-		// The count has no negation, and releases of PostgreSQL 15 disagree on the result.
-		return types.Null, types.NewOutOfRangeError(types.Int4)
-	}
 	if count < 0 {
 		count += length
 	}
@@ -203,7 +198,7 @@ func takeEnd(call *Call, arguments []datum) (datum, error) {
 
 func padString(call *Call, arguments []datum) (datum, error) {
 	length, fill := int(arguments[1].Int()), getOptional(arguments, 2, types.NewString(" ")).Text()
-	if err := call.reserveResult(length); err != nil {
+	if err := checkStringLength(length); err != nil {
 		return types.Null, err
 	}
 	text, _ := types.SplitAtCharacter(arguments[0].Text(), length)
@@ -237,12 +232,12 @@ func splitPart(_ *Call, arguments []datum) (datum, error) {
 	return types.NewString(part), nil
 }
 
-func replaceAll(call *Call, arguments []datum) (datum, error) {
+func replaceAll(_ *Call, arguments []datum) (datum, error) {
 	text, target, replacement := arguments[0].Text(), arguments[1].Text(), arguments[2].Text()
 	if target == "" {
 		return arguments[0], nil
 	}
-	if err := call.reserveResult(len(text) + strings.Count(text, target)*(len(replacement)-len(target))); err != nil {
+	if err := checkStringLength(len(text) + strings.Count(text, target)*(len(replacement)-len(target))); err != nil {
 		return types.Null, err
 	}
 	return types.NewString(strings.ReplaceAll(text, target, replacement)), nil

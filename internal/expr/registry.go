@@ -14,9 +14,8 @@ type registry struct {
 	// jsonKey computes the comparison key of a jsonb value.
 	jsonKey *Function
 	// scaledOperand is the function of NewScaledOperand.
-	scaledOperand              *Function
-	markPadding, unmarkPadding *Function
-	internal                   map[string][]*Function
+	scaledOperand *Function
+	internal      map[string][]*Function
 }
 
 var builtins = newRegistry()
@@ -26,7 +25,6 @@ func newRegistry() *registry {
 	r.defineArithmetic()
 	r.defineConditional()
 	r.defineComparisonKeys()
-	r.definePadding()
 	r.defineInternal()
 	r.defineDateTime()
 	r.defineDateTimeFormatting()
@@ -40,7 +38,6 @@ func newRegistry() *registry {
 	r.defineJSON()
 	r.defineJSONEditing()
 	r.defineOverlaps()
-	r.defineNetwork()
 	return r
 }
 

@@ -23,10 +23,8 @@ type Resolver struct {
 	Functions map[string][]*Function
 	// DeferredLiteralCasts receives the casts of literals that depend on the Environment.
 	DeferredLiteralCasts []*Expr
-	// IgnoresDateOrder reads ambiguous dates in literals month first, in every Environment.
-	IgnoresDateOrder bool
-	// ResolveRelationLiteral, if not nil, may replace each literal that is read as a regclass.
-	ResolveRelationLiteral func(literal *Expr) *Expr
+	// RelationLiterals receives the text of each literal that is read as a regclass.
+	RelationLiterals []string
 }
 
 // Parameter returns a reference to parameter $(index+1).
@@ -58,9 +56,6 @@ func (r *Resolver) ResolveUnknown(e *Expr) (*Expr, error) {
 // Coerce returns e converted to target, including its modifier. If context allows
 // no such cast, the code is CannotCoerce for Explicit and otherwise DatatypeMismatch.
 func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Expr, error) {
-	if context == Explicit && e.Type != target {
-		target = withPadding(target)
-	}
 	if e.Kind == KindParameter && isUnknown(e.Type) {
 		if isUnknown(r.getType(e)) {
 			r.ParameterTypes[e.Index] = target.WithoutModifier()
@@ -80,23 +75,14 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 		}
 		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "expected type %s but expression is of type %s", target, e.Type)
 	}
-	if IsCatalogReference(target.Element()) && target.IsArray && isTextual(e.Type) {
-		names, err := r.Coerce(e, types.Text.Array(), Explicit)
-		if err != nil {
-			return nil, err
-		}
-		e = names
-	}
-	if name := target.Element().CatalogName(); IsCatalogReference(target.Element()) && isTextual(e.Type.Element()) && r.Functions[name] != nil {
+	if IsCatalogReference(target) && isTextual(e.Type) && r.Functions[target.CatalogName()] != nil {
 		if target == types.RegClass && e.Kind == KindConstant && isUnknown(e.Type) && !e.Value.IsNull() {
-			if r.ResolveRelationLiteral != nil {
-				e = r.ResolveRelationLiteral(e)
-			}
+			r.RelationLiterals = append(r.RelationLiterals, e.Value.Text())
 		}
-		return r.callCatalogFunction(name, e)
+		return r.Call(target.CatalogName(), e)
 	}
-	if IsCatalogReference(e.Type.Element()) && isTextual(target.Element()) && r.Functions["text"] != nil {
-		name, err := r.ResolveCatalogNames(e)
+	if IsCatalogReference(e.Type) && isTextual(target) && r.Functions["text"] != nil {
+		name, err := r.Call("text", e)
 		if err != nil {
 			return nil, err
 		}
@@ -114,39 +100,25 @@ func (r *Resolver) foldCast(cast *Expr) (*Expr, error) {
 		return cast, nil
 	}
 	value, err := cast.Evaluate(&Environment{}, nil)
+	if err != nil {
+		if isUnknown(source.Type) {
+			return nil, err
+		}
+		return cast, nil
+	}
 	if source.Type.Element().Category() == types.CategoryDateTime || cast.Type.Element().Category() == types.CategoryDateTime {
-		// A cast of a timestamptz to a date could agree in all environments by chance.
-		if source.Type.Kind == types.KindTimestampTZ || r.dependsOnEnvironment(cast, value, err != nil) {
+		// Any dependence on the clock or the zone shows in an environment where both differ.
+		// A cast of a timestamptz to a date could agree in both by chance.
+		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: TimeZone{time.FixedZone("", 3600)}}
+		if otherValue, err := cast.Evaluate(&other, nil); err != nil || otherValue != value || source.Type.Kind == types.KindTimestampTZ {
 			if isUnknown(source.Type) {
 				r.DeferredLiteralCasts = append(r.DeferredLiteralCasts, cast)
 			}
-			return cast, nil
+			return cast, nil //nolint:nilerr // The error recurs at execution if it applies to that environment.
 		}
 	}
-	switch {
-	case err == nil:
-		return NewConstant(value, cast.Type), nil
-	case isUnknown(source.Type):
-		return nil, err
-	}
-	return cast, nil
+	return NewConstant(value, cast.Type), nil
 }
-
-// dependsOnEnvironment reports whether another clock, zone or date order changes the outcome of cast.
-func (r *Resolver) dependsOnEnvironment(cast *Expr, value types.Datum, hasFailed bool) bool {
-	for _, order := range []types.DateOrder{types.MonthFirst, types.DayFirst, types.YearFirst} {
-		if r.IgnoresDateOrder && order != types.MonthFirst {
-			continue
-		}
-		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: hourEastOfUTC, DateOrder: order}
-		if otherValue, err := cast.Evaluate(&other, nil); (err != nil) != hasFailed || (err == nil && otherValue != value) {
-			return true
-		}
-	}
-	return false
-}
-
-var hourEastOfUTC = TimeZone{time.FixedZone("", 3600)}
 
 // coerceOperand coerces e to the declared type of an argument. It omits a cast
 // that would not change any datum, so that columns stay recognizable as keys.
@@ -179,9 +151,6 @@ func (r *Resolver) CoerceToCommonType(construct string, operands ...*Expr) ([]*E
 	common, err := SelectCommonType(construct, r.getTypes(operands)...)
 	if err != nil {
 		return nil, common, err
-	}
-	if !slices.Contains(trimmedConstructs, construct) && slices.ContainsFunc(operands, func(operand *Expr) bool { return operand.Type != common }) {
-		common = withPadding(common)
 	}
 	coerced, err := mapOperands(operands, func(operand *Expr) (*Expr, error) { return r.Coerce(operand, common, Implicit) })
 	return coerced, common, err
@@ -236,13 +205,27 @@ func (r *Resolver) resolveCall(name string, functions []*Function, arguments []*
 	if err := checkDatumComparisons(call); err != nil {
 		return nil, err
 	}
-	if err := r.nameCatalogArguments(call); err != nil {
-		return nil, err
+	return call, restorePadding(call)
+}
+
+// restorePadding pads the first argument of a call that sees the trailing spaces
+// of char(n), which datums do not store.
+func restorePadding(call *Expr) error {
+	switch call.Function.Name {
+	case "~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length":
+	default:
+		return nil
 	}
-	if len(arguments) == 0 {
-		return call, nil
+	operand := call.Arguments[0]
+	if operand.Type.Kind != types.KindChar {
+		return nil
 	}
-	return call, restorePadding(call, arguments[0])
+	if operand.Type.MaxLength() == 0 {
+		return sqlerror.Unsupported("%s on a character value without a declared length", call.Function.Name)
+	}
+	var err error
+	call.Arguments[0], err = new(Resolver).Call("rpad", operand, NewConstant(types.NewInt(int64(operand.Type.MaxLength())), types.Int4))
+	return err
 }
 
 // Operator resolves a prefix or binary operator. A comparison becomes KindCompare.
@@ -272,7 +255,7 @@ func selectComparisonType(operator string, inputs []types.Type) (types.Type, err
 		return common, newResolutionError(operator, []types.Type{inputs[0], inputs[other]}, false)
 	}
 	hasKind := func(kinds ...types.Kind) bool {
-		return slices.ContainsFunc(inputs, func(input types.Type) bool { return slices.Contains(kinds, input.WithoutPadding().Kind) })
+		return slices.ContainsFunc(inputs, func(input types.Type) bool { return slices.Contains(kinds, input.Kind) })
 	}
 	switch {
 	case common.Kind == types.KindFloat4 && hasKind(types.KindInt2, types.KindInt4, types.KindInt8, types.KindNumeric):
@@ -384,18 +367,9 @@ func (r *Resolver) NullIf(left, right *Expr) (*Expr, error) {
 	call := &Expr{Kind: KindCall, Type: operands[0].Type, Function: builtins.byName["nullif"][0], Arguments: operands}
 	// The result has the left type of PostgreSQL's = operator, which exists for
 	// mixed date and timestamp types but not for varchar.
-	common, err := selectComparisonType("=", r.getTypes([]*Expr{left, right}))
-	switch leftType := r.getType(left); {
-	case err != nil:
-		return nil, err
-	case isDated(leftType):
+	if leftType := r.getType(left); isDated(leftType) {
 		return r.Coerce(call, leftType, Assignment)
-	case common == types.Char && (leftType.Kind == types.KindPaddedChar || leftType.Kind == types.KindVarchar) && !leftType.IsArray:
-		if operands[0], err = r.Coerce(left, withPadding(types.Char), Implicit); err != nil {
-			return nil, err
-		}
-		call.Type = operands[0].Type
-	case call.Type.WithoutModifier() == types.Varchar || call.Type.WithoutModifier() == types.Char && common != types.Char:
+	} else if call.Type.WithoutModifier() == types.Varchar {
 		return r.Coerce(call, types.Text, Implicit)
 	}
 	return call, nil

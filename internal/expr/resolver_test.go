@@ -154,24 +154,11 @@ func (f monitorFunc) Report(growth int64) error { return f(growth) }
 func TestMonitorEndsABatchEarly(t *testing.T) {
 	digest, err := new(Resolver).Call("md5", NewColumn(0, types.Text))
 	require.NoError(t, err)
+	batch := vector.NewBatch([]types.Type{types.Text})
+	for ; batch.RowCount < 2*rowsPerReport; batch.RowCount++ {
+		batch.Columns[0].AppendDatum(types.NewString("x"))
+	}
 	environment := &Environment{Monitor: monitorFunc(func(int64) error { return context.Canceled })}
-	for length, rowCount := range map[int]int{1: 2 * rowsPerReport, rowsPerReport * bytesPerRow: 2} {
-		batch := vector.NewBatch([]types.Type{types.Text})
-		for ; batch.RowCount < rowCount; batch.RowCount++ {
-			batch.Columns[0].AppendDatum(types.NewString(strings.Repeat("x", length)))
-		}
-		_, err = Compile(digest, environment).Evaluate(batch)
-		require.ErrorIs(t, err, context.Canceled, "arguments of %d bytes", length)
-	}
-}
-
-func TestLongNumbersAreNotFolded(t *testing.T) {
-	for digitCount, expectedErr := range map[int]error{30: nil, 1000: errNotFoldable} {
-		value, err := types.ParseText(types.NumericType, strings.Repeat("7", digitCount), nil)
-		require.NoError(t, err)
-		root, err := new(Resolver).Call("sqrt", NewConstant(value, types.NumericType))
-		require.NoError(t, err)
-		_, err = root.Evaluate(NewFoldingEnvironment(), nil)
-		require.ErrorIs(t, err, expectedErr, "%d digits", digitCount)
-	}
+	_, err = Compile(digest, environment).Evaluate(batch)
+	require.ErrorIs(t, err, context.Canceled)
 }

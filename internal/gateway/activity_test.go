@@ -130,11 +130,8 @@ func TestActivityDuringFaults(t *testing.T) {
 		// Meta forgets the gateway, which keeps its process IDs when it returns.
 		time.Sleep(time.Minute)
 		f.second.requireResult(listStates, "gateway-2|active")
-		const listGatewayStates = "SELECT state FROM tessel.nodes WHERE name = 'gateway-1'"
-		f.second.requireResult(listGatewayStates, "down")
 		f.Network.Heal()
 		f.WaitUntil("gateway-1 answers", func() bool { return f.second.run(f.first.selectActivity("state")) == "idle" })
-		f.second.requireResult(listGatewayStates, "active")
 		f.second.requireResult(f.first.selectSignal("pg_terminate_backend"), "t")
 	})
 }

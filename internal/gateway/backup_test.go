@@ -333,19 +333,3 @@ func TestBackupToDirectoriesThatAreNotSharedFails(t *testing.T) {
 		f.first.requireError(checkBackup, sqlerror.DataCorrupted)
 	})
 }
-
-func TestBackupIsTakenAtTheReadTimestamp(t *testing.T) {
-	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
-		source, target := volume.startCluster(t, 1), volume.startCluster(t, 1)
-		source.first.run(accountsSchema)
-		source.second.run("SET tessel.read_timestamp = " + source.first.run("SHOW tessel.last_commit_timestamp"))
-		source.first.run("DROP TABLE accounts")
-		source.second.run(createBackup)
-		for _, sql := range []string{restoreBackup, "CALL tessel.verify_replicas(false)", "ANALYZE"} {
-			source.second.requireError(sql, sqlerror.ReadOnlySQLTransaction)
-		}
-		target.second.requireError("BEGIN READ ONLY; "+restoreBackup, sqlerror.ReadOnlySQLTransaction)
-		target.first.run(restoreBackup)
-		target.first.requireResult("SELECT sum(balance) FROM accounts", "300")
-	})
-}

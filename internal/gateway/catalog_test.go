@@ -106,17 +106,14 @@ func TestSequenceValuesAreUniqueAcrossGateways(t *testing.T) {
 func TestUnsupportedStatementsAreNamed(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for sql, construct := range map[string]string{
-			"CREATE TABLE t (a int REFERENCES accounts)":                             "FOREIGN KEY",
-			"CREATE UNLOGGED TABLE t (a int)":                                        "UNLOGGED",
-			"CREATE TABLE t (a int) PARTITION BY HASH (a)":                           "PARTITION",
-			"CREATE TABLE t (a bpchar)":                                              "bpchar",
-			"CREATE TABLE t AS VALUES ('a'::char(2)), ('b'::char(3))":                "bpchar",
-			"SELECT coalesce('a'::char(2), 'b'::char(3)) EXCEPT SELECT 'c'::char(1)": "EXCEPT",
-			"create extension other":                                                 "CREATE EXTENSION",
-			"LISTEN channel":                                                         "LISTEN",
-			"COPY accounts FROM 'accounts.csv'":                                      "COPY with a file",
-			"EXPLAIN (FORMAT json) SELECT 1":                                         "FORMAT json",
-			"SET DateStyle = 'German'":                                               "DateStyle",
+			"CREATE TABLE t (a int REFERENCES accounts)":   "FOREIGN KEY",
+			"CREATE TEMP TABLE t (a int)":                  "TEMPORARY",
+			"CREATE TABLE t (a int) PARTITION BY HASH (a)": "PARTITION",
+			"create schema other":                          "CREATE SCHEMA",
+			"LISTEN channel":                               "LISTEN",
+			"COPY accounts FROM 'accounts.csv'":            "COPY with a file",
+			"EXPLAIN (FORMAT json) SELECT 1":               "FORMAT json",
+			"SET DateStyle = 'German'":                     "DateStyle",
 		} {
 			_, err := f.first.Exec(t.Context(), sql)
 			require.Equal(t, sqlerror.FeatureNotSupported, getCode(err), sql)

@@ -41,21 +41,3 @@ func TestH16ClientRetriesOfOneRowCommitInTurn(t *testing.T) {
 		f.first.requireResult("SELECT balance FROM accounts WHERE id = 1", "164")
 	})
 }
-
-func TestReadAfterASerializationFailureWaitsForNoRowLock(t *testing.T) {
-	for _, mode := range []string{"ISOLATION LEVEL READ COMMITTED", "ISOLATION LEVEL REPEATABLE READ READ ONLY"} {
-		t.Run(mode, func(t *testing.T) {
-			runOnCluster(t, func(t *testing.T, f fixture) {
-				f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ")
-				f.first.run(readBalance)
-				f.second.run(addToBalance)
-				f.first.requireError("UPDATE accounts SET balance = 0 WHERE id = 1", sqlerror.SerializationFailure)
-				f.first.run("ROLLBACK; BEGIN " + mode)
-				f.second.run("BEGIN; " + readBalance + " FOR UPDATE")
-				startTime := time.Now()
-				f.first.requireResult(readBalance, "101")
-				assert.Zero(t, time.Since(startTime))
-			})
-		})
-	}
-}

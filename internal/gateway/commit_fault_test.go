@@ -12,7 +12,7 @@ import (
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
-	"tessel/internal/timeouts"
+	"tessel/internal/txn"
 )
 
 const transferSQL = "UPDATE accounts SET balance = balance - 1 WHERE id = 1; UPDATE accounts SET balance = balance + 1 WHERE id = 3"
@@ -52,9 +52,9 @@ func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
 		requireState("2", "100\n100")
 		writer.run("SET tessel.commit_fault = abandon_after_primary")
 		writer.run(transferSQL)
-		time.Sleep(timeouts.LockTTL / 2)
+		time.Sleep(txn.LockTTL / 2)
 		requireState("3", "99\n101")
-		time.Sleep(timeouts.LockTTL)
+		time.Sleep(txn.LockTTL)
 		requireState("0", "99\n101")
 
 		writer.run("SET tessel.commit_fault = none; SET tessel.commit_pause = '8s'")
@@ -63,7 +63,7 @@ func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
 			_, err := writer.Exec(t.Context(), transferSQL)
 			assert.NoError(t, err)
 		})
-		time.Sleep(3 * timeouts.LockTTL)
+		time.Sleep(3 * txn.LockTTL)
 		requireState("2", "99\n101")
 		commit.Wait()
 		time.Sleep(time.Second)

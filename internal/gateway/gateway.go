@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tessel/internal/admission"
 	"tessel/internal/console"
 	"tessel/internal/credentials"
+	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/metaclient"
 	"tessel/internal/pgwire"
@@ -25,19 +25,14 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
 	"tessel/internal/sql/session/system"
-	"tessel/internal/store/fragment"
-	"tessel/internal/transport"
 	"tessel/internal/txn"
 )
 
+// The shares of the node's memory limit for one query, for all queries, and for the writes of all transactions.
 const (
-	// The shares of the node's memory limit for one query, and for the pool of all connections, statements and
-	// transactions. The rest is for routes, caches and the garbage collector.
-	queryMemoryPercent, poolPercent = 25, 60
-	// exchangePercent is for the rows that the gateway retains as the owner of stores.
-	exchangePercent = 10
-	// poolStallTimeout fails the statements that wait for memory which idle clients hold.
-	poolStallTimeout = 5 * time.Second
+	queryMemoryPercent      = 25
+	allQueriesMemoryPercent = 40
+	writeMemoryPercent      = 50
 )
 
 // Config holds what a gateway needs from its node.
@@ -46,21 +41,15 @@ type Config struct {
 	Node   *protocol.Node
 	Meta   *metaclient.Client
 	Router *routing.Router
-	// Server serves other nodes at Node.PeerAddress, and Client dials them.
-	Server *transport.Server
-	Client *transport.Client
-	// Scheduler runs the tasks of exchanges.
-	Scheduler *admission.Scheduler
 	// FS has the directories of backups.
 	FS vfs.FS
 	// MemoryLimit is the node's limit in bytes.
 	MemoryLimit int64
-	// Throttle is nil if the node shares its process.
-	Throttle *admission.Throttle
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
+	GroupLimits        txn.GroupLimits
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	// AdminHandlers gets the paths of the console, which shows Version.
@@ -76,22 +65,18 @@ type Config struct {
 
 // Serve answers SQL on listener until ctx ends. It closes listener, and returns once all its goroutines have ended.
 func Serve(ctx context.Context, config Config, listener net.Listener) error {
-	transactions := txn.NewClient(config.Meta, config.Router, config.Logger, config.Registerer)
-	transactions.ServeAsOwner(config.Server, config.Node.ID())
+	transactions := txn.NewClient(config.Meta, config.Router, config.GroupLimits, config.Logger, config.Registerer)
 	defer transactions.Close()
 
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	memory := admission.NewMemoryPool(config.MemoryLimit/100*poolPercent, poolStallTimeout)
-	memory.RegisterMetrics(config.Registerer)
 	cluster := system.Cluster{
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions,
-		Catalog: catalog.New(config.Meta, config.Router, transactions, memory, config.Logger),
+		Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger),
 		Activity: activity.NewTracker(activity.Config{
-			Meta: config.Meta, Node: config.Node, FindCommit: transactions.FindCommit,
-			SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
+			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })
@@ -100,21 +85,15 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 
 	console.Register(config.AdminHandlers, console.Config{Cluster: cluster, GatewayName: config.Node.Name, Version: config.Version})
 
-	fragment.Register(fragment.Config{
-		NodeID: config.Node.ID(), Server: config.Server, Transactions: transactions, Router: config.Router, Scheduler: config.Scheduler,
-		Memory: memory, OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent, SpillDirectory: config.SpillDirectory,
-	})
 	engine := session.NewEngine(session.Config{
 		Cluster:            cluster,
-		Memory:             memory,
-		Throttle:           config.Throttle,
+		QueryMemory:        &exec.MemoryPool{Limit: config.MemoryLimit / 100 * allQueriesMemoryPercent},
 		AllowsCommitFaults: config.AllowsCommitFaults,
 		SpillDirectory:     config.SpillDirectory,
 		QueryMemoryLimit:   config.MemoryLimit / 100 * queryMemoryPercent,
+		WriteMemoryLimit:   config.MemoryLimit / 100 * writeMemoryPercent,
 		Logger:             config.Logger,
 		Registerer:         config.Registerer,
 	})
-	defer engine.Close()
-	background.Go(func() { engine.DropAbandonedSchemas(ctx) })
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener, config.Shutdown)
 }

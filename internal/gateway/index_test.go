@@ -6,10 +6,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +16,6 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
 	"tessel/internal/sqlerror"
-	"tessel/internal/testcluster"
 	"tessel/internal/types"
 )
 
@@ -53,19 +50,11 @@ func startItemWriters(t *testing.T, f fixture, rowCount int) (stop func()) {
 func TestIndexesBuiltUnderLoadAgreeWithTheTable(t *testing.T) {
 	// The larger table has several runs of entries.
 	for _, rowCount := range []int{300, 35_000} {
-		t.Run(fmt.Sprint(rowCount), func(t *testing.T) {
-			checkBuildsUnderLoad(t, rowCount, "CREATE INDEX by_kind ON items (kind)", "ALTER TABLE items ADD UNIQUE (code)")
-		})
-		// The transaction writes rows before, between and after the definitions.
-		t.Run(fmt.Sprint(rowCount, " in a transaction"), func(t *testing.T) {
-			checkBuildsUnderLoad(t, rowCount, "BEGIN; INSERT INTO items VALUES (-1, 1, -1)", "CREATE INDEX by_kind ON items (kind)",
-				"UPDATE items SET kind = 9 WHERE id % 10 = 0; DELETE FROM items WHERE id % 10 = 1", "ALTER TABLE items ADD UNIQUE (code)",
-				"UPDATE items SET kind = 8, code = code + 1000000 WHERE id % 5 = 0", "COMMIT")
-		})
+		t.Run(fmt.Sprint(rowCount), func(t *testing.T) { checkBuildsUnderLoad(t, rowCount) })
 	}
 }
 
-func checkBuildsUnderLoad(t *testing.T, rowCount int, queries ...string) {
+func checkBuildsUnderLoad(t *testing.T, rowCount int) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run(fmt.Sprintf(`CREATE TABLE items (id int PRIMARY KEY, kind int, code int);
 			INSERT INTO items SELECT i, i %% 7, i FROM generate_series(0, %d) i`, rowCount-1))
@@ -73,9 +62,8 @@ func checkBuildsUnderLoad(t *testing.T, rowCount int, queries ...string) {
 		// The delay makes commits overlap the steps of the builds.
 		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
 		stopWriters := startItemWriters(t, f, rowCount)
-		for _, sql := range queries {
-			f.first.run(sql)
-		}
+		f.first.run("CREATE INDEX by_kind ON items (kind)")
+		f.first.run("ALTER TABLE items ADD UNIQUE (code)")
 		time.Sleep(100 * time.Millisecond)
 		stopWriters()
 
@@ -117,90 +105,7 @@ func TestFailedBuildLeavesNoIndex(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.requireError("CREATE UNIQUE INDEX ON accounts (balance)", sqlerror.UniqueViolation)
 		f.second.requireResult("SELECT indexname FROM pg_indexes", "accounts_pkey")
-		f.second.requireError("BEGIN; ALTER TABLE accounts ADD CHECK (balance < 0)", sqlerror.CheckViolation)
-	})
-}
-
-func TestFailedBuildRollsBackItsTransaction(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1, repeat('x', 10000))")
-		for _, begin := range []string{"BEGIN;", "BEGIN ISOLATION LEVEL REPEATABLE READ;"} {
-			for sql, code := range map[string]sqlerror.Code{
-				"CREATE INDEX ON notes (body)":                                     sqlerror.ProgramLimitExceeded,
-				"CREATE INDEX ON accounts (balance); CREATE INDEX ON notes (body)": sqlerror.ProgramLimitExceeded,
-				"CREATE UNIQUE INDEX ON accounts (balance)":                        sqlerror.UniqueViolation,
-				"ALTER TABLE accounts ADD CHECK (id < 4)":                          sqlerror.CheckViolation,
-			} {
-				f.first.requireError(begin+"INSERT INTO accounts VALUES (4, 4);"+sql+"; COMMIT", code)
-				f.first.run("ROLLBACK")
-				f.second.requireResult("SELECT count(*) FROM accounts; SELECT count(*) FROM pg_indexes", "3\n2")
-			}
-		}
-		f.first.requireError("BEGIN; CREATE INDEX ON notes (body); COMMIT", sqlerror.ProgramLimitExceeded)
-		f.second.requireResult("SELECT count(*) FROM pg_indexes", "2")
-	})
-}
-
-func TestConstraintAtTheStartOfABatchIsAPartOfIt(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.first.run("UPDATE accounts SET balance = id")
-		sendBatch := func(queries ...string) sqlerror.Code {
-			var batch pgconn.Batch
-			for _, sql := range queries {
-				batch.ExecParams(sql, nil, nil, nil, nil)
-			}
-			if _, err := f.first.PgConn().ExecBatch(t.Context(), &batch).ReadAll(); err != nil {
-				return getCode(err)
-			}
-			return ""
-		}
-		const addUnique = "ALTER TABLE accounts ADD UNIQUE (balance)"
-		require.Equal(t, sqlerror.CheckViolation, sendBatch("ALTER TABLE accounts ADD CHECK (balance > 1)"))
-		require.Equal(t, sqlerror.UniqueViolation, sendBatch(addUnique, "INSERT INTO accounts VALUES (4, 1)"))
-		f.second.requireResult("SELECT conname FROM pg_constraint", "accounts_pkey")
-		require.Empty(t, sendBatch(addUnique, "INSERT INTO accounts VALUES (4, 1) ON CONFLICT (balance) DO NOTHING"))
-		f.second.requireResult("SELECT id FROM accounts WHERE balance = 1", "1")
-	})
-}
-
-func TestEntriesOfARolledBackIndexAreDeleted(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 2 * time.Second})
-		f.first.run(accountsSchema)
-		f.first.run("BEGIN; CREATE UNIQUE INDEX kept ON accounts (balance, id); SAVEPOINT s; CREATE UNIQUE INDEX ON accounts (id, balance)")
-		require.Equal(t, 9, f.countStoredRows())
-		f.first.run("ROLLBACK TO s; COMMIT")
-		time.Sleep(3 * time.Minute)
-		require.Equal(t, 6, f.countStoredRows())
-	})
-}
-
-func TestColumnIsInvisibleUntilItsConstraintIsBuilt(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.Network.SetDelay(func(_, _ string) time.Duration { return 5 * time.Millisecond })
-		waitForChange := f.first.sendAndSleep("ALTER TABLE accounts ADD code int DEFAULT 1 UNIQUE", 0)
-		for range 100 {
-			f.second.requireError("UPDATE accounts SET code = 2 WHERE id = 1", sqlerror.UndefinedColumn)
-		}
-		require.Equal(t, sqlerror.UniqueViolation, getCode(waitForChange()))
-	})
-}
-
-func TestConstraintInATransactionCoversConcurrentWrites(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.first.run("BEGIN; ALTER TABLE accounts ADD CONSTRAINT positive CHECK (balance > 0)")
-		waitForWriter := f.second.start("INSERT INTO accounts VALUES (4, -4)")
-		f.first.run("COMMIT; ALTER TABLE accounts DROP CONSTRAINT positive, ADD CHECK (balance > 1)")
-		require.Equal(t, sqlerror.CheckViolation, waitForWriter())
-
-		f.first.run("UPDATE accounts SET balance = balance + id")
-		for i, sql := range []string{"ALTER TABLE accounts ADD CHECK (balance > 100)", "CREATE UNIQUE INDEX ON accounts (balance)"} {
-			f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
-			f.second.run(fmt.Sprintf("INSERT INTO accounts VALUES (%d, 100)", 4+i))
-			f.first.run(sql)
-			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
-		}
+		f.second.requireError("BEGIN; ALTER TABLE accounts ADD CHECK (balance > 0)", sqlerror.ActiveSQLTransaction)
 	})
 }
 
@@ -213,8 +118,8 @@ func TestFailedAlterTableChangesNothing(t *testing.T) {
 			"ADD note text NOT NULL":                               sqlerror.NotNullViolation,
 			"ADD code int DEFAULT 1 UNIQUE":                        sqlerror.UniqueViolation,
 			"ADD note text, ADD fee int DEFAULT 0 CHECK (fee > 0)": sqlerror.CheckViolation,
-			"DROP balance, ADD CHECK (id > 1)":                     sqlerror.CheckViolation,
-			"DROP CONSTRAINT positive, ADD CHECK (balance > 100)":  sqlerror.CheckViolation,
+			"DROP balance, ADD CHECK (id > 1)":                     sqlerror.FeatureNotSupported,
+			"DROP CONSTRAINT positive, ADD CHECK (balance > 100)":  sqlerror.FeatureNotSupported,
 		} {
 			f.first.requireError("ALTER TABLE accounts "+actions, code)
 			f.second.requireResult(describe, expected)
@@ -224,12 +129,11 @@ func TestFailedAlterTableChangesNothing(t *testing.T) {
 }
 
 func TestConcurrentWritesOfOneUniqueValue(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE); INSERT INTO users VALUES (1, 'a')")
 		f.first.run("BEGIN; UPDATE users SET email = 'b' WHERE id = 1")
-		waitForInsert := f.second.start("INSERT INTO users VALUES (2, 'b')")
-		f.first.run("COMMIT")
-		require.Equal(t, sqlerror.UniqueViolation, waitForInsert())
+		f.second.run("INSERT INTO users VALUES (2, 'b')")
+		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
 	})
 }
 

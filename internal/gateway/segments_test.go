@@ -47,14 +47,3 @@ func TestLeaderWithoutSegmentsDeclinesToFollower(t *testing.T) {
 		require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), "Stores: 1")
 	})
 }
-
-func TestScanOfLeaderMakesFollowersBuildSegments(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		const query = "SELECT sum(balance) FROM accounts"
-		time.Sleep(leaderBalancingTime)
-		f.first.requireResult("SET tessel.replica_read = 'leader';"+query, "300")
-		time.Sleep(time.Second)
-		f.first.run("SET tessel.replica_read = 'follower'")
-		require.Contains(t, f.first.run("EXPLAIN ANALYZE "+query), "Rows from segments: 3  Rows from row store: 0")
-	})
-}

@@ -18,9 +18,55 @@ const (
 	addToBalance  = "UPDATE accounts SET balance = balance + 1 WHERE id = 1"
 )
 
-func TestRepeatableReadKeepsOneSnapshot(t *testing.T) {
+func TestConflictAfterOnlyCommandTagsIsRerun(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.first.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+readBalance, "100")
+		f.first.requireResult("BEGIN; "+doubleBalance, "UPDATE 1")
+		f.second.run(addToBalance)
+		f.first.requireResult("COMMIT", "COMMIT")
+		f.second.requireResult(readBalance, "202")
+	})
+}
+
+func TestConflictThatTheClientCouldNoticeFails(t *testing.T) {
+	cases := map[string]struct{ begin, concurrent, expected string }{
+		"H13 rows were sent":       {"BEGIN; " + readBalance + "; UPDATE accounts SET balance = 0 WHERE id = 1", addToBalance, "101"},
+		"increment after a read":   {"BEGIN; " + readBalance + "; " + addToBalance, addToBalance, "101"},
+		"read after an increment":  {"BEGIN; " + addToBalance + "; " + readBalance, addToBalance, "101"},
+		"repeatable read":          {"BEGIN ISOLATION LEVEL REPEATABLE READ; " + addToBalance, addToBalance, "101"},
+		"row count changes":        {"BEGIN; UPDATE accounts SET balance = 0 WHERE balance = 100", addToBalance, "101"},
+		"incremented row is gone":  {"BEGIN; " + addToBalance, "DELETE FROM accounts WHERE id = 1", "SELECT 0"},
+		"for update":               {"BEGIN; " + readBalance + " FOR UPDATE", addToBalance, "101"},
+		"rolled back to savepoint": {"BEGIN; SAVEPOINT s; ROLLBACK TO s; " + doubleBalance, addToBalance, "101"},
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for name, c := range cases {
+			t.Log(name)
+			f.first.run("DELETE FROM accounts WHERE id = 1; INSERT INTO accounts VALUES (1, 100)")
+			f.first.run(c.begin)
+			f.second.run(c.concurrent)
+			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+			f.first.requireResult(readBalance, c.expected)
+		}
+	})
+}
+
+func TestConcurrentInsertOfOneKey(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("BEGIN; INSERT INTO accounts VALUES (4, 1)")
+		f.second.run("INSERT INTO accounts VALUES (4, 2)")
+		f.first.requireError("COMMIT", sqlerror.UniqueViolation)
+
+		const upsert = "INSERT INTO accounts VALUES (5, 1) ON CONFLICT (id) DO UPDATE SET balance = accounts.balance + 1"
+		f.first.run("BEGIN; " + upsert)
+		f.second.run(upsert)
+		f.first.run("COMMIT")
+		f.first.requireResult("SELECT balance FROM accounts WHERE id > 3 ORDER BY id", "2\n2")
+	})
+}
+
+func TestTransactionReadsOneSnapshot(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireResult("BEGIN; "+readBalance, "100")
 		f.second.run(addToBalance + "; INSERT INTO accounts VALUES (4, 1)")
 		f.first.requireResult("SELECT sum(balance) FROM accounts", "300")
 		f.first.requireResult("COMMIT; SELECT sum(balance) FROM accounts", "302")

@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/pbnjay/memory"
+
 	"tessel/internal/server"
 )
 
@@ -35,8 +37,6 @@ type Options struct {
 	IsInsecure bool `json:"insecure,omitempty"`
 	// AllowsCommitFaults is passed to the gateways.
 	AllowsCommitFaults bool `json:"allow_commit_faults,omitempty"`
-	// MaxFanOut, if not 0, is passed to the gateways.
-	MaxFanOut int `json:"max_fan_out,omitempty"`
 	// HasFaultFiles makes each node follow the file at Node.GetFaultPath.
 	HasFaultFiles bool `json:"fault_files,omitempty"`
 }
@@ -108,38 +108,17 @@ func (o Options) buildNodes(directory string) (nodes []*Node) {
 // minProcessorCount is the least GOMAXPROCS of a node, on a machine with as many cores.
 const minProcessorCount = 4
 
-// minGatewayCoreShare is what a gateway uses when single statements saturate the machine. See journal/payment-speed.md.
-const minGatewayCoreShare = 0.375
-
 func (c *Cluster) countCoresPerStore() int {
 	return (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
 }
 
-// getMemoryLimit returns the --memory-limit of node, in bytes.
-func (c *Cluster) getMemoryLimit(node *Node) int64 {
-	totalMemory := c.Options.MemoryLimit
-	if totalMemory == 0 {
-		totalMemory = server.FindAvailableMemory() / 100 * 70
-	}
-	return max(totalMemory/100*memoryPercentages[node.Role]/int64(c.Options.getNodeCounts()[node.Role]), server.MinMemoryLimit)
-}
-
-// limitProcessors lowers count, a number of processors or query threads of node, to what the memory of a store or a gateway can supply.
-func (c *Cluster) limitProcessors(node *Node, count int) int {
-	if node.Role == RoleMeta {
-		return count
-	}
-	return min(count, server.GetMaxProcessorCount(c.getMemoryLimit(node)))
-}
-
-// getEnvironment limits each node to twice a store's share of the cores, unless GOMAXPROCS is set. Go's garbage collector
-// occupies every idle processor, so one node could delay all others, and its scheduler searches them all for work.
+// getEnvironment limits a store or a meta node to twice a store's share of the cores, unless GOMAXPROCS
+// is set. Go's garbage collector occupies every idle processor, so one node could delay all others.
 func (c *Cluster) getEnvironment(node *Node) []string {
-	processorCount := max(2*c.countCoresPerStore(), minProcessorCount)
 	if node.Role == RoleGateway {
-		processorCount = max(processorCount, int(minGatewayCoreShare*float64(runtime.GOMAXPROCS(0))))
+		return os.Environ()
 	}
-	processorCount = c.limitProcessors(node, min(processorCount, runtime.GOMAXPROCS(0)))
+	processorCount := min(max(2*c.countCoresPerStore(), minProcessorCount), runtime.GOMAXPROCS(0))
 	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...) // The last of duplicates counts.
 }
 
@@ -151,10 +130,15 @@ func (c *Cluster) getArguments(node *Node) []string {
 			metaAddresses = append(metaAddresses, other.Address)
 		}
 	}
+	totalMemory := c.Options.MemoryLimit
+	if totalMemory == 0 {
+		totalMemory = int64(memory.TotalMemory()) / 100 * 70
+	}
+	memoryLimit := totalMemory / 100 * memoryPercentages[node.Role] / int64(c.Options.getNodeCounts()[node.Role])
 	arguments := []string{
 		string(node.Role), "--name", node.Name, "--data-dir", node.DataDir, "--listen", node.Address,
 		"--http-listen", node.getHTTPAddress(), "--join", strings.Join(metaAddresses, ","),
-		"--memory-limit", strconv.FormatInt(c.getMemoryLimit(node), 10),
+		"--memory-limit", strconv.FormatInt(max(memoryLimit, server.MinMemoryLimit), 10),
 	}
 	if node.Role == RoleMeta {
 		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),
@@ -164,13 +148,10 @@ func (c *Cluster) getArguments(node *Node) []string {
 		arguments = append(arguments, "--credentials-dir", c.getCredentialsDirectory().GetNodePath())
 	}
 	if node.Role == RoleStore {
-		arguments = append(arguments, "--query-threads", strconv.Itoa(c.limitProcessors(node, c.countCoresPerStore())))
+		arguments = append(arguments, "--query-threads", strconv.Itoa(c.countCoresPerStore()))
 	}
 	if node.Role == RoleGateway && c.Options.AllowsCommitFaults {
 		arguments = append(arguments, "--allow-commit-faults")
-	}
-	if node.Role == RoleGateway && c.Options.MaxFanOut != 0 {
-		arguments = append(arguments, "--max-fan-out", strconv.Itoa(c.Options.MaxFanOut))
 	}
 	if c.Options.HasFaultFiles {
 		arguments = append(arguments, "--fault-file", node.GetFaultPath())

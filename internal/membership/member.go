@@ -14,16 +14,15 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
-	"tessel/internal/syncutil"
-	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
 const (
+	minHeartbeatInterval = 500 * time.Millisecond
 	// maxHeartbeatRate is the number of heartbeats a second that all stores together send to the meta leader.
 	maxHeartbeatRate = 1500
-	// formatVersion is the version of a data directory's contents. Version 1 is a subset of it, and needs no conversion.
-	formatVersion = 2
+	// formatVersion is the version of a data directory's contents.
+	formatVersion = 1
 	// diskStallTimeout is how long the sync of the counter may take before the disk counts as stalled.
 	diskStallTimeout = 2 * time.Second
 )
@@ -34,11 +33,8 @@ var ErrOldDisk = errors.New("the data directory is older than the node's last re
 func makeIdentityKey() []byte { return []byte{storage.NodeLocalPrefix, 'i'} }
 
 // GetHeartbeatInterval returns the time between a node's heartbeats in a cluster of storeCount stores.
-func GetHeartbeatInterval(role protocol.NodeRole, storeCount int) time.Duration {
-	if role != protocol.NodeRole_NODE_ROLE_STORE {
-		return timeouts.MinNodeHeartbeatInterval
-	}
-	return max(timeouts.MinNodeHeartbeatInterval, time.Duration(storeCount)*time.Second/maxHeartbeatRate)
+func GetHeartbeatInterval(storeCount int) time.Duration {
+	return max(minHeartbeatInterval, time.Duration(storeCount)*time.Second/maxHeartbeatRate)
 }
 
 // GenerateID returns a random ID for a node or a cluster. It is not 0, and is exact as a JSON number.
@@ -48,13 +44,11 @@ func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 type Conditions struct {
 	IsStopping, IsDiskFull atomic.Bool
 	DiskFreeBytes          atomic.Uint64
-	// GetBusyShare, if set before Join, returns NodeUsage.MachineBusyShare.
-	GetBusyShare func() float64
 	// Activity is a sample that no heartbeat has taken yet, or nil.
 	Activity atomic.Pointer[protocol.StoreActivity]
 }
 
-// Member is a node's membership. Join must not run concurrently with Run or RecordCounter.
+// Member is a node's membership. Only IsDiskStalled and MeasureSilence may be called concurrently with Join and Run.
 type Member struct {
 	Conditions Conditions
 
@@ -63,9 +57,8 @@ type Member struct {
 	meta   *metaclient.Client
 	logger *slog.Logger
 
-	// renewal is held from an increment of the counter until meta has answered.
-	renewal  syncutil.Semaphore
-	identity *protocol.NodeIdentity
+	identity  *protocol.NodeIdentity
+	hasJoined bool
 	// syncStart is when the sync in progress began, or nil.
 	syncStart atomic.Pointer[time.Time]
 	// lastAcceptance is when meta last accepted a heartbeat, or nil.
@@ -75,7 +68,7 @@ type Member struct {
 // Open reads the identity in engine, or creates one, and sets node's ID. A gateway passes a nil engine,
 // and is a new node at each start.
 func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
-	member := &Member{node: node, engine: engine, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}, renewal: syncutil.NewSemaphore(1)}
+	member := &Member{node: node, engine: engine, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}}
 	var exists bool
 	var err error
 	if engine != nil {
@@ -87,12 +80,8 @@ func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, 
 	case !exists:
 		member.identity = &protocol.NodeIdentity{FormatVersion: formatVersion, NodeId: GenerateID()}
 		err = member.syncIdentity()
-	case identity.FormatVersion == 1:
-		// The earlier release must refuse the directory from now on, because it would misread the new records.
-		identity.FormatVersion = formatVersion
-		err = member.syncIdentity()
 	case identity.FormatVersion != formatVersion:
-		err = fmt.Errorf("the data directory has format version %d, and this binary reads versions 1 to %d", identity.FormatVersion, formatVersion)
+		err = fmt.Errorf("the data directory has format version %d, and this binary reads version %d", identity.FormatVersion, formatVersion)
 	}
 	node.NodeId = member.identity.NodeId
 	return member, err
@@ -113,25 +102,21 @@ func (m *Member) MeasureSilence() time.Duration { return time.Since(*m.lastAccep
 // Join waits until meta has accepted the node, and has recorded a counter that no earlier copy of
 // its disk has. Only then may a store use its replicas.
 func (m *Member) Join(ctx context.Context) (*protocol.HeartbeatResponse, error) {
-	response, err := m.sendHeartbeat(ctx, true)
+	response, err := m.sendHeartbeat(ctx)
 	if err != nil {
 		return nil, err
 	}
 	m.identity.ClusterId, m.node.GatewayIndex = response.ClusterId, response.GatewayIndex
-	return m.renew(ctx, true)
-}
-
-// RecordCounter returns once meta refuses every copy of the disk from before the call. Join must have succeeded.
-func (m *Member) RecordCounter(ctx context.Context) error {
-	_, err := m.renew(ctx, true)
-	return err
+	response, err = m.renew(ctx)
+	m.hasJoined = err == nil
+	return response, err
 }
 
 // Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
 // the disk fails, meta refuses the node or handle fails.
 func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatResponse) error) error {
-	for timeutil.Sleep(ctx, GetHeartbeatInterval(m.node.Role, m.meta.GetStoreCount())) {
-		response, err := m.renew(ctx, false)
+	for timeutil.Sleep(ctx, GetHeartbeatInterval(len(*m.meta.GetDirectory()))) {
+		response, err := m.renew(ctx)
 		if err == nil && handle != nil {
 			err = handle(response)
 		}
@@ -142,16 +127,12 @@ func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatRespons
 	return ctx.Err()
 }
 
-func (m *Member) renew(ctx context.Context, isJoining bool) (*protocol.HeartbeatResponse, error) {
-	if err := m.renewal.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer m.renewal.Release()
+func (m *Member) renew(ctx context.Context) (*protocol.HeartbeatResponse, error) {
 	m.identity.DiskCounter++
 	if err := m.syncIdentity(); err != nil {
 		return nil, err
 	}
-	return m.sendHeartbeat(ctx, isJoining)
+	return m.sendHeartbeat(ctx)
 }
 
 func (m *Member) syncIdentity() error {
@@ -172,16 +153,13 @@ func (m *Member) syncIdentity() error {
 }
 
 // sendHeartbeat waits for meta as long as ctx lasts.
-func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.HeartbeatResponse, error) {
+func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse, error) {
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
 		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
 		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
-		if m.Conditions.GetBusyShare != nil {
-			usage.MachineBusyShare = m.Conditions.GetBusyShare()
-		}
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
-			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
+			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: !m.hasJoined,
 			Activity: m.Conditions.Activity.Swap(nil),
 		})
 		switch {

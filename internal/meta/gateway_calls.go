@@ -10,7 +10,6 @@ import (
 
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
-	"tessel/internal/syncutil"
 )
 
 // gatewayCallTimeout is how long a call waits for the gateways' answers.
@@ -19,7 +18,7 @@ const gatewayCallTimeout = 2 * time.Second
 // callRelay holds the calls that wait for gateways. The zero value is empty.
 type callRelay struct {
 	// arrivals fires after a call was added.
-	arrivals syncutil.Broadcast
+	arrivals broadcast
 	mutex    sync.Mutex
 	// calls is keyed by call ID. It and the calls' fields are guarded by mutex.
 	calls map[uint64]*relayedCall
@@ -81,10 +80,10 @@ func (r *callRelay) runCall(ctx context.Context, call *relayedCall) {
 	}
 	r.calls[call.CallId] = call
 	r.mutex.Unlock()
-	r.arrivals.Fire()
+	r.arrivals.fire()
 	select {
 	case <-call.isAnswered:
-	case <-time.After(cmp.Or(time.Duration(call.TimeoutNanoseconds), gatewayCallTimeout)):
+	case <-time.After(gatewayCallTimeout):
 	case <-ctx.Done():
 	}
 	r.mutex.Lock()
@@ -96,7 +95,7 @@ func (l *leader) pollGatewayCalls(ctx context.Context, request *protocol.PollGat
 	relay, id := &l.gatewayCalls, protocol.NodeID(request.NodeId)
 	relay.recordAnswers(id, request.Answers)
 	response := &protocol.PollGatewayCallsResponse{}
-	return response, relay.arrivals.WaitUntil(ctx, func() bool {
+	return response, relay.arrivals.waitUntil(ctx, func() bool {
 		relay.mutex.Lock()
 		defer relay.mutex.Unlock()
 		for _, call := range relay.calls {

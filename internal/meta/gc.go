@@ -42,7 +42,7 @@ func (s *state) applySafePoint(limit uint64) {
 
 	spans := protocol.KeySpans(s.gc.DroppedSpans)
 	s.gc.PendingDrops = slices.DeleteFunc(s.gc.PendingDrops, func(drop *protocol.DropSpanRequest) bool {
-		isDue := drop.DropTimestamp <= s.gc.SafePoint && !s.isInSnapshot(drop)
+		isDue := drop.DropTimestamp <= s.gc.SafePoint
 		if isDue {
 			spans = append(spans, drop.Span.KeySpan())
 		}
@@ -77,12 +77,10 @@ func (l *leader) collectGarbage() error {
 		return err
 	}
 	var round *protocol.GCRecord
-	var snapshotTimestamps []uint64
 	var table *routing.Table
 	l.state.inspect(func() {
 		gc := l.state.gc
 		round = &protocol.GCRecord{SafePoint: gc.SafePoint, OutcomeHorizon: gc.OutcomeHorizon, DroppedSpans: gc.DroppedSpans}
-		round.DroppedSnapshotCount, snapshotTimestamps = gc.DroppedSnapshotCount, l.state.listSnapshotTimestamps()
 		table = l.state.table.Clone()
 	})
 	if table.Len() == 0 {
@@ -95,9 +93,8 @@ func (l *leader) collectGarbage() error {
 			if err := limiter.Wait(ctx); err != nil {
 				return nil, err
 			}
-			response, err := callStore(ctx, l, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
+			response, err := routing.Call(ctx, batch.Store, protocol.StoreCollectGarbage, &protocol.CollectGarbageRequest{
 				Spans: protocol.NewSpans(batch.Spans), SafePoint: round.SafePoint, OutcomeHorizon: round.OutcomeHorizon, DroppedSpans: round.DroppedSpans,
-				SnapshotTimestamps: snapshotTimestamps, DroppedSnapshotCount: round.DroppedSnapshotCount,
 			})
 			l.router.UpdateRoutes(response.GetRejection().GetRoutes())
 			return protocol.KeySpans(response.GetRejection().GetSpans()), err

@@ -9,7 +9,6 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
-	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
 
@@ -28,11 +27,11 @@ type leader struct {
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
-	liveness            livenessTracker
-	heartbeats, changes *commandBatcher
-	gatewayCalls        callRelay
+	liveness     livenessTracker
+	heartbeats   heartbeatGate
+	gatewayCalls callRelay
 	// operatorEnds fires after Scheduler.Finish.
-	operatorEnds syncutil.Broadcast
+	operatorEnds broadcast
 }
 
 // startLeader starts to serve in term. The returned function stops and waits for that.
@@ -47,9 +46,8 @@ func (s *Service) startLeader(ctx context.Context, replica *replication.Replica,
 			}
 		}
 		s.config.Logger.Info("leading the meta group", "term", term)
-		started.startBatchers()
 		s.serving.Store(started)
-		s.leaderChanges.Fire()
+		s.leaderChanges.fire()
 		for _, task := range []func(){started.runReservations, started.runRegistry, started.runGroupRepair, started.runScheduler, started.runGC} {
 			started.tasks.Go(task)
 		}

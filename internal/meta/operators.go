@@ -24,6 +24,8 @@ const (
 	// stepRetryTimeout is how long a step is attempted again after its first failure.
 	stepRetryTimeout  = 10 * time.Second
 	maxStepRetryDelay = 200 * time.Millisecond
+	// mergeHoldDuration is how long the regions of a forced split, or of one by load, are not merged automatically.
+	mergeHoldDuration = 10 * time.Minute
 )
 
 // stepPlanner returns the next step for region, or nil if none is left. It runs with the state
@@ -31,15 +33,8 @@ const (
 type stepPlanner func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error)
 
 func (l *leader) runScheduler() {
-	if l.cloneTable().Len() > 0 {
-		resumeBalancing := l.pauseBalancing()
-		l.tasks.Go(func() {
-			timeutil.Sleep(l.ctx, resumeTime)
-			resumeBalancing()
-		})
-	}
 	for timeutil.Sleep(l.ctx, minScheduleInterval) {
-		hasEnded, hasChanged := l.operatorEnds.Subscribe(), l.state.routeChanges.Subscribe()
+		hasEnded, hasChanged := l.operatorEnds.subscribe(), l.state.routeChanges.subscribe()
 		var operators []*placement.Operator
 		l.state.inspect(func() { operators = l.state.scheduler.Schedule(time.Now()) })
 		for _, operator := range operators {
@@ -61,14 +56,14 @@ func (l *leader) runScheduler() {
 // finishOperator releases the operator's regions, and returns err.
 func (l *leader) finishOperator(operator *placement.Operator, err error) error {
 	l.state.inspect(func() { l.state.scheduler.Finish(operator, err == nil, time.Now()) })
-	l.operatorEnds.Fire()
+	l.operatorEnds.fire()
 	l.metrics.operators.WithLabelValues(string(operator.Purpose), strconv.FormatBool(err == nil)).Inc()
 	return err
 }
 
 func (l *leader) executeOperator(ctx context.Context, operator *placement.Operator) error {
-	if operator.SplitKeys != nil {
-		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit(operator.SplitKeys))
+	if operator.SplitKey != nil {
+		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit([]keys.Key{operator.SplitKey}))
 	}
 	for _, target := range operator.Targets {
 		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target)); err != nil {
@@ -86,13 +81,10 @@ func (l *leader) planPlacement(target placement.Target) stepPlanner {
 	isTransferSent := false
 	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		step := &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE}
-		removed, added := l.state.scheduler.SelectNextMove(region, target)
-		// An interrupted move is undone first, unless it has only added the learner that this one needs.
-		if slices.ContainsFunc(region.Route.Region.Replicas, func(replica *protocol.Replica) bool {
-			return replica.Role != protocol.ReplicaRole_REPLICA_ROLE_VOTER && (replica.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER || replica.Node() != added)
-		}) {
+		if region.Route.Region.HasUnfinishedChange() {
 			return step, nil
 		}
+		removed, added := l.state.scheduler.SelectNextMove(region, target)
 		step.SourceNodeId, step.TargetNodeId = uint64(removed), uint64(added)
 		if step.SourceNodeId == 0 && step.TargetNodeId == 0 {
 			if target.Leader == 0 || (isTransferSent && hasSucceeded) {
@@ -158,26 +150,10 @@ func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan st
 			firstFailure = time.Now()
 		}
 		delay := min(time.Duration(attempt*attempt)*time.Millisecond, maxStepRetryDelay)
-		if time.Since(firstFailure) > stepRetryTimeout {
-			l.recordStalledStep(region, step)
-			return err
-		}
-		if attempt++; isPermanent || !timeutil.Sleep(ctx, delay) {
+		if attempt++; isPermanent || time.Since(firstFailure) > stepRetryTimeout || !timeutil.Sleep(ctx, delay) {
 			return err
 		}
 	}
-}
-
-// recordStalledStep suspects the links to the target of a move that has come no further than its learner, or of a leader
-// transfer that a live leader could not make.
-func (l *leader) recordStalledStep(region *routing.Region, step *protocol.ExecuteStepRequest) {
-	target := region.Route.Region.FindReplica(protocol.NodeID(step.TargetNodeId))
-	isStalled := target.GetRole() == protocol.ReplicaRole_REPLICA_ROLE_LEARNER || step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER
-	l.state.inspect(func() {
-		if isStalled && l.state.nodes[region.Leader].GetNode().GetIsLive() {
-			l.state.scheduler.RecordUnreachable(target.Node(), time.Now())
-		}
-	})
 }
 
 // sendStep makes one attempt, and records the routes of its response.
@@ -186,19 +162,13 @@ func (l *leader) sendStep(ctx context.Context, region *routing.Region, step *pro
 	defer cancel()
 	step.RegionId, step.Epoch = uint64(region.ID), uint64(region.Epoch)
 	store := l.router.ChooseStore(region, protocol.ReplicaRead_REPLICA_READ_LEADER, attempt)
-	response, err := callStore(ctx, l, store, protocol.ExecuteStep, step)
+	response, err := routing.Call(ctx, store, protocol.ExecuteStep, step)
 	if err != nil {
 		return false, err
 	}
-	// An idle leader that is cut off from its followers does not know that it was replaced, and takes a transfer to itself for done.
-	if step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER && slices.ContainsFunc(response.Regions, func(status *protocol.RegionStatus) bool {
-		return status.Route.Region.ID() == region.ID && status.Route.LeaderTerm < region.Route.LeaderTerm
-	}) {
-		return false, fmt.Errorf("the replica of region %d on store %d is behind term %d", region.ID, store.ID, region.Route.LeaderTerm)
-	}
 	update := &protocol.UpdateRegionsCommand{Regions: response.Regions}
 	if step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_SPLIT && response.Failure == "" {
-		update.MergeHoldEnd = time.Now().Add(l.config.MergeHoldTime).Unix()
+		update.MergeHoldEnd = time.Now().Add(mergeHoldDuration).Unix()
 	}
 	if err := l.updateRegions(ctx, update); err != nil || response.Failure == "" {
 		return false, err

@@ -13,12 +13,15 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
 const (
 	registryInterval = 100 * time.Millisecond
+	// A node is no longer live after two heartbeat intervals and livenessMargin without a heartbeat.
+	livenessMargin = 2 * time.Second
+	// gatewayLeaseDuration is how long a silent gateway stays listed and holds the safe point.
+	gatewayLeaseDuration = 30 * time.Second
 	// joinSettleTime is how long no store must have joined before new ones get their copysets, which
 	// are better when they are chosen together. maxJoinDelay bounds that wait.
 	joinSettleTime = 500 * time.Millisecond
@@ -66,59 +69,23 @@ func (t *livenessTracker) findLast(id protocol.NodeID) heartbeat {
 }
 
 func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	batch, err := l.recordHeartbeats(ctx, &protocol.HeartbeatsRequest{Heartbeats: []*protocol.HeartbeatRequest{request}})
-	if err != nil {
-		return nil, err
+	id := request.Node.ID()
+	if id == 0 {
+		return nil, errors.New("the heartbeat has no node ID")
 	}
-	return batch.Responses[0], nil
-}
-
-func (l *leader) recordHeartbeats(ctx context.Context, batch *protocol.HeartbeatsRequest) (*protocol.HeartbeatsResponse, error) {
-	batcher, commands := l.heartbeats, make([]*protocol.MetaCommand, len(batch.Heartbeats))
-	busyShares := make([]float64, len(commands))
-	for i, request := range batch.Heartbeats {
-		if request.Node.ID() == 0 {
-			return nil, errors.New("the heartbeat has no node ID")
-		}
-		if request.IsJoining {
-			batcher = l.changes
-		}
-		l.liveness.record(request.Node.ID(), request.Usage, request.Activity)
-		busyShares[i] = request.Usage.GetMachineBusyShare()
-		request.Usage, request.Activity = nil, nil
-		commands[i] = &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}}
+	l.liveness.record(id, request.Usage, request.Activity)
+	if !request.IsJoining {
+		l.heartbeats.wait(ctx)
 	}
-	verdicts, err := proposeInBatch(ctx, batcher, newCommandBatch(commands))
+	request.Usage, request.Activity = nil, nil
+	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
 	if err != nil {
 		return nil, err
 	}
 	l.state.mutex.Lock()
 	defer l.state.mutex.Unlock()
-	response := &protocol.HeartbeatsResponse{}
-	for i, verdict := range verdicts.([]any) {
-		l.state.scheduler.RecordBusyShare(batch.Heartbeats[i].Node.ID(), busyShares[i], time.Now())
-		response.Responses = append(response.Responses, l.newHeartbeatResponse(batch.Heartbeats[i], verdict.(protocol.HeartbeatVerdict)))
-	}
-	return response, nil
-}
-
-// newHeartbeatResponse runs with the state locked.
-func (l *leader) newHeartbeatResponse(request *protocol.HeartbeatRequest, verdict protocol.HeartbeatVerdict) *protocol.HeartbeatResponse {
-	id := request.Node.ID()
-	var owners []*protocol.Node
-	if request.OwnersFingerprint != l.state.ownersFingerprint {
-		owners = l.state.owners.ListNodes()
-	}
-	var snapshotTimestamps []uint64
-	if request.Node.GetRole() == protocol.NodeRole_NODE_ROLE_GATEWAY {
-		snapshotTimestamps = l.state.listSnapshotTimestamps()
-	}
 	return &protocol.HeartbeatResponse{
-		SnapshotTimestamps:   snapshotTimestamps,
-		Owners:               owners,
-		OwnersFingerprint:    l.state.ownersFingerprint,
-		StoreCount:           uint32(l.state.storesByVersion.Len()),
-		Verdict:              verdict,
+		Verdict:              verdict.(protocol.HeartbeatVerdict),
 		ClusterId:            l.state.cluster.ClusterId,
 		SafePoint:            l.state.gc.SafePoint,
 		RetentionNanoseconds: int64(l.config.Retention),
@@ -128,12 +95,12 @@ func (l *leader) newHeartbeatResponse(request *protocol.HeartbeatRequest, verdic
 		GatewayCount:         uint32(max(len(l.state.nodes)-l.state.storesByVersion.Len()-len(l.config.Addresses), 0)),
 		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
-	}
+	}, nil
 }
 
 func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesRequest) (*protocol.WatchNodesResponse, error) {
 	response := &protocol.WatchNodesResponse{}
-	return response, l.state.nodeChanges.WaitUntil(ctx, func() bool {
+	return response, l.state.nodeChanges.waitUntil(ctx, func() bool {
 		l.state.mutex.Lock()
 		defer l.state.mutex.Unlock()
 		l.state.storesByVersion.Ascend(request.KnownVersion+1, func(version uint64, node *protocol.Node) bool {
@@ -148,7 +115,6 @@ func (l *leader) getClusterStatus(context.Context, *protocol.GetClusterStatusReq
 	response := &protocol.GetClusterStatusResponse{}
 	l.state.inspect(func() {
 		response.ChangeCounts = proto.CloneOf(l.state.cluster.ChangeCounts)
-		response.Nodes = l.state.lostGateways.listStatuses()
 		for id, record := range l.state.nodes {
 			member := l.replica.Region().FindReplica(id)
 			hasReplicas := l.state.fingerprints[id] != 0 || (member != nil && member.Role != protocol.ReplicaRole_REPLICA_ROLE_LEARNER)
@@ -180,7 +146,7 @@ type storeCounts struct {
 	lastJoinTime, lastSettledTime time.Time
 }
 
-// runRegistry expires silent nodes, assigns copysets and their leaders, and creates the first region.
+// runRegistry expires silent nodes, assigns copysets and creates the first region.
 func (l *leader) runRegistry() {
 	counts := storeCounts{lastJoinTime: time.Now(), lastSettledTime: time.Now()}
 	for timeutil.Sleep(l.ctx, registryInterval) {
@@ -188,14 +154,12 @@ func (l *leader) runRegistry() {
 		var initialStores []protocol.NodeID
 		l.state.inspect(func() {
 			update = l.findExpiredNodes(&counts)
-			if isDue := l.isAssignmentDue(counts); isDue && (counts.unassignedCount > 0 || l.state.scheduler.NeedsAssignment()) {
+			if isDue := l.isAssignmentDue(counts); isDue && counts.unassignedCount > 0 {
 				for id, copyset := range l.state.scheduler.AssignCopysets() {
 					update.Copysets[uint64(id)] = uint32(copyset)
 				}
 			} else if isDue && !l.state.hasRegions() {
 				initialStores = l.state.scheduler.SelectInitialStores()
-			} else {
-				update.ChosenLeaders = l.state.scheduler.PlanLeaderShifts(time.Now())
 			}
 		})
 		if update.SizeVT() > 0 {
@@ -228,12 +192,12 @@ func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesComm
 	update := &protocol.UpdateNodesCommand{Copysets: map[uint64]uint32{}}
 	now, previousCount := time.Now(), counts.liveCount
 	counts.liveCount, counts.unassignedCount = 0, 0
+	livenessTimeout := 2*membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) + livenessMargin
 	for id, record := range l.state.nodes {
 		node, silence := record.Node, now.Sub(l.liveness.findLast(id).time)
-		livenessTimeout := 2*membership.GetHeartbeatInterval(node.Role, l.state.storesByVersion.Len()) + timeouts.LivenessMargin
 		downTime := l.config.StoreDownTime
 		if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
-			downTime = timeouts.GatewayLease
+			downTime = gatewayLeaseDuration
 		}
 		switch {
 		case node.IsLive && silence > livenessTimeout:

@@ -2,23 +2,23 @@ package meta
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"tessel/internal/keys"
-	"tessel/internal/meta/relay"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 )
 
+// routePageSize bounds the regions of one response, and with it the time that the state is locked.
+const routePageSize = 4096
+
 func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesRequest) (*protocol.WatchRoutesResponse, error) {
 	response := &protocol.WatchRoutesResponse{}
-	return response, l.state.routeChanges.WaitUntil(ctx, func() bool {
+	return response, l.state.routeChanges.waitUntil(ctx, func() bool {
 		l.state.mutex.Lock()
 		defer l.state.mutex.Unlock()
 		l.state.regionsByVersion.Ascend(request.KnownVersion+1, func(version uint64, record *protocol.RegionRecord) bool {
 			response.Routes, response.Version = append(response.Routes, record.Status.Route), version
-			return len(response.Routes) < relay.RoutePageSize
+			return len(response.Routes) < routePageSize
 		})
 		return len(response.Routes) > 0
 	})
@@ -27,42 +27,28 @@ func (l *leader) watchRoutes(ctx context.Context, request *protocol.WatchRoutesR
 func (l *leader) listRegions(_ context.Context, request *protocol.ListRegionsRequest) (*protocol.ListRegionsResponse, error) {
 	l.state.mutex.Lock()
 	defer l.state.mutex.Unlock()
-	return relay.ListPage(&l.state.table, request.Spans, func(region *routing.Region) *protocol.RegionStatus { return l.state.regions[region.ID].Status }), nil
-}
-
-func (l *leader) measureTables(ctx context.Context, request *protocol.ListRegionsRequest) (*protocol.MeasureTablesResponse, error) {
-	page, err := l.listRegions(ctx, request)
-	response := &protocol.MeasureTablesResponse{Tables: map[uint32]*protocol.TableSize{}}
-	for _, status := range page.GetRegions() {
-		id := uint32(keys.DecodeTableID(status.Route.Region.StartKey))
-		if response.Tables[id] == nil {
-			response.Tables[id] = &protocol.TableSize{}
-		}
-		response.Tables[id].SizeBytes += status.SizeBytes
-		response.Tables[id].RegionCount++
-		if page.HasMore {
-			response.ResumeKey = status.Route.Region.EndKey
+	response := &protocol.ListRegionsResponse{}
+	var previous *routing.Region
+	for _, span := range request.Spans {
+		for _, region := range l.state.table.Cut(span.KeySpan()) {
+			if region == nil || region == previous {
+				continue
+			}
+			if response.HasMore = len(response.Regions) == routePageSize; response.HasMore {
+				return response, nil
+			}
+			response.Regions, previous = append(response.Regions, l.state.regions[region.ID].Status), region
 		}
 	}
-	return response, err
+	return response, nil
 }
 
-// reportRegions ignores the regions that have no replica on a registered store. A store of an earlier cluster at the
-// same addresses reports those until its next heartbeat is refused.
 func (l *leader) reportRegions(ctx context.Context, request *protocol.ReportRegionsRequest) (*protocol.MetaAck, error) {
-	l.state.inspect(func() {
-		request.Regions = slices.DeleteFunc(request.Regions, func(status *protocol.RegionStatus) bool {
-			return !slices.ContainsFunc(status.GetRoute().GetRegion().GetReplicas(), func(replica *protocol.Replica) bool { return l.state.nodes[replica.Node()] != nil })
-		})
-	})
 	return &protocol.MetaAck{}, l.updateRegions(ctx, &protocol.UpdateRegionsCommand{Regions: request.Regions})
 }
 
 func (l *leader) reportLoad(_ context.Context, request *protocol.ReportLoadRequest) (*protocol.MetaAck, error) {
-	l.state.inspect(func() {
-		request.Regions = slices.DeleteFunc(request.Regions, func(load *protocol.RegionLoad) bool { return l.state.nodes[protocol.NodeID(load.NodeId)] == nil })
-		l.state.scheduler.RecordLoad(request, time.Now())
-	})
+	l.state.inspect(func() { l.state.scheduler.RecordLoad(request, time.Now()) })
 	return &protocol.MetaAck{}, nil
 }
 
@@ -70,12 +56,12 @@ func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegio
 	if len(update.Regions) == 0 {
 		return nil
 	}
-	_, err := proposeInBatch(ctx, l.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
+	_, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_UpdateRegions{UpdateRegions: update}})
 	return err
 }
 
 func (l *leader) allocateRegionIDs(ctx context.Context, request *protocol.AllocateRegionIDsRequest) (*protocol.AllocateRegionIDsResponse, error) {
-	first, err := proposeInBatch(ctx, l.changes, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
+	first, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
 	if err != nil {
 		return nil, err
 	}

@@ -16,7 +16,6 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
-	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -33,20 +32,15 @@ type Config struct {
 
 	RegionSizeBytes uint64
 	Retention       time.Duration
-	// MergeHoldTime is how long the regions of a forced split, or of one by load, are not merged automatically.
-	MergeHoldTime time.Duration
 	// StoreDownTime is how long a store is silent before its replicas are rebuilt.
 	StoreDownTime time.Duration
 	// InitialStoreCount is the number of stores that a new cluster waits for. If it is 0, the cluster
 	// waits for placement.ReplicaCount stores, or for fewer once none has joined for 10 s.
 	InitialStoreCount int
-	// MaxFanOut is that of routing.Router.
-	MaxFanOut int
 	// GetClockOffset, if not nil, shifts the wall clock of the oracle.
 	GetClockOffset func() time.Duration
 
 	Engine *storage.Engine
-	Mirror replication.MirrorDirectory
 	Server *transport.Server
 	Client *transport.Client
 	// Meta is this node's own client of the group.
@@ -69,7 +63,7 @@ type Service struct {
 
 	// serving is nil unless this node leads and is ready for requests.
 	serving       atomic.Pointer[leader]
-	leaderChanges syncutil.Broadcast
+	leaderChanges broadcast
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -94,7 +88,6 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		config.Registerer.MustRegister(clusterCollector{service})
 	}
 	protocol.GetMetaPeerStatus.Handle(config.Server, service.getPeerStatus)
-	protocol.PingMeta.Handle(config.Server, func(_ context.Context, ack *protocol.MetaAck) (*protocol.MetaAck, error) { return ack, nil })
 	protocol.AwaitLeadership.Handle(config.Server, service.awaitLeadership)
 	initialGroup, err := service.joinGroup(ctx)
 	if err != nil {
@@ -107,7 +100,6 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		StateMachine:   stateMachine{engine: config.Engine, regionSizeBytes: config.RegionSizeBytes, peerAddresses: &service.peerAddresses},
 		Server:         config.Server,
 		Client:         config.Client,
-		Mirror:         config.Mirror,
 		IsReplaced:     service.isPeerReplaced,
 		ResolveAddress: service.resolvePeer,
 		Logger:         config.Logger,
@@ -127,7 +119,6 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 	}
 	service.registerReplicaHandlers()
 	service.router = routing.NewRouter(config.Meta, config.Client)
-	service.router.MaxFanOut = config.MaxFanOut
 	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	service.goroutines.Go(func() { service.followLeadership(ctx) })
 	return service, nil
@@ -142,12 +133,10 @@ func (s *Service) Close() {
 }
 
 func (s *Service) registerReplicaHandlers() {
-	s.config.Meta.ServeStores(s.config.Server)
 	protocol.WitnessTerm.Handle(s.config.Server, s.witnessTerm)
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
-	handleAsLeader(s, protocol.Heartbeats, (*leader).recordHeartbeats)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
 	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
 	handleAsLeader(s, protocol.GetClusterActivity, (*leader).getClusterActivity)
@@ -155,15 +144,11 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.PollGatewayCalls, (*leader).pollGatewayCalls)
 	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
-	handleAsLeader(s, protocol.MeasureTables, (*leader).measureTables)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
 	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)
 	handleAsLeader(s, protocol.AllocateRegionIDs, (*leader).allocateRegionIDs)
 	handleAsLeader(s, protocol.SetStoreMode, (*leader).setStoreMode)
 	handleAsLeader(s, protocol.DropSpan, (*leader).dropSpan)
-	handleAsLeader(s, protocol.CreateSnapshot, (*leader).createSnapshot)
-	handleAsLeader(s, protocol.DropSnapshot, (*leader).dropSnapshot)
-	handleAsLeader(s, protocol.ListSnapshots, (*leader).listSnapshots)
 	handleAsLeader(s, protocol.ChangeRegions, (*leader).changeRegions)
 }
 
@@ -179,36 +164,18 @@ func handleAsLeader[Request, Response any](
 			if replica == nil {
 				return nil, errNoReplica
 			}
-			status := replica.Status()
-			if status.WaitReason != "" {
-				return nil, metaclient.NewWaitError(status.WaitReason)
-			}
-			return metaclient.Relay(ctx, service.config.Meta, service.config.Node.Address, status.Term, method, request)
+			return metaclient.Relay(ctx, service.config.Meta, service.config.Node.Address, replica.Status().Term, method, request)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(serving.ctx, cancel)()
-		response, err := handle(serving, ctx, request)
-		if err != nil {
-			return nil, service.explainFailure(err)
-		}
-		return response, nil
+		return handle(serving, ctx, request)
 	})
-}
-
-// explainFailure returns err unless this node leads without a quorum because a voter waits for an unreachable node.
-func (s *Service) explainFailure(err error) error {
-	if replica := s.host.GetReplica(firstRegionID); replica != nil {
-		if reason := replica.DescribeWait(); reason != "" {
-			return metaclient.NewWaitError(reason)
-		}
-	}
-	return err
 }
 
 func (s *Service) awaitLeadership(ctx context.Context, request *protocol.AwaitLeadershipRequest) (*protocol.AwaitLeadershipResponse, error) {
 	response := &protocol.AwaitLeadershipResponse{}
-	return response, s.leaderChanges.WaitUntil(ctx, func() bool {
+	return response, s.leaderChanges.waitUntil(ctx, func() bool {
 		if serving := s.serving.Load(); serving != nil {
 			response.Term = serving.term
 		}

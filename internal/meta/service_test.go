@@ -2,7 +2,6 @@ package meta_test
 
 import (
 	"context"
-	"encoding/binary"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -12,16 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/keys"
 	"tessel/internal/membership"
-	"tessel/internal/meta/relay"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
-	"tessel/internal/timeouts"
 	"tessel/internal/transport"
 	"tessel/internal/transport/memnet"
 )
@@ -160,7 +157,7 @@ func TestH17HorizonWaitsForWholeKeySpace(t *testing.T) {
 		var rejectsRight atomic.Bool
 		// The right child is not reported, so the routing table has a gap.
 		store.report(t, 1, 2, keys.Min, boundary)
-		time.Sleep(timeouts.RegionUnavailableTimeout) // The round that began with the parent's route ends.
+		time.Sleep(routing.UnavailableTimeout) // The round that began with the parent's route ends.
 		protocol.StoreCollectGarbage.Handle(store.server, func(_ context.Context, request *protocol.CollectGarbageRequest) (*protocol.CollectGarbageResponse, error) {
 			last.Store(request)
 			rejection := &protocol.ReadRejection{}
@@ -228,36 +225,5 @@ func TestNodeOfAnotherClusterIsRefused(t *testing.T) {
 		response, err := startMockStore(t).meta.SendHeartbeat(t.Context(), request)
 		require.NoError(t, err)
 		require.Equal(t, protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER, response.Verdict)
-	})
-}
-
-func TestReportOfAnotherClusterIsIgnored(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		store := startMockStore(t)
-		expected := store.listRegions(t)
-		foreign := &mockStore{meta: store.meta, nodeID: store.nodeID + 1}
-		foreign.report(t, 9, 9, keys.TablePrefix(100), keys.Max)
-		require.Len(t, store.listRegions(t), 1)
-		require.True(t, proto.Equal(expected[0], store.listRegions(t)[0]))
-	})
-}
-
-func TestMeasureTablesSumsAllPages(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const regionCount, sizeBytes = 2*relay.RoutePageSize + 1, 50 << 20
-		store, request := startMockStore(t), &protocol.ReportRegionsRequest{}
-		getKey := func(index uint64) keys.Key { return binary.BigEndian.AppendUint64(keys.TablePrefix(100), index) }
-		for index := range uint64(regionCount) {
-			descriptor := &protocol.RegionDescriptor{
-				RegionId: index + 2, Epoch: 2, StartKey: getKey(index), EndKey: getKey(index + 1), Replicas: []*protocol.Replica{{NodeId: store.nodeID}},
-			}
-			request.Regions = append(request.Regions, &protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor}, SizeBytes: sizeBytes})
-		}
-		_, err := metaclient.Call(t.Context(), store.meta, protocol.ReportRegions, request)
-		require.NoError(t, err)
-		sizes, err := store.meta.MeasureTables(t.Context(), keys.TableSpan(100), keys.TableSpan(101))
-		require.NoError(t, err)
-		require.Len(t, sizes, 1)
-		require.Equal(t, [2]uint64{regionCount, regionCount * sizeBytes}, [2]uint64{sizes[100].RegionCount, sizes[100].SizeBytes})
 	})
 }

@@ -13,12 +13,10 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/meta/placement"
-	"tessel/internal/ownership"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
-	"tessel/internal/syncutil"
 )
 
 // recordKind is the second byte of a record's engine key. The record's ID follows.
@@ -67,9 +65,7 @@ type state struct {
 	// peerAddresses maps the protocol.NodeID of a meta node to its address.
 	peerAddresses *sync.Map
 	// nodeChanges and routeChanges fire after a version has been assigned.
-	nodeChanges, routeChanges syncutil.Broadcast
-	// ownerChanges fires after owners has changed.
-	ownerChanges syncutil.Broadcast
+	nodeChanges, routeChanges broadcast
 
 	// mutex guards the fields below. Messages that handlers return are replaced, never modified.
 	mutex   sync.Mutex
@@ -79,11 +75,7 @@ type state struct {
 	nodes map[protocol.NodeID]*protocol.NodeRecord
 	// endpoints maps each endpoint to the node that is not replaced.
 	endpoints       map[endpoint]protocol.NodeID
-	lostGateways    lostGateways
 	storesByVersion btree.Map[uint64, *protocol.Node]
-	// owners holds the active gateways by ascending ID, and ownersFingerprint the XOR of those IDs.
-	owners            *ownership.Gateways
-	ownersFingerprint uint64
 
 	// table, regions, regionsByVersion and scheduler hold the same regions.
 	table            routing.Table
@@ -106,8 +98,6 @@ func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 		gc:            &protocol.GCRecord{},
 		nodes:         map[protocol.NodeID]*protocol.NodeRecord{},
 		endpoints:     map[endpoint]protocol.NodeID{},
-		owners:        ownership.NewGateways(nil),
-		lostGateways:  lostGateways{},
 		regions:       map[protocol.RegionID]*protocol.RegionRecord{},
 		fingerprints:  map[protocol.NodeID]uint64{},
 	}
@@ -168,24 +158,12 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.writer = recordWriter{batch: batch.Batch}
-	if result, err = s.applyCommand(command); err != nil {
-		return nil, fmt.Errorf("apply the meta command at index %d: %w", entry.Index, err)
-	}
-	s.writer.put(clusterRecord, 0, s.cluster)
-	return result, s.writer.err
-}
-
-// applyCommand returns a []any for a batch.
-func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err error) {
+	previousVersion := s.cluster.LastVersion
 	switch kind := command.Kind.(type) {
-	case *protocol.MetaCommand_Batch:
-		results := make([]any, len(kind.Batch.Commands))
-		for i := 0; i < len(results) && err == nil; i++ {
-			results[i], err = s.applyCommand(kind.Batch.Commands[i])
-		}
-		return results, err
 	case *protocol.MetaCommand_Heartbeat:
-		result = s.applyHeartbeat(kind.Heartbeat)
+		if result = s.applyHeartbeat(kind.Heartbeat); s.cluster.LastVersion == previousVersion {
+			return result, s.writer.err
+		}
 	case *protocol.MetaCommand_SetClusterId:
 		if s.cluster.ClusterId == 0 {
 			s.cluster.ClusterId = kind.SetClusterId
@@ -208,19 +186,16 @@ func (s *state) applyCommand(command *protocol.MetaCommand) (result any, err err
 		s.applyRegionUpdates(kind.UpdateRegions)
 	case *protocol.MetaCommand_DropSpan:
 		s.applyDrop(kind.DropSpan)
-	case *protocol.MetaCommand_CreateSnapshot:
-		result = s.applySnapshotCreation(kind.CreateSnapshot)
-	case *protocol.MetaCommand_DropSnapshot:
-		s.applySnapshotDrop(kind.DropSnapshot)
 	case *protocol.MetaCommand_RaiseSafePoint:
 		s.applySafePoint(kind.RaiseSafePoint)
 	case *protocol.MetaCommand_RaiseOutcomeHorizon:
 		s.gc.OutcomeHorizon = max(s.gc.OutcomeHorizon, kind.RaiseOutcomeHorizon)
 		s.writer.put(gcRecord, 0, s.gc)
 	default:
-		return nil, errors.New("this version does not know its kind")
+		return nil, fmt.Errorf("the meta command at index %d is of a kind that this version does not know", entry.Index)
 	}
-	return result, nil
+	s.writer.put(clusterRecord, 0, s.cluster)
+	return result, s.writer.err
 }
 
 func (s *state) allocateVersion() uint64 {
@@ -234,8 +209,6 @@ func (s *state) inspect(read func()) {
 	defer s.mutex.Unlock()
 	read()
 }
-
-func (*state) FinishBatch(*replication.ApplyBatch) error { return nil }
 
 func (*state) Publish() {}
 

@@ -3,12 +3,12 @@ package meta
 import (
 	"cmp"
 	"maps"
+	"net"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/meta/placement"
-	"tessel/internal/ownership"
 	"tessel/internal/protocol"
 )
 
@@ -57,7 +57,6 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
-		IsChosenLeader: known.GetIsChosenLeader(),
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }
@@ -70,10 +69,7 @@ func (s *state) applyNodeUpdates(command *protocol.UpdateNodesCommand) {
 		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.IsDown = !record.Node.IsLive })
 	}
 	for _, id := range slices.Sorted(maps.Keys(command.Copysets)) {
-		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Copyset, record.IsChosenLeader = command.Copysets[id], false })
-	}
-	for _, id := range slices.Sorted(maps.Keys(command.ChosenLeaders)) {
-		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.IsChosenLeader = command.ChosenLeaders[id] })
+		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Copyset = command.Copysets[id] })
 	}
 }
 
@@ -94,9 +90,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	if known != nil && s.endpoints[getEndpoint(known.Node)] == id {
 		delete(s.endpoints, getEndpoint(known.Node))
 	}
-	s.lostGateways.recordNode(record)
 	if record.IsDown && record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
-		s.indexOwner(record.Node)
 		delete(s.nodes, id)
 		s.writer.delete(nodeRecord, uint64(id))
 		return
@@ -104,7 +98,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	if record.Version = known.GetVersion(); !proto.Equal(known.GetNode(), record.Node) {
 		s.storesByVersion.Delete(record.Version)
 		record.Version = s.allocateVersion()
-		s.nodeChanges.Fire()
+		s.nodeChanges.fire()
 	}
 	s.indexNode(record)
 	s.writer.put(nodeRecord, uint64(id), record)
@@ -123,32 +117,14 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 		s.storesByVersion.Set(record.Version, node)
 		s.scheduler.SetStore(describeStore(record))
 	case protocol.NodeRole_NODE_ROLE_GATEWAY:
-		s.indexOwner(node)
 	}
-}
-
-// indexOwner adds the gateway to s.owners or removes it.
-func (s *state) indexOwner(gateway *protocol.Node) {
-	owners := s.owners.ListNodes()
-	index, isListed := slices.BinarySearchFunc(owners, gateway.NodeId, func(owner *protocol.Node, id uint64) int { return cmp.Compare(owner.NodeId, id) })
-	if isListed == (gateway.IsActive() && gateway.PeerAddress != "") {
-		return
-	}
-	if owners = slices.Clone(owners); isListed {
-		owners = slices.Delete(owners, index, index+1)
-	} else {
-		owners = slices.Insert(owners, index, gateway)
-	}
-	// The IDs are random, and a gateway's addresses never change.
-	s.owners, s.ownersFingerprint = ownership.NewGateways(owners), s.ownersFingerprint^gateway.NodeId
-	s.ownerChanges.Fire()
 }
 
 func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	info := placement.StoreInfo{ID: record.Node.ID(), Zone: record.Node.Zone, Copyset: placement.CopysetID(record.Copyset)}
-	info.Machine = record.Node.GetMachineName()
-	info.IsDiskFull, info.CoreCount = record.Node.IsDiskFull, int(record.Node.CoreCount)
-	info.IsChosenLeader = record.IsChosenLeader
+	host, _, _ := net.SplitHostPort(record.Node.Address) // Malformed addresses count as one machine.
+	info.Machine = cmp.Or(record.Node.Machine, host)
+	info.IsDiskFull = record.Node.IsDiskFull
 	isDecommissioning := record.Node.Mode == protocol.StoreMode_STORE_MODE_DECOMMISSION
 	switch {
 	case record.IsDown, isDecommissioning && !record.Node.IsLive:

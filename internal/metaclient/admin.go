@@ -2,8 +2,6 @@ package metaclient
 
 import (
 	"context"
-	"slices"
-	"sync"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -24,18 +22,9 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*protocol.GetClusterStat
 // ListRegions returns the regions that overlap spans, in key order. A long list is read in pages,
 // so it may mix descriptors from before and after a concurrent change.
 func (c *Client) ListRegions(ctx context.Context, spans ...keys.Span) ([]*protocol.RegionStatus, error) {
-	return c.listRegions(ctx, spans, false)
-}
-
-// ListCachedRegions is ListRegions, except that a store may get its owner's copy of the routes, without sizes.
-func (c *Client) ListCachedRegions(ctx context.Context, spans ...keys.Span) ([]*protocol.RegionStatus, error) {
-	return c.listRegions(ctx, spans, true)
-}
-
-func (c *Client) listRegions(ctx context.Context, spans []keys.Span, allowsCache bool) ([]*protocol.RegionStatus, error) {
 	var regions []*protocol.RegionStatus
 	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
-		response, err := Call(ctx, c, protocol.ListRegions, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans()), AllowsCache: allowsCache})
+		response, err := Call(ctx, c, protocol.ListRegions, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans())})
 		if err != nil {
 			return nil, err
 		}
@@ -47,26 +36,6 @@ func (c *Client) listRegions(ctx context.Context, spans []keys.Span, allowsCache
 		remaining = remaining.Subtract(keys.NewSpanSet(listed))
 	}
 	return regions, nil
-}
-
-// MeasureTables sums the regions that overlap spans by the table of their start key, without sending them.
-func (c *Client) MeasureTables(ctx context.Context, spans ...keys.Span) (map[keys.TableID]*protocol.TableSize, error) {
-	sizes := map[keys.TableID]*protocol.TableSize{}
-	for remaining := keys.NewSpanSet(spans...); !remaining.IsEmpty(); {
-		response, err := Call(ctx, c, protocol.MeasureTables, &protocol.ListRegionsRequest{Spans: protocol.NewSpans(remaining.Spans())})
-		if err != nil {
-			return nil, err
-		}
-		for id, added := range response.Tables {
-			known := sizes[keys.TableID(id)]
-			sizes[keys.TableID(id)] = &protocol.TableSize{SizeBytes: known.GetSizeBytes() + added.SizeBytes, RegionCount: known.GetRegionCount() + added.RegionCount}
-		}
-		if len(response.ResumeKey) == 0 {
-			break
-		}
-		remaining = remaining.Subtract(keys.NewSpanSet(keys.Span{Start: keys.Min, End: response.ResumeKey}))
-	}
-	return sizes, nil
 }
 
 // DropSpan has the data of span deleted once the GC safe point has passed dropTimestamp. Nothing
@@ -130,19 +99,4 @@ func convertFailure(response *protocol.ChangeRegionsResponse, err error) error {
 		return &ChangeError{Reason: response.Failure}
 	}
 	return err
-}
-
-// ListUnreachableNodes returns the addresses of the meta nodes that do not answer before ctx ends. It needs no leader.
-func (c *Client) ListUnreachableNodes(ctx context.Context) []string {
-	addresses := slices.Clone(c.addresses)
-	var pings sync.WaitGroup
-	for i, address := range c.addresses {
-		pings.Go(func() {
-			if _, err := protocol.PingMeta.Call(ctx, c.transport, address, &protocol.MetaAck{}); err == nil {
-				addresses[i] = ""
-			}
-		})
-	}
-	pings.Wait()
-	return slices.DeleteFunc(addresses, func(address string) bool { return address == "" })
 }

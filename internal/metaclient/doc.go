@@ -4,10 +4,7 @@
 // The client keeps one AwaitLeadership call open to each meta node, so it learns of a new leader one
 // message after the election. It then cancels its calls to the former leader, which may be paused
 // or cut off, and sends them again. If only this client is cut off from the leader, a follower
-// relays its calls. A call fails with ErrUnavailable if no leader has answered it for timeouts.MetaUnavailableTimeout.
-//
-// In a large cluster a store's client instead sends all calls through one relay: its owner among the gateways,
-// else its standby, else one meta node. See NewForStore.
+// relays its calls. A call fails with ErrUnavailable if no leader has answered it for UnavailableTimeout.
 //
 // A timestamp from GetTimestamp is greater than every timestamp that any client had received when
 // the call began. Concurrent callers share a request, but only one that has not been sent yet: a

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"tessel/internal/ownership"
 	"tessel/internal/protocol"
 )
 
@@ -18,8 +17,8 @@ type holdRegistry struct {
 	mutex sync.Mutex
 	// counts has the number of holds on each timestamp. No value is 0.
 	counts map[protocol.Timestamp]int
-	// history and retention are the values of the last heartbeat response.
-	history   protocol.History
+	// safePoint and retention are the values of the last heartbeat response.
+	safePoint protocol.Timestamp
 	retention time.Duration
 }
 
@@ -31,14 +30,12 @@ type Hold struct {
 
 // HoldSafePoint keeps the versions visible at timestamp until Release. It sends no message: the
 // node's heartbeats carry its oldest hold. If they stop for long, the hold lapses, and stores
-// refuse the reads below the safe point. A named snapshot below the safe point gets a zero Hold.
+// refuse the reads below the safe point.
 func (c *Client) HoldSafePoint(timestamp protocol.Timestamp) (Hold, error) {
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
-	if history := c.holds.history; !history.Contains(timestamp) {
-		return Hold{}, fmt.Errorf("%w: %d < %d", ErrBelowSafePoint, timestamp, history.SafePoint)
-	} else if timestamp < history.SafePoint {
-		return Hold{}, nil
+	if timestamp < c.holds.safePoint {
+		return Hold{}, fmt.Errorf("%w: %d < %d", ErrBelowSafePoint, timestamp, c.holds.safePoint)
 	}
 	c.holds.counts[timestamp]++
 	return Hold{registry: &c.holds, timestamp: timestamp}, nil
@@ -70,24 +67,15 @@ func (c *Client) Retention() time.Duration {
 // SendHeartbeat adds the client's oldest hold to request, and sends it.
 func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	request.HeldTimestamp = uint64(c.holds.findOldest())
-	request.OwnersFingerprint = c.owners.Load().fingerprint
 	response, err := Call(ctx, c, protocol.Heartbeat, request)
 	if err != nil {
 		return nil, err
 	}
 	c.timestamps.gatewayCount.Store(response.GatewayCount)
 	c.regionSize.Store(response.RegionSizeBytes)
-	c.storeCount.Store(response.StoreCount)
-	c.FindStore(request.Node.ID()) // A partial directory then follows the node's own entry.
-	defer c.heartbeats.Fire()
-	if response.OwnersFingerprint != request.OwnersFingerprint {
-		c.owners.Store(&ownerList{gateways: ownership.NewGateways(response.Owners), fingerprint: response.OwnersFingerprint})
-	}
 	c.holds.mutex.Lock()
 	defer c.holds.mutex.Unlock()
-	if safePoint := protocol.Timestamp(response.SafePoint); safePoint >= c.holds.history.SafePoint {
-		c.holds.history = protocol.History{SafePoint: safePoint, SnapshotTimestamps: response.SnapshotTimestamps}
-	}
+	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))
 	c.holds.retention = time.Duration(response.RetentionNanoseconds)
 	return response, nil
 }

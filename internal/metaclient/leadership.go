@@ -3,7 +3,6 @@ package metaclient
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"tessel/internal/protocol"
@@ -11,11 +10,13 @@ import (
 	"tessel/internal/transport"
 )
 
-// slowCallTime is how long a call takes before the client checks that it can reach the leader.
-const slowCallTime = 250 * time.Millisecond
-
-// probeBackoff is the timeout of that check. It doubles whenever it has expired once for each meta node.
-var probeBackoff = timeutil.Backoff{Min: 500 * time.Millisecond, Max: 4 * time.Second}
+const (
+	// slowCallTime is how long a call takes before the client checks that it can reach the leader.
+	slowCallTime = 250 * time.Millisecond
+	// The timeout of that check doubles, up to maxProbeDoublingCount times, whenever it has expired once for each meta node.
+	minProbeTimeout       = 500 * time.Millisecond
+	maxProbeDoublingCount = 3
+)
 
 // leadership is how the client reaches the leader of one term.
 type leadership struct {
@@ -23,11 +24,7 @@ type leadership struct {
 	address string
 	// isRelayed means that address need not be the leader's: that node forwards the calls.
 	isRelayed bool
-	// isStorePath means that followRelays has chosen address. It implies isRelayed.
-	isStorePath bool
-	// bypassedIDs are the store's preferred gateways that have failed it, if isStorePath is set.
-	bypassedIDs []protocol.NodeID
-	term        uint64
+	term      uint64
 	// ctx ends when the client replaces this value, or is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -47,37 +44,20 @@ func (c *Client) replaceLeadership(known *leadership, next leadership) {
 	}
 }
 
-// followLeader sends the calls to the leader, and follows the whole directory, until ctx ends.
-func (c *Client) followLeader(ctx context.Context, addresses []string) {
-	var goroutines sync.WaitGroup
-	defer goroutines.Wait()
-	for _, address := range addresses {
-		goroutines.Go(func() { c.watchLeadership(ctx, address) })
-	}
-	if len(addresses) > 1 {
-		goroutines.Go(func() { c.switchRelays(ctx, addresses) })
-	}
-	c.watchAllStores(ctx)
-}
-
 // watchLeadership waits for the node at address to lead in a later term, or, while calls are
 // relayed, to be reachable in the known one.
-func (c *Client) watchLeadership(ctx context.Context, address string) {
-	for ctx.Err() == nil {
+func (c *Client) watchLeadership(address string) {
+	for c.ctx.Err() == nil {
 		known := c.leader.Load()
 		request := &protocol.AwaitLeadershipRequest{KnownTerm: known.term}
 		if known.isRelayed {
 			request.KnownTerm = max(known.term, 1) - 1
 		}
-		callCtx, cancel := context.WithCancel(ctx)
-		stop := context.AfterFunc(known.ctx, cancel)
-		if response, err := protocol.AwaitLeadership.Call(callCtx, c.transport, address, request); err == nil {
+		if response, err := protocol.AwaitLeadership.Call(known.ctx, c.transport, address, request); err == nil {
 			c.replaceLeadership(known, leadership{address: address, term: response.Term})
 		} else {
-			timeutil.Sleep(callCtx, retryDelay)
+			timeutil.Sleep(known.ctx, retryDelay)
 		}
-		stop()
-		cancel()
 	}
 }
 
@@ -85,50 +65,41 @@ func (c *Client) suspectLeader() {
 	c.hasSuspicion.Notify()
 }
 
-// switchRelays sends the calls through another meta node whenever the current one is unreachable.
+// switchRelays sends the calls through the next meta node whenever the current one is unreachable.
 // No election ends a partition that separates the leader from this client alone.
 //
 // A switch cancels the calls in flight. With a constant timeout, a client whose responses are all slower than
 // that, as in an overload, would never complete a call.
-func (c *Client) switchRelays(ctx context.Context, addresses []string) {
-	// timeoutCount is the number of probes that have timed out since the last one that was answered within probeBackoff.Min.
+func (c *Client) switchRelays(addresses []string) {
+	// timeoutCount is the number of probes that have timed out since the last one that was answered within minProbeTimeout.
 	timeoutCount := 0
-	for timeutil.Sleep(ctx, retryDelay) && c.hasSuspicion.Wait(ctx) {
+	for timeutil.Sleep(c.ctx, retryDelay) && c.hasSuspicion.Wait(c.ctx) {
 		known, start := c.leader.Load(), time.Now()
-		timeout := probeBackoff.GetDelay(timeoutCount / len(addresses))
-		// The current path comes first, and then the other meta nodes in turn.
-		nextIndex := slices.Index(addresses, known.address) + 1
-		relays := slices.Concat(addresses[nextIndex:], addresses[:max(nextIndex-1, 0)])
-		index := findReachablePath(known.ctx, 1+len(relays), timeout, func(ctx context.Context, index int) bool {
-			if index == 0 {
-				return c.probeLeader(ctx, known)
-			}
-			return c.probeLeader(ctx, &leadership{address: relays[index-1], isRelayed: true, ctx: known.ctx})
-		})
-		isReachable := index == 0
+		timeout := minProbeTimeout << min(timeoutCount/len(addresses), maxProbeDoublingCount)
+		isReachable := c.probeLeader(known, timeout)
 		if !isReachable {
-			c.replaceLeadership(known, leadership{address: relays[max(index-1, 0)], isRelayed: true, term: known.term})
+			next := addresses[(slices.Index(addresses, known.address)+1)%len(addresses)]
+			c.replaceLeadership(known, leadership{address: next, isRelayed: true, term: known.term})
 		}
 		if duration := time.Since(start); duration >= timeout {
 			timeoutCount++
-		} else if isReachable && duration < probeBackoff.Min {
+		} else if isReachable && duration < minProbeTimeout {
 			timeoutCount = 0
 		}
 		if timeoutCount >= len(addresses) {
-			c.suspectLeader() // Only a further probe can restore probeBackoff.Min before the next failure.
+			c.suspectLeader() // Only a further probe can restore minProbeTimeout before the next failure.
 		}
 	}
 }
 
-func (c *Client) probeLeader(ctx context.Context, known *leadership) (isReachable bool) {
+func (c *Client) probeLeader(known *leadership, timeout time.Duration) (isReachable bool) {
+	ctx, cancel := context.WithTimeout(known.ctx, timeout)
+	defer cancel()
 	var err error
 	if known.isRelayed || known.address == "" {
 		_, err = callLeader(ctx, c, known, protocol.GetTimestamps, &protocol.GetTimestampsRequest{})
 	} else {
 		_, err = protocol.AwaitLeadership.Call(ctx, c.transport, known.address, &protocol.AwaitLeadershipRequest{KnownTerm: known.term - 1})
-	}
-	if err == nil {
-		c.responseTime.Store(new(time.Now()))
 	}
 	return err == nil
 }

@@ -19,7 +19,7 @@ const (
 	requestIntervalPerGateway = 100 * time.Microsecond
 )
 
-// timestampBatch is one request to the oracle for count timestamps, which its callers share.
+// timestampBatch is one request to the oracle, shared by count callers.
 type timestampBatch struct {
 	count uint32
 	// hasSender tells whether a sender has been woken for the batch.
@@ -37,11 +37,9 @@ type recentTimestamp struct {
 }
 
 type timestampBatcher struct {
-	hasPending chan struct{}
-	// period is never nil. sequence counts the requests, each before it is sent.
-	period       atomic.Pointer[watermarkPeriod]
-	sequence     atomic.Uint64
-	gatewayCount atomic.Uint32
+	hasPending       chan struct{}
+	catalogWatermark atomic.Uint64
+	gatewayCount     atomic.Uint32
 	// staleRead is the timestamp that stale reads share until it is too old for one of them.
 	staleRead atomic.Pointer[recentTimestamp]
 
@@ -80,34 +78,13 @@ func (c *Client) TakeSpareTimestamp() (timestamp protocol.Timestamp, requestTime
 // GetTimestamp returns a timestamp that is unique in the cluster, and greater than all that were
 // issued before the call.
 func (c *Client) GetTimestamp(ctx context.Context) (protocol.Timestamp, error) {
-	return c.GetTimestamps(ctx, 1)
-}
-
-// GetTimestamps is GetTimestamp for count consecutive timestamps. It returns the first.
-func (c *Client) GetTimestamps(ctx context.Context, count uint32) (protocol.Timestamp, error) {
-	return c.RequestTimestamps(count).Wait(ctx)
-}
-
-// PendingTimestamp is the first timestamp of a request whose response may not have arrived.
-type PendingTimestamp struct {
-	batch *timestampBatch
-	index uint32
-}
-
-// RequestTimestamps starts GetTimestamps, so that the caller can work during the round trip.
-func (c *Client) RequestTimestamps(count uint32) PendingTimestamp {
-	batch, index := c.timestamps.joinPendingBatch(count)
-	return PendingTimestamp{batch: batch, index: index}
-}
-
-// Wait returns the timestamp once it has arrived.
-func (p PendingTimestamp) Wait(ctx context.Context) (protocol.Timestamp, error) {
+	batch, index := c.timestamps.joinPendingBatch()
 	select {
-	case <-p.batch.done:
-		if p.batch.err != nil {
-			return 0, p.batch.err
+	case <-batch.done:
+		if batch.err != nil {
+			return 0, batch.err
 		}
-		return p.batch.first + protocol.Timestamp(p.index), nil
+		return batch.first + protocol.Timestamp(index), nil
 	case <-ctx.Done():
 		return 0, ctx.Err()
 	}
@@ -129,15 +106,27 @@ func (c *Client) GetStaleTimestamp(ctx context.Context, maxStaleness time.Durati
 	return timestamp, err
 }
 
-func (b *timestampBatcher) joinPendingBatch(count uint32) (batch *timestampBatch, index uint32) {
+// RaiseCatalogWatermark raises the cluster's catalog watermark to at least timestamp.
+func (c *Client) RaiseCatalogWatermark(ctx context.Context, timestamp protocol.Timestamp) error {
+	_, err := Call(ctx, c, protocol.RaiseCatalogWatermark, &protocol.RaiseCatalogWatermarkRequest{Timestamp: uint64(timestamp)})
+	return err
+}
+
+// CatalogWatermark returns a value that is at least every watermark whose raise completed before
+// the oracle allocated any timestamp that this client has returned.
+func (c *Client) CatalogWatermark() protocol.Timestamp {
+	return protocol.Timestamp(c.timestamps.catalogWatermark.Load())
+}
+
+func (b *timestampBatcher) joinPendingBatch() (batch *timestampBatch, index uint32) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.pending == nil {
 		b.pending = &timestampBatch{done: make(chan struct{})}
 	}
-	b.pending.count += count
+	b.pending.count++
 	b.wakeSenderIfDue()
-	return b.pending, b.pending.count - count
+	return b.pending, b.pending.count - 1
 }
 
 // failCallers fails the waiting callers and all later ones. The senders have ended. Callers thereby need not
@@ -183,12 +172,10 @@ func (b *timestampBatcher) setSpares(first protocol.Timestamp, count uint32, req
 	b.needsSpares, b.nextSpare, b.spareEnd, b.spareTime = false, first, first+protocol.Timestamp(count), requestTime
 }
 
-func (b *timestampBatcher) endRequest(response *protocol.GetTimestampsResponse, sequence uint64, err error) {
+func (b *timestampBatcher) endRequest(catalogWatermark uint64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if err == nil {
-		b.recordWatermarkLocked(protocol.Timestamp(response.GetCatalogWatermark()), sequence)
-	}
+	b.catalogWatermark.Store(max(b.catalogWatermark.Load(), catalogWatermark))
 	b.requestCount--
 	b.wakeSenderIfDue()
 }
@@ -201,10 +188,10 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 			return
 		}
 		batch, spareCount := c.timestamps.takePendingBatch()
-		requestTime, sequence := time.Now(), c.timestamps.sequence.Add(1)
+		requestTime := time.Now()
 		response, err := requester.request(batch.count + spareCount)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
-		c.timestamps.endRequest(response, sequence, err)
+		c.timestamps.endRequest(response.GetCatalogWatermark())
 		if err == nil && spareCount > 0 {
 			c.timestamps.setSpares(batch.first+protocol.Timestamp(batch.count), spareCount, requestTime)
 		}

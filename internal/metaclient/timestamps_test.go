@@ -19,7 +19,7 @@ const responseDelay = 2 * time.Millisecond
 
 // slowOracle allocates when a request arrives, and answers responseDelay later.
 type slowOracle struct {
-	last, requestCount, watermark atomic.Uint64
+	last, requestCount atomic.Uint64
 }
 
 func startSlowOracle(t *testing.T) (*slowOracle, *metaclient.Client) {
@@ -27,9 +27,8 @@ func startSlowOracle(t *testing.T) (*slowOracle, *metaclient.Client) {
 	protocol.GetTimestamps.Handle(mock.Server, func(_ context.Context, request *protocol.GetTimestampsRequest) (*protocol.GetTimestampsResponse, error) {
 		oracle.requestCount.Add(1)
 		first := oracle.last.Add(uint64(request.Count)) - uint64(request.Count) + 1
-		response := &protocol.GetTimestampsResponse{FirstTimestamp: first, CatalogWatermark: oracle.watermark.Load()}
 		time.Sleep(responseDelay)
-		return response, nil
+		return &protocol.GetTimestampsResponse{FirstTimestamp: first}, nil
 	})
 	synctest.Wait()
 	return oracle, mock.Client
@@ -82,30 +81,5 @@ func TestCallFailsWithoutLeader(t *testing.T) {
 		mock.Network.Partition([]string{"client"}, []string{"meta"})
 		_, err := mock.Client.GetTimestamp(t.Context())
 		require.ErrorIs(t, err, metaclient.ErrUnavailable)
-	})
-}
-
-func TestOnlyALaterRequestWithTheSameWatermarkConfirmsAWatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		oracle, client := startSlowOracle(t)
-		getTimestamp := func() {
-			_, err := client.GetTimestamp(t.Context())
-			require.NoError(t, err)
-		}
-		earlier := client.RequestTimestamps(1)
-		time.Sleep(responseDelay / 2)
-		confirmed := client.WatchWatermark()
-		_, err := earlier.Wait(t.Context())
-		require.NoError(t, err)
-		require.False(t, confirmed.IsConfirmed(), "the request was in flight")
-		getTimestamp()
-
-		oracle.watermark.Store(1)
-		stale := client.WatchWatermark()
-		getTimestamp()
-		getTimestamp()
-		require.False(t, stale.IsConfirmed())
-		require.True(t, confirmed.IsConfirmed())
-		require.EqualValues(t, 1, client.WatchWatermark().GetWatermark())
 	})
 }

@@ -22,15 +22,15 @@ type mutation struct {
 	file        string
 	original    string
 	replacement string
-	// check is a package with a test that must fail. A pattern of its tests may follow, after a space.
-	check string
+	// checkPackage has a test that must fail.
+	checkPackage string
 }
 
 // failurePattern matches a failed test, or an assertion of the product that a test has triggered.
 var failurePattern = regexp.MustCompile(`(?m)^(?:--- FAIL|panic): (.+)`)
 
 func TestMutationsAreCaught(t *testing.T) {
-	for _, m := range slices.Concat(mutations, writeMutations, securityMutations, operationMutations) {
+	for _, m := range slices.Concat(mutations, securityMutations, operationMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			path, err := filepath.Abs(filepath.Join("..", m.file))
@@ -42,15 +42,14 @@ func TestMutationsAreCaught(t *testing.T) {
 				return
 			}
 			overlayPath := writeOverlay(t, path, strings.Replace(string(source), m.original, m.replacement, 1))
-			checkPackage, pattern, _ := strings.Cut(m.check, " ")
-			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-failfast", "-run", pattern, "../"+checkPackage).CombinedOutput()
+			output, _ := exec.Command("go", "test", "-overlay", overlayPath, "-vet=off", "-failfast", "../"+m.checkPackage).CombinedOutput()
 			failure := failurePattern.FindSubmatch(output)
 			require.NotNil(t, failure, "no test has failed:\n%s", output)
 			if name, _, _ := strings.Cut(string(failure[1]), " "); strings.HasPrefix(name, "Test") {
-				output, err := exec.Command("go", "test", "-vet=off", "-run", "^"+name+"$", "../"+checkPackage).CombinedOutput()
+				output, err := exec.Command("go", "test", "-vet=off", "-run", "^"+name+"$", "../"+m.checkPackage).CombinedOutput()
 				require.NoError(t, err, "%s fails without the mutation too:\n%s", name, output)
 			}
-			t.Logf("%s: caught by %s %s", m.name, checkPackage, failure[1])
+			t.Logf("%s: caught by %s %s", m.name, m.checkPackage, failure[1])
 		})
 	}
 }

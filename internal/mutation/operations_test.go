@@ -18,7 +18,7 @@ var operationMutations = []mutation{
 		"c.counters.Delete(rowIDCounter)", "", "gateway",
 	},
 	{
-		"failed restore keeps its rows", "sql/catalog/reservation.go",
+		"failed restore keeps its rows", "sql/catalog/restoration.go",
 		"markDropped(transaction, record.StorageIDs)", "nil", "gateway",
 	},
 	{

@@ -2,28 +2,8 @@ package mutation
 
 var mutations = []mutation{
 	{
-		"a pipeline at a spare timestamp trusts its catalog", "sql/catalog/catalog.go",
-		" && freshness.watch.IsConfirmed() {", " {", "gateway WriteOnly|Revocation",
-	},
-	{
-		"schema change does not raise the catalog watermark", "sql/catalog/change.go",
-		"return c.raiseWatermark(ctx)", "return nil", "gateway",
-	},
-	{
-		"schema change does not wait for the commits in flight", "sql/catalog/table_locks.go",
-		"} else if !hasLocks {", "} else if !hasLocks || true {", "gateway",
-	},
-	{
-		"locked rows are read under an old schema", "sql/session/snapshot.go",
-		"return s.transaction.checkCatalog(current)", "_ = current; return nil", "gateway",
-	},
-	{
-		"writer ignores table locks", "sql/catalog/observation.go",
-		"taken.lockedIDs[getSystemKeyID(key)] = true", "", "gateway",
-	},
-	{
-		"migration ignores the writes since its read", "sql/catalog/change.go",
-		"} else if isWritten {", "} else if isWritten && false {", "simulation",
+		"schema change does not raise the catalog watermark", "txn/commit.go",
+		"committer.afterPrewrite = t.AfterPrewrite", "", "gateway",
 	},
 	{
 		"follower does not wait for the read index", "replication/barrier.go",
@@ -47,7 +27,7 @@ var mutations = []mutation{
 	},
 	{
 		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
-		"r.recovery != nil && !r.recovery.HasRegained(", "r.recovery.IsWaiting() && !r.recovery.HasRegained(", "replication",
+		"r.voteLimits != nil && !r.reads.hasRegainedLog {", "false {", "replication",
 	},
 	{
 		"comparison of logs serves outcome look-ups", "replication/barrier.go",
@@ -88,7 +68,7 @@ var mutations = []mutation{
 	{
 		"commit ignores max_read_ts", "mvcc/machine.go",
 		"max(protocol.Timestamp(operation.Commit.GetCommitTs()), minCommitTS)",
-		"protocol.Timestamp(operation.Commit.GetCommitTs())", "txn PendingOutcome",
+		"protocol.Timestamp(operation.Commit.GetCommitTs())", "simulation",
 	},
 	{
 		"a split or a merge forgets the inline locks", "mvcc/inline_locks.go",
@@ -99,37 +79,21 @@ var mutations = []mutation{
 		"header.Applied.MachineState", "nil", "replication",
 	},
 	{
-		"a prewrite overlooks the increments resolved earlier in its batch", "mvcc/prewrite.go",
-		"unchecked.Len() > 0", "false", "mvcc",
-	},
-	{
-		"an unwritten increment is added to a checked version that includes it", "mvcc/machine.go",
-		"m.hasUncachedIncrement && command", "false && command", "mvcc",
+		"a prewrite overlooks the increments resolved earlier in its entry", "mvcc/machine.go",
+		"command.GetResolve() == nil", "false", "mvcc",
 	},
 	{
 		"commit without the primary lock", "mvcc/outcome.go",
-		"if primary == nil {\n\t\t\treturn Result{Status: StatusRolledBack}", "if false {\n\t\t\treturn Result{Status: StatusRolledBack}", "mvcc",
+		"if primary == nil {\n\t\t\treturn newOutcome(0)", "if false {\n\t\t\treturn newOutcome(0)", "mvcc",
 	},
 	{
 		"no write conflict check", "mvcc/version_check.go",
-		"case commitTS > cmp.Or(mutation.ReadTS, c.group.StartTS):", "case false:", "simulation",
-	},
-	{
-		"write is checked at its commit instead of its read", "txn/transaction.go", "return lock.readTS", "return protocol.MaxTimestamp", "gateway",
-	},
-	{
-		"FOR UPDATE leaves nothing to verify", "sql/session/dml/buffer.go", "&& options.Mode == protocol.RowLockExclusive {", "&& false {", "gateway",
-	},
-	{
-		"lock that replaces a lost one hides a write", "txn/row_lock_request.go", "if response.IsOverwritten {", "if false {", "gateway Lost",
-	},
-	{
-		"lost shared lock passes", "txn/row_lock_request.go", " || row.IsOverwritten {", " {", "gateway Lost",
+		"case commitTS > c.group.StartTS:", "case commitTS > c.group.StartTS && false:", "simulation",
 	},
 	{
 		"sweeper rolls back without asking the primary", "store/sweeper.go",
-		"s.outcomes.Decide(decideCtx, transactions.list, currentTS)",
-		"slices.Repeat([]mvcc.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
+		"s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)",
+		"slices.Repeat([]txn.Outcome{{Status: mvcc.StatusRolledBack}}, len(transactions.list)), decideCtx.Err()", "store",
 	},
 	{
 		"reader skips committed locks", "store/read.go",
@@ -137,91 +101,27 @@ var mutations = []mutation{
 	},
 	{
 		"outcome look-up passes no barrier", "store/read_handlers.go",
-		"readTS != 0 && len(undecided) > 0", "readTS != 0 && false", "txn PendingOutcome",
+		"readTS != 0 && len(undecided) > 0", "readTS != 0 && false", "simulation",
 	},
 	{
 		"read below the GC safe point", "store/read.go",
-		"!view.read.Attributes.GetHistory().Contains(request.ReadTS)", "false", "store",
-	},
-	{
-		"GC deletes a version of a named snapshot", "mvcc/garbage.go",
-		"isShadowed && history.HasSnapshotIn(commitTS, newerCommitTS)", "false && history.HasSnapshotIn(commitTS, newerCommitTS)", "mvcc",
-	},
-	{
-		"GC uncovers a deleted row of a named snapshot", "mvcc/garbage.go",
-		"deletions = deletions[:0] // They hide", "// They hide", "mvcc",
-	},
-	{
-		"import commits without sealing its rows", "txn/staged_commit.go",
-		"c.endStagings(ctx, t.stagingIDs, true)", "c.endStagings(ctx, t.stagingIDs, false)", "gateway Import",
-	},
-	{
-		"reads of an own import keep an earlier barrier", "store/read.go",
-		"max(barrierTS, protocol.Timestamp(request.StagingIDs[count-1]))", "max(barrierTS, 1)", "gateway Import",
-	},
-	{
-		"segments miss the rows of a committed import", "mvcc/staging_commands.go",
-		"append(changes.InvalidSpans, m.region.Span)", "append(changes.InvalidSpans)", "gateway Import",
-	},
-	{
-		"GC forgets a rolled-back import whose rows stay", "mvcc/garbage.go",
-		"isDeletion(stored) || stagings.isRolledBack(stored)", "isDeletion(stored)", "gateway Import",
-	},
-	{
-		"GC forgets when an import has committed despite a named snapshot", "mvcc/staging_commands.go",
-		"!history.HasSnapshotIn(protocol.Timestamp(entry.VersionTs), commitTS)", "!history.HasSnapshotIn(commitTS, commitTS)", "gateway Import",
-	},
-	{
-		"GC deletes a dropped table of a named snapshot", "meta/gc.go",
-		" && !s.isInSnapshot(drop)", "", "gateway",
+		"request.ReadTS < view.read.Attributes.GCSafePoint", "false", "store",
 	},
 	{
 		"reader skips a lock whose outcome was collected", "store/read.go",
 		"if outcome.Status == mvcc.StatusBelowSafePoint {", "if false {", "store",
 	},
 	{
-		"a lock of an excluded member takes effect", "mvcc/member.go",
-		" && !members.Contains(m.Member), nil", ", nil", "mvcc Member",
-	},
-	{
-		"an increment passes a committing sharer", "mvcc/increment.go",
-		"if s.hasSharer && !isEmptyIncrement(encodedDeltas) {", "if false {", "txn",
-	},
-	{
-		"a guard is not checked", "mvcc/increment.go",
-		"} else if !rowcodec.SatisfiesGuards(extreme, deltas) {", "} else if extreme == nil {", "mvcc Guard",
-	},
-	{
-		"a guard ignores the debits of its own batch", "mvcc/guard.go",
-		"isAnyAdded, _ = true, pending.add(deltas)", "isAnyAdded = true", "mvcc",
-	},
-	{
-		"a duplicate prewrite reports refused members as locked", "mvcc/guard.go",
-		"if !locked.Contains(member) {", "if locked == \"\" {", "mvcc",
-	},
-	{
-		"a combined increment includes excluded members", "mvcc/member.go",
-		"if !members.Contains(member) {", "if member+1 > 0 {", "txn",
-	},
-	{
-		"a batch includes a member whose store has not answered", "txn/batch/batch.go",
-		"if result.Status != mvcc.StatusOK {", "if false {", "txn LateMember",
-	},
-	{
-		"a gateway calls a batch pending whose commit is in flight", "txn/outcome/running.go",
-		"if !progress.isCommitting.Load() || ", "if true || ", "txn Hints",
-	},
-	{
-		"pending outcome is cached", "txn/outcome/cache.go",
+		"pending outcome is cached", "txn/outcomes.go",
 		"if !outcome.IsDecided() {\n\t\treturn", "if false {\n\t\treturn", "simulation",
 	},
 	{
-		"commit timestamp is taken before the prewrite", "txn/commit/committer.go",
-		"CommitTs: uint64(oracleCommitTS),", "CommitTs: uint64(min(oracleCommitTS, c.StartTS+1)),", "simulation",
+		"commit timestamp is taken before the prewrite", "txn/commit.go",
+		"CommitTs: uint64(oracleCommitTS)}", "CommitTs: uint64(min(oracleCommitTS, c.StartTS+1))}", "simulation",
 	},
 	{
-		"unknown outcome is reported as a failure", "txn/commit/committer.go",
-		"keys.Span{}, &UnknownOutcomeError{Cause: commitErr}", "keys.Span{}, &KeyFailure{Status: mvcc.StatusRolledBack}", "txn",
+		"unknown outcome is reported as a failure", "txn/commit.go",
+		"return 0, &UnknownOutcomeError{Cause: commitErr}", "return 0, &ConflictError{}", "txn",
 	},
 	{
 		"retry overlaps delivered ranges", "sql/distributor/gather.go",
@@ -244,48 +144,24 @@ var mutations = []mutation{
 		"request.DiskCounter < known.GetDiskCounter()", "false", "testcluster",
 	},
 	{
-		"restarted replica skips an unreachable voter", "replication/recovery/recovery.go",
-		"isMissing := report == nil && !isGone", "isMissing := report == nil && state == Live", "replication",
-	},
-	{
-		"a deposed leader ignores the term of a pre-vote", "replication/campaign.go",
-		"request.GetTerm() > r.term+1 && r.isLeader()", "false", "replication",
+		"restarted replica skips an unreachable voter", "replication/recovery.go",
+		"(p.isLive() || mayReturn) &&", "(p.isLive() || mayReturn && false) &&", "replication",
 	},
 	{
 		"snapshot ends a recovery", "replication/snapshot_install.go",
-		"successorRecovery = predecessor.recovery;", "successorRecovery = nil;", "replication",
+		"= predecessor.recovery, predecessor.voteLimits", "= nil, predecessor.voteLimits", "replication",
 	},
 	{
-		"a stopped replica's successor uses the inventory", "replication/reports.go",
-		" || r.recovery.NeedsFreshReports", "", "replication",
+		"a stopped replica's successor uses a prefetched report", "replication/report_prefetch.go",
+		"p.isLive() || r.recovery.hasPredecessor", "p.isLive()", "replication",
 	},
 	{
-		"every region counts as newer than the lost writes", "replication/disk_proof.go",
-		"return uint64(regionID) < d.state.LostRegionIdLimit", "return false", "replication",
-	},
-	{
-		"the mirror is not compared with the disk", "replication/recovery/proof.go",
-		" && stored.SyncCount >= mirror.SyncCount", "", "replication",
-	},
-	{
-		"a restart with a proof ends a recovery", "replication/recovery/proof.go",
-		"return unfinished\n", "return nil\n", "replication",
-	},
-	{
-		"a fenced peer is heard", "replication/inbox.go",
-		"if e.peer.liveness.IsFenced.Load() {", "if false {", "replication",
-	},
-	{
-		"a replica of an earlier timeline passes barriers", "replication/barrier.go",
-		" || r.mayHaveDivergedLocked():", ":", "replication",
-	},
-	{
-		"a diverged replica acknowledges appends", "replication/inbox.go",
-		"return !r.detectDivergenceLocked(message)", "return true", "replication",
+		"every region counts as newer than the process", "replication/recovery.go",
+		"return h.config.FirstNewRegionID == 0 || regionID < h.config.FirstNewRegionID", "return false", "replication",
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",
-		"return findIncrementVersion(iterator, c.group.StartTS)", "return Result{}, nil", "mvcc ResentIncrements",
+		"return findIncrementVersion(iterator, c.group.StartTS)", "return Result{}, nil", "simulation",
 	},
 	{
 		"late increment is added only to the newest version", "mvcc/increment.go",
@@ -332,7 +208,7 @@ var mutations = []mutation{
 		"if join.Kind == InnerJoin || join.Kind == RightJoin {", "if join.Kind.HasRightColumns() {", "exec",
 	},
 	{
-		"a key filter drops the unmatched rows of an outer join", "plan/key_flow.go",
-		"if join.Kind.NeedsRightRows() {", "if true {", "exec",
+		"a key filter drops the unmatched rows of an outer join", "exec/key_filter.go",
+		"left == leaf && needsRightRows(node.Join.Kind)", "left == leaf", "sql/sqltest",
 	},
 }

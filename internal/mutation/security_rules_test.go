@@ -14,13 +14,13 @@ var securityMutations = []mutation{
 		"x.requirePrivileges(planned.requirements...)", "nil", "gateway",
 	},
 	{"view has no barrier", "sql/session/query.go", "x.restrictPlan(planned)", "planned", "gateway"},
-	{"grant covers older snapshots", "sql/session/authorization.go", "x.snapshot == current.Snapshot", "true", "gateway"},
+	{"grant covers older snapshots", "sql/session/authorization.go", "x.snapshot == x.privileges.Snapshot", "true", "gateway"},
 	{
 		"privileges come from the transaction's snapshot", "sql/session/authorization.go",
 		"current, err = s.engine.config.Catalog.GetCurrentSnapshot(x.ctx)", "current = x.snapshot", "gateway",
 	},
 	{
-		"historical read trusts an old watermark", "sql/session/snapshot.go",
+		"historical read trusts an old watermark", "sql/session/transaction.go",
 		"x.refreshPrivileges(x.settings.ReadTimestamp != 0)", "x.refreshPrivileges(false)", "gateway",
 	},
 	{

@@ -80,13 +80,11 @@ func getPrefixLength(storageKey []byte) int {
 }
 
 func compareStorageKeys(a, b []byte) int {
-	// Most keys differ early, and their last bytes are often in another cache line.
-	length := max(min(len(a), len(b))-suffixLength, 0)
-	if order := bytes.Compare(a[:length], b[:length]); order != 0 {
-		return order
+	if len(a) == len(b) && getPrefixLength(a) == getPrefixLength(b) {
+		return bytes.Compare(a, b)
 	}
 	aLength, bLength := getPrefixLength(a), getPrefixLength(b)
-	if order := bytes.Compare(a[length:aLength], b[length:bLength]); order != 0 {
+	if order := bytes.Compare(a[:aLength], b[:bLength]); order != 0 {
 		return order
 	}
 	return bytes.Compare(a[aLength:], b[bLength:])
@@ -130,9 +128,7 @@ func isDeletion(stored []byte) bool { return MutationKind(stored[0]) == KindDele
 
 // decodeVersion splits a stored version into the packed start timestamps of its increments and its row.
 func decodeVersion(stored []byte) (incrementStarts, row []byte) {
-	if isStaged(stored) {
-		return nil, stored[stagedHeaderLength:]
-	} else if MutationKind(stored[0]) != KindIncrement {
+	if MutationKind(stored[0]) != KindIncrement {
 		return nil, stored[1:]
 	}
 	count, width := binary.Uvarint(stored[1:])

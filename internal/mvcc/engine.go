@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"hash/maphash"
 	"maps"
 	"slices"
 	"sync"
@@ -23,26 +24,16 @@ type Engine struct {
 	// SimultaneousIncrementCount counts the increments that were added to a write with the same commit_ts.
 	SimultaneousIncrementCount atomic.Uint64
 
-	// CheckCacheBytes bounds the memory that saves CheckPrewrite its reads. It must be set before the first region is loaded.
-	CheckCacheBytes int64
-
 	db       *pebble.DB
 	observer Observer
-	// reports holds empty *Report, and batchBuffers empty *batchBuffers.
-	reports, batchBuffers sync.Pool
+	hashSeed maphash.Seed
+	// reports holds empty *pendingReport.
+	reports sync.Pool
 
 	snapshotCount atomic.Uint64
 
 	// lockedRegions has the regions that hold locks, so that a sweep costs nothing for the others.
 	lockedRegions regionSet
-	// stagingRegions has the regions with open or sealed stagings.
-	stagingRegions regionSet
-
-	// filteredRegions has the regions with a keyFilter, which take filterBytes.
-	filteredRegions                 regionSet
-	filterBytes, refusedFilterBytes atomic.Int64
-	versionCache                    versionCache
-	lastCacheID                     atomic.Uint64
 
 	mutex   sync.RWMutex
 	regions map[protocol.RegionID]*region
@@ -58,8 +49,8 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 	return &Engine{
 		db:           db,
 		observer:     observer,
-		reports:      sync.Pool{New: func() any { return new(Report) }},
-		batchBuffers: sync.Pool{New: func() any { return new(batchBuffers) }},
+		hashSeed:     maphash.MakeSeed(),
+		reports:      sync.Pool{New: func() any { return new(pendingReport) }},
 		regions:      map[protocol.RegionID]*region{},
 		regionsByEnd: btree.NewBTreeGOptions(isRegionLess, btree.Options{NoLocks: true}),
 	}
@@ -97,18 +88,12 @@ func isRegionLess(a, b *region) bool {
 	return cmp.Or(bytes.Compare(a.Span.End, b.Span.End), cmp.Compare(a.RegionID, b.RegionID)) < 0
 }
 
-func (e *Engine) retireRegion(old *region) {
-	old.retire()
-	e.lockedRegions.setMember(old, false)
-	e.stagingRegions.setMember(old, false)
-	e.dropFilter(old)
-}
-
 func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, old := range removed {
-		e.retireRegion(old)
+		old.retire()
+		e.lockedRegions.setMember(old, false)
 		if e.regions[old.RegionID] == old {
 			delete(e.regions, old.RegionID)
 			e.regionsByEnd.Delete(old)
@@ -116,11 +101,11 @@ func (e *Engine) replaceRegions(removed []*region, added ...*region) {
 	}
 	for _, created := range added {
 		if old := e.regions[created.RegionID]; old != nil {
-			e.retireRegion(old)
+			old.retire()
+			e.lockedRegions.setMember(old, false)
 			e.regionsByEnd.Delete(old)
 		}
 		e.lockedRegions.setMember(created, !created.locks.isEmpty())
-		e.stagingRegions.setMember(created, len(created.stagings.Load().listPending()) > 0)
 		e.regions[created.RegionID] = created
 		e.regionsByEnd.Set(created)
 	}

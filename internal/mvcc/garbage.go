@@ -19,35 +19,29 @@ const (
 
 var errPauseDue = errors.New("the iterator has visited recordsPerIterator records")
 
-// minimum is the lowest value that was reported since the last reset.
-type minimum[T ~uint64] struct{ value atomic.Uint64 }
+// minTimestamp is the lowest timestamp that was reported since the last reset.
+type minTimestamp struct{ value atomic.Uint64 }
 
-type minTimestamp = minimum[protocol.Timestamp]
+func (m *minTimestamp) get() protocol.Timestamp { return protocol.Timestamp(m.value.Load()) }
 
-func (m *minimum[T]) get() T { return T(m.value.Load()) }
+func (m *minTimestamp) reset() { m.value.Store(uint64(protocol.MaxTimestamp)) }
 
-func (m *minimum[T]) reset() { m.value.Store(uint64(protocol.MaxTimestamp)) }
-
-func (m *minimum[T]) lowerTo(value T) {
-	for current := m.value.Load(); uint64(value) < current && !m.value.CompareAndSwap(current, uint64(value)); {
+func (m *minTimestamp) lowerTo(ts protocol.Timestamp) {
+	for current := m.value.Load(); uint64(ts) < current && !m.value.CompareAndSwap(current, uint64(ts)); {
 		current = m.value.Load()
 	}
 }
 
-func (m *minimum[T]) lowerToUnlessZero(value T) {
-	if value != 0 {
-		m.lowerTo(value)
+func (m *minTimestamp) lowerToUnlessZero(ts protocol.Timestamp) {
+	if ts != 0 {
+		m.lowerTo(ts)
 	}
 }
 
 // Collection describes one round of garbage collection.
 type Collection struct {
-	// SafePoint and all later timestamps stay readable. No lock at or below it may be left.
+	// SafePoint is the lowest timestamp that stays readable. No lock at or below it may be left.
 	SafePoint protocol.Timestamp
-	// SnapshotTimestamps is ascending. These stay readable too.
-	SnapshotTimestamps []uint64
-	// DroppedSnapshotCount grows whenever a timestamp leaves SnapshotTimestamps.
-	DroppedSnapshotCount uint64
 	// OutcomeHorizon is a safe point at or below which the whole cluster has no lock of a committed transaction.
 	OutcomeHorizon protocol.Timestamp
 	DroppedSpans   []keys.Span
@@ -75,8 +69,7 @@ type collector struct {
 func (e *Engine) MayHaveGarbage(id protocol.RegionID, collection Collection) bool {
 	r := e.getRegion(id)
 	return r != nil && (r.versionGarbageTS.get() <= collection.SafePoint || r.outcomeGarbageTS.get() <= collection.OutcomeHorizon ||
-		r.retainingDropCount.get() < collection.DroppedSnapshotCount || slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps) ||
-		len(r.stagings.Load().listExpired(collection)) > 0)
+		slices.ContainsFunc(collection.DroppedSpans, r.Span.Overlaps))
 }
 
 // CollectGarbage finds the garbage of a region and passes it to propose, in commands that must be
@@ -86,11 +79,6 @@ func (e *Engine) CollectGarbage(id protocol.RegionID, collection Collection, pro
 	if c.region == nil {
 		return nil
 	}
-	if c.region.retainingDropCount.get() < c.DroppedSnapshotCount {
-		c.region.versionGarbageTS.lowerTo(0)
-		c.region.retainingDropCount.reset()
-	}
-	c.command.ForgottenStagingIds = c.region.stagings.Load().listExpired(collection)
 	err := c.collectDroppedSpans()
 	if err == nil {
 		err = c.collectIfDue(&c.region.versionGarbageTS, c.SafePoint, c.collectVersions)
@@ -139,10 +127,10 @@ func (c *collector) deleteRecord(storageKey []byte, freedBytes int64) error {
 }
 
 func (c *collector) flush() error {
-	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && len(c.command.ForgottenStagingIds) == 0 {
+	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 {
 		return nil
 	}
-	c.command.SafePoint, c.command.SnapshotTimestamps = uint64(c.SafePoint), c.SnapshotTimestamps
+	c.command.SafePoint = uint64(c.SafePoint)
 	defer c.command.Reset()
 	if err := c.propose(&c.command); err != nil {
 		return err
@@ -204,26 +192,18 @@ func (c *collector) collectDroppedSpans() error {
 	return c.flush()
 }
 
-type deletedRecord struct {
-	storageKey []byte
-	sizeBytes  int64
-}
-
-// collectVersions deletes, for each key, the versions behind the newest one at or below the safe point, except those
-// that are visible in a named snapshot. A visible deletion at or below the safe point is garbage too if no older row
-// stays. It is deleted last, so that no crash or failure uncovers an older row.
+// collectVersions deletes, for each key, the versions behind the newest one at or below the safe point.
+// If that one is a deletion, it is deleted last, so that no crash or failure uncovers an older row.
 func (c *collector) collectVersions() (protocol.Timestamp, error) {
-	nextGarbageTS, history := protocol.MaxTimestamp, protocol.History{SnapshotTimestamps: c.SnapshotTimestamps}
-	var currentKey []byte
-	var deletions []deletedRecord
+	nextGarbageTS := protocol.MaxTimestamp
+	var currentKey, deletionKey []byte
 	var newerCommitTS protocol.Timestamp // Of the previous version of currentKey, or 0.
-	stagings, hasKeptDeletion := c.region.stagings.Load(), false
-	finishKey := func() (err error) {
-		for i := 0; i < len(deletions) && err == nil; i++ {
-			err = c.deleteRecord(deletions[i].storageKey, deletions[i].sizeBytes)
+	finishKey := func() error {
+		storageKey := deletionKey
+		if deletionKey = nil; storageKey == nil {
+			return nil
 		}
-		deletions = deletions[:0]
-		return err
+		return c.deleteRecord(storageKey, getVersionSize(storageKey, []byte{byte(KindDelete)}))
 	}
 	err := c.visitRegion(versionKeyspace, func(storageKey, stored []byte) (err error) {
 		key, commitTS := decodeStorageKey(storageKey)
@@ -233,28 +213,21 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		// A version is garbage once the next newer one is visible, and a deletion once it is visible itself.
 		garbageTS := newerCommitTS
 		isShadowed := newerCommitTS != 0 && newerCommitTS <= c.SafePoint
-		isInSnapshot := isShadowed && history.HasSnapshotIn(commitTS, newerCommitTS)
-		isDeleted := isDeletion(stored) || stagings.isRolledBack(stored)
-		if newerCommitTS = commitTS; isDeleted {
+		if newerCommitTS = commitTS; isDeletion(stored) {
 			garbageTS = commitTS
 		}
 		switch {
-		case isInSnapshot && !isDeleted:
-			hasKeptDeletion = hasKeptDeletion || len(deletions) > 0
-			deletions = deletions[:0] // They hide this row from later reads.
-			c.region.retainingDropCount.lowerTo(c.DroppedSnapshotCount)
-		case isShadowed && !isInSnapshot:
+		case isShadowed:
 			err = errors.Join(err, c.deleteRecord(storageKey, getVersionSize(storageKey, stored)))
 		case garbageTS > c.SafePoint:
 			nextGarbageTS = min(nextGarbageTS, garbageTS)
 		case garbageTS != 0:
-			deletions = append(deletions, deletedRecord{bytes.Clone(storageKey), getVersionSize(storageKey, stored)})
+			deletionKey = bytes.Clone(storageKey)
 		}
 		return err
 	})
 	if err == nil {
 		err = finishKey()
-		nextGarbageTS = min(nextGarbageTS, c.forgetRolledBack(stagings, hasKeptDeletion))
 	}
 	return nextGarbageTS, err
 }
@@ -278,7 +251,7 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 		return Result{Status: StatusInvalid}, nil
 	}
 	attributes := &m.batch.Attributes
-	attributes.RestrictHistory(protocol.History{SafePoint: protocol.Timestamp(collect.GetSafePoint()), SnapshotTimestamps: collect.GetSnapshotTimestamps()})
+	attributes.GCSafePoint = max(attributes.GCSafePoint, protocol.Timestamp(collect.GetSafePoint()))
 	attributes.SizeBytes = max(attributes.SizeBytes-collect.GetFreedBytes(), 0)
 	for _, storageKey := range collect.GetStorageKeys() {
 		if err := m.batch.Delete(storageKey, nil); err != nil {
@@ -288,7 +261,6 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 	for _, dropped := range protocol.KeySpans(collect.GetDroppedSpans()) {
 		m.region.recentWrites.forgetThrough(m.index) // Earlier checks of prewrites saw the deleted rows.
 		m.region.locks.incrementedRows.forgetVersions()
-		m.region.checks.cacheID.Store(0)
 		changes := m.getChanges()
 		changes.InvalidSpans = append(changes.InvalidSpans, dropped)
 		bounds := versionKeyspace.encodeSpan(dropped)
@@ -296,7 +268,7 @@ func (m *machine) applyCollect(collect *protocol.Collect) (Result, error) {
 			return Result{}, err
 		}
 	}
-	return Result{}, m.forgetStagings(collect.GetForgottenStagingIds())
+	return Result{}, nil
 }
 
 // containsGarbage reports whether everything that collect deletes belongs to the region.

@@ -55,27 +55,20 @@ func (r versionRecorder) ObserveChanges(report *mvcc.Report) {
 
 func (versionRecorder) ObserveLoad(keys.Span) {}
 
-func (versionRecorder) PrepareChanges(*pebble.Batch, *mvcc.Report) error { return nil }
+func (versionRecorder) PrepareChanges(*pebble.Batch, *mvcc.Report, mvcc.Changes) error { return nil }
 
-// history runs random transactions on three replicas and compares their reads with the list of commits.
+// history runs random transactions on two replicas and compares their reads with the list of commits.
 // The leader trusts its own prewrite checks; the follower repeats them, and restarts.
 type history struct {
 	leader, follower *testStore
-	// lazyFollower trusts the checks too, and applies the unappliedEntries of a region in one batch.
-	lazyFollower     *testStore
-	unappliedEntries map[protocol.RegionID][]testEntry
 	observed         versionRecorder
 	clock, safePoint timestamp
-	// snapshotTimestamps is ascending.
-	snapshotTimestamps   []uint64
-	droppedSnapshotCount uint64
-	transactions         []*historyTransaction
-	prewrites            []checkedPrewrite
+	transactions     []*historyTransaction
+	prewrites        []checkedPrewrite
 }
 
 func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command) []mvcc.Result {
-	results, regionID := h.leader.applyAll(key, commands...), h.leader.findRegion(key).descriptor.ID()
-	h.unappliedEntries[regionID] = append(h.unappliedEntries[regionID], testEntry{h.leader.index, commands, results})
+	results := h.leader.applyAll(key, commands...)
 	for i, command := range commands {
 		if prewrite := command.GetPrewrite(); prewrite != nil {
 			command = &protocol.Command{Operation: &protocol.Command_Prewrite{Prewrite: &protocol.Prewrite{
@@ -85,25 +78,6 @@ func (h *history) apply(t *rapid.T, key keys.Key, commands ...*protocol.Command)
 		require.Equal(t, results[i].Status, h.follower.apply(key, command).Status)
 	}
 	return results
-}
-
-// applyLazily brings the lazy follower up to date, and compares its results and records with the leader's.
-func (h *history) applyLazily(t *rapid.T) {
-	for _, region := range h.lazyFollower.regions {
-		expected := h.unappliedEntries[region.descriptor.ID()]
-		entries := slices.Clone(expected)
-		h.lazyFollower.applyEntries(region, entries)
-		for i, entry := range entries {
-			for j, result := range entry.results {
-				// Which of several locked keys a result names depends on the layout of the lock table.
-				require.Equal(t, expected[i].results[j].GetOutcome(), result.GetOutcome(), "command %d of entry %d", j, entry.index)
-			}
-		}
-	}
-	clear(h.unappliedEntries)
-	h.lazyFollower.index = h.leader.index
-	require.Equal(t, h.leader.listRecords(), h.lazyFollower.listRecords())
-	require.Equal(t, h.leader.countLocks(), h.lazyFollower.countLocks())
 }
 
 func (h *history) drawTransaction(t *rapid.T) *historyTransaction {
@@ -237,8 +211,7 @@ func (h *history) listHolders(maxStartTS timestamp) (holders []mvcc.Transaction)
 func (h *history) reshape(t *rapid.T) {
 	key := drawHistoryKey(t)
 	index := h.leader.findRegionIndex(key)
-	h.applyLazily(t)
-	for _, store := range []*testStore{h.leader, h.follower, h.lazyFollower} {
+	for _, store := range []*testStore{h.leader, h.follower} {
 		if string(store.regions[index].descriptor.GetStartKey()) == string(key) {
 			store.merge(index - 1)
 		} else {
@@ -249,7 +222,6 @@ func (h *history) reshape(t *rapid.T) {
 
 func (h *history) collectGarbage(t *rapid.T) {
 	collection := mvcc.Collection{OutcomeHorizon: h.safePoint, SafePoint: max(h.safePoint, h.clock-min(h.clock, 8))}
-	collection.SnapshotTimestamps, collection.DroppedSnapshotCount = slices.Clone(h.snapshotTimestamps), h.droppedSnapshotCount
 	for _, holder := range h.listHolders(collection.SafePoint) {
 		outcome := h.apply(t, holder.PrimaryKey, newRollback(holder, 0))[0]
 		for _, region := range h.leader.regions {
@@ -260,19 +232,6 @@ func (h *history) collectGarbage(t *rapid.T) {
 		h.apply(t, region.descriptor.GetStartKey(), h.leader.listGarbage(region.descriptor.GetStartKey(), collection)...)
 	}
 	h.safePoint = collection.SafePoint
-}
-
-func (h *history) createSnapshot(t *rapid.T) {
-	h.snapshotTimestamps = append(h.snapshotTimestamps, rapid.Uint64Range(uint64(h.safePoint), uint64(h.clock)).Draw(t, "snapshot_ts"))
-	slices.Sort(h.snapshotTimestamps)
-}
-
-func (h *history) dropSnapshot(t *rapid.T) {
-	if count := len(h.snapshotTimestamps); count > 2 {
-		index := rapid.IntRange(0, count-1).Draw(t, "snapshot_index")
-		h.snapshotTimestamps = slices.Delete(h.snapshotTimestamps, index, index+1)
-		h.droppedSnapshotCount++
-	}
 }
 
 func (h *history) getExpectedRows(readTS timestamp) map[string]int64 {
@@ -316,12 +275,6 @@ func (h *history) listExpectedRows(readTS timestamp, span keys.Span) (rows []tes
 
 func (h *history) checkReads(t *rapid.T) {
 	readTS := timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(h.clock)+1).Draw(t, "read_ts"))
-	if len(h.snapshotTimestamps) > 0 && rapid.Bool().Draw(t, "reads_snapshot") {
-		readTS = timestamp(rapid.SampledFrom(h.snapshotTimestamps).Draw(t, "snapshot_ts"))
-	}
-	for _, region := range slices.Concat(h.leader.regions, h.follower.regions) {
-		require.True(t, region.attributes.GetHistory().Contains(readTS), "read_ts %d", readTS)
-	}
 	key := drawHistoryKey(t)
 	for _, span := range []keys.Span{keys.FullSpan(), keys.PointSpan(key), {Start: keys.Next(key), End: keys.Max}} {
 		expected := h.listExpectedRows(readTS, span)
@@ -336,9 +289,6 @@ func (h *history) checkFinalState(t *rapid.T) {
 	lastTS := h.clock + 1
 	h.clock += 10
 	h.collectGarbage(t)
-	h.snapshotTimestamps, h.droppedSnapshotCount = nil, h.droppedSnapshotCount+1
-	h.collectGarbage(t)
-	h.applyLazily(t)
 	require.Zero(t, h.leader.countLocks()+h.follower.countLocks())
 	for readTS := range lastTS + 1 {
 		observedRows := map[string]int64{}
@@ -361,9 +311,8 @@ func (h *history) checkFinalState(t *rapid.T) {
 
 func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		h := &history{observed: versionRecorder{}, unappliedEntries: map[protocol.RegionID][]testEntry{}}
-		h.leader, h.follower, h.lazyFollower = newTestStore(t, nil), newTestStore(t, nil), newTestStore(t, h.observed)
-		defer h.lazyFollower.close()
+		h := &history{observed: versionRecorder{}}
+		h.leader, h.follower = newTestStore(t, h.observed), newTestStore(t, nil)
 		defer h.leader.close()
 		defer h.follower.close()
 		runTransaction := func(t *rapid.T) {
@@ -373,7 +322,7 @@ func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 		}
 		actions := []func(*rapid.T){
 			runTransaction, h.checkPrewrites, h.commit, h.resolve, runTransaction, h.checkPrewrites, h.commit, h.resolve,
-			h.checkReads, h.rollBack, h.reshape, h.collectGarbage, h.createSnapshot, h.dropSnapshot,
+			h.checkReads, h.rollBack, h.reshape, h.collectGarbage,
 			func(t *rapid.T) {
 				if len(h.prewrites) > 0 {
 					h.applyPrewrite(t, rapid.SampledFrom(h.prewrites).Draw(t, "prewrite"))
@@ -382,10 +331,6 @@ func TestRandomHistoriesMatchCommitOrder(t *testing.T) {
 			func(t *rapid.T) {
 				h.follower.restart()
 				require.NoError(t, h.follower.db.Flush())
-				if rapid.Bool().Draw(t, "restarts_lazy_follower") {
-					h.applyLazily(t)
-					h.lazyFollower.restart()
-				}
 			},
 		}
 		for range 120 {

@@ -20,20 +20,15 @@ const maxStepsBeforeSeek = 8
 //	for iterator.Next() { use(iterator.Key(), iterator.Value()) }
 //	err := iterator.Err()
 type Iterator struct {
-	// MaxDeletionCount, if positive, makes Next also stop at the last of that many consecutive deleted
-	// rows, so that one call takes a bounded time however much garbage there is. See IsDeletion.
-	MaxDeletionCount int
-
 	stored  storedRows
 	patches []Patch // Not yet yielded.
 	// isStoredConsumed is set if stored's current row was yielded or overridden.
 	isStoredConsumed bool
 	hasStored        bool
 
-	key        keys.Key
-	value      []byte
-	commitTS   protocol.Timestamp
-	isDeletion bool
+	key      keys.Key
+	value    []byte
+	commitTS protocol.Timestamp
 }
 
 // Reset positions the iterator before the first row of span, or after the last one if isReverse is
@@ -47,16 +42,16 @@ func (it *Iterator) Reset(view *View, span keys.Span, patches []Patch, isReverse
 func (it *Iterator) Next() bool {
 	for {
 		if it.isStoredConsumed {
-			it.hasStored, it.isStoredConsumed = it.stored.advance(it.MaxDeletionCount), false
+			it.hasStored, it.isStoredConsumed = it.stored.advance(), false
 		}
 		patch := it.takePatch()
 		if patch == nil {
-			it.key, it.value, it.commitTS, it.isDeletion = it.stored.key, it.stored.value, it.stored.commitTS, it.stored.isDeletion
+			it.key, it.value, it.commitTS = it.stored.key, it.stored.value, it.stored.commitTS
 			it.isStoredConsumed = it.hasStored
 			return it.hasStored
 		}
 		if !patch.IsDeleted {
-			it.key, it.value, it.commitTS, it.isDeletion = patch.Key, patch.Value, 0, false
+			it.key, it.value, it.commitTS = patch.Key, patch.Value, 0
 			return true
 		}
 	}
@@ -88,18 +83,12 @@ func (it *Iterator) Key() keys.Key { return it.key }
 // Value returns the current row's value, which is valid until the next call of Next or Reset.
 func (it *Iterator) Value() []byte { return it.value }
 
-// IsDeletion reports whether Next has stopped at a deleted row, which has no value.
-func (it *Iterator) IsDeletion() bool { return it.isDeletion }
-
 // CommitTS returns the commit timestamp of the current row, or 0 if it comes from a patch.
 func (it *Iterator) CommitTS() protocol.Timestamp { return it.commitTS }
 
 // MaxCommitTS returns the highest commit timestamp among the visible stored rows and deletions that
 // the iterator has passed since Reset.
 func (it *Iterator) MaxCommitTS() protocol.Timestamp { return it.stored.maxCommitTS }
-
-// HasMarkedDeletion reports whether the last stored deletion that the iterator has passed since Reset has a value.
-func (it *Iterator) HasMarkedDeletion() bool { return it.stored.hasMarkedDeletion }
 
 // Err returns the error that ended the iteration, if any.
 func (it *Iterator) Err() error { return it.stored.err }
@@ -112,19 +101,17 @@ type storedRows struct {
 	snapshot *Snapshot
 	source   *pebble.Iterator
 	readTS   protocol.Timestamp
-	stagings *stagingList
 	// isPoint is set if the span holds one key, which allows a seek through the bloom filters.
 	isPoint, isReverse, isStarted bool
 	lowerBound, upperBound        []byte
 	seekKey                       []byte
 
-	key                           keys.Key // A copy.
-	value                         []byte   // In valueBuffer in reverse, otherwise owned by source.
-	valueBuffer                   []byte
-	commitTS                      protocol.Timestamp
-	maxCommitTS                   protocol.Timestamp
-	isDeletion, hasMarkedDeletion bool
-	err                           error
+	key         keys.Key // A copy.
+	value       []byte   // In valueBuffer in reverse, otherwise owned by source.
+	valueBuffer []byte
+	commitTS    protocol.Timestamp
+	maxCommitTS protocol.Timestamp
+	err         error
 }
 
 func isPointSpan(span keys.Span) bool {
@@ -134,8 +121,8 @@ func isPointSpan(span keys.Span) bool {
 
 func (s *storedRows) reset(view *View, span keys.Span, isReverse bool) {
 	s.readTS, s.isPoint, s.isReverse, s.isStarted = view.ReadTS, isPointSpan(span), isReverse, false
-	s.key, s.maxCommitTS, s.hasMarkedDeletion, s.err = append(s.key[:0], span.Start...), 0, false, nil
-	if s.stagings = view.stagings; span.IsEmpty() {
+	s.key, s.maxCommitTS, s.err = append(s.key[:0], span.Start...), 0, nil
+	if span.IsEmpty() {
 		span.End = span.Start
 	}
 	s.lowerBound = versionKeyspace.appendPrefix(s.lowerBound[:0], span.Start)
@@ -161,8 +148,8 @@ func (s *storedRows) close() error {
 	return s.source.Close()
 }
 
-func (s *storedRows) advance(maxDeletionCount int) bool {
-	for deletionCount := 1; s.err == nil; deletionCount++ {
+func (s *storedRows) advance() bool {
+	for s.err == nil {
 		var stored []byte
 		switch {
 		case s.isPoint:
@@ -177,15 +164,11 @@ func (s *storedRows) advance(maxDeletionCount int) bool {
 			s.err = errors.Join(s.err, s.source.Error())
 			break
 		}
-		s.commitTS, s.isDeletion = s.stagings.interpret(stored, s.commitTS, s.readTS)
-		if s.maxCommitTS = max(s.maxCommitTS, s.commitTS); !s.isDeletion {
+		s.maxCommitTS = max(s.maxCommitTS, s.commitTS)
+		if !isDeletion(stored) {
 			_, s.value = decodeVersion(stored)
 			return true
-		} else if deletionCount == maxDeletionCount {
-			s.value = nil
-			return true
 		}
-		s.hasMarkedDeletion = len(stored) > 1 && !isStaged(stored)
 	}
 	return false
 }

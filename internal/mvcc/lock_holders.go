@@ -42,54 +42,29 @@ func (s *regionSet) list() []*region {
 
 // FindOldestLock returns the lowest start_ts of any lock, or 0 if there is none.
 func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
-	e.visitPendingStagings(func(_ protocol.RegionID, entry *protocol.Staging) {
-		oldestTS = getMinUnlessZero(oldestTS, protocol.Timestamp(entry.Transaction.GetStartTs()))
-	})
 	for _, candidate := range e.lockedRegions.list() {
 		candidate.mutex.RLock()
-		if !candidate.locks.isEmpty() {
-			oldestTS = getMinUnlessZero(oldestTS, candidate.locks.groups[0].StartTS)
+		for _, groups := range candidate.locks.groups {
+			if oldestTS == 0 || groups[0].StartTS < oldestTS {
+				oldestTS = groups[0].StartTS
+			}
 		}
 		candidate.mutex.RUnlock()
 	}
 	return oldestTS
 }
 
-// MeasureLocks returns the bytes of the keys and values of all locks, and the lowest start_ts of the
-// prewrites of at least minPrewriteBytes, or protocol.MaxTimestamp.
-func (e *Engine) MeasureLocks(minPrewriteBytes int64) (sizeBytes int64, oldestTS protocol.Timestamp) {
-	oldestTS = protocol.MaxTimestamp
-	isLarge := func(group *lockGroup) bool { return int64(len(group.mutations.encoded)) >= minPrewriteBytes }
-	for _, candidate := range e.lockedRegions.list() {
-		candidate.mutex.RLock()
-		if sizeBytes += candidate.locks.sizeBytes; candidate.locks.sizeBytes >= minPrewriteBytes {
-			for startTS, groups := range candidate.locks.iterateHolders() {
-				if startTS < oldestTS && slices.ContainsFunc(groups, isLarge) {
-					oldestTS = startTS
-				}
-			}
-		}
-		candidate.mutex.RUnlock()
-	}
-	return sizeBytes, oldestTS
-}
-
 // ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a
 // lock whose own expiry is at or before currentTS. Only the primary lock's expiry is authoritative.
 func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected func(protocol.RegionID) bool) []LockHolder {
 	var holders []LockHolder
-	e.visitPendingStagings(func(regionID protocol.RegionID, entry *protocol.Staging) {
-		if protocol.Timestamp(entry.ExpiryTs) <= currentTS && isSelected(regionID) {
-			holders = append(holders, LockHolder{Transaction: NewTransaction(entry.Transaction), RegionID: regionID})
-		}
-	})
 	isExpired := func(group *lockGroup) bool { return protocol.Timestamp(group.expiryTS.Load()) <= currentTS }
 	for _, candidate := range e.lockedRegions.list() {
 		if !isSelected(candidate.RegionID) {
 			continue
 		}
 		candidate.mutex.RLock()
-		for _, groups := range candidate.locks.iterateHolders() {
+		for _, groups := range candidate.locks.groups {
 			if slices.ContainsFunc(groups, isExpired) {
 				holders = append(holders, LockHolder{Transaction: groups[0].Transaction, RegionID: candidate.RegionID})
 			}
@@ -99,14 +74,6 @@ func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected fun
 	return holders
 }
 
-// ListLockedRegions returns the regions that hold locks.
-func (e *Engine) ListLockedRegions() (regionIDs []protocol.RegionID) {
-	for _, locked := range e.lockedRegions.list() {
-		regionIDs = append(regionIDs, locked.RegionID)
-	}
-	return regionIDs
-}
-
 // SampleLocks counts the locks of the regions that satisfy isSelected, and returns the maxCount oldest holders, oldest first.
 func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bool) (oldest []*protocol.HeldLocks, totalCount uint64) {
 	for _, candidate := range e.lockedRegions.list() {
@@ -114,7 +81,7 @@ func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bo
 			continue
 		}
 		candidate.mutex.RLock()
-		for startTS, groups := range candidate.locks.iterateHolders() {
+		for startTS, groups := range candidate.locks.groups {
 			var lockCount uint64
 			for _, group := range groups {
 				lockCount += uint64(group.mutations.Len())
@@ -122,7 +89,7 @@ func (e *Engine) SampleLocks(maxCount int, isSelected func(protocol.RegionID) bo
 			totalCount += lockCount
 			if index := sort.Search(len(oldest), func(i int) bool { return oldest[i].StartTs > uint64(startTS) }); index < maxCount {
 				oldest = slices.Insert(oldest[:min(len(oldest), maxCount-1)], index, &protocol.HeldLocks{
-					StartTs: uint64(startTS), RegionId: uint64(candidate.RegionID), FirstKey: groups[0].mutations.GetKey(0), LockCount: lockCount,
+					StartTs: uint64(startTS), RegionId: uint64(candidate.RegionID), FirstKey: groups[0].mutations.getKey(0), LockCount: lockCount,
 				})
 			}
 		}

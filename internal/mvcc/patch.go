@@ -62,22 +62,16 @@ func compareCommittedLocks(a, b committedLock) int {
 }
 
 // BuildPatches returns the rows that the view's locks have written at or before ReadTS.
-// outcomes has, by start_ts, at least the holders that committed by then. It also adds their staged rows to the view.
-func (v *View) BuildPatches(outcomes map[protocol.Timestamp]Outcome) (patches []Patch, err error) {
-	v.showCommittedStagings(outcomes)
+// commitTimestamps maps the start_ts of each holder that committed by then to its commit_ts.
+func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (patches []Patch, err error) {
 	var committed []committedLock
 	for _, run := range v.locks {
-		outcome := outcomes[run.group.StartTS]
-		if outcome.CommitTS == 0 || outcome.CommitTS > v.ReadTS {
+		commitTS := commitTimestamps[run.group.StartTS]
+		if commitTS == 0 || commitTS > v.ReadTS {
 			continue
 		}
 		for i := run.from; i < run.to; i++ {
-			mutation := run.group.mutations.Get(i)
-			if hasEffect, err := mutation.exclude(outcome.Excluded); err != nil {
-				return nil, err
-			} else if hasEffect {
-				committed = append(committed, committedLock{mutation, run.group.StartTS, outcome.CommitTS})
-			}
+			committed = append(committed, committedLock{run.group.mutations.Get(i), run.group.StartTS, commitTS})
 		}
 	}
 	slices.SortFunc(committed, compareCommittedLocks)

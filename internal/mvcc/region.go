@@ -27,11 +27,6 @@ type region struct {
 	// versionGarbageTS and outcomeGarbageTS are lower bounds of the timestamp at which a record of
 	// that kind becomes garbage. The initial 0 makes the first collection scan the region.
 	versionGarbageTS, outcomeGarbageTS minTimestamp
-	// retainingDropCount is the lowest Collection.DroppedSnapshotCount at which a version was kept for a named snapshot.
-	// versionGarbageTS ignores such versions.
-	retainingDropCount minimum[uint64]
-	// stagings never returns to an earlier value. Only the region's machine writes it.
-	stagings atomic.Pointer[stagingList]
 
 	mutex sync.RWMutex
 	// locks is written only by the region's machine, which reads it without the mutex.
@@ -44,9 +39,6 @@ type region struct {
 	// recentWrites and inlineGroups, which is oldest first, belong to the region's machine.
 	inlineGroups []*lockGroup
 	recentWrites recentWrites
-
-	claims claimCursor
-	checks checkState
 }
 
 func newRegion(descriptor *protocol.RegionDescriptor) *region {
@@ -71,10 +63,7 @@ func (r *region) retire() {
 // Load reads the locks of a replica that was opened, bootstrapped or restored from a Raft snapshot.
 func (e *Engine) Load(descriptor *protocol.RegionDescriptor, machineState []byte) (replication.RegionMachine, error) {
 	loaded := newRegion(descriptor)
-	err := visitRecords(e.db, lockKeyspace, loaded.Span, func(storageKey, value []byte) error {
-		if _, startTS := decodeStorageKey(storageKey); startTS == stagingsRecordTS {
-			return loaded.loadStagings(value)
-		}
+	err := visitRecords(e.db, lockKeyspace, loaded.Span, func(_, value []byte) error {
 		group, err := loaded.loadLocks(value)
 		if err == nil {
 			group.hasRecord = true
@@ -149,9 +138,7 @@ func (e *Engine) reshapeRegions(
 		created := newRegion(descriptor)
 		created.versionGarbageTS.reset()
 		created.outcomeGarbageTS.reset()
-		created.retainingDropCount.reset()
 		for _, old := range oldRegions {
-			created.retainingDropCount.lowerTo(old.retainingDropCount.get())
 			created.versionGarbageTS.lowerTo(old.versionGarbageTS.get())
 			created.outcomeGarbageTS.lowerTo(old.outcomeGarbageTS.get())
 			if err := created.inheritLocks(batch, old); err != nil {
@@ -160,9 +147,6 @@ func (e *Engine) reshapeRegions(
 		}
 		newRegions[i] = created
 	}
-	if err := inheritStagings(batch, oldRegions, newRegions); err != nil {
-		return nil, err
-	}
 	e.replaceRegions(oldRegions, newRegions...)
 	return newRegions, nil
 }
@@ -170,20 +154,22 @@ func (e *Engine) reshapeRegions(
 // inheritLocks takes over the locks of old that lie in the region. Of the parts of a group that a
 // split cuts, the first has the group's storage key and overwrites its record.
 func (r *region) inheritLocks(batch *pebble.Batch, old *region) error {
-	for _, group := range old.locks.groups {
-		if group.isWithin(r.Span) {
-			r.locks.add(group)
-			continue
+	for _, groups := range old.locks.groups {
+		for _, group := range groups {
+			if group.isWithin(r.Span) {
+				r.locks.add(group)
+				continue
+			}
+			from, to := group.mutations.search(r.Span.Start), group.mutations.search(r.Span.End)
+			if from == to {
+				continue
+			}
+			part := group.withMutations(group.mutations.filter(func(i int) bool { return from <= i && i < to }))
+			if err := part.writeRecord(batch); err != nil {
+				return err
+			}
+			r.locks.add(part)
 		}
-		from, to := group.mutations.Search(r.Span.Start), group.mutations.Search(r.Span.End)
-		if from == to {
-			continue
-		}
-		part := group.withMutations(group.mutations.filter(func(i int) bool { return from <= i && i < to }))
-		if err := part.writeRecord(batch); err != nil {
-			return err
-		}
-		r.locks.add(part)
 	}
 	return nil
 }

@@ -1,7 +1,6 @@
 package mvcc_test
 
 import (
-	"fmt"
 	"log/slog"
 	"slices"
 
@@ -15,9 +14,6 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/storage"
 )
-
-// testCheckCacheBytes holds a few small filters and versions.
-const testCheckCacheBytes = 4 << 10
 
 type timestamp = protocol.Timestamp
 
@@ -59,7 +55,6 @@ func (s *testStore) close() { require.NoError(s.t, s.db.Close()) }
 // restart discards the in-memory state and loads it from Pebble.
 func (s *testStore) restart() {
 	s.engine = mvcc.NewEngine(s.db.DB, s.observer)
-	s.engine.CheckCacheBytes = testCheckCacheBytes
 	for _, region := range s.regions {
 		var err error
 		region.machine, err = s.engine.Load(region.descriptor, region.attributes.MachineState)
@@ -82,50 +77,21 @@ func (s *testStore) runBatch(region *testRegion, fill func(*replication.ApplyBat
 	region.machine.Publish()
 }
 
-// testEntry is a log entry, with the results of its commands once it is applied.
-type testEntry struct {
-	index    uint64
-	commands []*protocol.Command
-	results  []mvcc.Result
-}
-
-// applyEntries applies the entries of a region in one batch, and sets their results.
-func (s *testStore) applyEntries(region *testRegion, entries []testEntry) {
-	s.runBatch(region, func(batch *replication.ApplyBatch) {
-		hasCommands := false
-		for i, entry := range entries {
-			entries[i].results = nil
-			for _, command := range entry.commands {
-				data, err := command.MarshalVT()
-				require.NoError(s.t, err)
-				result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: entry.index})
-				require.NoError(s.t, err)
-				entries[i].results, hasCommands = append(entries[i].results, result.(mvcc.Result)), true
-			}
-		}
-		if hasCommands {
-			require.NoError(s.t, region.machine.FinishBatch(batch))
-		}
-	})
-}
-
 // applyAll applies the commands as one entry of the region that contains key.
 func (s *testStore) applyAll(key keys.Key, commands ...*protocol.Command) []mvcc.Result {
-	s.index++
-	entries := []testEntry{{index: s.index, commands: commands}}
-	s.applyEntries(s.findRegion(key), entries)
-	return entries[0].results
-}
-
-// listRecords returns the keys and values of all versions and outcomes.
-func (s *testStore) listRecords() (records []string) {
-	for _, span := range s.engine.EngineSpans(keys.FullSpan())[1:] {
-		require.NoError(s.t, storage.ScanSpan(s.db.DB, span, func(key, value []byte) error {
-			records = append(records, fmt.Sprintf("%q: %q", key, value))
-			return nil
-		}))
-	}
-	return records
+	var results []mvcc.Result
+	region := s.findRegion(key)
+	s.runBatch(region, func(batch *replication.ApplyBatch) {
+		s.index++
+		for i, command := range commands {
+			data, err := command.MarshalVT()
+			require.NoError(s.t, err)
+			result, err := region.machine.Apply(batch, replication.Command{Data: data, Index: s.index, HasSuccessor: i < len(commands)-1})
+			require.NoError(s.t, err)
+			results = append(results, result.(mvcc.Result))
+		}
+	})
+	return results
 }
 
 func (s *testStore) apply(key keys.Key, command *protocol.Command) mvcc.Result {
@@ -152,7 +118,7 @@ func (s *testStore) merge(leftIndex int) {
 	s.index++
 	left, right := s.regions[leftIndex], s.regions[leftIndex+1]
 	left.descriptor = newDescriptor(left.descriptor.GetRegionId(), keys.Span{Start: left.descriptor.GetStartKey(), End: right.descriptor.GetEndKey()})
-	left.attributes.RestrictHistory(right.attributes.GetHistory())
+	left.attributes.GCSafePoint = max(left.attributes.GCSafePoint, right.attributes.GCSafePoint)
 	left.attributes.SizeBytes += right.attributes.SizeBytes
 	s.runBatch(left, func(batch *replication.ApplyBatch) {
 		require.NoError(s.t, left.machine.Merge(batch, left.descriptor, right.machine))
@@ -165,7 +131,7 @@ func (s *testStore) merge(leftIndex int) {
 func (s *testStore) listGarbage(key keys.Key, collection mvcc.Collection) (commands []*protocol.Command) {
 	require.NoError(s.t, s.engine.CollectGarbage(s.findRegion(key).descriptor.ID(), collection, func(collect *protocol.Collect) error {
 		copied := &protocol.Collect{
-			SafePoint: collect.GetSafePoint(), SnapshotTimestamps: collect.GetSnapshotTimestamps(), StorageKeys: collect.GetStorageKeys(),
+			SafePoint: collect.GetSafePoint(), StorageKeys: collect.GetStorageKeys(),
 			DroppedSpans: collect.GetDroppedSpans(), FreedBytes: collect.GetFreedBytes(),
 		}
 		commands = append(commands, &protocol.Command{Operation: &protocol.Command_Collect{Collect: copied}})
@@ -202,9 +168,9 @@ func (s *testStore) readSnapshot(snapshot *mvcc.Snapshot, isReverse bool) (rows 
 	var iterator mvcc.Iterator
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
-		outcomes := map[timestamp]mvcc.Outcome{}
-		view.VisitLockHolders(func(holder mvcc.Transaction) { outcomes[holder.StartTS] = s.readOutcome(holder).GetOutcome() })
-		patches, err := view.BuildPatches(outcomes)
+		commitTimestamps := map[timestamp]timestamp{}
+		view.VisitLockHolders(func(holder mvcc.Transaction) { commitTimestamps[holder.StartTS] = s.readOutcome(holder).CommitTS })
+		patches, err := view.BuildPatches(commitTimestamps)
 		require.NoError(s.t, err)
 		previousCount := len(rows)
 		for iterator.Reset(view, view.Span, patches, isReverse); iterator.Next(); {

@@ -4,6 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/kernel"
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -32,9 +33,6 @@ type View struct {
 	snapshot *Snapshot
 	region   *region
 	locks    []lockRun // The locks in Span with start_ts <= ReadTS.
-	stagings *stagingList
-	// stagingLocks has the stagings that each count as one more lock, at the start of Span.
-	stagingLocks []*protocol.Staging
 }
 
 // NewSnapshot takes a view of each span at readTS. With protocol.MaxTimestamp, the views show the
@@ -56,7 +54,6 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 			view.region.mutex.RLock()
 			view.locks = view.region.locks.appendRuns(nil, view.Span, readTS)
 			view.region.mutex.RUnlock()
-			view.takeStagings()
 		}
 	}
 	var err error
@@ -68,12 +65,6 @@ func (e *Engine) NewSnapshot(readTS protocol.Timestamp, spans []RegionSpan) (*Sn
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
 		view.IsRejected = view.IsRejected || view.region.isRetired.Load()
-		if view.lacksStaging() {
-			if err := snapshot.Close(); err != nil {
-				return nil, err
-			}
-			return e.NewSnapshot(readTS, spans)
-		}
 	}
 	return snapshot, nil
 }
@@ -90,18 +81,24 @@ func (v *View) GetSequence() uint64 { return v.snapshot.sequence }
 
 // CountLocks returns the number of locks in the view's span with start_ts <= ReadTS.
 func (v *View) CountLocks() int {
-	lockCount := len(v.stagingLocks)
+	lockCount := 0
 	for _, run := range v.locks {
 		lockCount += run.to - run.from
 	}
 	return lockCount
 }
 
-// VisitLockHolders calls visit at least once for each transaction that CountLocks counts a lock of.
-func (v *View) VisitLockHolders(visit func(holder Transaction)) {
-	for _, entry := range v.stagingLocks {
-		visit(NewTransaction(entry.Transaction))
+// VisitLocks calls visit for each lock that CountLocks counts, in no particular order.
+func (v *View) VisitLocks(visit func(key keys.Key, holder Transaction)) {
+	for _, run := range v.locks {
+		for i := run.from; i < run.to; i++ {
+			visit(run.group.mutations.getKey(i), run.group.Transaction)
+		}
 	}
+}
+
+// VisitLockHolders calls visit at least once for each transaction that VisitLocks would report.
+func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 	for _, run := range v.locks {
 		visit(run.group.Transaction)
 	}
@@ -116,5 +113,5 @@ func (v *View) HasExclusiveLock() bool {
 			}
 		}
 	}
-	return len(v.stagingLocks) > 0
+	return false
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"tessel/internal/admission"
 	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
 )
@@ -22,23 +21,17 @@ const fatalWriteTimeout = time.Second
 
 // connection is the protocol state of one client.
 type connection struct {
-	server   *Server
-	socket   net.Conn
-	reader   *socketReader
-	messages messageReader
-	backend  *pgproto3.Backend
-	output   output
-	session  *session.Session
-
-	// messageMemory holds the last message.
-	messageMemory admission.MemoryAccount
+	server  *Server
+	socket  net.Conn
+	reader  *socketReader
+	backend *pgproto3.Backend
+	output  output
+	session *session.Session
 
 	// queue holds the statements that were received and have not run. Each has a position in output.
 	queue []session.Request
 	// queuedBytes is the size of the parameters that were bound since queue was last empty.
 	queuedBytes int
-	// boundQuery is the SELECT of the last Bind, until a message other than Describe follows.
-	boundQuery *session.Portal
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
 	// isIdle is set from a ReadyForQuery outside a transaction until the next message.
@@ -81,18 +74,10 @@ func (c *connection) serve(ctx context.Context) (err error) {
 	}
 	defer c.session.Close()
 	c.reader.beforeRead = c.session.DiscardSpareSnapshot
-	c.reader.getTimeout, c.output.getTimeout = c.session.GetIdleTimeout, c.session.GetIdleTimeout
 	if err := c.server.register(c); err != nil {
 		return err
 	}
 	defer c.server.unregister(c)
-	c.messageMemory.Pool = c.server.engine.GetMemoryPool()
-	defer c.messageMemory.Clear()
-	memory := admission.MemoryAccount{Pool: c.messageMemory.Pool}
-	defer memory.Clear()
-	if err := memory.Resize(connectionBytes); err != nil {
-		return err
-	}
 	defer context.AfterFunc(c.session.Context(), c.interrupt)()
 
 	key := c.session.GetKey()
@@ -137,11 +122,17 @@ func (c *connection) interrupt() {
 
 // receiveMessage returns the next message, which is valid until the next call. An error is fatal.
 func (c *connection) receiveMessage() (pgproto3.FrontendMessage, error) {
-	message, err := c.receive()
+	timeout := c.session.GetIdleTimeout()
+	if timeout > 0 {
+		c.reader.stopWatching()
+		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
+		defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
+	}
+	message, err := c.backend.Receive()
 	switch {
 	case err == nil:
 		return message, nil
-	case c.session.GetIdleTimeout() > 0 && errors.Is(err, os.ErrDeadlineExceeded):
+	case timeout > 0 && errors.Is(err, os.ErrDeadlineExceeded):
 		c.fatalError = sqlerror.New(sqlerror.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
 	default:
 		c.fatalError = convertReceiveError(err)

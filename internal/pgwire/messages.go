@@ -15,7 +15,6 @@ const (
 )
 
 func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
-	c.pinBoundQuery(message)
 	if _, isSync := message.(*pgproto3.Sync); isSync {
 		c.finishExchange()
 		return
@@ -42,8 +41,6 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
 		c.flushOutput()
 	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
 		// The rest of a COPY that has failed.
-	case *refusedMessage:
-		c.handleRefusal(message)
 	case *pgproto3.FunctionCall:
 		c.reportError(sqlerror.Unsupported("the function call sub-protocol"))
 		c.finishExchange()
@@ -56,25 +53,6 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
 	if c.output.isFull() {
 		c.runQueue(false)
 		c.flushOutput()
-	}
-}
-
-// pinBoundQuery gives the query of the last Bind its snapshot, unless next describes or executes it.
-func (c *connection) pinBoundQuery(next pgproto3.FrontendMessage) {
-	if _, isDescribe := next.(*pgproto3.Describe); isDescribe || c.boundQuery == nil {
-		return
-	}
-	bound := c.boundQuery
-	c.boundQuery = nil
-	if execute, isExecute := next.(*pgproto3.Execute); isExecute {
-		if portal, _ := c.session.LookupPortal(execute.Portal); portal == bound {
-			return
-		}
-	}
-	if !c.isSkipping && c.runQueue(false) {
-		if err := c.session.PinSnapshot(bound); err != nil {
-			c.reportError(err)
-		}
 	}
 }
 
@@ -141,7 +119,6 @@ func (c *connection) handleQuery(sql string) {
 	if !c.runQueue(false) {
 		return
 	}
-	c.reader.startWatching()
 	portals, err := c.session.ParseQuery(sql)
 	if err != nil {
 		c.reportError(err)
@@ -188,12 +165,8 @@ func (c *connection) handleBind(message *pgproto3.Bind) error {
 			return err
 		}
 	}
-	portal, err := c.session.Bind(message.DestinationPortal, prepared, parameters, message.ResultFormatCodes)
-	if err != nil {
+	if err := c.session.Bind(message.DestinationPortal, prepared, parameters, message.ResultFormatCodes); err != nil {
 		return err
-	}
-	if portal.IsQuery() {
-		c.boundQuery = portal
 	}
 	c.output.send(&pgproto3.BindComplete{})
 	return nil
@@ -210,13 +183,13 @@ func (c *connection) decodeParameters(message *pgproto3.Bind, parameterTypes []t
 	}
 	parameters := make([]types.Datum, len(parameterTypes))
 	for i, data := range message.Parameters {
-		err := c.session.ReserveParameter(parameterTypes[i], data, formats.get(i) == pgproto3.BinaryFormat)
+		var err error
 		switch {
-		case data == nil || err != nil:
+		case data == nil:
 		case formats.get(i) == pgproto3.BinaryFormat:
 			parameters[i], err = types.ParseBinary(parameterTypes[i], data)
 		default:
-			parameters[i], err = c.session.GetInputSettings().ParseText(parameterTypes[i], string(data))
+			parameters[i], err = types.ParseText(parameterTypes[i], string(data), c.session.GetTimeZone())
 		}
 		if err != nil {
 			return nil, sqlerror.From(err).WithContext("parameter $%d", i+1)

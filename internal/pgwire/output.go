@@ -1,10 +1,9 @@
 package pgwire
 
 import (
-	"net"
+	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -17,19 +16,14 @@ const (
 	// maxRetainedBytes and maxRetainedBufferCount bound the buffers that an idle connection keeps.
 	maxRetainedBytes       = 16 << 10
 	maxRetainedBufferCount = 32
-	// minWriteTimeout keeps a short idle timeout from ending a client that reads slowly. One that reads
-	// nothing holds a snapshot and memory, as an idle transaction does.
-	minWriteTimeout = time.Minute
 )
 
 // output holds the responses that have not been sent. In wire order, they are the
 // preceding and then the own bytes of each result, and finally tail.
 type output struct {
-	socket net.Conn
-	// getTimeout is nil, or returns the idle timeout of the open transaction, or 0.
-	getTimeout func() time.Duration
-	results    []*result
-	tail       []byte
+	socket  io.Writer
+	results []*result
+	tail    []byte
 	// resultBytes is the total length of the results' preceding and own bytes.
 	resultBytes int
 	freeBuffers [][]byte
@@ -91,19 +85,8 @@ func (o *output) flush() error {
 // flushThrough sends the responses up to what r holds so far. r may add more.
 func (o *output) flushThrough(r *result) error {
 	o.gatherResults(slices.Index(o.results, r))
-	var longRow []byte
-	if len(r.own) > 2*flushThresholdBytes {
-		// A long row is not copied again, and its buffer is not kept.
-		longRow = r.own
-		r.setOwn(nil)
-	}
 	o.gatherResult(r)
 	o.write()
-	if longRow != nil {
-		o.writeBuffer = longRow
-		o.write()
-		o.writeBuffer = nil
-	}
 	return o.err
 }
 
@@ -126,13 +109,6 @@ func (o *output) gatherResult(r *result) {
 
 func (o *output) write() {
 	if o.err == nil && len(o.writeBuffer) > 0 {
-		if o.getTimeout != nil {
-			if timeout := o.getTimeout(); timeout > 0 {
-				// SetWriteDeadline fails only on a closed socket, whose Write fails too.
-				_ = o.socket.SetWriteDeadline(time.Now().Add(max(timeout, minWriteTimeout)))
-				defer func() { _ = o.socket.SetWriteDeadline(time.Time{}) }()
-			}
-		}
 		if _, err := o.socket.Write(o.writeBuffer); err != nil {
 			o.err = sqlerror.Wrap(sqlerror.ConnectionFailure, err)
 		}
@@ -167,7 +143,6 @@ func newErrorResponse(severity string, err error) *pgproto3.ErrorResponse {
 		Hint:                sanitizeText(details.Hint),
 		Where:               sanitizeText(details.Context),
 		Position:            int32(details.Position),
-		SchemaName:          details.SchemaName,
 		TableName:           details.TableName,
 		ColumnName:          details.ColumnName,
 		ConstraintName:      details.ConstraintName,

@@ -23,8 +23,6 @@ type socketReader struct {
 	onDisconnect func()
 	// beforeRead, if not nil, is called at the start of each Read.
 	beforeRead func()
-	// getTimeout is nil, or returns how long a Read may wait, or 0 for no limit.
-	getTimeout func() time.Duration
 	timer      *time.Timer
 	isWatching bool
 	// watcherDone receives one value from each run of readAhead.
@@ -51,13 +49,6 @@ func (r *socketReader) Read(buffer []byte) (int, error) {
 	}
 	if r.err != nil {
 		return 0, r.err
-	}
-	if r.getTimeout != nil {
-		if timeout := r.getTimeout(); timeout > 0 {
-			// SetReadDeadline fails only on a closed socket, whose Read fails too.
-			_ = r.socket.SetReadDeadline(time.Now().Add(timeout))
-			defer func() { _ = r.socket.SetReadDeadline(time.Time{}) }()
-		}
 	}
 	return r.socket.Read(buffer)
 }

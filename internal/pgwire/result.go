@@ -218,8 +218,6 @@ func (r *copyReader) receiveMessage() error {
 	case *pgproto3.CopyDone:
 		r.connection.reader.startWatching()
 		return io.EOF
-	case *refusedMessage:
-		return message.err
 	case *pgproto3.CopyFail:
 		return sqlerror.New(sqlerror.QueryCanceled, "COPY from stdin failed: %s", message.Message)
 	case *pgproto3.Flush, *pgproto3.Sync:

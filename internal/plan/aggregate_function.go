@@ -11,18 +11,16 @@ type AggregateFunction string
 // The aggregate functions.
 const (
 	// Count has no argument for count(*).
-	Count    AggregateFunction = "count"
-	Sum      AggregateFunction = "sum"
-	Avg      AggregateFunction = "avg"
-	Min      AggregateFunction = "min"
-	Max      AggregateFunction = "max"
-	BoolAnd  AggregateFunction = "bool_and"
-	BoolOr   AggregateFunction = "bool_or"
-	BitAnd   AggregateFunction = "bit_and"
-	BitOr    AggregateFunction = "bit_or"
-	AnyValue AggregateFunction = "any_value"
-	// GroupValue is AnyValue of an argument whose values are equal within each group. Only the optimizer creates it.
-	GroupValue AggregateFunction = "group_value"
+	Count      AggregateFunction = "count"
+	Sum        AggregateFunction = "sum"
+	Avg        AggregateFunction = "avg"
+	Min        AggregateFunction = "min"
+	Max        AggregateFunction = "max"
+	BoolAnd    AggregateFunction = "bool_and"
+	BoolOr     AggregateFunction = "bool_or"
+	BitAnd     AggregateFunction = "bit_and"
+	BitOr      AggregateFunction = "bit_or"
+	AnyValue   AggregateFunction = "any_value"
 	VarPop     AggregateFunction = "var_pop"
 	VarSamp    AggregateFunction = "var_samp"
 	StddevPop  AggregateFunction = "stddev_pop"
@@ -44,9 +42,6 @@ const (
 	// numbers, or the sum of squared deviations of floats. With the three arguments
 	// (spread, sum, count), it and the variances merge partial states.
 	Spread AggregateFunction = "spread"
-	// PairMoments summarizes the pairs (y, x) without a NULL as an expr.PairMoments, from which corr and the other
-	// aggregates of two variables follow. With one such summary as its argument, it merges them.
-	PairMoments AggregateFunction = "pair moments"
 )
 
 func lookupAggregate(name string) AggregateFunction {
@@ -73,9 +68,6 @@ func (f AggregateFunction) IsOrderedSet() bool {
 // arguments. The caller then sets Filter, IsDistinct and OrderBy.
 func ResolveAggregate(resolver *expr.Resolver, name string, arguments []*expr.Expr) (AggregateCall, error) {
 	function := lookupAggregate(name)
-	if (function == Min || function == Max) && len(arguments) == 1 && arguments[0].Type.Category() == types.CategoryEnum {
-		return AggregateCall{Function: function, Type: arguments[0].Type, Arguments: arguments}, nil
-	}
 	overload, err := resolver.SelectOverload(name, function.listSignatures(), arguments)
 	return AggregateCall{Function: function, Type: overload.Result, Arguments: overload.Arguments}, err
 }
@@ -113,12 +105,10 @@ func (f AggregateFunction) listSignatures() []expr.Signature {
 		return append(listStatistic(), listTypePreserving(types.IntervalType)...)
 	case VarPop, VarSamp, StddevPop, StddevSamp:
 		return listStatistic()
-	case PairMoments:
-		return []expr.Signature{newSignature(types.Float8.Array(), types.Float8, types.Float8)}
 	case Min, Max:
 		return listTypePreserving(types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.NumericType,
 			types.Text, types.Char, types.OID, types.Date, types.Time, types.Timestamp, types.TimestampTZ,
-			types.IntervalType, types.Inet, expr.AnyArray)
+			types.IntervalType, expr.AnyArray)
 	case BoolAnd, BoolOr:
 		return listTypePreserving(types.Bool)
 	case BitAnd, BitOr:

@@ -43,12 +43,7 @@ type FragmentRequest struct {
 	// The size of the output, in bytes, at which the page ends.
 	PageSize int64 `protobuf:"varint,20,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Makes the store a coordinator: it sends the request on to these stores, and combines their pages.
-	Assignments  []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
-	OutcomeHints *OutcomeHints `protobuf:"bytes,22,opt,name=outcome_hints,json=outcomeHints,proto3" json:"outcome_hints,omitempty"`
-	// An earlier response has reported has_large_output.
-	HasLargeOutput bool `protobuf:"varint,30,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
-	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
-	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
+	Assignments   []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,27 +158,6 @@ func (x *FragmentRequest) GetPageSize() int64 {
 func (x *FragmentRequest) GetAssignments() []*Assignment {
 	if x != nil {
 		return x.Assignments
-	}
-	return nil
-}
-
-func (x *FragmentRequest) GetOutcomeHints() *OutcomeHints {
-	if x != nil {
-		return x.OutcomeHints
-	}
-	return nil
-}
-
-func (x *FragmentRequest) GetHasLargeOutput() bool {
-	if x != nil {
-		return x.HasLargeOutput
-	}
-	return false
-}
-
-func (x *FragmentRequest) GetStagingIds() []uint64 {
-	if x != nil {
-		return x.StagingIds
 	}
 	return nil
 }
@@ -396,13 +370,9 @@ type FragmentResponse struct {
 	Error      *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Statistics *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// If set, the page has no rows, and the store retains them.
-	Output *RetainedOutput `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
-	// The assignments of a coordinator that other replicas have answered before the assigned store.
-	HedgedAssignmentIndexes []uint32 `protobuf:"varint,7,rep,packed,name=hedged_assignment_indexes,json=hedgedAssignmentIndexes,proto3" json:"hedged_assignment_indexes,omitempty"`
-	// The output of one column segment has exceeded a page by far, so the store has read a few rows at a time.
-	HasLargeOutput bool `protobuf:"varint,30,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	Output        *RetainedOutput `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FragmentResponse) Reset() {
@@ -475,20 +445,6 @@ func (x *FragmentResponse) GetOutput() *RetainedOutput {
 		return x.Output
 	}
 	return nil
-}
-
-func (x *FragmentResponse) GetHedgedAssignmentIndexes() []uint32 {
-	if x != nil {
-		return x.HedgedAssignmentIndexes
-	}
-	return nil
-}
-
-func (x *FragmentResponse) GetHasLargeOutput() bool {
-	if x != nil {
-		return x.HasLargeOutput
-	}
-	return false
 }
 
 // QueryError is an error with a SQLSTATE.
@@ -695,7 +651,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\vbatch.proto\x1a\fcommon.proto\x1a\vstore.proto\"\xd7\x04\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xd1\x03\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -710,11 +666,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\vmay_decline\x18\t \x01(\bR\n" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
-	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\x129\n" +
-	"\routcome_hints\x18\x16 \x01(\v2\x14.tessel.OutcomeHintsR\foutcomeHints\x12(\n" +
-	"\x10has_large_output\x18\x1e \x01(\bR\x0ehasLargeOutput\x12\x1f\n" +
-	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"=\n" +
+	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\"=\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
@@ -729,7 +681,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x80\x03\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9a\x02\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12)\n" +
 	"\x10covered_checksum\x18\x02 \x01(\x06R\x0fcoveredChecksum\x121\n" +
@@ -740,9 +692,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\x05 \x01(\v2\x1a.tessel.FragmentStatisticsR\n" +
 	"statistics\x12.\n" +
-	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\x12:\n" +
-	"\x19hedged_assignment_indexes\x18\a \x03(\rR\x17hedgedAssignmentIndexes\x12(\n" +
-	"\x10has_large_output\x18\x1e \x01(\bR\x0ehasLargeOutput\"f\n" +
+	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
@@ -783,24 +733,22 @@ var file_fragment_proto_goTypes = []any{
 	(*FragmentStatistics)(nil), // 6: tessel.FragmentStatistics
 	(*RetainedOutput)(nil),     // 7: tessel.RetainedOutput
 	(ReplicaRead)(0),           // 8: tessel.ReplicaRead
-	(*OutcomeHints)(nil),       // 9: tessel.OutcomeHints
-	(*ReadRejection)(nil),      // 10: tessel.ReadRejection
+	(*ReadRejection)(nil),      // 9: tessel.ReadRejection
 }
 var file_fragment_proto_depIdxs = []int32{
-	8,  // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
-	3,  // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
-	1,  // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
-	9,  // 3: tessel.FragmentRequest.outcome_hints:type_name -> tessel.OutcomeHints
-	10, // 4: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
-	2,  // 5: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
-	5,  // 6: tessel.FragmentResponse.error:type_name -> tessel.QueryError
-	6,  // 7: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
-	7,  // 8: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	8, // 0: tessel.FragmentRequest.replica_read:type_name -> tessel.ReplicaRead
+	3, // 1: tessel.FragmentRequest.patches:type_name -> tessel.RowPatch
+	1, // 2: tessel.FragmentRequest.assignments:type_name -> tessel.Assignment
+	9, // 3: tessel.Remainder.rejection:type_name -> tessel.ReadRejection
+	2, // 4: tessel.FragmentResponse.remainders:type_name -> tessel.Remainder
+	5, // 5: tessel.FragmentResponse.error:type_name -> tessel.QueryError
+	6, // 6: tessel.FragmentResponse.statistics:type_name -> tessel.FragmentStatistics
+	7, // 7: tessel.FragmentResponse.output:type_name -> tessel.RetainedOutput
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fragment_proto_init() }
@@ -808,7 +756,6 @@ func file_fragment_proto_init() {
 	if File_fragment_proto != nil {
 		return
 	}
-	file_batch_proto_init()
 	file_common_proto_init()
 	file_store_proto_init()
 	type x struct{}

@@ -175,58 +175,6 @@ func (HeartbeatVerdict) EnumDescriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
-type SnapshotVerdict int32
-
-const (
-	SnapshotVerdict_SNAPSHOT_VERDICT_CREATED          SnapshotVerdict = 0
-	SnapshotVerdict_SNAPSHOT_VERDICT_DUPLICATE_NAME   SnapshotVerdict = 1
-	SnapshotVerdict_SNAPSHOT_VERDICT_BELOW_SAFE_POINT SnapshotVerdict = 2
-	SnapshotVerdict_SNAPSHOT_VERDICT_TOO_MANY         SnapshotVerdict = 3
-)
-
-// Enum value maps for SnapshotVerdict.
-var (
-	SnapshotVerdict_name = map[int32]string{
-		0: "SNAPSHOT_VERDICT_CREATED",
-		1: "SNAPSHOT_VERDICT_DUPLICATE_NAME",
-		2: "SNAPSHOT_VERDICT_BELOW_SAFE_POINT",
-		3: "SNAPSHOT_VERDICT_TOO_MANY",
-	}
-	SnapshotVerdict_value = map[string]int32{
-		"SNAPSHOT_VERDICT_CREATED":          0,
-		"SNAPSHOT_VERDICT_DUPLICATE_NAME":   1,
-		"SNAPSHOT_VERDICT_BELOW_SAFE_POINT": 2,
-		"SNAPSHOT_VERDICT_TOO_MANY":         3,
-	}
-)
-
-func (x SnapshotVerdict) Enum() *SnapshotVerdict {
-	p := new(SnapshotVerdict)
-	*p = x
-	return p
-}
-
-func (x SnapshotVerdict) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (SnapshotVerdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[3].Descriptor()
-}
-
-func (SnapshotVerdict) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[3]
-}
-
-func (x SnapshotVerdict) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use SnapshotVerdict.Descriptor instead.
-func (SnapshotVerdict) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
-}
-
 // RegionChangeKind is a change that an administrator forces.
 type RegionChangeKind int32
 
@@ -273,11 +221,11 @@ func (x RegionChangeKind) String() string {
 }
 
 func (RegionChangeKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[4].Descriptor()
+	return file_meta_proto_enumTypes[3].Descriptor()
 }
 
 func (RegionChangeKind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[4]
+	return &file_meta_proto_enumTypes[3]
 }
 
 func (x RegionChangeKind) Number() protoreflect.EnumNumber {
@@ -286,7 +234,7 @@ func (x RegionChangeKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionChangeKind.Descriptor instead.
 func (RegionChangeKind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 // RegionStepKind is a change that the leader of a region makes.
@@ -326,11 +274,11 @@ func (x RegionStepKind) String() string {
 }
 
 func (RegionStepKind) Descriptor() protoreflect.EnumDescriptor {
-	return file_meta_proto_enumTypes[5].Descriptor()
+	return file_meta_proto_enumTypes[4].Descriptor()
 }
 
 func (RegionStepKind) Type() protoreflect.EnumType {
-	return &file_meta_proto_enumTypes[5]
+	return &file_meta_proto_enumTypes[4]
 }
 
 func (x RegionStepKind) Number() protoreflect.EnumNumber {
@@ -339,7 +287,7 @@ func (x RegionStepKind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RegionStepKind.Descriptor instead.
 func (RegionStepKind) EnumDescriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 // Node is an entry of the node directory.
@@ -363,11 +311,7 @@ type Node struct {
 	// Whether the disk has less than its minimum of free space. The store's regions then refuse new rows.
 	IsDiskFull bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// For a gateway, the high bits of its sessions' process IDs. Meta assigns it when the gateway joins.
-	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
-	// For a gateway, the "host:port" at which it serves other nodes. Its address is that of SQL.
-	PeerAddress string `protobuf:"bytes,20,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
-	// The number of cores that the process may use, or 0 if it is unknown.
-	CoreCount     uint32 `protobuf:"varint,21,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	GatewayIndex  uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,20 +430,6 @@ func (x *Node) GetGatewayIndex() uint32 {
 	return 0
 }
 
-func (x *Node) GetPeerAddress() string {
-	if x != nil {
-		return x.PeerAddress
-	}
-	return ""
-}
-
-func (x *Node) GetCoreCount() uint32 {
-	if x != nil {
-		return x.CoreCount
-	}
-	return 0
-}
-
 // NodeUsage is the resource use of a process.
 type NodeUsage struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -509,10 +439,8 @@ type NodeUsage struct {
 	DiskFreeBytes uint64 `protobuf:"varint,8,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	// The recent growth of cpu_seconds per second. Meta computes it.
 	BusyCoreCount float64 `protobuf:"fixed64,9,opt,name=busy_core_count,json=busyCoreCount,proto3" json:"busy_core_count,omitempty"`
-	// The recent share of the whole machine's CPU time that was not idle, from 0 to 1. It is 0 if it is unknown.
-	MachineBusyShare float64 `protobuf:"fixed64,20,opt,name=machine_busy_share,json=machineBusyShare,proto3" json:"machine_busy_share,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeUsage) Reset() {
@@ -569,13 +497,6 @@ func (x *NodeUsage) GetDiskFreeBytes() uint64 {
 func (x *NodeUsage) GetBusyCoreCount() float64 {
 	if x != nil {
 		return x.BusyCoreCount
-	}
-	return 0
-}
-
-func (x *NodeUsage) GetMachineBusyShare() float64 {
-	if x != nil {
-		return x.MachineBusyShare
 	}
 	return 0
 }
@@ -1160,15 +1081,12 @@ type HeartbeatRequest struct {
 	// The GC safe point must not pass this timestamp. 0 holds nothing.
 	HeldTimestamp uint64     `protobuf:"varint,4,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
 	Usage         *NodeUsage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
-	// Whether the node waits for the response before it serves, and relies on disk_counter being recorded durably by then.
-	// Other heartbeats may be delayed a little.
+	// Whether the node waits for the response before it serves. Other heartbeats may be delayed a little.
 	IsJoining bool `protobuf:"varint,6,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Set if the store has taken a sample since its last heartbeat.
-	Activity *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
-	// The owners_fingerprint of the last response.
-	OwnersFingerprint uint64 `protobuf:"fixed64,20,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	Activity      *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1250,13 +1168,6 @@ func (x *HeartbeatRequest) GetActivity() *StoreActivity {
 	return nil
 }
 
-func (x *HeartbeatRequest) GetOwnersFingerprint() uint64 {
-	if x != nil {
-		return x.OwnersFingerprint
-	}
-	return 0
-}
-
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1272,16 +1183,10 @@ type HeartbeatResponse struct {
 	// About how many gateways share the oracle.
 	GatewayCount uint32 `protobuf:"varint,8,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
 	// Every region that has existed has at most this ID.
-	LastRegionId uint64 `protobuf:"varint,9,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
-	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
-	// For a gateway: the ascending timestamps of the named snapshots, which stay readable below safe_point.
-	SnapshotTimestamps []uint64 `protobuf:"fixed64,30,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
-	// The active gateways, by ascending ID. They are left out if owners_fingerprint equals that of the request.
-	Owners            []*Node `protobuf:"bytes,20,rep,name=owners,proto3" json:"owners,omitempty"`
-	OwnersFingerprint uint64  `protobuf:"fixed64,21,opt,name=owners_fingerprint,json=ownersFingerprint,proto3" json:"owners_fingerprint,omitempty"`
-	StoreCount        uint32  `protobuf:"varint,22,opt,name=store_count,json=storeCount,proto3" json:"store_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LastRegionId  uint64 `protobuf:"varint,9,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
+	GatewayIndex  uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1384,266 +1289,6 @@ func (x *HeartbeatResponse) GetGatewayIndex() uint32 {
 	return 0
 }
 
-func (x *HeartbeatResponse) GetSnapshotTimestamps() []uint64 {
-	if x != nil {
-		return x.SnapshotTimestamps
-	}
-	return nil
-}
-
-func (x *HeartbeatResponse) GetOwners() []*Node {
-	if x != nil {
-		return x.Owners
-	}
-	return nil
-}
-
-func (x *HeartbeatResponse) GetOwnersFingerprint() uint64 {
-	if x != nil {
-		return x.OwnersFingerprint
-	}
-	return 0
-}
-
-func (x *HeartbeatResponse) GetStoreCount() uint32 {
-	if x != nil {
-		return x.StoreCount
-	}
-	return 0
-}
-
-type HeartbeatsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Heartbeats    []*HeartbeatRequest    `protobuf:"bytes,1,rep,name=heartbeats,proto3" json:"heartbeats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeartbeatsRequest) Reset() {
-	*x = HeartbeatsRequest{}
-	mi := &file_meta_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeartbeatsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeartbeatsRequest) ProtoMessage() {}
-
-func (x *HeartbeatsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeartbeatsRequest.ProtoReflect.Descriptor instead.
-func (*HeartbeatsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *HeartbeatsRequest) GetHeartbeats() []*HeartbeatRequest {
-	if x != nil {
-		return x.Heartbeats
-	}
-	return nil
-}
-
-type HeartbeatsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In the order of the request.
-	Responses     []*HeartbeatResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HeartbeatsResponse) Reset() {
-	*x = HeartbeatsResponse{}
-	mi := &file_meta_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HeartbeatsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HeartbeatsResponse) ProtoMessage() {}
-
-func (x *HeartbeatsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HeartbeatsResponse.ProtoReflect.Descriptor instead.
-func (*HeartbeatsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *HeartbeatsResponse) GetResponses() []*HeartbeatResponse {
-	if x != nil {
-		return x.Responses
-	}
-	return nil
-}
-
-type ProbeRelayRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProbeRelayRequest) Reset() {
-	*x = ProbeRelayRequest{}
-	mi := &file_meta_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProbeRelayRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProbeRelayRequest) ProtoMessage() {}
-
-func (x *ProbeRelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProbeRelayRequest.ProtoReflect.Descriptor instead.
-func (*ProbeRelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
-}
-
-type ProbeRelayResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Whether the meta leader has answered the node recently.
-	HasLeader     bool `protobuf:"varint,1,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProbeRelayResponse) Reset() {
-	*x = ProbeRelayResponse{}
-	mi := &file_meta_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProbeRelayResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProbeRelayResponse) ProtoMessage() {}
-
-func (x *ProbeRelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProbeRelayResponse.ProtoReflect.Descriptor instead.
-func (*ProbeRelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *ProbeRelayResponse) GetHasLeader() bool {
-	if x != nil {
-		return x.HasLeader
-	}
-	return false
-}
-
-// WatchStoresRequest follows a part of the directory.
-type WatchStoresRequest struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	KnownVersion uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
-	NodeIds      []uint64               `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
-	// If not empty, the response comes at once, and includes the stores that have or had this address.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *WatchStoresRequest) Reset() {
-	*x = WatchStoresRequest{}
-	mi := &file_meta_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *WatchStoresRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*WatchStoresRequest) ProtoMessage() {}
-
-func (x *WatchStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use WatchStoresRequest.ProtoReflect.Descriptor instead.
-func (*WatchStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *WatchStoresRequest) GetKnownVersion() uint64 {
-	if x != nil {
-		return x.KnownVersion
-	}
-	return 0
-}
-
-func (x *WatchStoresRequest) GetNodeIds() []uint64 {
-	if x != nil {
-		return x.NodeIds
-	}
-	return nil
-}
-
-func (x *WatchStoresRequest) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
 type WatchNodesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	KnownVersion  uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
@@ -1653,7 +1298,7 @@ type WatchNodesRequest struct {
 
 func (x *WatchNodesRequest) Reset() {
 	*x = WatchNodesRequest{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1310,7 @@ func (x *WatchNodesRequest) String() string {
 func (*WatchNodesRequest) ProtoMessage() {}
 
 func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1323,7 @@ func (x *WatchNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesRequest.ProtoReflect.Descriptor instead.
 func (*WatchNodesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchNodesRequest) GetKnownVersion() uint64 {
@@ -1699,7 +1344,7 @@ type WatchNodesResponse struct {
 
 func (x *WatchNodesResponse) Reset() {
 	*x = WatchNodesResponse{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1356,7 @@ func (x *WatchNodesResponse) String() string {
 func (*WatchNodesResponse) ProtoMessage() {}
 
 func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1369,7 @@ func (x *WatchNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchNodesResponse.ProtoReflect.Descriptor instead.
 func (*WatchNodesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchNodesResponse) GetNodes() []*Node {
@@ -1750,7 +1395,7 @@ type WatchRoutesRequest struct {
 
 func (x *WatchRoutesRequest) Reset() {
 	*x = WatchRoutesRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1407,7 @@ func (x *WatchRoutesRequest) String() string {
 func (*WatchRoutesRequest) ProtoMessage() {}
 
 func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1420,7 @@ func (x *WatchRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRoutesRequest) GetKnownVersion() uint64 {
@@ -1796,7 +1441,7 @@ type WatchRoutesResponse struct {
 
 func (x *WatchRoutesResponse) Reset() {
 	*x = WatchRoutesResponse{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1808,7 +1453,7 @@ func (x *WatchRoutesResponse) String() string {
 func (*WatchRoutesResponse) ProtoMessage() {}
 
 func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1821,7 +1466,7 @@ func (x *WatchRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoutesResponse.ProtoReflect.Descriptor instead.
 func (*WatchRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchRoutesResponse) GetRoutes() []*RegionRoute {
@@ -1841,16 +1486,14 @@ func (x *WatchRoutesResponse) GetVersion() uint64 {
 type ListRegionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted and disjoint.
-	Spans []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
-	// Whether a gateway may answer from its copy of the routing table, which may lag and has no sizes.
-	AllowsCache   bool `protobuf:"varint,2,opt,name=allows_cache,json=allowsCache,proto3" json:"allows_cache,omitempty"`
+	Spans         []*Span `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRegionsRequest) Reset() {
 	*x = ListRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1505,7 @@ func (x *ListRegionsRequest) String() string {
 func (*ListRegionsRequest) ProtoMessage() {}
 
 func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1518,7 @@ func (x *ListRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ListRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListRegionsRequest) GetSpans() []*Span {
@@ -1883,13 +1526,6 @@ func (x *ListRegionsRequest) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
-}
-
-func (x *ListRegionsRequest) GetAllowsCache() bool {
-	if x != nil {
-		return x.AllowsCache
-	}
-	return false
 }
 
 type ListRegionsResponse struct {
@@ -1904,7 +1540,7 @@ type ListRegionsResponse struct {
 
 func (x *ListRegionsResponse) Reset() {
 	*x = ListRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1552,7 @@ func (x *ListRegionsResponse) String() string {
 func (*ListRegionsResponse) ProtoMessage() {}
 
 func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +1565,7 @@ func (x *ListRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ListRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListRegionsResponse) GetRegions() []*RegionStatus {
@@ -1946,114 +1582,6 @@ func (x *ListRegionsResponse) GetHasMore() bool {
 	return false
 }
 
-// TableSize sums the regions that start in one table.
-type TableSize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SizeBytes     uint64                 `protobuf:"varint,1,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	RegionCount   uint64                 `protobuf:"varint,2,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TableSize) Reset() {
-	*x = TableSize{}
-	mi := &file_meta_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TableSize) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TableSize) ProtoMessage() {}
-
-func (x *TableSize) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TableSize.ProtoReflect.Descriptor instead.
-func (*TableSize) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *TableSize) GetSizeBytes() uint64 {
-	if x != nil {
-		return x.SizeBytes
-	}
-	return 0
-}
-
-func (x *TableSize) GetRegionCount() uint64 {
-	if x != nil {
-		return x.RegionCount
-	}
-	return 0
-}
-
-// MeasureTablesResponse summarizes one page of a ListRegionsRequest.
-type MeasureTablesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By table ID.
-	Tables map[uint32]*TableSize `protobuf:"bytes,1,rep,name=tables,proto3" json:"tables,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// Where the next page starts, or empty after the last.
-	ResumeKey     []byte `protobuf:"bytes,2,opt,name=resume_key,json=resumeKey,proto3" json:"resume_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MeasureTablesResponse) Reset() {
-	*x = MeasureTablesResponse{}
-	mi := &file_meta_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MeasureTablesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MeasureTablesResponse) ProtoMessage() {}
-
-func (x *MeasureTablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MeasureTablesResponse.ProtoReflect.Descriptor instead.
-func (*MeasureTablesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *MeasureTablesResponse) GetTables() map[uint32]*TableSize {
-	if x != nil {
-		return x.Tables
-	}
-	return nil
-}
-
-func (x *MeasureTablesResponse) GetResumeKey() []byte {
-	if x != nil {
-		return x.ResumeKey
-	}
-	return nil
-}
-
 type ReportRegionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Regions       []*RegionStatus        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
@@ -2063,7 +1591,7 @@ type ReportRegionsRequest struct {
 
 func (x *ReportRegionsRequest) Reset() {
 	*x = ReportRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +1603,7 @@ func (x *ReportRegionsRequest) String() string {
 func (*ReportRegionsRequest) ProtoMessage() {}
 
 func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +1616,7 @@ func (x *ReportRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ReportRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReportRegionsRequest) GetRegions() []*RegionStatus {
@@ -2107,7 +1635,7 @@ type AllocateRegionIDsRequest struct {
 
 func (x *AllocateRegionIDsRequest) Reset() {
 	*x = AllocateRegionIDsRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +1647,7 @@ func (x *AllocateRegionIDsRequest) String() string {
 func (*AllocateRegionIDsRequest) ProtoMessage() {}
 
 func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +1660,7 @@ func (x *AllocateRegionIDsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AllocateRegionIDsRequest) GetCount() uint32 {
@@ -2152,7 +1680,7 @@ type AllocateRegionIDsResponse struct {
 
 func (x *AllocateRegionIDsResponse) Reset() {
 	*x = AllocateRegionIDsResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +1692,7 @@ func (x *AllocateRegionIDsResponse) String() string {
 func (*AllocateRegionIDsResponse) ProtoMessage() {}
 
 func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +1705,7 @@ func (x *AllocateRegionIDsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRegionIDsResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRegionIDsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AllocateRegionIDsResponse) GetFirstRegionId() uint64 {
@@ -2198,7 +1726,7 @@ type DropSpanRequest struct {
 
 func (x *DropSpanRequest) Reset() {
 	*x = DropSpanRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +1738,7 @@ func (x *DropSpanRequest) String() string {
 func (*DropSpanRequest) ProtoMessage() {}
 
 func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +1751,7 @@ func (x *DropSpanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropSpanRequest.ProtoReflect.Descriptor instead.
 func (*DropSpanRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DropSpanRequest) GetSpan() *Span {
@@ -2240,157 +1768,6 @@ func (x *DropSpanRequest) GetDropTimestamp() uint64 {
 	return 0
 }
 
-// NamedSnapshot keeps one timestamp readable below the GC safe point.
-type NamedSnapshot struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Timestamp uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// Every table and index that exists at timestamp lies below this key.
-	EndKey        []byte `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *NamedSnapshot) Reset() {
-	*x = NamedSnapshot{}
-	mi := &file_meta_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *NamedSnapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*NamedSnapshot) ProtoMessage() {}
-
-func (x *NamedSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use NamedSnapshot.ProtoReflect.Descriptor instead.
-func (*NamedSnapshot) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *NamedSnapshot) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *NamedSnapshot) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *NamedSnapshot) GetEndKey() []byte {
-	if x != nil {
-		return x.EndKey
-	}
-	return nil
-}
-
-type CreateSnapshotResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Verdict       SnapshotVerdict        `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.SnapshotVerdict" json:"verdict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CreateSnapshotResponse) Reset() {
-	*x = CreateSnapshotResponse{}
-	mi := &file_meta_proto_msgTypes[33]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CreateSnapshotResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CreateSnapshotResponse) ProtoMessage() {}
-
-func (x *CreateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CreateSnapshotResponse.ProtoReflect.Descriptor instead.
-func (*CreateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
-}
-
-func (x *CreateSnapshotResponse) GetVerdict() SnapshotVerdict {
-	if x != nil {
-		return x.Verdict
-	}
-	return SnapshotVerdict_SNAPSHOT_VERDICT_CREATED
-}
-
-type ListSnapshotsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By ascending timestamp.
-	Snapshots     []*NamedSnapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ListSnapshotsResponse) Reset() {
-	*x = ListSnapshotsResponse{}
-	mi := &file_meta_proto_msgTypes[34]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ListSnapshotsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ListSnapshotsResponse) ProtoMessage() {}
-
-func (x *ListSnapshotsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ListSnapshotsResponse.ProtoReflect.Descriptor instead.
-func (*ListSnapshotsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
-}
-
-func (x *ListSnapshotsResponse) GetSnapshots() []*NamedSnapshot {
-	if x != nil {
-		return x.Snapshots
-	}
-	return nil
-}
-
 type GetClusterStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2399,7 +1776,7 @@ type GetClusterStatusRequest struct {
 
 func (x *GetClusterStatusRequest) Reset() {
 	*x = GetClusterStatusRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2411,7 +1788,7 @@ func (x *GetClusterStatusRequest) String() string {
 func (*GetClusterStatusRequest) ProtoMessage() {}
 
 func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2424,7 +1801,7 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 type GetClusterStatusResponse struct {
@@ -2437,7 +1814,7 @@ type GetClusterStatusResponse struct {
 
 func (x *GetClusterStatusResponse) Reset() {
 	*x = GetClusterStatusResponse{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2449,7 +1826,7 @@ func (x *GetClusterStatusResponse) String() string {
 func (*GetClusterStatusResponse) ProtoMessage() {}
 
 func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2462,7 +1839,7 @@ func (x *GetClusterStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetClusterStatusResponse) GetNodes() []*NodeStatus {
@@ -2499,7 +1876,7 @@ type ChangeRegionsRequest struct {
 
 func (x *ChangeRegionsRequest) Reset() {
 	*x = ChangeRegionsRequest{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +1888,7 @@ func (x *ChangeRegionsRequest) String() string {
 func (*ChangeRegionsRequest) ProtoMessage() {}
 
 func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +1901,7 @@ func (x *ChangeRegionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ChangeRegionsRequest) GetKind() RegionChangeKind {
@@ -2586,7 +1963,7 @@ type SetStoreModeRequest struct {
 
 func (x *SetStoreModeRequest) Reset() {
 	*x = SetStoreModeRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +1975,7 @@ func (x *SetStoreModeRequest) String() string {
 func (*SetStoreModeRequest) ProtoMessage() {}
 
 func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +1988,7 @@ func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
 func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetStoreModeRequest) GetName() string {
@@ -2638,7 +2015,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2027,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2040,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -2681,7 +2058,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2693,7 +2070,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2706,7 +2083,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 type PingStoreResponse struct {
@@ -2718,7 +2095,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2107,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2120,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -2765,7 +2142,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2154,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2167,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -2825,7 +2202,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2214,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[43]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2227,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{43}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -2887,7 +2264,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2276,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[44]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2289,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{44}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2978,7 +2355,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +2367,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[45]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +2380,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{45}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -3036,7 +2413,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +2425,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[46]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +2438,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{46}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -3081,15 +2458,13 @@ type GetMetaPeerStatusResponse struct {
 	HasState bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
 	// The sender's last recorded disk counter.
 	RecordedDiskCounter uint64 `protobuf:"varint,4,opt,name=recorded_disk_counter,json=recordedDiskCounter,proto3" json:"recorded_disk_counter,omitempty"`
-	// The highest incarnation in which the sender has asked this node for reports.
-	WitnessedIncarnation uint64 `protobuf:"varint,5,opt,name=witnessed_incarnation,json=witnessedIncarnation,proto3" json:"witnessed_incarnation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3101,7 +2476,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[47]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3114,7 +2489,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{47}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -3145,13 +2520,6 @@ func (x *GetMetaPeerStatusResponse) GetRecordedDiskCounter() uint64 {
 	return 0
 }
 
-func (x *GetMetaPeerStatusResponse) GetWitnessedIncarnation() uint64 {
-	if x != nil {
-		return x.WitnessedIncarnation
-	}
-	return 0
-}
-
 // The load that one store has seen on a region since its previous report, in units per second.
 // A unit is about 10 µs of CPU time.
 type RegionLoad struct {
@@ -3161,16 +2529,15 @@ type RegionLoad struct {
 	// Only a leader counts writes, which cost each replica about that much, and the leader twice.
 	WriteLoad uint64 `protobuf:"varint,3,opt,name=write_load,json=writeLoad,proto3" json:"write_load,omitempty"`
 	ReadLoad  uint64 `protobuf:"varint,4,opt,name=read_load,json=readLoad,proto3" json:"read_load,omitempty"`
-	// Ascending keys that have divided the load about evenly over two reports, or none.
-	SplitKeys     [][]byte `protobuf:"bytes,5,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
-	NodeId        uint64   `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// A key that has divided the load well over two reports, or empty.
+	SplitKey      []byte `protobuf:"bytes,5,opt,name=split_key,json=splitKey,proto3" json:"split_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +2549,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[48]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +2562,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{48}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -3226,23 +2593,17 @@ func (x *RegionLoad) GetReadLoad() uint64 {
 	return 0
 }
 
-func (x *RegionLoad) GetSplitKeys() [][]byte {
+func (x *RegionLoad) GetSplitKey() []byte {
 	if x != nil {
-		return x.SplitKeys
+		return x.SplitKey
 	}
 	return nil
 }
 
-func (x *RegionLoad) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
 type ReportLoadRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The busiest regions of one or more stores.
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The store's busiest regions.
 	Regions       []*RegionLoad `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3250,7 +2611,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3262,7 +2623,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[49]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3275,7 +2636,14 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{49}
+	return file_meta_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *ReportLoadRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 func (x *ReportLoadRequest) GetRegions() []*RegionLoad {
@@ -3290,7 +2658,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xac\x03\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xea\x02\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -3307,17 +2675,13 @@ const file_meta_proto_rawDesc = "" +
 	"isStopping\x12 \n" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
 	"isDiskFull\x12#\n" +
-	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12!\n" +
-	"\fpeer_address\x18\x14 \x01(\tR\vpeerAddress\x12\x1d\n" +
-	"\n" +
-	"core_count\x18\x15 \x01(\rR\tcoreCount\"\xcd\x01\n" +
+	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x04R\vmemoryBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\b \x01(\x04R\rdiskFreeBytes\x12&\n" +
-	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\x12,\n" +
-	"\x12machine_busy_share\x18\x14 \x01(\x01R\x10machineBusyShare\"\xc0\x01\n" +
+	"\x0fbusy_core_count\x18\t \x01(\x01R\rbusyCoreCount\"\xc0\x01\n" +
 	"\n" +
 	"NodeStatus\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12'\n" +
@@ -3354,7 +2718,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc7\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x98\x02\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3364,8 +2728,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x06 \x01(\bR\tisJoining\x121\n" +
-	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\x12-\n" +
-	"\x12owners_fingerprint\x18\x14 \x01(\x06R\x11ownersFingerprint\"\xf3\x04\n" +
+	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\"\xcc\x03\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3378,26 +2741,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\x12#\n" +
 	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\x12$\n" +
 	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\x12#\n" +
-	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12/\n" +
-	"\x13snapshot_timestamps\x18\x1e \x03(\x06R\x12snapshotTimestamps\x12$\n" +
-	"\x06owners\x18\x14 \x03(\v2\f.tessel.NodeR\x06owners\x12-\n" +
-	"\x12owners_fingerprint\x18\x15 \x01(\x06R\x11ownersFingerprint\x12\x1f\n" +
-	"\vstore_count\x18\x16 \x01(\rR\n" +
-	"storeCount\"M\n" +
-	"\x11HeartbeatsRequest\x128\n" +
-	"\n" +
-	"heartbeats\x18\x01 \x03(\v2\x18.tessel.HeartbeatRequestR\n" +
-	"heartbeats\"M\n" +
-	"\x12HeartbeatsResponse\x127\n" +
-	"\tresponses\x18\x01 \x03(\v2\x19.tessel.HeartbeatResponseR\tresponses\"\x13\n" +
-	"\x11ProbeRelayRequest\"3\n" +
-	"\x12ProbeRelayResponse\x12\x1d\n" +
-	"\n" +
-	"has_leader\x18\x01 \x01(\bR\thasLeader\"n\n" +
-	"\x12WatchStoresRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"8\n" +
+	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +
@@ -3407,24 +2751,12 @@ const file_meta_proto_rawDesc = "" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\\\n" +
 	"\x13WatchRoutesResponse\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.tessel.RegionRouteR\x06routes\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"[\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
 	"\x12ListRegionsRequest\x12\"\n" +
-	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12!\n" +
-	"\fallows_cache\x18\x02 \x01(\bR\vallowsCache\"`\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\"`\n" +
 	"\x13ListRegionsResponse\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"M\n" +
-	"\tTableSize\x12\x1d\n" +
-	"\n" +
-	"size_bytes\x18\x01 \x01(\x04R\tsizeBytes\x12!\n" +
-	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\"\xc7\x01\n" +
-	"\x15MeasureTablesResponse\x12A\n" +
-	"\x06tables\x18\x01 \x03(\v2).tessel.MeasureTablesResponse.TablesEntryR\x06tables\x12\x1d\n" +
-	"\n" +
-	"resume_key\x18\x02 \x01(\fR\tresumeKey\x1aL\n" +
-	"\vTablesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x12'\n" +
-	"\x05value\x18\x02 \x01(\v2\x11.tessel.TableSizeR\x05value:\x028\x01\"F\n" +
+	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"F\n" +
 	"\x14ReportRegionsRequest\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\"0\n" +
 	"\x18AllocateRegionIDsRequest\x12\x14\n" +
@@ -3433,15 +2765,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_region_id\x18\x01 \x01(\x04R\rfirstRegionId\"Z\n" +
 	"\x0fDropSpanRequest\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12%\n" +
-	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"Z\n" +
-	"\rNamedSnapshot\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x17\n" +
-	"\aend_key\x18\x03 \x01(\fR\x06endKey\"K\n" +
-	"\x16CreateSnapshotResponse\x121\n" +
-	"\averdict\x18\x01 \x01(\x0e2\x17.tessel.SnapshotVerdictR\averdict\"L\n" +
-	"\x15ListSnapshotsResponse\x123\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\"\x19\n" +
+	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"\x19\n" +
 	"\x17GetClusterStatusRequest\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
@@ -3485,24 +2809,22 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
 	"\x18GetMetaPeerStatusRequest\x12$\n" +
-	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xf9\x01\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xc4\x01\n" +
 	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x122\n" +
-	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\x123\n" +
-	"\x15witnessed_incarnation\x18\x05 \x01(\x04R\x14witnessedIncarnation\"\xb3\x01\n" +
+	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\"\x98\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1d\n" +
 	"\n" +
 	"write_load\x18\x03 \x01(\x04R\twriteLoad\x12\x1b\n" +
-	"\tread_load\x18\x04 \x01(\x04R\breadLoad\x12\x1d\n" +
-	"\n" +
-	"split_keys\x18\x05 \x03(\fR\tsplitKeys\x12\x17\n" +
-	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\"A\n" +
-	"\x11ReportLoadRequest\x12,\n" +
+	"\tread_load\x18\x04 \x01(\x04R\breadLoad\x12\x1b\n" +
+	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"Z\n" +
+	"\x11ReportLoadRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions*J\n" +
 	"\bNodeRole\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x00\x12\x12\n" +
@@ -3515,12 +2837,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x10HeartbeatVerdict\x12\x1e\n" +
 	"\x1aHEARTBEAT_VERDICT_ACCEPTED\x10\x00\x12#\n" +
 	"\x1fHEARTBEAT_VERDICT_WRONG_CLUSTER\x10\x01\x12\x1e\n" +
-	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02*\x9a\x01\n" +
-	"\x0fSnapshotVerdict\x12\x1c\n" +
-	"\x18SNAPSHOT_VERDICT_CREATED\x10\x00\x12#\n" +
-	"\x1fSNAPSHOT_VERDICT_DUPLICATE_NAME\x10\x01\x12%\n" +
-	"!SNAPSHOT_VERDICT_BELOW_SAFE_POINT\x10\x02\x12\x1d\n" +
-	"\x19SNAPSHOT_VERDICT_TOO_MANY\x10\x03*\xfb\x01\n" +
+	"\x1aHEARTBEAT_VERDICT_OLD_DISK\x10\x02*\xfb\x01\n" +
 	"\x10RegionChangeKind\x12\x1c\n" +
 	"\x18REGION_CHANGE_KIND_SPLIT\x10\x00\x12\x1f\n" +
 	"\x1bREGION_CHANGE_KIND_SPLIT_AT\x10\x01\x12\x1c\n" +
@@ -3547,110 +2864,91 @@ func file_meta_proto_rawDescGZIP() []byte {
 	return file_meta_proto_rawDescData
 }
 
-var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
 	(HeartbeatVerdict)(0),                // 2: tessel.HeartbeatVerdict
-	(SnapshotVerdict)(0),                 // 3: tessel.SnapshotVerdict
-	(RegionChangeKind)(0),                // 4: tessel.RegionChangeKind
-	(RegionStepKind)(0),                  // 5: tessel.RegionStepKind
-	(*Node)(nil),                         // 6: tessel.Node
-	(*NodeUsage)(nil),                    // 7: tessel.NodeUsage
-	(*NodeStatus)(nil),                   // 8: tessel.NodeStatus
-	(*RegionStatus)(nil),                 // 9: tessel.RegionStatus
-	(*RegionChangeCounts)(nil),           // 10: tessel.RegionChangeCounts
-	(*MetaAck)(nil),                      // 11: tessel.MetaAck
-	(*AwaitLeadershipRequest)(nil),       // 12: tessel.AwaitLeadershipRequest
-	(*AwaitLeadershipResponse)(nil),      // 13: tessel.AwaitLeadershipResponse
-	(*GetTimestampsRequest)(nil),         // 14: tessel.GetTimestampsRequest
-	(*GetTimestampsResponse)(nil),        // 15: tessel.GetTimestampsResponse
-	(*WitnessTermRequest)(nil),           // 16: tessel.WitnessTermRequest
-	(*WitnessTermResponse)(nil),          // 17: tessel.WitnessTermResponse
-	(*RaiseCatalogWatermarkRequest)(nil), // 18: tessel.RaiseCatalogWatermarkRequest
-	(*HeartbeatRequest)(nil),             // 19: tessel.HeartbeatRequest
-	(*HeartbeatResponse)(nil),            // 20: tessel.HeartbeatResponse
-	(*HeartbeatsRequest)(nil),            // 21: tessel.HeartbeatsRequest
-	(*HeartbeatsResponse)(nil),           // 22: tessel.HeartbeatsResponse
-	(*ProbeRelayRequest)(nil),            // 23: tessel.ProbeRelayRequest
-	(*ProbeRelayResponse)(nil),           // 24: tessel.ProbeRelayResponse
-	(*WatchStoresRequest)(nil),           // 25: tessel.WatchStoresRequest
-	(*WatchNodesRequest)(nil),            // 26: tessel.WatchNodesRequest
-	(*WatchNodesResponse)(nil),           // 27: tessel.WatchNodesResponse
-	(*WatchRoutesRequest)(nil),           // 28: tessel.WatchRoutesRequest
-	(*WatchRoutesResponse)(nil),          // 29: tessel.WatchRoutesResponse
-	(*ListRegionsRequest)(nil),           // 30: tessel.ListRegionsRequest
-	(*ListRegionsResponse)(nil),          // 31: tessel.ListRegionsResponse
-	(*TableSize)(nil),                    // 32: tessel.TableSize
-	(*MeasureTablesResponse)(nil),        // 33: tessel.MeasureTablesResponse
-	(*ReportRegionsRequest)(nil),         // 34: tessel.ReportRegionsRequest
-	(*AllocateRegionIDsRequest)(nil),     // 35: tessel.AllocateRegionIDsRequest
-	(*AllocateRegionIDsResponse)(nil),    // 36: tessel.AllocateRegionIDsResponse
-	(*DropSpanRequest)(nil),              // 37: tessel.DropSpanRequest
-	(*NamedSnapshot)(nil),                // 38: tessel.NamedSnapshot
-	(*CreateSnapshotResponse)(nil),       // 39: tessel.CreateSnapshotResponse
-	(*ListSnapshotsResponse)(nil),        // 40: tessel.ListSnapshotsResponse
-	(*GetClusterStatusRequest)(nil),      // 41: tessel.GetClusterStatusRequest
-	(*GetClusterStatusResponse)(nil),     // 42: tessel.GetClusterStatusResponse
-	(*ChangeRegionsRequest)(nil),         // 43: tessel.ChangeRegionsRequest
-	(*SetStoreModeRequest)(nil),          // 44: tessel.SetStoreModeRequest
-	(*ChangeRegionsResponse)(nil),        // 45: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 46: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 47: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 48: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 49: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 50: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 51: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 52: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 53: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 54: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 55: tessel.ReportLoadRequest
-	nil,                                  // 56: tessel.MeasureTablesResponse.TablesEntry
-	(*RegionRoute)(nil),                  // 57: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 58: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 59: tessel.RegionDescriptor
-	(*Span)(nil),                         // 60: tessel.Span
+	(RegionChangeKind)(0),                // 3: tessel.RegionChangeKind
+	(RegionStepKind)(0),                  // 4: tessel.RegionStepKind
+	(*Node)(nil),                         // 5: tessel.Node
+	(*NodeUsage)(nil),                    // 6: tessel.NodeUsage
+	(*NodeStatus)(nil),                   // 7: tessel.NodeStatus
+	(*RegionStatus)(nil),                 // 8: tessel.RegionStatus
+	(*RegionChangeCounts)(nil),           // 9: tessel.RegionChangeCounts
+	(*MetaAck)(nil),                      // 10: tessel.MetaAck
+	(*AwaitLeadershipRequest)(nil),       // 11: tessel.AwaitLeadershipRequest
+	(*AwaitLeadershipResponse)(nil),      // 12: tessel.AwaitLeadershipResponse
+	(*GetTimestampsRequest)(nil),         // 13: tessel.GetTimestampsRequest
+	(*GetTimestampsResponse)(nil),        // 14: tessel.GetTimestampsResponse
+	(*WitnessTermRequest)(nil),           // 15: tessel.WitnessTermRequest
+	(*WitnessTermResponse)(nil),          // 16: tessel.WitnessTermResponse
+	(*RaiseCatalogWatermarkRequest)(nil), // 17: tessel.RaiseCatalogWatermarkRequest
+	(*HeartbeatRequest)(nil),             // 18: tessel.HeartbeatRequest
+	(*HeartbeatResponse)(nil),            // 19: tessel.HeartbeatResponse
+	(*WatchNodesRequest)(nil),            // 20: tessel.WatchNodesRequest
+	(*WatchNodesResponse)(nil),           // 21: tessel.WatchNodesResponse
+	(*WatchRoutesRequest)(nil),           // 22: tessel.WatchRoutesRequest
+	(*WatchRoutesResponse)(nil),          // 23: tessel.WatchRoutesResponse
+	(*ListRegionsRequest)(nil),           // 24: tessel.ListRegionsRequest
+	(*ListRegionsResponse)(nil),          // 25: tessel.ListRegionsResponse
+	(*ReportRegionsRequest)(nil),         // 26: tessel.ReportRegionsRequest
+	(*AllocateRegionIDsRequest)(nil),     // 27: tessel.AllocateRegionIDsRequest
+	(*AllocateRegionIDsResponse)(nil),    // 28: tessel.AllocateRegionIDsResponse
+	(*DropSpanRequest)(nil),              // 29: tessel.DropSpanRequest
+	(*GetClusterStatusRequest)(nil),      // 30: tessel.GetClusterStatusRequest
+	(*GetClusterStatusResponse)(nil),     // 31: tessel.GetClusterStatusResponse
+	(*ChangeRegionsRequest)(nil),         // 32: tessel.ChangeRegionsRequest
+	(*SetStoreModeRequest)(nil),          // 33: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 34: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 35: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 36: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 37: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 38: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 39: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 40: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 41: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 42: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 43: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 44: tessel.ReportLoadRequest
+	(*RegionRoute)(nil),                  // 45: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 46: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 47: tessel.RegionDescriptor
+	(*Span)(nil),                         // 48: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	6,  // 2: tessel.NodeStatus.node:type_name -> tessel.Node
-	7,  // 3: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	57, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
-	6,  // 5: tessel.HeartbeatRequest.node:type_name -> tessel.Node
-	7,  // 6: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	58, // 7: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	5,  // 2: tessel.NodeStatus.node:type_name -> tessel.Node
+	6,  // 3: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
+	45, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	5,  // 5: tessel.HeartbeatRequest.node:type_name -> tessel.Node
+	6,  // 6: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
+	46, // 7: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
 	2,  // 8: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	59, // 9: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	6,  // 10: tessel.HeartbeatResponse.owners:type_name -> tessel.Node
-	19, // 11: tessel.HeartbeatsRequest.heartbeats:type_name -> tessel.HeartbeatRequest
-	20, // 12: tessel.HeartbeatsResponse.responses:type_name -> tessel.HeartbeatResponse
-	6,  // 13: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	57, // 14: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	60, // 15: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	9,  // 16: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	56, // 17: tessel.MeasureTablesResponse.tables:type_name -> tessel.MeasureTablesResponse.TablesEntry
-	9,  // 18: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	60, // 19: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	3,  // 20: tessel.CreateSnapshotResponse.verdict:type_name -> tessel.SnapshotVerdict
-	38, // 21: tessel.ListSnapshotsResponse.snapshots:type_name -> tessel.NamedSnapshot
-	8,  // 22: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	10, // 23: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	4,  // 24: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	60, // 25: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	1,  // 26: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	5,  // 27: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	9,  // 28: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	6,  // 29: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	59, // 30: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	54, // 31: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	32, // 32: tessel.MeasureTablesResponse.TablesEntry.value:type_name -> tessel.TableSize
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	47, // 9: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	5,  // 10: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	45, // 11: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	48, // 12: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 13: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 14: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	48, // 15: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 16: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 17: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 18: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	48, // 19: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	1,  // 20: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 21: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 22: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 23: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	47, // 24: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	43, // 25: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3665,8 +2963,8 @@ func file_meta_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
-			NumEnums:      6,
-			NumMessages:   51,
+			NumEnums:      5,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

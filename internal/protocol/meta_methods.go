@@ -1,9 +1,7 @@
 package protocol
 
 import (
-	"cmp"
 	"math/bits"
-	"net"
 	"slices"
 	"time"
 
@@ -21,48 +19,30 @@ var WitnessTerm = transport.NewMethod[WitnessTermRequest, WitnessTermResponse]("
 var (
 	GetTimestamps         = transport.NewMethod[GetTimestampsRequest, GetTimestampsResponse]("meta.GetTimestamps", transport.ClassControl)
 	Heartbeat             = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("meta.Heartbeat", transport.ClassControl)
-	Heartbeats            = transport.NewMethod[HeartbeatsRequest, HeartbeatsResponse]("meta.Heartbeats", transport.ClassControl)
 	RaiseCatalogWatermark = transport.NewMethod[RaiseCatalogWatermarkRequest, MetaAck]("meta.RaiseCatalogWatermark", transport.ClassDefault)
 	WatchNodes            = transport.NewMethod[WatchNodesRequest, WatchNodesResponse]("meta.WatchNodes", transport.ClassDefault)
 	WatchRoutes           = transport.NewMethod[WatchRoutesRequest, WatchRoutesResponse]("meta.WatchRoutes", transport.ClassDefault)
 	ListRegions           = transport.NewMethod[ListRegionsRequest, ListRegionsResponse]("meta.ListRegions", transport.ClassDefault)
-	MeasureTables         = transport.NewMethod[ListRegionsRequest, MeasureTablesResponse]("meta.MeasureTables", transport.ClassDefault)
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
 	ReportLoad            = transport.NewMethod[ReportLoadRequest, MetaAck]("meta.ReportLoad", transport.ClassDefault)
 	AllocateRegionIDs     = transport.NewMethod[AllocateRegionIDsRequest, AllocateRegionIDsResponse]("meta.AllocateRegionIDs", transport.ClassDefault)
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
-	CreateSnapshot        = transport.NewMethod[NamedSnapshot, CreateSnapshotResponse]("meta.CreateSnapshot", transport.ClassDefault)
-	DropSnapshot          = transport.NewMethod[NamedSnapshot, MetaAck]("meta.DropSnapshot", transport.ClassDefault)
-	ListSnapshots         = transport.NewMethod[MetaAck, ListSnapshotsResponse]("meta.ListSnapshots", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
 	SetStoreMode          = transport.NewMethod[SetStoreModeRequest, ChangeRegionsResponse]("meta.SetStoreMode", transport.ClassDefault)
 )
 
-// The methods that gateways and meta nodes answer themselves, for the stores whose calls they relay.
-var (
-	ProbeRelay  = transport.NewMethod[ProbeRelayRequest, ProbeRelayResponse]("meta.ProbeRelay", transport.ClassControl)
-	WatchStores = transport.NewMethod[WatchStoresRequest, WatchNodesResponse]("meta.WatchStores", transport.ClassControl)
-)
-
 // LoadReportInterval is how often a busy store calls ReportLoad.
-const LoadReportInterval = time.Second
+const LoadReportInterval = 3 * time.Second
 
 // PingStore tells a caller with slow requests whether the store still responds.
 var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)
 
-// RelayCalls have a store or a gateway make a call for another node, on a connection of the call's own class.
-var RelayCalls = map[transport.Class]transport.Method[RelayRequest, RelayResponse]{
-	transport.ClassControl: transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayControlCall", transport.ClassControl),
-	transport.ClassDefault: transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault),
-	transport.ClassBulk:    transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayBulkCall", transport.ClassBulk),
-}
+// RelayCall has a store make a call for a caller that cannot reach its destination.
+var RelayCall = transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault)
 
 // ExecuteStep has the leader of a region make one change, and returns when it has ended.
 var ExecuteStep = transport.NewMethod[ExecuteStepRequest, ExecuteStepResponse]("agent.ExecuteStep", transport.ClassDefault)
-
-// PingMeta is answered by every running meta node. It needs no leader.
-var PingMeta = transport.NewMethod[MetaAck, MetaAck]("meta.Ping", transport.ClassControl)
 
 // GetMetaPeerStatus is exchanged by starting meta nodes. It needs no leader.
 var GetMetaPeerStatus = transport.NewMethod[GetMetaPeerStatusRequest, GetMetaPeerStatusResponse]("meta.GetPeerStatus", transport.ClassControl)
@@ -80,12 +60,6 @@ func (x *RegionDescriptor) HasUnfinishedChange() bool {
 
 // ID returns the node's ID.
 func (x *Node) ID() NodeID { return NodeID(x.GetNodeId()) }
-
-// GetMachineName returns a value that the nodes of one machine share.
-func (x *Node) GetMachineName() string {
-	host, _, _ := net.SplitHostPort(x.GetAddress()) // Malformed addresses count as one machine.
-	return cmp.Or(x.GetMachine(), host)
-}
 
 // IsActive reports whether the node runs and is meant to keep running.
 func (x *Node) IsActive() bool {

@@ -185,15 +185,12 @@ type GCRecord struct {
 	SafePoint uint64                 `protobuf:"varint,1,opt,name=safe_point,json=safePoint,proto3" json:"safe_point,omitempty"`
 	// The safe point of the last round that covered the whole key space.
 	OutcomeHorizon uint64 `protobuf:"varint,2,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
-	// The drops above the safe point, and those whose rows a named snapshot may read.
+	// The drops above the safe point.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
-	// The other drops, sorted and disjoint.
-	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	// By ascending timestamp.
-	Snapshots            []*NamedSnapshot `protobuf:"bytes,5,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	DroppedSnapshotCount uint64           `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The drops at or below the safe point, sorted and disjoint.
+	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
@@ -254,20 +251,6 @@ func (x *GCRecord) GetDroppedSpans() []*Span {
 	return nil
 }
 
-func (x *GCRecord) GetSnapshots() []*NamedSnapshot {
-	if x != nil {
-		return x.Snapshots
-	}
-	return nil
-}
-
-func (x *GCRecord) GetDroppedSnapshotCount() uint64 {
-	if x != nil {
-		return x.DroppedSnapshotCount
-	}
-	return 0
-}
-
 // NodeRecord is a node in the registry.
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -277,11 +260,9 @@ type NodeRecord struct {
 	HeldTimestamp uint64                 `protobuf:"varint,4,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
 	Copyset       uint32                 `protobuf:"varint,5,opt,name=copyset,proto3" json:"copyset,omitempty"`
 	// Whether the node has been silent for so long that its replicas are rebuilt.
-	IsDown bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
-	// Whether the store was chosen to lead all regions of its copyset, because of the machines' speeds.
-	IsChosenLeader bool `protobuf:"varint,20,opt,name=is_chosen_leader,json=isChosenLeader,proto3" json:"is_chosen_leader,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	IsDown        bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -352,13 +333,6 @@ func (x *NodeRecord) GetCopyset() uint32 {
 func (x *NodeRecord) GetIsDown() bool {
 	if x != nil {
 		return x.IsDown
-	}
-	return false
-}
-
-func (x *NodeRecord) GetIsChosenLeader() bool {
-	if x != nil {
-		return x.IsChosenLeader
 	}
 	return false
 }
@@ -485,9 +459,7 @@ type UpdateNodesCommand struct {
 	SilentNodeIds []uint64               `protobuf:"varint,1,rep,packed,name=silent_node_ids,json=silentNodeIds,proto3" json:"silent_node_ids,omitempty"`
 	DownNodeIds   []uint64               `protobuf:"varint,2,rep,packed,name=down_node_ids,json=downNodeIds,proto3" json:"down_node_ids,omitempty"`
 	// The new copysets, by node ID.
-	Copysets map[uint64]uint32 `protobuf:"bytes,3,rep,name=copysets,proto3" json:"copysets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The new values of is_chosen_leader, by node ID.
-	ChosenLeaders map[uint64]bool `protobuf:"bytes,20,rep,name=chosen_leaders,json=chosenLeaders,proto3" json:"chosen_leaders,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Copysets      map[uint64]uint32 `protobuf:"bytes,3,rep,name=copysets,proto3" json:"copysets,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -543,58 +515,6 @@ func (x *UpdateNodesCommand) GetCopysets() map[uint64]uint32 {
 	return nil
 }
 
-func (x *UpdateNodesCommand) GetChosenLeaders() map[uint64]bool {
-	if x != nil {
-		return x.ChosenLeaders
-	}
-	return nil
-}
-
-// MetaCommandBatch holds commands that share a log entry, and are applied in order.
-type MetaCommandBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commands      []*MetaCommand         `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MetaCommandBatch) Reset() {
-	*x = MetaCommandBatch{}
-	mi := &file_meta_state_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MetaCommandBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MetaCommandBatch) ProtoMessage() {}
-
-func (x *MetaCommandBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MetaCommandBatch.ProtoReflect.Descriptor instead.
-func (*MetaCommandBatch) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *MetaCommandBatch) GetCommands() []*MetaCommand {
-	if x != nil {
-		return x.Commands
-	}
-	return nil
-}
-
 // MetaCommand is an entry of the meta group's log.
 type MetaCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -612,9 +532,6 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseSafePoint
 	//	*MetaCommand_RaiseOutcomeHorizon
 	//	*MetaCommand_SetStoreMode
-	//	*MetaCommand_CreateSnapshot
-	//	*MetaCommand_DropSnapshot
-	//	*MetaCommand_Batch
 	Kind          isMetaCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -622,7 +539,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +551,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +564,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -765,33 +682,6 @@ func (x *MetaCommand) GetSetStoreMode() *SetStoreModeRequest {
 	return nil
 }
 
-func (x *MetaCommand) GetCreateSnapshot() *NamedSnapshot {
-	if x != nil {
-		if x, ok := x.Kind.(*MetaCommand_CreateSnapshot); ok {
-			return x.CreateSnapshot
-		}
-	}
-	return nil
-}
-
-func (x *MetaCommand) GetDropSnapshot() *NamedSnapshot {
-	if x != nil {
-		if x, ok := x.Kind.(*MetaCommand_DropSnapshot); ok {
-			return x.DropSnapshot
-		}
-	}
-	return nil
-}
-
-func (x *MetaCommand) GetBatch() *MetaCommandBatch {
-	if x != nil {
-		if x, ok := x.Kind.(*MetaCommand_Batch); ok {
-			return x.Batch
-		}
-	}
-	return nil
-}
-
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -846,18 +736,6 @@ type MetaCommand_SetStoreMode struct {
 	SetStoreMode *SetStoreModeRequest `protobuf:"bytes,12,opt,name=set_store_mode,json=setStoreMode,proto3,oneof"`
 }
 
-type MetaCommand_CreateSnapshot struct {
-	CreateSnapshot *NamedSnapshot `protobuf:"bytes,13,opt,name=create_snapshot,json=createSnapshot,proto3,oneof"`
-}
-
-type MetaCommand_DropSnapshot struct {
-	DropSnapshot *NamedSnapshot `protobuf:"bytes,14,opt,name=drop_snapshot,json=dropSnapshot,proto3,oneof"`
-}
-
-type MetaCommand_Batch struct {
-	Batch *MetaCommandBatch `protobuf:"bytes,20,opt,name=batch,proto3,oneof"`
-}
-
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -882,12 +760,6 @@ func (*MetaCommand_RaiseOutcomeHorizon) isMetaCommand_Kind() {}
 
 func (*MetaCommand_SetStoreMode) isMetaCommand_Kind() {}
 
-func (*MetaCommand_CreateSnapshot) isMetaCommand_Kind() {}
-
-func (*MetaCommand_DropSnapshot) isMetaCommand_Kind() {}
-
-func (*MetaCommand_Batch) isMetaCommand_Kind() {}
-
 var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
@@ -907,15 +779,13 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x11catalog_watermark\x18\x03 \x01(\x04R\x10catalogWatermark\x12$\n" +
 	"\x0elast_region_id\x18\x04 \x01(\x04R\flastRegionId\x12!\n" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12?\n" +
-	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xae\x02\n" +
+	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xc3\x01\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x123\n" +
-	"\tsnapshots\x18\x05 \x03(\v2\x15.tessel.NamedSnapshotR\tsnapshots\x124\n" +
-	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\"\xef\x01\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"\xc5\x01\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -923,28 +793,21 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x03 \x01(\x04R\vdiskCounter\x12%\n" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12\x18\n" +
 	"\acopyset\x18\x05 \x01(\rR\acopyset\x12\x17\n" +
-	"\ais_down\x18\x06 \x01(\bR\x06isDown\x12(\n" +
-	"\x10is_chosen_leader\x18\x14 \x01(\bR\x0eisChosenLeader\"|\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\"|\n" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"l\n" +
 	"\x14UpdateRegionsCommand\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12$\n" +
-	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEnd\"\xfb\x02\n" +
+	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEnd\"\xe3\x01\n" +
 	"\x12UpdateNodesCommand\x12&\n" +
 	"\x0fsilent_node_ids\x18\x01 \x03(\x04R\rsilentNodeIds\x12\"\n" +
 	"\rdown_node_ids\x18\x02 \x03(\x04R\vdownNodeIds\x12D\n" +
-	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x12T\n" +
-	"\x0echosen_leaders\x18\x14 \x03(\v2-.tessel.UpdateNodesCommand.ChosenLeadersEntryR\rchosenLeaders\x1a;\n" +
+	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a@\n" +
-	"\x12ChosenLeadersEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01\"C\n" +
-	"\x10MetaCommandBatch\x12/\n" +
-	"\bcommands\x18\x01 \x03(\v2\x13.tessel.MetaCommandR\bcommands\"\xfe\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcc\x05\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -958,10 +821,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x10raise_safe_point\x18\n" +
 	" \x01(\x04H\x00R\x0eraiseSafePoint\x124\n" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
-	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x12@\n" +
-	"\x0fcreate_snapshot\x18\r \x01(\v2\x15.tessel.NamedSnapshotH\x00R\x0ecreateSnapshot\x12<\n" +
-	"\rdrop_snapshot\x18\x0e \x01(\v2\x15.tessel.NamedSnapshotH\x00R\fdropSnapshot\x120\n" +
-	"\x05batch\x18\x14 \x01(\v2\x18.tessel.MetaCommandBatchH\x00R\x05batchB\x06\n" +
+	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreModeB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
@@ -976,7 +836,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
@@ -985,45 +845,36 @@ var file_meta_state_proto_goTypes = []any{
 	(*RegionRecord)(nil),         // 4: tessel.RegionRecord
 	(*UpdateRegionsCommand)(nil), // 5: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 6: tessel.UpdateNodesCommand
-	(*MetaCommandBatch)(nil),     // 7: tessel.MetaCommandBatch
-	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
-	nil,                          // 9: tessel.UpdateNodesCommand.CopysetsEntry
-	nil,                          // 10: tessel.UpdateNodesCommand.ChosenLeadersEntry
-	(*RegionChangeCounts)(nil),   // 11: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 12: tessel.DropSpanRequest
-	(*Span)(nil),                 // 13: tessel.Span
-	(*NamedSnapshot)(nil),        // 14: tessel.NamedSnapshot
-	(*Node)(nil),                 // 15: tessel.Node
-	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
+	(*MetaCommand)(nil),          // 7: tessel.MetaCommand
+	nil,                          // 8: tessel.UpdateNodesCommand.CopysetsEntry
+	(*RegionChangeCounts)(nil),   // 9: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 10: tessel.DropSpanRequest
+	(*Span)(nil),                 // 11: tessel.Span
+	(*Node)(nil),                 // 12: tessel.Node
+	(*RegionStatus)(nil),         // 13: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 14: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 15: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 16: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	11, // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	12, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	13, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	14, // 3: tessel.GCRecord.snapshots:type_name -> tessel.NamedSnapshot
-	15, // 4: tessel.NodeRecord.node:type_name -> tessel.Node
-	16, // 5: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	16, // 6: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	9,  // 7: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	10, // 8: tessel.UpdateNodesCommand.chosen_leaders:type_name -> tessel.UpdateNodesCommand.ChosenLeadersEntry
-	8,  // 9: tessel.MetaCommandBatch.commands:type_name -> tessel.MetaCommand
-	17, // 10: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	6,  // 11: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	18, // 12: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	5,  // 13: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	12, // 14: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	19, // 15: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	14, // 16: tessel.MetaCommand.create_snapshot:type_name -> tessel.NamedSnapshot
-	14, // 17: tessel.MetaCommand.drop_snapshot:type_name -> tessel.NamedSnapshot
-	7,  // 18: tessel.MetaCommand.batch:type_name -> tessel.MetaCommandBatch
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	10, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	11, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	12, // 3: tessel.NodeRecord.node:type_name -> tessel.Node
+	13, // 4: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	13, // 5: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	8,  // 6: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	14, // 7: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	6,  // 8: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	15, // 9: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	5,  // 10: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	10, // 11: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	16, // 12: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1033,7 +884,7 @@ func file_meta_state_proto_init() {
 	}
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[7].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1046,9 +897,6 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseSafePoint)(nil),
 		(*MetaCommand_RaiseOutcomeHorizon)(nil),
 		(*MetaCommand_SetStoreMode)(nil),
-		(*MetaCommand_CreateSnapshot)(nil),
-		(*MetaCommand_DropSnapshot)(nil),
-		(*MetaCommand_Batch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1056,7 +904,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -167,10 +167,7 @@ type HeldLocks struct {
 	FirstKey  []byte                 `protobuf:"bytes,3,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
 	LockCount uint64                 `protobuf:"varint,4,opt,name=lock_count,json=lockCount,proto3" json:"lock_count,omitempty"`
 	// The age of start_ts on the store's clock, at the time of the sample.
-	AgeSeconds float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
-	// For row locks, which have no region_id: the session that holds them, and the number of requests in their queues.
-	ProcessId     uint32 `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	WaiterCount   uint32 `protobuf:"varint,7,opt,name=waiter_count,json=waiterCount,proto3" json:"waiter_count,omitempty"`
+	AgeSeconds    float64 `protobuf:"fixed64,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,20 +233,6 @@ func (x *HeldLocks) GetLockCount() uint64 {
 func (x *HeldLocks) GetAgeSeconds() float64 {
 	if x != nil {
 		return x.AgeSeconds
-	}
-	return 0
-}
-
-func (x *HeldLocks) GetProcessId() uint32 {
-	if x != nil {
-		return x.ProcessId
-	}
-	return 0
-}
-
-func (x *HeldLocks) GetWaiterCount() uint32 {
-	if x != nil {
-		return x.WaiterCount
 	}
 	return 0
 }
@@ -518,7 +501,6 @@ type SessionInfo struct {
 	TransactionStartTime int64                  `protobuf:"varint,10,opt,name=transaction_start_time,json=transactionStartTime,proto3" json:"transaction_start_time,omitempty"`
 	QueryStartTime       int64                  `protobuf:"varint,11,opt,name=query_start_time,json=queryStartTime,proto3" json:"query_start_time,omitempty"`
 	StateChangeTime      int64                  `protobuf:"varint,12,opt,name=state_change_time,json=stateChangeTime,proto3" json:"state_change_time,omitempty"`
-	Progress             *CopyProgress          `protobuf:"bytes,20,opt,name=progress,proto3" json:"progress,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -637,82 +619,6 @@ func (x *SessionInfo) GetStateChangeTime() int64 {
 	return 0
 }
 
-func (x *SessionInfo) GetProgress() *CopyProgress {
-	if x != nil {
-		return x.Progress
-	}
-	return nil
-}
-
-// CopyProgress is a row of pg_stat_progress_copy.
-type CopyProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       string                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	RelationId    uint32                 `protobuf:"varint,2,opt,name=relation_id,json=relationId,proto3" json:"relation_id,omitempty"`
-	RowCount      int64                  `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	ByteCount     int64                  `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CopyProgress) Reset() {
-	*x = CopyProgress{}
-	mi := &file_monitoring_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CopyProgress) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CopyProgress) ProtoMessage() {}
-
-func (x *CopyProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CopyProgress.ProtoReflect.Descriptor instead.
-func (*CopyProgress) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *CopyProgress) GetCommand() string {
-	if x != nil {
-		return x.Command
-	}
-	return ""
-}
-
-func (x *CopyProgress) GetRelationId() uint32 {
-	if x != nil {
-		return x.RelationId
-	}
-	return 0
-}
-
-func (x *CopyProgress) GetRowCount() int64 {
-	if x != nil {
-		return x.RowCount
-	}
-	return 0
-}
-
-func (x *CopyProgress) GetByteCount() int64 {
-	if x != nil {
-		return x.ByteCount
-	}
-	return 0
-}
-
 // SessionSignal cancels the statement of a session, or ends the session. The sender must be a
 // superuser, have the session's role, or know its secret key.
 type SessionSignal struct {
@@ -729,7 +635,7 @@ type SessionSignal struct {
 
 func (x *SessionSignal) Reset() {
 	*x = SessionSignal{}
-	mi := &file_monitoring_proto_msgTypes[8]
+	mi := &file_monitoring_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +647,7 @@ func (x *SessionSignal) String() string {
 func (*SessionSignal) ProtoMessage() {}
 
 func (x *SessionSignal) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[8]
+	mi := &file_monitoring_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +660,7 @@ func (x *SessionSignal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SessionSignal.ProtoReflect.Descriptor instead.
 func (*SessionSignal) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{8}
+	return file_monitoring_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SessionSignal) GetProcessId() uint32 {
@@ -797,17 +703,16 @@ type StatementLatency struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Text  string                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	// The counts of an activity.Histogram.
-	BucketCounts []uint64 `protobuf:"varint,2,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
-	// The failed executions, by SQLSTATE.
-	ErrorCounts   map[string]uint64 `protobuf:"bytes,3,rep,name=error_counts,json=errorCounts,proto3" json:"error_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	TotalSeconds  float64           `protobuf:"fixed64,4,opt,name=total_seconds,json=totalSeconds,proto3" json:"total_seconds,omitempty"`
+	BucketCounts  []uint64 `protobuf:"varint,2,rep,packed,name=bucket_counts,json=bucketCounts,proto3" json:"bucket_counts,omitempty"`
+	ErrorCount    uint64   `protobuf:"varint,3,opt,name=error_count,json=errorCount,proto3" json:"error_count,omitempty"`
+	TotalSeconds  float64  `protobuf:"fixed64,4,opt,name=total_seconds,json=totalSeconds,proto3" json:"total_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatementLatency) Reset() {
 	*x = StatementLatency{}
-	mi := &file_monitoring_proto_msgTypes[9]
+	mi := &file_monitoring_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +724,7 @@ func (x *StatementLatency) String() string {
 func (*StatementLatency) ProtoMessage() {}
 
 func (x *StatementLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[9]
+	mi := &file_monitoring_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +737,7 @@ func (x *StatementLatency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementLatency.ProtoReflect.Descriptor instead.
 func (*StatementLatency) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{9}
+	return file_monitoring_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StatementLatency) GetText() string {
@@ -849,11 +754,11 @@ func (x *StatementLatency) GetBucketCounts() []uint64 {
 	return nil
 }
 
-func (x *StatementLatency) GetErrorCounts() map[string]uint64 {
+func (x *StatementLatency) GetErrorCount() uint64 {
 	if x != nil {
-		return x.ErrorCounts
+		return x.ErrorCount
 	}
-	return nil
+	return 0
 }
 
 func (x *StatementLatency) GetTotalSeconds() float64 {
@@ -873,17 +778,13 @@ type GatewayCall struct {
 	ListsSessions   bool           `protobuf:"varint,3,opt,name=lists_sessions,json=listsSessions,proto3" json:"lists_sessions,omitempty"`
 	ListsStatements bool           `protobuf:"varint,4,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	// The owners of locks, for each gateway to claim its own.
-	LockOwners []*RowLockOwner `protobuf:"bytes,6,rep,name=lock_owners,json=lockOwners,proto3" json:"lock_owners,omitempty"`
-	// If not 0, the time after which meta counts a gateway as missing.
-	TimeoutNanoseconds int64 `protobuf:"varint,7,opt,name=timeout_nanoseconds,json=timeoutNanoseconds,proto3" json:"timeout_nanoseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GatewayCall) Reset() {
 	*x = GatewayCall{}
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +796,7 @@ func (x *GatewayCall) String() string {
 func (*GatewayCall) ProtoMessage() {}
 
 func (x *GatewayCall) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[10]
+	mi := &file_monitoring_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +809,7 @@ func (x *GatewayCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayCall.ProtoReflect.Descriptor instead.
 func (*GatewayCall) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{10}
+	return file_monitoring_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GatewayCall) GetCallId() uint64 {
@@ -946,20 +847,6 @@ func (x *GatewayCall) GetSignal() *SessionSignal {
 	return nil
 }
 
-func (x *GatewayCall) GetLockOwners() []*RowLockOwner {
-	if x != nil {
-		return x.LockOwners
-	}
-	return nil
-}
-
-func (x *GatewayCall) GetTimeoutNanoseconds() int64 {
-	if x != nil {
-		return x.TimeoutNanoseconds
-	}
-	return 0
-}
-
 // GatewayAnswer is one gateway's response to a GatewayCall.
 type GatewayAnswer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -973,14 +860,13 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
-	LockClaims    []*LockClaim `protobuf:"bytes,8,rep,name=lock_claims,json=lockClaims,proto3" json:"lock_claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GatewayAnswer) Reset() {
 	*x = GatewayAnswer{}
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +878,7 @@ func (x *GatewayAnswer) String() string {
 func (*GatewayAnswer) ProtoMessage() {}
 
 func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[11]
+	mi := &file_monitoring_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +891,7 @@ func (x *GatewayAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayAnswer.ProtoReflect.Descriptor instead.
 func (*GatewayAnswer) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{11}
+	return file_monitoring_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayAnswer) GetCallId() uint64 {
@@ -1057,74 +943,6 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
 }
 
-func (x *GatewayAnswer) GetLockClaims() []*LockClaim {
-	if x != nil {
-		return x.LockClaims
-	}
-	return nil
-}
-
-type LockClaim struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The index in GatewayCall.lock_owners.
-	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	ProcessId     uint32 `protobuf:"varint,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	User          string `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LockClaim) Reset() {
-	*x = LockClaim{}
-	mi := &file_monitoring_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LockClaim) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LockClaim) ProtoMessage() {}
-
-func (x *LockClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LockClaim.ProtoReflect.Descriptor instead.
-func (*LockClaim) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *LockClaim) GetIndex() uint32 {
-	if x != nil {
-		return x.Index
-	}
-	return 0
-}
-
-func (x *LockClaim) GetProcessId() uint32 {
-	if x != nil {
-		return x.ProcessId
-	}
-	return 0
-}
-
-func (x *LockClaim) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
 type CallGatewaysResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Answers       []*GatewayAnswer       `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
@@ -1134,7 +952,7 @@ type CallGatewaysResponse struct {
 
 func (x *CallGatewaysResponse) Reset() {
 	*x = CallGatewaysResponse{}
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +964,7 @@ func (x *CallGatewaysResponse) String() string {
 func (*CallGatewaysResponse) ProtoMessage() {}
 
 func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[13]
+	mi := &file_monitoring_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +977,7 @@ func (x *CallGatewaysResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallGatewaysResponse.ProtoReflect.Descriptor instead.
 func (*CallGatewaysResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{13}
+	return file_monitoring_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CallGatewaysResponse) GetAnswers() []*GatewayAnswer {
@@ -1180,7 +998,7 @@ type PollGatewayCallsRequest struct {
 
 func (x *PollGatewayCallsRequest) Reset() {
 	*x = PollGatewayCallsRequest{}
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1010,7 @@ func (x *PollGatewayCallsRequest) String() string {
 func (*PollGatewayCallsRequest) ProtoMessage() {}
 
 func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[14]
+	mi := &file_monitoring_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1023,7 @@ func (x *PollGatewayCallsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsRequest.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsRequest) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{14}
+	return file_monitoring_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PollGatewayCallsRequest) GetNodeId() uint64 {
@@ -1231,7 +1049,7 @@ type PollGatewayCallsResponse struct {
 
 func (x *PollGatewayCallsResponse) Reset() {
 	*x = PollGatewayCallsResponse{}
-	mi := &file_monitoring_proto_msgTypes[15]
+	mi := &file_monitoring_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1243,7 +1061,7 @@ func (x *PollGatewayCallsResponse) String() string {
 func (*PollGatewayCallsResponse) ProtoMessage() {}
 
 func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_monitoring_proto_msgTypes[15]
+	mi := &file_monitoring_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1256,7 +1074,7 @@ func (x *PollGatewayCallsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollGatewayCallsResponse.ProtoReflect.Descriptor instead.
 func (*PollGatewayCallsResponse) Descriptor() ([]byte, []int) {
-	return file_monitoring_proto_rawDescGZIP(), []int{15}
+	return file_monitoring_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PollGatewayCallsResponse) GetCalls() []*GatewayCall {
@@ -1270,7 +1088,7 @@ var File_monitoring_proto protoreflect.FileDescriptor
 
 const file_monitoring_proto_rawDesc = "" +
 	"\n" +
-	"\x10monitoring.proto\x12\x06tessel\x1a\rrowlock.proto\"\xfd\x01\n" +
+	"\x10monitoring.proto\x12\x06tessel\"\xfd\x01\n" +
 	"\rStoreActivity\x12\x1d\n" +
 	"\n" +
 	"region_ids\x18\x01 \x03(\x04R\tregionIds\x12\x1f\n" +
@@ -1281,7 +1099,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\x04 \x01(\x04R\tlockCount\x124\n" +
 	"\foldest_locks\x18\x05 \x03(\v2\x11.tessel.HeldLocksR\voldestLocks\x128\n" +
-	"\rfollower_lags\x18\x06 \x03(\v2\x13.tessel.FollowerLagR\ffollowerLags\"\xe2\x01\n" +
+	"\rfollower_lags\x18\x06 \x03(\v2\x13.tessel.FollowerLagR\ffollowerLags\"\xa0\x01\n" +
 	"\tHeldLocks\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1b\n" +
@@ -1289,10 +1107,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\n" +
 	"lock_count\x18\x04 \x01(\x04R\tlockCount\x12\x1f\n" +
 	"\vage_seconds\x18\x05 \x01(\x01R\n" +
-	"ageSeconds\x12\x1d\n" +
-	"\n" +
-	"process_id\x18\x06 \x01(\rR\tprocessId\x12!\n" +
-	"\fwaiter_count\x18\a \x01(\rR\vwaiterCount\"j\n" +
+	"ageSeconds\"j\n" +
 	"\vFollowerLag\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12!\n" +
 	"\fregion_count\x18\x02 \x01(\x04R\vregionCount\x12\x1f\n" +
@@ -1309,7 +1124,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x1aGetClusterActivityResponse\x12-\n" +
 	"\x06stores\x18\x01 \x03(\v2\x15.tessel.StoreActivityR\x06stores\x12>\n" +
 	"\x0erecent_changes\x18\x02 \x03(\v2\x17.tessel.CompletedChangeR\rrecentChanges\x12+\n" +
-	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\"\xd0\x03\n" +
+	"\x11unix_milliseconds\x18\x03 \x01(\x03R\x10unixMilliseconds\"\x9e\x03\n" +
 	"\vSessionInfo\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\rR\tprocessId\x12\x17\n" +
@@ -1325,15 +1140,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"\x16transaction_start_time\x18\n" +
 	" \x01(\x03R\x14transactionStartTime\x12(\n" +
 	"\x10query_start_time\x18\v \x01(\x03R\x0equeryStartTime\x12*\n" +
-	"\x11state_change_time\x18\f \x01(\x03R\x0fstateChangeTime\x120\n" +
-	"\bprogress\x18\x14 \x01(\v2\x14.tessel.CopyProgressR\bprogress\"\x85\x01\n" +
-	"\fCopyProgress\x12\x18\n" +
-	"\acommand\x18\x01 \x01(\tR\acommand\x12\x1f\n" +
-	"\vrelation_id\x18\x02 \x01(\rR\n" +
-	"relationId\x12\x1b\n" +
-	"\trow_count\x18\x03 \x01(\x03R\browCount\x12\x1d\n" +
-	"\n" +
-	"byte_count\x18\x04 \x01(\x03R\tbyteCount\"\xa9\x01\n" +
+	"\x11state_change_time\x18\f \x01(\x03R\x0fstateChangeTime\"\xa9\x01\n" +
 	"\rSessionSignal\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\rR\tprocessId\x12\x1e\n" +
@@ -1343,24 +1150,19 @@ const file_monitoring_proto_rawDesc = "" +
 	"\fis_superuser\x18\x03 \x01(\bR\visSuperuser\x12\x17\n" +
 	"\arole_id\x18\x04 \x01(\rR\x06roleId\x12\x1d\n" +
 	"\n" +
-	"secret_key\x18\x05 \x01(\fR\tsecretKey\"\xfe\x01\n" +
+	"secret_key\x18\x05 \x01(\fR\tsecretKey\"\x91\x01\n" +
 	"\x10StatementLatency\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12#\n" +
-	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12L\n" +
-	"\ferror_counts\x18\x03 \x03(\v2).tessel.StatementLatency.ErrorCountsEntryR\verrorCounts\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\x1a>\n" +
-	"\x10ErrorCountsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xb4\x02\n" +
+	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
+	"\verror_count\x18\x03 \x01(\x04R\n" +
+	"errorCount\x12#\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xcc\x01\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
 	"\x0elists_sessions\x18\x03 \x01(\bR\rlistsSessions\x12)\n" +
 	"\x10lists_statements\x18\x04 \x01(\bR\x0flistsStatements\x12-\n" +
-	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x125\n" +
-	"\vlock_owners\x18\x06 \x03(\v2\x14.tessel.RowLockOwnerR\n" +
-	"lockOwners\x12/\n" +
-	"\x13timeout_nanoseconds\x18\a \x01(\x03R\x12timeoutNanoseconds\"\xeb\x02\n" +
+	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\"\xb7\x02\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1371,14 +1173,7 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x122\n" +
-	"\vlock_claims\x18\b \x03(\v2\x11.tessel.LockClaimR\n" +
-	"lockClaims\"T\n" +
-	"\tLockClaim\x12\x14\n" +
-	"\x05index\x18\x01 \x01(\rR\x05index\x12\x1d\n" +
-	"\n" +
-	"process_id\x18\x02 \x01(\rR\tprocessId\x12\x12\n" +
-	"\x04user\x18\x03 \x01(\tR\x04user\"G\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\"G\n" +
 	"\x14CallGatewaysResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.tessel.GatewayAnswerR\aanswers\"c\n" +
 	"\x17PollGatewayCallsRequest\x12\x17\n" +
@@ -1404,7 +1199,7 @@ func file_monitoring_proto_rawDescGZIP() []byte {
 }
 
 var file_monitoring_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_monitoring_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_monitoring_proto_goTypes = []any{
 	(SignalResult)(0),                  // 0: tessel.SignalResult
 	(*StoreActivity)(nil),              // 1: tessel.StoreActivity
@@ -1414,39 +1209,31 @@ var file_monitoring_proto_goTypes = []any{
 	(*GetClusterActivityRequest)(nil),  // 5: tessel.GetClusterActivityRequest
 	(*GetClusterActivityResponse)(nil), // 6: tessel.GetClusterActivityResponse
 	(*SessionInfo)(nil),                // 7: tessel.SessionInfo
-	(*CopyProgress)(nil),               // 8: tessel.CopyProgress
-	(*SessionSignal)(nil),              // 9: tessel.SessionSignal
-	(*StatementLatency)(nil),           // 10: tessel.StatementLatency
-	(*GatewayCall)(nil),                // 11: tessel.GatewayCall
-	(*GatewayAnswer)(nil),              // 12: tessel.GatewayAnswer
-	(*LockClaim)(nil),                  // 13: tessel.LockClaim
-	(*CallGatewaysResponse)(nil),       // 14: tessel.CallGatewaysResponse
-	(*PollGatewayCallsRequest)(nil),    // 15: tessel.PollGatewayCallsRequest
-	(*PollGatewayCallsResponse)(nil),   // 16: tessel.PollGatewayCallsResponse
-	nil,                                // 17: tessel.StatementLatency.ErrorCountsEntry
-	(*RowLockOwner)(nil),               // 18: tessel.RowLockOwner
+	(*SessionSignal)(nil),              // 8: tessel.SessionSignal
+	(*StatementLatency)(nil),           // 9: tessel.StatementLatency
+	(*GatewayCall)(nil),                // 10: tessel.GatewayCall
+	(*GatewayAnswer)(nil),              // 11: tessel.GatewayAnswer
+	(*CallGatewaysResponse)(nil),       // 12: tessel.CallGatewaysResponse
+	(*PollGatewayCallsRequest)(nil),    // 13: tessel.PollGatewayCallsRequest
+	(*PollGatewayCallsResponse)(nil),   // 14: tessel.PollGatewayCallsResponse
 }
 var file_monitoring_proto_depIdxs = []int32{
 	2,  // 0: tessel.StoreActivity.oldest_locks:type_name -> tessel.HeldLocks
 	3,  // 1: tessel.StoreActivity.follower_lags:type_name -> tessel.FollowerLag
 	1,  // 2: tessel.GetClusterActivityResponse.stores:type_name -> tessel.StoreActivity
 	4,  // 3: tessel.GetClusterActivityResponse.recent_changes:type_name -> tessel.CompletedChange
-	8,  // 4: tessel.SessionInfo.progress:type_name -> tessel.CopyProgress
-	17, // 5: tessel.StatementLatency.error_counts:type_name -> tessel.StatementLatency.ErrorCountsEntry
-	9,  // 6: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
-	18, // 7: tessel.GatewayCall.lock_owners:type_name -> tessel.RowLockOwner
-	7,  // 8: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
-	10, // 9: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
-	0,  // 10: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
-	13, // 11: tessel.GatewayAnswer.lock_claims:type_name -> tessel.LockClaim
-	12, // 12: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
-	12, // 13: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
-	11, // 14: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	8,  // 4: tessel.GatewayCall.signal:type_name -> tessel.SessionSignal
+	7,  // 5: tessel.GatewayAnswer.sessions:type_name -> tessel.SessionInfo
+	9,  // 6: tessel.GatewayAnswer.statements:type_name -> tessel.StatementLatency
+	0,  // 7: tessel.GatewayAnswer.signal_result:type_name -> tessel.SignalResult
+	11, // 8: tessel.CallGatewaysResponse.answers:type_name -> tessel.GatewayAnswer
+	11, // 9: tessel.PollGatewayCallsRequest.answers:type_name -> tessel.GatewayAnswer
+	10, // 10: tessel.PollGatewayCallsResponse.calls:type_name -> tessel.GatewayCall
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_monitoring_proto_init() }
@@ -1454,14 +1241,13 @@ func file_monitoring_proto_init() {
 	if File_monitoring_proto != nil {
 		return
 	}
-	file_rowlock_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_monitoring_proto_rawDesc), len(file_monitoring_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,7 @@ const (
 	// The key has a version that committed after start_ts.
 	CommandStatus_COMMAND_STATUS_WRITE_CONFLICT CommandStatus = 6
 	CommandStatus_COMMAND_STATUS_DUPLICATE_KEY  CommandStatus = 7
-	// An increment overflows a column of the newest version.
+	// An increment could overflow a column.
 	CommandStatus_COMMAND_STATUS_OVERFLOW CommandStatus = 8
 	// A Resolve reached its size limit; locks remain.
 	CommandStatus_COMMAND_STATUS_INCOMPLETE CommandStatus = 9
@@ -47,16 +47,6 @@ const (
 	CommandStatus_COMMAND_STATUS_MISSING_ROW CommandStatus = 11
 	// A store of the region is nearly out of disk space, and the prewrite does not only delete.
 	CommandStatus_COMMAND_STATUS_DISK_FULL CommandStatus = 20
-	// The key's store did not answer, does not lead its region, or could not use its log. The key may be locked.
-	CommandStatus_COMMAND_STATUS_UNAVAILABLE CommandStatus = 21
-	// Another transaction holds the row lock of the key.
-	CommandStatus_COMMAND_STATUS_ROW_LOCKED CommandStatus = 30
-	// An increment violates its own guard on the newest version.
-	CommandStatus_COMMAND_STATUS_GUARD_FAILED CommandStatus = 31
-	// An increment is valid on the newest version, but could overflow or violate a guard together with pending ones.
-	CommandStatus_COMMAND_STATUS_CONTENDED CommandStatus = 32
-	// The store's locks have reached their share of its memory, and the prewrite is large.
-	CommandStatus_COMMAND_STATUS_OUT_OF_MEMORY CommandStatus = 40
 )
 
 // Enum value maps for CommandStatus.
@@ -75,11 +65,6 @@ var (
 		10: "COMMAND_STATUS_INVALID",
 		11: "COMMAND_STATUS_MISSING_ROW",
 		20: "COMMAND_STATUS_DISK_FULL",
-		21: "COMMAND_STATUS_UNAVAILABLE",
-		30: "COMMAND_STATUS_ROW_LOCKED",
-		31: "COMMAND_STATUS_GUARD_FAILED",
-		32: "COMMAND_STATUS_CONTENDED",
-		40: "COMMAND_STATUS_OUT_OF_MEMORY",
 	}
 	CommandStatus_value = map[string]int32{
 		"COMMAND_STATUS_OK":               0,
@@ -95,11 +80,6 @@ var (
 		"COMMAND_STATUS_INVALID":          10,
 		"COMMAND_STATUS_MISSING_ROW":      11,
 		"COMMAND_STATUS_DISK_FULL":        20,
-		"COMMAND_STATUS_UNAVAILABLE":      21,
-		"COMMAND_STATUS_ROW_LOCKED":       30,
-		"COMMAND_STATUS_GUARD_FAILED":     31,
-		"COMMAND_STATUS_CONTENDED":        32,
-		"COMMAND_STATUS_OUT_OF_MEMORY":    40,
 	}
 )
 
@@ -130,56 +110,54 @@ func (CommandStatus) EnumDescriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{0}
 }
 
-type Staging_State int32
+type RowState int32
 
 const (
-	Staging_STATE_OPEN        Staging_State = 0
-	Staging_STATE_SEALED      Staging_State = 1
-	Staging_STATE_COMMITTED   Staging_State = 2
-	Staging_STATE_ROLLED_BACK Staging_State = 3
+	// The store does not lead the key's region, or a put or a deletion has locked the key.
+	RowState_ROW_STATE_UNKNOWN RowState = 0
+	RowState_ROW_STATE_PRESENT RowState = 1
+	RowState_ROW_STATE_ABSENT  RowState = 2
 )
 
-// Enum value maps for Staging_State.
+// Enum value maps for RowState.
 var (
-	Staging_State_name = map[int32]string{
-		0: "STATE_OPEN",
-		1: "STATE_SEALED",
-		2: "STATE_COMMITTED",
-		3: "STATE_ROLLED_BACK",
+	RowState_name = map[int32]string{
+		0: "ROW_STATE_UNKNOWN",
+		1: "ROW_STATE_PRESENT",
+		2: "ROW_STATE_ABSENT",
 	}
-	Staging_State_value = map[string]int32{
-		"STATE_OPEN":        0,
-		"STATE_SEALED":      1,
-		"STATE_COMMITTED":   2,
-		"STATE_ROLLED_BACK": 3,
+	RowState_value = map[string]int32{
+		"ROW_STATE_UNKNOWN": 0,
+		"ROW_STATE_PRESENT": 1,
+		"ROW_STATE_ABSENT":  2,
 	}
 )
 
-func (x Staging_State) Enum() *Staging_State {
-	p := new(Staging_State)
+func (x RowState) Enum() *RowState {
+	p := new(RowState)
 	*p = x
 	return p
 }
 
-func (x Staging_State) String() string {
+func (x RowState) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Staging_State) Descriptor() protoreflect.EnumDescriptor {
+func (RowState) Descriptor() protoreflect.EnumDescriptor {
 	return file_store_proto_enumTypes[1].Descriptor()
 }
 
-func (Staging_State) Type() protoreflect.EnumType {
+func (RowState) Type() protoreflect.EnumType {
 	return &file_store_proto_enumTypes[1]
 }
 
-func (x Staging_State) Number() protoreflect.EnumNumber {
+func (x RowState) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Staging_State.Descriptor instead.
-func (Staging_State) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3, 0}
+// Deprecated: Use RowState.Descriptor instead.
+func (RowState) EnumDescriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
 }
 
 // TransactionRef names a transaction and the key whose region records its outcome.
@@ -235,7 +213,7 @@ func (x *TransactionRef) GetPrimaryKey() []byte {
 	return nil
 }
 
-// Prewrite locks keys of one region, all or none unless it is partial. It is also the stored form of those locks.
+// Prewrite locks keys of one region, all or none. It is also the stored form of those locks.
 type Prewrite struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	StartTs    uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
@@ -250,12 +228,8 @@ type Prewrite struct {
 	CheckedIndex uint64 `protobuf:"varint,6,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
 	// Set by the leader: for each increment, the newest version of its row at that index, or an empty value.
 	CheckedVersions [][]byte `protobuf:"bytes,7,rep,name=checked_versions,json=checkedVersions,proto3" json:"checked_versions,omitempty"`
-	// Set for a batch: a key that cannot be locked fails alone, and the others are locked.
-	IsPartial bool `protobuf:"varint,8,opt,name=is_partial,json=isPartial,proto3" json:"is_partial,omitempty"`
-	// If set, the mutations are inserts with one read timestamp. They are stored as staged versions instead of locks.
-	StagedRun     *StagedRun `protobuf:"bytes,20,opt,name=staged_run,json=stagedRun,proto3" json:"staged_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Prewrite) Reset() {
@@ -337,273 +311,19 @@ func (x *Prewrite) GetCheckedVersions() [][]byte {
 	return nil
 }
 
-func (x *Prewrite) GetIsPartial() bool {
-	if x != nil {
-		return x.IsPartial
-	}
-	return false
-}
-
-func (x *Prewrite) GetStagedRun() *StagedRun {
-	if x != nil {
-		return x.StagedRun
-	}
-	return nil
-}
-
-// StagedRun names a set of distinct keys of a staging.
-type StagedRun struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A timestamp of the oracle, at or above the transaction's start_ts.
-	StagingId     uint64 `protobuf:"varint,1,opt,name=staging_id,json=stagingId,proto3" json:"staging_id,omitempty"`
-	Number        uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StagedRun) Reset() {
-	*x = StagedRun{}
-	mi := &file_store_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StagedRun) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StagedRun) ProtoMessage() {}
-
-func (x *StagedRun) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StagedRun.ProtoReflect.Descriptor instead.
-func (*StagedRun) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *StagedRun) GetStagingId() uint64 {
-	if x != nil {
-		return x.StagingId
-	}
-	return 0
-}
-
-func (x *StagedRun) GetNumber() uint32 {
-	if x != nil {
-		return x.Number
-	}
-	return 0
-}
-
-// Staging is a region's stored record of one statement's staged versions.
-type Staging struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Id          uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	State       Staging_State          `protobuf:"varint,2,opt,name=state,proto3,enum=tessel.Staging_State" json:"state,omitempty"`
-	Transaction *TransactionRef        `protobuf:"bytes,3,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// The timestamp in the versions' keys. It is below id.
-	VersionTs     uint64 `protobuf:"varint,4,opt,name=version_ts,json=versionTs,proto3" json:"version_ts,omitempty"`
-	ExpiryTs      uint64 `protobuf:"varint,5,opt,name=expiry_ts,json=expiryTs,proto3" json:"expiry_ts,omitempty"`
-	CommitTs      uint64 `protobuf:"varint,6,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Staging) Reset() {
-	*x = Staging{}
-	mi := &file_store_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Staging) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Staging) ProtoMessage() {}
-
-func (x *Staging) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Staging.ProtoReflect.Descriptor instead.
-func (*Staging) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Staging) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *Staging) GetState() Staging_State {
-	if x != nil {
-		return x.State
-	}
-	return Staging_STATE_OPEN
-}
-
-func (x *Staging) GetTransaction() *TransactionRef {
-	if x != nil {
-		return x.Transaction
-	}
-	return nil
-}
-
-func (x *Staging) GetVersionTs() uint64 {
-	if x != nil {
-		return x.VersionTs
-	}
-	return 0
-}
-
-func (x *Staging) GetExpiryTs() uint64 {
-	if x != nil {
-		return x.ExpiryTs
-	}
-	return 0
-}
-
-func (x *Staging) GetCommitTs() uint64 {
-	if x != nil {
-		return x.CommitTs
-	}
-	return 0
-}
-
-type StagingList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*Staging             `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StagingList) Reset() {
-	*x = StagingList{}
-	mi := &file_store_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StagingList) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StagingList) ProtoMessage() {}
-
-func (x *StagingList) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StagingList.ProtoReflect.Descriptor instead.
-func (*StagingList) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *StagingList) GetEntries() []*Staging {
-	if x != nil {
-		return x.Entries
-	}
-	return nil
-}
-
-// EndStaging rolls back some stagings of a transaction, and may then seal its others.
-type EndStaging struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	DiscardedIds []uint64               `protobuf:"varint,1,rep,packed,name=discarded_ids,json=discardedIds,proto3" json:"discarded_ids,omitempty"`
-	// The transaction's start_ts, or 0 to seal nothing.
-	SealedStartTs uint64 `protobuf:"varint,2,opt,name=sealed_start_ts,json=sealedStartTs,proto3" json:"sealed_start_ts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndStaging) Reset() {
-	*x = EndStaging{}
-	mi := &file_store_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndStaging) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndStaging) ProtoMessage() {}
-
-func (x *EndStaging) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndStaging.ProtoReflect.Descriptor instead.
-func (*EndStaging) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *EndStaging) GetDiscardedIds() []uint64 {
-	if x != nil {
-		return x.DiscardedIds
-	}
-	return nil
-}
-
-func (x *EndStaging) GetSealedStartTs() uint64 {
-	if x != nil {
-		return x.SealedStartTs
-	}
-	return 0
-}
-
 // Commit records that a transaction committed, if its primary lock is still present.
 type Commit struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Transaction *TransactionRef        `protobuf:"bytes,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The oracle's timestamp in a request; the leader raises it above the region's max_read_ts.
-	CommitTs uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	// The mvcc.MemberSet of the batch's members that do not commit.
-	ExcludedMembers []byte `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CommitTs      uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Commit) Reset() {
 	*x = Commit{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +335,7 @@ func (x *Commit) String() string {
 func (*Commit) ProtoMessage() {}
 
 func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +348,7 @@ func (x *Commit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Commit.ProtoReflect.Descriptor instead.
 func (*Commit) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Commit) GetTransaction() *TransactionRef {
@@ -645,13 +365,6 @@ func (x *Commit) GetCommitTs() uint64 {
 	return 0
 }
 
-func (x *Commit) GetExcludedMembers() []byte {
-	if x != nil {
-		return x.ExcludedMembers
-	}
-	return nil
-}
-
 // Rollback records that a transaction rolled back, unless it already has an outcome.
 type Rollback struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -664,7 +377,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +389,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +402,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rollback) GetTransaction() *TransactionRef {
@@ -717,7 +430,7 @@ type ExtendLock struct {
 
 func (x *ExtendLock) Reset() {
 	*x = ExtendLock{}
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +442,7 @@ func (x *ExtendLock) String() string {
 func (*ExtendLock) ProtoMessage() {}
 
 func (x *ExtendLock) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[8]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +455,7 @@ func (x *ExtendLock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendLock.ProtoReflect.Descriptor instead.
 func (*ExtendLock) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{8}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ExtendLock) GetTransaction() *TransactionRef {
@@ -764,15 +477,14 @@ type Resolution struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StartTs uint64                 `protobuf:"varint,1,opt,name=start_ts,json=startTs,proto3" json:"start_ts,omitempty"`
 	// 0 if the transaction rolled back.
-	CommitTs        uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
-	ExcludedMembers []byte `protobuf:"bytes,3,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	CommitTs      uint64 `protobuf:"varint,2,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolution) Reset() {
 	*x = Resolution{}
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +496,7 @@ func (x *Resolution) String() string {
 func (*Resolution) ProtoMessage() {}
 
 func (x *Resolution) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[9]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +509,7 @@ func (x *Resolution) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolution.ProtoReflect.Descriptor instead.
 func (*Resolution) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{9}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Resolution) GetStartTs() uint64 {
@@ -814,26 +526,17 @@ func (x *Resolution) GetCommitTs() uint64 {
 	return 0
 }
 
-func (x *Resolution) GetExcludedMembers() []byte {
-	if x != nil {
-		return x.ExcludedMembers
-	}
-	return nil
-}
-
 // Resolve applies outcomes to all locks that their transactions hold in the region.
 type Resolve struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Resolutions []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	// The locks of prewrites that end before this key stay. So a writer need not wait for all locks of a large transaction.
-	FromKey       []byte `protobuf:"bytes,2,opt,name=from_key,json=fromKey,proto3" json:"from_key,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Resolutions   []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +548,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[10]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +561,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{10}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Resolve) GetResolutions() []*Resolution {
@@ -868,9 +571,65 @@ func (x *Resolve) GetResolutions() []*Resolution {
 	return nil
 }
 
-func (x *Resolve) GetFromKey() []byte {
+// ResolutionBatch asks a store to resolve locks soon in the regions that it leads.
+type ResolutionBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// region_ids and resolutions are parallel.
+	RegionIds   []uint64      `protobuf:"varint,1,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	Resolutions []*Resolution `protobuf:"bytes,2,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// Transactions with locks on the store that the sender is still committing.
+	LiveStartTimestamps []uint64 `protobuf:"varint,3,rep,packed,name=live_start_timestamps,json=liveStartTimestamps,proto3" json:"live_start_timestamps,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ResolutionBatch) Reset() {
+	*x = ResolutionBatch{}
+	mi := &file_store_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolutionBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolutionBatch) ProtoMessage() {}
+
+func (x *ResolutionBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
-		return x.FromKey
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolutionBatch.ProtoReflect.Descriptor instead.
+func (*ResolutionBatch) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ResolutionBatch) GetRegionIds() []uint64 {
+	if x != nil {
+		return x.RegionIds
+	}
+	return nil
+}
+
+func (x *ResolutionBatch) GetResolutions() []*Resolution {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *ResolutionBatch) GetLiveStartTimestamps() []uint64 {
+	if x != nil {
+		return x.LiveStartTimestamps
 	}
 	return nil
 }
@@ -883,18 +642,14 @@ type Collect struct {
 	// Parts of dropped tables, whose versions are all deleted.
 	DroppedSpans []*Span `protobuf:"bytes,3,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
 	// The size of the deleted versions.
-	FreedBytes int64 `protobuf:"varint,4,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
-	// The ascending timestamps below safe_point whose reads need none of the records either.
-	SnapshotTimestamps []uint64 `protobuf:"fixed64,5,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
-	// The stagings whose entries are no longer needed once the records are deleted.
-	ForgottenStagingIds []uint64 `protobuf:"varint,20,rep,packed,name=forgotten_staging_ids,json=forgottenStagingIds,proto3" json:"forgotten_staging_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	FreedBytes    int64 `protobuf:"varint,4,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Collect) Reset() {
 	*x = Collect{}
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -906,7 +661,7 @@ func (x *Collect) String() string {
 func (*Collect) ProtoMessage() {}
 
 func (x *Collect) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[11]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -919,7 +674,7 @@ func (x *Collect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Collect.ProtoReflect.Descriptor instead.
 func (*Collect) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{11}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Collect) GetSafePoint() uint64 {
@@ -950,20 +705,6 @@ func (x *Collect) GetFreedBytes() int64 {
 	return 0
 }
 
-func (x *Collect) GetSnapshotTimestamps() []uint64 {
-	if x != nil {
-		return x.SnapshotTimestamps
-	}
-	return nil
-}
-
-func (x *Collect) GetForgottenStagingIds() []uint64 {
-	if x != nil {
-		return x.ForgottenStagingIds
-	}
-	return nil
-}
-
 // Command is one entry of a data region's log.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -975,7 +716,6 @@ type Command struct {
 	//	*Command_ExtendLock
 	//	*Command_Resolve
 	//	*Command_Collect
-	//	*Command_EndStaging
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -983,7 +723,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -995,7 +735,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[12]
+	mi := &file_store_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1008,7 +748,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{12}
+	return file_store_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Command) GetOperation() isCommand_Operation {
@@ -1072,15 +812,6 @@ func (x *Command) GetCollect() *Collect {
 	return nil
 }
 
-func (x *Command) GetEndStaging() *EndStaging {
-	if x != nil {
-		if x, ok := x.Operation.(*Command_EndStaging); ok {
-			return x.EndStaging
-		}
-	}
-	return nil
-}
-
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1109,10 +840,6 @@ type Command_Collect struct {
 	Collect *Collect `protobuf:"bytes,6,opt,name=collect,proto3,oneof"`
 }
 
-type Command_EndStaging struct {
-	EndStaging *EndStaging `protobuf:"bytes,20,opt,name=end_staging,json=endStaging,proto3,oneof"`
-}
-
 func (*Command_Prewrite) isCommand_Operation() {}
 
 func (*Command_Commit) isCommand_Operation() {}
@@ -1125,8 +852,6 @@ func (*Command_Resolve) isCommand_Operation() {}
 
 func (*Command_Collect) isCommand_Operation() {}
 
-func (*Command_EndStaging) isCommand_Operation() {}
-
 // CommandResult is the result of a Command.
 type CommandResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,15 +861,14 @@ type CommandResult struct {
 	// Set with COMMITTED.
 	CommitTs uint64 `protobuf:"varint,3,opt,name=commit_ts,json=commitTs,proto3" json:"commit_ts,omitempty"`
 	// If set, the other fields are not, and the command should be sent again. It may have been applied.
-	RegionError     *RegionError `protobuf:"bytes,4,opt,name=region_error,json=regionError,proto3" json:"region_error,omitempty"`
-	ExcludedMembers []byte       `protobuf:"bytes,10,opt,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	RegionError   *RegionError `protobuf:"bytes,4,opt,name=region_error,json=regionError,proto3" json:"region_error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +880,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[13]
+	mi := &file_store_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +893,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{13}
+	return file_store_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CommandResult) GetStatus() CommandStatus {
@@ -1200,13 +924,6 @@ func (x *CommandResult) GetRegionError() *RegionError {
 	return nil
 }
 
-func (x *CommandResult) GetExcludedMembers() []byte {
-	if x != nil {
-		return x.ExcludedMembers
-	}
-	return nil
-}
-
 // RegionCommand addresses a command to a region's leader.
 type RegionCommand struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1215,16 +932,16 @@ type RegionCommand struct {
 	Command  *Command               `protobuf:"bytes,3,opt,name=command,proto3" json:"command,omitempty"`
 	// The region's bounds as the sender knows them. A region error carries the routes that overlap them.
 	Span *Span `protobuf:"bytes,4,opt,name=span,proto3" json:"span,omitempty"`
-	// With a prewrite: the outcomes of its transaction's earlier attempts. The leader removes their
+	// With a prewrite: earlier attempts of its transaction that can never commit. The leader removes their
 	// locks, if they block the prewrite, without asking their primaries' regions.
-	EarlierOutcomes []*Resolution `protobuf:"bytes,5,rep,name=earlier_outcomes,json=earlierOutcomes,proto3" json:"earlier_outcomes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	AbortedStartTimestamps []uint64 `protobuf:"varint,5,rep,packed,name=aborted_start_timestamps,json=abortedStartTimestamps,proto3" json:"aborted_start_timestamps,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RegionCommand) Reset() {
 	*x = RegionCommand{}
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +953,7 @@ func (x *RegionCommand) String() string {
 func (*RegionCommand) ProtoMessage() {}
 
 func (x *RegionCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[14]
+	mi := &file_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +966,7 @@ func (x *RegionCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionCommand.ProtoReflect.Descriptor instead.
 func (*RegionCommand) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{14}
+	return file_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RegionCommand) GetRegionId() uint64 {
@@ -1280,9 +997,9 @@ func (x *RegionCommand) GetSpan() *Span {
 	return nil
 }
 
-func (x *RegionCommand) GetEarlierOutcomes() []*Resolution {
+func (x *RegionCommand) GetAbortedStartTimestamps() []uint64 {
 	if x != nil {
-		return x.EarlierOutcomes
+		return x.AbortedStartTimestamps
 	}
 	return nil
 }
@@ -1296,7 +1013,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1025,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[15]
+	mi := &file_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1038,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{15}
+	return file_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteRequest) GetCommands() []*RegionCommand {
@@ -1341,7 +1058,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1070,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1083,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteResponse) GetResults() []*CommandResult {
@@ -1374,6 +1091,95 @@ func (x *WriteResponse) GetResults() []*CommandResult {
 		return x.Results
 	}
 	return nil
+}
+
+// ReserveRequest queues a rerun for the key on which its last attempt conflicted.
+type ReserveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Priority      uint64                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveRequest) Reset() {
+	*x = ReserveRequest{}
+	mi := &file_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveRequest) ProtoMessage() {}
+
+func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
+func (*ReserveRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReserveRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *ReserveRequest) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+type ReserveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveResponse) Reset() {
+	*x = ReserveResponse{}
+	mi := &file_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveResponse) ProtoMessage() {}
+
+func (x *ReserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveResponse.ProtoReflect.Descriptor instead.
+func (*ReserveResponse) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
 // ReadRejection lists the parts of a read that a store did not serve.
@@ -1388,7 +1194,7 @@ type ReadRejection struct {
 
 func (x *ReadRejection) Reset() {
 	*x = ReadRejection{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1206,7 @@ func (x *ReadRejection) String() string {
 func (*ReadRejection) ProtoMessage() {}
 
 func (x *ReadRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1219,7 @@ func (x *ReadRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRejection.ProtoReflect.Descriptor instead.
 func (*ReadRejection) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRejection) GetSpans() []*Span {
@@ -1432,19 +1238,17 @@ func (x *ReadRejection) GetRoutes() []*RegionRoute {
 
 // RowsRequest reads the rows of sorted, disjoint spans. The store rejects what exceeds its size limit.
 type RowsRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs      uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	ReplicaRead ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
-	Spans       []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	// The reader's own stagings, ascending. Each ID is followed by a timestamp that was issued after its rows were written.
-	StagingIds    []uint64 `protobuf:"varint,40,rep,packed,name=staging_ids,json=stagingIds,proto3" json:"staging_ids,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReplicaRead   ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
+	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1260,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1273,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RowsRequest) GetReadTs() uint64 {
@@ -1493,13 +1297,6 @@ func (x *RowsRequest) GetSpans() []*Span {
 	return nil
 }
 
-func (x *RowsRequest) GetStagingIds() []uint64 {
-	if x != nil {
-		return x.StagingIds
-	}
-	return nil
-}
-
 type RowsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded mvcc.MutationList of puts: the rows of the spans that were not rejected.
@@ -1513,7 +1310,7 @@ type RowsResponse struct {
 
 func (x *RowsResponse) Reset() {
 	*x = RowsResponse{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1322,7 @@ func (x *RowsResponse) String() string {
 func (*RowsResponse) ProtoMessage() {}
 
 func (x *RowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1335,7 @@ func (x *RowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsResponse.ProtoReflect.Descriptor instead.
 func (*RowsResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RowsResponse) GetRows() []byte {
@@ -1562,19 +1359,108 @@ func (x *RowsResponse) GetIsTooOld() bool {
 	return false
 }
 
+// ProbeRequest asks a leader, without a read barrier, for the newest state of rows.
+type ProbeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeRequest) Reset() {
+	*x = ProbeRequest{}
+	mi := &file_store_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeRequest) ProtoMessage() {}
+
+func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
+func (*ProbeRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ProbeRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+type ProbeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each key.
+	States        []RowState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=tessel.RowState" json:"states,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProbeResponse) Reset() {
+	*x = ProbeResponse{}
+	mi := &file_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProbeResponse) ProtoMessage() {}
+
+func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
+func (*ProbeResponse) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ProbeResponse) GetStates() []RowState {
+	if x != nil {
+		return x.States
+	}
+	return nil
+}
+
 type OutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If 0, the store passes no read barrier, and PENDING says nothing about the commit timestamp.
-	ReadTs uint64 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	// As mvcc.AppendTransaction encodes them.
-	Transactions  []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	ReadTs        uint64            `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	Transactions  []*TransactionRef `protobuf:"bytes,2,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1472,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1485,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1609,7 +1495,7 @@ func (x *OutcomesRequest) GetReadTs() uint64 {
 	return 0
 }
 
-func (x *OutcomesRequest) GetTransactions() []byte {
+func (x *OutcomesRequest) GetTransactions() []*TransactionRef {
 	if x != nil {
 		return x.Transactions
 	}
@@ -1622,15 +1508,14 @@ type OutcomesResponse struct {
 	Statuses         []CommandStatus `protobuf:"varint,1,rep,packed,name=statuses,proto3,enum=tessel.CommandStatus" json:"statuses,omitempty"`
 	CommitTimestamps []uint64        `protobuf:"varint,2,rep,packed,name=commit_timestamps,json=commitTimestamps,proto3" json:"commit_timestamps,omitempty"`
 	// Covers the primary keys whose status is not valid.
-	Rejection       *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	ExcludedMembers [][]byte       `protobuf:"bytes,4,rep,name=excluded_members,json=excludedMembers,proto3" json:"excluded_members,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Rejection     *ReadRejection `protobuf:"bytes,3,opt,name=rejection,proto3" json:"rejection,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1527,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1540,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1679,74 +1564,11 @@ func (x *OutcomesResponse) GetRejection() *ReadRejection {
 	return nil
 }
 
-func (x *OutcomesResponse) GetExcludedMembers() [][]byte {
-	if x != nil {
-		return x.ExcludedMembers
-	}
-	return nil
-}
-
-// DecisionsRequest asks a gateway to have the primaries' regions decide transactions, as in Rollback.
-type DecisionsRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	CurrentTs uint64                 `protobuf:"varint,1,opt,name=current_ts,json=currentTs,proto3" json:"current_ts,omitempty"`
-	// As in OutcomesRequest.
-	Transactions  []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *DecisionsRequest) Reset() {
-	*x = DecisionsRequest{}
-	mi := &file_store_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DecisionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DecisionsRequest) ProtoMessage() {}
-
-func (x *DecisionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DecisionsRequest.ProtoReflect.Descriptor instead.
-func (*DecisionsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *DecisionsRequest) GetCurrentTs() uint64 {
-	if x != nil {
-		return x.CurrentTs
-	}
-	return 0
-}
-
-func (x *DecisionsRequest) GetTransactions() []byte {
-	if x != nil {
-		return x.Transactions
-	}
-	return nil
-}
-
 // LocksRequest lists the locks with start_ts <= read_ts, after a read barrier at read_ts.
 type LocksRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	Spans  []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
-	// Also list the locks with a higher start_ts.
-	IncludesNewer bool `protobuf:"varint,3,opt,name=includes_newer,json=includesNewer,proto3" json:"includes_newer,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	Spans         []*Span                `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,13 +1615,6 @@ func (x *LocksRequest) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
-}
-
-func (x *LocksRequest) GetIncludesNewer() bool {
-	if x != nil {
-		return x.IncludesNewer
-	}
-	return false
 }
 
 type LockInfo struct {
@@ -1914,119 +1729,6 @@ func (x *LocksResponse) GetRejection() *ReadRejection {
 	return nil
 }
 
-// FindWriteRequest searches sorted spans for a version with commit_ts > after_ts, after a read barrier at read_ts.
-type FindWriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	AfterTs       uint64                 `protobuf:"varint,2,opt,name=after_ts,json=afterTs,proto3" json:"after_ts,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindWriteRequest) Reset() {
-	*x = FindWriteRequest{}
-	mi := &file_store_proto_msgTypes[26]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindWriteRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindWriteRequest) ProtoMessage() {}
-
-func (x *FindWriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindWriteRequest.ProtoReflect.Descriptor instead.
-func (*FindWriteRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
-}
-
-func (x *FindWriteRequest) GetReadTs() uint64 {
-	if x != nil {
-		return x.ReadTs
-	}
-	return 0
-}
-
-func (x *FindWriteRequest) GetAfterTs() uint64 {
-	if x != nil {
-		return x.AfterTs
-	}
-	return 0
-}
-
-func (x *FindWriteRequest) GetSpans() []*Span {
-	if x != nil {
-		return x.Spans
-	}
-	return nil
-}
-
-type FindWriteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsFound       bool                   `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
-	Rejection     *ReadRejection         `protobuf:"bytes,2,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindWriteResponse) Reset() {
-	*x = FindWriteResponse{}
-	mi := &file_store_proto_msgTypes[27]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindWriteResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindWriteResponse) ProtoMessage() {}
-
-func (x *FindWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[27]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindWriteResponse.ProtoReflect.Descriptor instead.
-func (*FindWriteResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{27}
-}
-
-func (x *FindWriteResponse) GetIsFound() bool {
-	if x != nil {
-		return x.IsFound
-	}
-	return false
-}
-
-func (x *FindWriteResponse) GetRejection() *ReadRejection {
-	if x != nil {
-		return x.Rejection
-	}
-	return nil
-}
-
 // CollectGarbageRequest runs one round of garbage collection in the parts of the sorted spans that the
 // store leads. In each part that it does not reject, every lock with start_ts <= safe_point is resolved.
 type CollectGarbageRequest struct {
@@ -2037,18 +1739,14 @@ type CollectGarbageRequest struct {
 	// The safe point of an earlier round that covered the whole key space, or 0. Older outcomes are deleted.
 	OutcomeHorizon uint64 `protobuf:"varint,3,opt,name=outcome_horizon,json=outcomeHorizon,proto3" json:"outcome_horizon,omitempty"`
 	// The tables dropped at or before safe_point.
-	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
-	// The ascending timestamps of the named snapshots, which stay readable.
-	SnapshotTimestamps []uint64 `protobuf:"fixed64,5,rep,packed,name=snapshot_timestamps,json=snapshotTimestamps,proto3" json:"snapshot_timestamps,omitempty"`
-	// The number of named snapshots that the cluster has ever dropped.
-	DroppedSnapshotCount uint64 `protobuf:"varint,6,opt,name=dropped_snapshot_count,json=droppedSnapshotCount,proto3" json:"dropped_snapshot_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[28]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2060,7 +1758,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[28]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2073,7 +1771,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{28}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -2104,20 +1802,6 @@ func (x *CollectGarbageRequest) GetDroppedSpans() []*Span {
 	return nil
 }
 
-func (x *CollectGarbageRequest) GetSnapshotTimestamps() []uint64 {
-	if x != nil {
-		return x.SnapshotTimestamps
-	}
-	return nil
-}
-
-func (x *CollectGarbageRequest) GetDroppedSnapshotCount() uint64 {
-	if x != nil {
-		return x.DroppedSnapshotCount
-	}
-	return 0
-}
-
 type CollectGarbageResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rejection     *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
@@ -2127,7 +1811,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[29]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2139,7 +1823,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[29]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2152,7 +1836,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{29}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -2170,7 +1854,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0eTransactionRef\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
-	"primaryKey\"\xbe\x02\n" +
+	"primaryKey\"\xed\x01\n" +
 	"\bPrewrite\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1f\n" +
 	"\vprimary_key\x18\x02 \x01(\fR\n" +
@@ -2179,40 +1863,10 @@ const file_store_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x01(\fR\tmutations\x12\x1a\n" +
 	"\bpriority\x18\x05 \x01(\x04R\bpriority\x12#\n" +
 	"\rchecked_index\x18\x06 \x01(\x04R\fcheckedIndex\x12)\n" +
-	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\x12\x1d\n" +
-	"\n" +
-	"is_partial\x18\b \x01(\bR\tisPartial\x120\n" +
-	"\n" +
-	"staged_run\x18\x14 \x01(\v2\x11.tessel.StagedRunR\tstagedRun\"B\n" +
-	"\tStagedRun\x12\x1d\n" +
-	"\n" +
-	"staging_id\x18\x01 \x01(\x04R\tstagingId\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xb0\x02\n" +
-	"\aStaging\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.tessel.Staging.StateR\x05state\x128\n" +
-	"\vtransaction\x18\x03 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1d\n" +
-	"\n" +
-	"version_ts\x18\x04 \x01(\x04R\tversionTs\x12\x1b\n" +
-	"\texpiry_ts\x18\x05 \x01(\x04R\bexpiryTs\x12\x1b\n" +
-	"\tcommit_ts\x18\x06 \x01(\x04R\bcommitTs\"U\n" +
-	"\x05State\x12\x0e\n" +
-	"\n" +
-	"STATE_OPEN\x10\x00\x12\x10\n" +
-	"\fSTATE_SEALED\x10\x01\x12\x13\n" +
-	"\x0fSTATE_COMMITTED\x10\x02\x12\x15\n" +
-	"\x11STATE_ROLLED_BACK\x10\x03\"8\n" +
-	"\vStagingList\x12)\n" +
-	"\aentries\x18\x01 \x03(\v2\x0f.tessel.StagingR\aentries\"Y\n" +
-	"\n" +
-	"EndStaging\x12#\n" +
-	"\rdiscarded_ids\x18\x01 \x03(\x04R\fdiscardedIds\x12&\n" +
-	"\x0fsealed_start_ts\x18\x02 \x01(\x04R\rsealedStartTs\"\x8a\x01\n" +
+	"\x10checked_versions\x18\a \x03(\fR\x0fcheckedVersions\"_\n" +
 	"\x06Commit\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
-	"\x10excluded_members\x18\n" +
-	" \x01(\fR\x0fexcludedMembers\"c\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"c\n" +
 	"\bRollback\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1d\n" +
 	"\n" +
@@ -2220,24 +1874,25 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"ExtendLock\x128\n" +
 	"\vtransaction\x18\x01 \x01(\v2\x16.tessel.TransactionRefR\vtransaction\x12\x1b\n" +
-	"\texpiry_ts\x18\x02 \x01(\x04R\bexpiryTs\"o\n" +
+	"\texpiry_ts\x18\x02 \x01(\x04R\bexpiryTs\"D\n" +
 	"\n" +
 	"Resolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\x12)\n" +
-	"\x10excluded_members\x18\x03 \x01(\fR\x0fexcludedMembers\"Z\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"?\n" +
 	"\aResolve\x124\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x19\n" +
-	"\bfrom_key\x18\x02 \x01(\fR\afromKey\"\x84\x02\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"\x9a\x01\n" +
+	"\x0fResolutionBatch\x12\x1d\n" +
+	"\n" +
+	"region_ids\x18\x01 \x03(\x04R\tregionIds\x124\n" +
+	"\vresolutions\x18\x02 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x122\n" +
+	"\x15live_start_timestamps\x18\x03 \x03(\x04R\x13liveStartTimestamps\"\x9f\x01\n" +
 	"\aCollect\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12!\n" +
 	"\fstorage_keys\x18\x02 \x03(\fR\vstorageKeys\x121\n" +
 	"\rdropped_spans\x18\x03 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x12\x1f\n" +
 	"\vfreed_bytes\x18\x04 \x01(\x03R\n" +
-	"freedBytes\x12/\n" +
-	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\x122\n" +
-	"\x15forgotten_staging_ids\x18\x14 \x03(\x04R\x13forgottenStagingIds\"\xe8\x02\n" +
+	"freedBytes\"\xb1\x02\n" +
 	"\aCommand\x12.\n" +
 	"\bprewrite\x18\x01 \x01(\v2\x10.tessel.PrewriteH\x00R\bprewrite\x12(\n" +
 	"\x06commit\x18\x02 \x01(\v2\x0e.tessel.CommitH\x00R\x06commit\x12.\n" +
@@ -2245,57 +1900,53 @@ const file_store_proto_rawDesc = "" +
 	"\vextend_lock\x18\x04 \x01(\v2\x12.tessel.ExtendLockH\x00R\n" +
 	"extendLock\x12+\n" +
 	"\aresolve\x18\x05 \x01(\v2\x0f.tessel.ResolveH\x00R\aresolve\x12+\n" +
-	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollect\x125\n" +
-	"\vend_staging\x18\x14 \x01(\v2\x12.tessel.EndStagingH\x00R\n" +
-	"endStagingB\v\n" +
-	"\toperation\"\xd0\x01\n" +
+	"\acollect\x18\x06 \x01(\v2\x0f.tessel.CollectH\x00R\acollectB\v\n" +
+	"\toperation\"\xa5\x01\n" +
 	"\rCommandResult\x12-\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x15.tessel.CommandStatusR\x06status\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1b\n" +
 	"\tcommit_ts\x18\x03 \x01(\x04R\bcommitTs\x126\n" +
-	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\x12)\n" +
-	"\x10excluded_members\x18\n" +
-	" \x01(\fR\x0fexcludedMembers\"\xce\x01\n" +
+	"\fregion_error\x18\x04 \x01(\v2\x13.tessel.RegionErrorR\vregionError\"\xc9\x01\n" +
 	"\rRegionCommand\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
 	"\acommand\x18\x03 \x01(\v2\x0f.tessel.CommandR\acommand\x12 \n" +
-	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x12=\n" +
-	"\x10earlier_outcomes\x18\x05 \x03(\v2\x12.tessel.ResolutionR\x0fearlierOutcomes\"A\n" +
+	"\x04span\x18\x04 \x01(\v2\f.tessel.SpanR\x04span\x128\n" +
+	"\x18aborted_start_timestamps\x18\x05 \x03(\x04R\x16abortedStartTimestamps\"A\n" +
 	"\fWriteRequest\x121\n" +
 	"\bcommands\x18\x01 \x03(\v2\x15.tessel.RegionCommandR\bcommands\"@\n" +
 	"\rWriteResponse\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresults\"`\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.tessel.CommandResultR\aresults\">\n" +
+	"\x0eReserveRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\x04R\bpriority\"\x11\n" +
+	"\x0fReserveResponse\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xa3\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\x82\x01\n" +
 	"\vRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1f\n" +
-	"\vstaging_ids\x18( \x03(\x04R\n" +
-	"stagingIds\"u\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"u\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"N\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"\"\n" +
+	"\fProbeRequest\x12\x12\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"9\n" +
+	"\rProbeResponse\x12(\n" +
+	"\x06states\x18\x01 \x03(\x0e2\x10.tessel.RowStateR\x06states\"f\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
-	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
-	"\ftransactions\x18\x02 \x01(\fR\ftransactions\"\xd2\x01\n" +
+	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
+	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xa7\x01\n" +
 	"\x10OutcomesResponse\x121\n" +
 	"\bstatuses\x18\x01 \x03(\x0e2\x15.tessel.CommandStatusR\bstatuses\x12+\n" +
 	"\x11commit_timestamps\x18\x02 \x03(\x04R\x10commitTimestamps\x123\n" +
-	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12)\n" +
-	"\x10excluded_members\x18\x04 \x03(\fR\x0fexcludedMembers\"U\n" +
-	"\x10DecisionsRequest\x12\x1d\n" +
-	"\n" +
-	"current_ts\x18\x01 \x01(\x04R\tcurrentTs\x12\"\n" +
-	"\ftransactions\x18\x02 \x01(\fR\ftransactions\"r\n" +
+	"\trejection\x18\x03 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"K\n" +
 	"\fLocksRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
-	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x12%\n" +
-	"\x0eincludes_newer\x18\x03 \x01(\bR\rincludesNewer\"X\n" +
+	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\"X\n" +
 	"\bLockInfo\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
 	"\bstart_ts\x18\x02 \x01(\x04R\astartTs\x12\x1f\n" +
@@ -2303,24 +1954,15 @@ const file_store_proto_rawDesc = "" +
 	"primaryKey\"l\n" +
 	"\rLocksResponse\x12&\n" +
 	"\x05locks\x18\x01 \x03(\v2\x10.tessel.LockInfoR\x05locks\x123\n" +
-	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"j\n" +
-	"\x10FindWriteRequest\x12\x17\n" +
-	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\x19\n" +
-	"\bafter_ts\x18\x02 \x01(\x04R\aafterTs\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"c\n" +
-	"\x11FindWriteResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound\x123\n" +
-	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"\x9d\x02\n" +
+	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\"\xb6\x01\n" +
 	"\x15CollectGarbageRequest\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x02 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x12/\n" +
-	"\x13snapshot_timestamps\x18\x05 \x03(\x06R\x12snapshotTimestamps\x124\n" +
-	"\x16dropped_snapshot_count\x18\x06 \x01(\x04R\x14droppedSnapshotCount\"M\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"M\n" +
 	"\x16CollectGarbageResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xbb\x04\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\x9b\x03\n" +
 	"\rCommandStatus\x12\x15\n" +
 	"\x11COMMAND_STATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16COMMAND_STATUS_PENDING\x10\x01\x12\x1c\n" +
@@ -2335,12 +1977,11 @@ const file_store_proto_rawDesc = "" +
 	"\x16COMMAND_STATUS_INVALID\x10\n" +
 	"\x12\x1e\n" +
 	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v\x12\x1c\n" +
-	"\x18COMMAND_STATUS_DISK_FULL\x10\x14\x12\x1e\n" +
-	"\x1aCOMMAND_STATUS_UNAVAILABLE\x10\x15\x12\x1d\n" +
-	"\x19COMMAND_STATUS_ROW_LOCKED\x10\x1e\x12\x1f\n" +
-	"\x1bCOMMAND_STATUS_GUARD_FAILED\x10\x1f\x12\x1c\n" +
-	"\x18COMMAND_STATUS_CONTENDED\x10 \x12 \n" +
-	"\x1cCOMMAND_STATUS_OUT_OF_MEMORY\x10(B\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x18COMMAND_STATUS_DISK_FULL\x10\x14*N\n" +
+	"\bRowState\x12\x15\n" +
+	"\x11ROW_STATE_UNKNOWN\x10\x00\x12\x15\n" +
+	"\x11ROW_STATE_PRESENT\x10\x01\x12\x14\n" +
+	"\x10ROW_STATE_ABSENT\x10\x02B\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -2355,89 +1996,82 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
-	(Staging_State)(0),             // 1: tessel.Staging.State
+	(RowState)(0),                  // 1: tessel.RowState
 	(*TransactionRef)(nil),         // 2: tessel.TransactionRef
 	(*Prewrite)(nil),               // 3: tessel.Prewrite
-	(*StagedRun)(nil),              // 4: tessel.StagedRun
-	(*Staging)(nil),                // 5: tessel.Staging
-	(*StagingList)(nil),            // 6: tessel.StagingList
-	(*EndStaging)(nil),             // 7: tessel.EndStaging
-	(*Commit)(nil),                 // 8: tessel.Commit
-	(*Rollback)(nil),               // 9: tessel.Rollback
-	(*ExtendLock)(nil),             // 10: tessel.ExtendLock
-	(*Resolution)(nil),             // 11: tessel.Resolution
-	(*Resolve)(nil),                // 12: tessel.Resolve
-	(*Collect)(nil),                // 13: tessel.Collect
-	(*Command)(nil),                // 14: tessel.Command
-	(*CommandResult)(nil),          // 15: tessel.CommandResult
-	(*RegionCommand)(nil),          // 16: tessel.RegionCommand
-	(*WriteRequest)(nil),           // 17: tessel.WriteRequest
-	(*WriteResponse)(nil),          // 18: tessel.WriteResponse
-	(*ReadRejection)(nil),          // 19: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 20: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 21: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
-	(*DecisionsRequest)(nil),       // 24: tessel.DecisionsRequest
+	(*Commit)(nil),                 // 4: tessel.Commit
+	(*Rollback)(nil),               // 5: tessel.Rollback
+	(*ExtendLock)(nil),             // 6: tessel.ExtendLock
+	(*Resolution)(nil),             // 7: tessel.Resolution
+	(*Resolve)(nil),                // 8: tessel.Resolve
+	(*ResolutionBatch)(nil),        // 9: tessel.ResolutionBatch
+	(*Collect)(nil),                // 10: tessel.Collect
+	(*Command)(nil),                // 11: tessel.Command
+	(*CommandResult)(nil),          // 12: tessel.CommandResult
+	(*RegionCommand)(nil),          // 13: tessel.RegionCommand
+	(*WriteRequest)(nil),           // 14: tessel.WriteRequest
+	(*WriteResponse)(nil),          // 15: tessel.WriteResponse
+	(*ReserveRequest)(nil),         // 16: tessel.ReserveRequest
+	(*ReserveResponse)(nil),        // 17: tessel.ReserveResponse
+	(*ReadRejection)(nil),          // 18: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 19: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 20: tessel.RowsResponse
+	(*ProbeRequest)(nil),           // 21: tessel.ProbeRequest
+	(*ProbeResponse)(nil),          // 22: tessel.ProbeResponse
+	(*OutcomesRequest)(nil),        // 23: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 24: tessel.OutcomesResponse
 	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
 	(*LockInfo)(nil),               // 26: tessel.LockInfo
 	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
-	(*FindWriteRequest)(nil),       // 28: tessel.FindWriteRequest
-	(*FindWriteResponse)(nil),      // 29: tessel.FindWriteResponse
-	(*CollectGarbageRequest)(nil),  // 30: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 31: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 32: tessel.Span
-	(*RegionError)(nil),            // 33: tessel.RegionError
-	(*RegionRoute)(nil),            // 34: tessel.RegionRoute
-	(ReplicaRead)(0),               // 35: tessel.ReplicaRead
+	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 30: tessel.Span
+	(*RegionError)(nil),            // 31: tessel.RegionError
+	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
+	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
-	4,  // 0: tessel.Prewrite.staged_run:type_name -> tessel.StagedRun
-	1,  // 1: tessel.Staging.state:type_name -> tessel.Staging.State
-	2,  // 2: tessel.Staging.transaction:type_name -> tessel.TransactionRef
-	5,  // 3: tessel.StagingList.entries:type_name -> tessel.Staging
-	2,  // 4: tessel.Commit.transaction:type_name -> tessel.TransactionRef
-	2,  // 5: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
-	2,  // 6: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
-	11, // 7: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	32, // 8: tessel.Collect.dropped_spans:type_name -> tessel.Span
-	3,  // 9: tessel.Command.prewrite:type_name -> tessel.Prewrite
-	8,  // 10: tessel.Command.commit:type_name -> tessel.Commit
-	9,  // 11: tessel.Command.rollback:type_name -> tessel.Rollback
-	10, // 12: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
-	12, // 13: tessel.Command.resolve:type_name -> tessel.Resolve
-	13, // 14: tessel.Command.collect:type_name -> tessel.Collect
-	7,  // 15: tessel.Command.end_staging:type_name -> tessel.EndStaging
-	0,  // 16: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	33, // 17: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	14, // 18: tessel.RegionCommand.command:type_name -> tessel.Command
-	32, // 19: tessel.RegionCommand.span:type_name -> tessel.Span
-	11, // 20: tessel.RegionCommand.earlier_outcomes:type_name -> tessel.Resolution
-	16, // 21: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	15, // 22: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	32, // 23: tessel.ReadRejection.spans:type_name -> tessel.Span
-	34, // 24: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	35, // 25: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	32, // 26: tessel.RowsRequest.spans:type_name -> tessel.Span
-	19, // 27: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	0,  // 28: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	19, // 29: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	32, // 30: tessel.LocksRequest.spans:type_name -> tessel.Span
-	26, // 31: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	19, // 32: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	32, // 33: tessel.FindWriteRequest.spans:type_name -> tessel.Span
-	19, // 34: tessel.FindWriteResponse.rejection:type_name -> tessel.ReadRejection
-	32, // 35: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	32, // 36: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	19, // 37: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	2,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
+	2,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
+	2,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
+	7,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
+	7,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
+	30, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	3,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
+	4,  // 7: tessel.Command.commit:type_name -> tessel.Commit
+	5,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
+	6,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
+	8,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
+	10, // 11: tessel.Command.collect:type_name -> tessel.Collect
+	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
+	31, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	11, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
+	30, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	13, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	12, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	30, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
+	32, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	33, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	30, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
+	18, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 23: tessel.ProbeResponse.states:type_name -> tessel.RowState
+	2,  // 24: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	18, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
+	26, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	18, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	30, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	30, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	18, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2446,14 +2080,13 @@ func file_store_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_store_proto_msgTypes[12].OneofWrappers = []any{
+	file_store_proto_msgTypes[9].OneofWrappers = []any{
 		(*Command_Prewrite)(nil),
 		(*Command_Commit)(nil),
 		(*Command_Rollback)(nil),
 		(*Command_ExtendLock)(nil),
 		(*Command_Resolve)(nil),
 		(*Command_Collect)(nil),
-		(*Command_EndStaging)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2461,7 +2094,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

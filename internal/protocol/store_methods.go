@@ -8,8 +8,15 @@ var (
 	StoreWrite = transport.NewMethod[WriteRequest, WriteResponse]("store.Write", transport.ClassDefault)
 	// StoreWriteBulk is StoreWrite for the chunks of large transactions, which would delay small ones.
 	StoreWriteBulk = transport.NewMethod[WriteRequest, WriteResponse]("store.WriteBulk", transport.ClassBulk)
+	// StoreResolutions carries outcomes that nobody waits for.
+	StoreResolutions = transport.NewStream[ResolutionBatch]("store.Resolutions", transport.ClassDefault)
+	// StoreReserve waits until a rerun is the next writer of a contended key. In ClassDefault, that wait would
+	// count as the response time of a slow server, and the transport would delay all other requests to the store.
+	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassControl)
 	// StoreReadRows reads rows at a timestamp.
 	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
+	// StoreProbeRows tells whether increments and inserts are likely to succeed.
+	StoreProbeRows = transport.NewMethod[ProbeRequest, ProbeResponse]("store.ProbeRows", transport.ClassDefault)
 	// StoreReadOutcomes reads the outcome records of transactions.
 	StoreReadOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("store.ReadOutcomes", transport.ClassDefault)
 	// RelayOutcomes asks the caller of a read for outcomes at that read's timestamp.
@@ -19,6 +26,4 @@ var (
 		"store.CollectGarbage", transport.ClassBulk)
 	// StoreListLocks lists locks without resolving them.
 	StoreListLocks = transport.NewMethod[LocksRequest, LocksResponse]("store.ListLocks", transport.ClassBulk)
-	// StoreFindWrite tells whether a key range was written after a timestamp.
-	StoreFindWrite = transport.NewMethod[FindWriteRequest, FindWriteResponse]("store.FindWrite", transport.ClassBulk)
 )

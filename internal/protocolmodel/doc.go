@@ -1,32 +1,18 @@
-// Package protocolmodel checks explicit-state models of the protocol, by visiting every reachable state.
+// Package protocolmodel checks two explicit-state models of the protocol, by visiting every reachable state.
 //
 //	go test ./internal/protocolmodel -v  # the state counts, and the shortest counterexample of each removed rule
 //
-// The barrier model is one region on three Raft replicas, with a change of leader, a split, one writer and
-// one reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
+// The barrier model is one region on three Raft replicas, with a change of leader, one writer and one
+// reader. It shows that a replica which has passed a barrier at T has the lock of each transaction that
 // commits at or before T, and, after a full barrier, its outcome too.
 //
 // The transaction model takes that for granted: each region is one copy with a max_read_ts. It has one
-// hot row with increments, exclusive writes, batches, duplicate prewrites, late resolutions, a
+// hot row with increments, exclusive writes, commit groups, duplicate prewrites, late resolutions, a
 // sweeper and garbage collection. It shows that each read equals the committed transactions in timestamp
 // order, that no update is lost, that the row never overflows, and that a failed member has no effect.
-//
-// The guard model is one balance with batches of credits, guarded debits and unguarded ones, lost responses, and any
-// subset of a batch excluded. It shows that each guard holds in commit order, and that no committed member is lost.
-//
-// The row lock model is one row with exclusive and shared locks that may be lost at any time, upgrades, pipelined increments
-// and ON CONFLICT DO NOTHING. It shows that each holder that commits has read exactly the commits before its own, and that
-// no transaction fails unless a lock was lost.
-//
-// The old disk model is one region on three replicas, one of which crashes, reboots, stops cleanly, fences a
-// peer, and returns with any earlier copy of its disk. It shows that the rule of package recovery keeps one
-// leader a term and every committed entry, with no timeout.
-//
-// The schema model has one change of a table, whose locks may expire, and one writer of that table. It shows
-// that the writer commits before the change has finished its wait, and at a lower timestamp, or one of them fails.
 //
 // A model that passes may only be too weak. So each rule is also removed in turn, which must produce a
 // violation, and each scenario must reach the rare states that it is meant for.
 //
-// Moves, the commit and abort of a merge, and liveness are not modeled. Package simulation covers them.
+// Splits, merges, moves, restarts and liveness are not modeled. Package simulation covers them.
 package protocolmodel

@@ -112,7 +112,7 @@ func (h *Host) beginAdmin(regionID protocol.RegionID) (*Replica, error) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if !r.isLeader() && !r.election.IsDesignated {
+	if !r.isLeader() && !r.election.isDesignated {
 		return nil, newNotLeaderError(regionID)
 	} else if r.isAdminRunning {
 		return nil, newUnavailableError(regionID, "another move or merge is in progress")

@@ -8,7 +8,6 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 )
 
 func TestSplitChildrenHaveLeaderWithoutElection(t *testing.T) {
@@ -190,7 +189,7 @@ func TestH35FrozenReplicaIsKeptForLaggingLeftReplica(t *testing.T) {
 		require.NoError(t, c.getHost(0).proposeAdminCommand(t.Context(), left.ID(), commit))
 		_, err := c.getHost(0).beginAdmin(right.ID())
 		requireRejection(t, err, codeNotFound)
-		time.Sleep(2 * timeouts.LeaderSilenceTicks * tickInterval) // The right replica campaigns, and is told of the merge.
+		time.Sleep(2 * leaderSilenceTicks * tickInterval) // The right replica campaigns, and is told of the merge.
 		require.NotNil(t, c.getHost(2).GetReplica(right.ID()))
 		resume()
 		require.EqualValues(t, 1, c.read(2, makeKey(1)).count)

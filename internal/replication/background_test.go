@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -16,17 +15,10 @@ func getAppliedIndex(c *testCluster, nodeIndex int) uint64 {
 	return c.getHost(nodeIndex).GetReplica(firstRegionID).Status().AppliedIndex
 }
 
-func getCommitIndex(c *testCluster, nodeIndex int) uint64 {
-	r := c.getHost(nodeIndex).GetReplica(firstRegionID)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.commitIndex
-}
-
-func submitBackground(c *testCluster, key keys.Key) {
-	c.getHost(0).Submit(slices.Values([]Proposal{{
-		RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsBackground: true,
-	}}), func(Result) {})
+func submitDeferrable(c *testCluster, key keys.Key) {
+	c.getHost(0).Submit(Proposal{
+		RegionID: firstRegionID, Epoch: protocol.Epoch(c.getRegion(0, key).Epoch), Data: encodeIncrement(key, 0), IsDeferrable: true,
+	}, func(Result) {})
 }
 
 func TestTwoWritesToIdleRegionCostTwelveMessages(t *testing.T) {
@@ -38,9 +30,8 @@ func TestTwoWritesToIdleRegionCostTwelveMessages(t *testing.T) {
 		c.increment(makeKey(0))
 		c.increment(makeKey(0))
 		time.Sleep(5 * tickInterval)
-		require.Equal(t, getAppliedIndex(c, 0), getCommitIndex(c, 2))
-		time.Sleep(2 * time.Second)
 		require.Equal(t, getAppliedIndex(c, 0), getAppliedIndex(c, 2))
+		time.Sleep(2 * time.Second)
 		// Each follower gets two appends and one heartbeat, and answers them.
 		require.EqualValues(t, 12, c.sumMetric(selectMessages)-before)
 	})
@@ -58,14 +49,30 @@ func TestFollowerReadDoesNotWaitForHeartbeat(t *testing.T) {
 	})
 }
 
+func TestDeferrableProposalSharesEntryOrIsReleased(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		first := c.increment(key)
+		firstIndex := getAppliedIndex(c, 0)
+		submitDeferrable(c, key)
+		time.Sleep(deferralInterval / 2)
+		require.Equal(t, first.count+2, c.increment(key).count)
+		require.Equal(t, firstIndex+1, getAppliedIndex(c, 0))
+
+		submitDeferrable(c, key)
+		time.Sleep(5 * tickInterval)
+		require.Equal(t, firstIndex+2, getAppliedIndex(c, 0))
+	})
+}
+
 func TestUrgentWorkDoesNotWaitForBackgroundEntries(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		key := makeKey(0)
 		expectedCount := c.increment(key).count
 		for range 20 {
 			for range 3 {
-				submitBackground(c, key)
-				time.Sleep(2 * networkDelay)
+				submitDeferrable(c, key)
+				time.Sleep(2*deferralInterval + networkDelay)
 			}
 			start := time.Now()
 			c.read(2, key)
@@ -82,10 +89,10 @@ func TestBackgroundEntrySendsNoBatch(t *testing.T) {
 		c.increment(makeKey(0))
 		time.Sleep(2 * time.Second)
 		start, firstIndex := time.Now(), getAppliedIndex(c, 0)
-		submitBackground(c, makeKey(0))
+		submitDeferrable(c, makeKey(0))
 		time.Sleep(time.Second)
 		for nodeIndex := range 3 {
-			require.Equal(t, firstIndex+1, getCommitIndex(c, nodeIndex))
+			require.Equal(t, firstIndex+1, getAppliedIndex(c, nodeIndex))
 			for _, p := range c.getHost(nodeIndex).peers.listPeers() {
 				p.outboxMutex.Lock()
 				flushTime := p.flushTime

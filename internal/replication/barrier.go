@@ -8,16 +8,14 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/syncutil"
-	"tessel/internal/timeouts"
-	"tessel/internal/timeutil"
 )
 
 // A barrier at T, which the oracle issued before the barrier began, has three parts:
 //
 //  1. The leader of term t raises max_read_ts to T and takes an index, atomically. The index covers its
-//     applied entries, those of earlier terms, and each later entry that has a commit timestamp or
-//     changes the region. Any other entry is acknowledged after T was issued, so the
-//     transaction that it belongs to either has its locks in an applied entry or commits above T.
+//     committed entries, those of earlier terms, and each entry in flight that has a commit timestamp or
+//     changes the region. Any other entry in flight is acknowledged after T was issued, so the
+//     transaction that it belongs to either has its locks in a committed entry or commits above T.
 //  2. A quorum confirms that it has seen no term above t. So every later leader is elected after T was
 //     issued, and raises max_read_ts above T before it proposes a commit.
 //  3. The replica applies that index while its term is t and its epoch is unchanged. The unchanged epoch
@@ -29,24 +27,21 @@ import (
 // A read of rows may instead pass by a comparison of logs; see barrier_comparison.go.
 
 const (
-	// stragglerTimeout replaces timeouts.BarrierTimeout if some of a barrier's reads have passed.
+	// barrierTimeout bounds a barrier. stragglerTimeout replaces it if some of its reads have passed.
+	barrierTimeout   = time.Second
 	stragglerTimeout = 250 * time.Millisecond
 	// refusalTimeout replaces it if rounds fail. The replica may be cut off from a leader that others reach.
 	refusalTimeout = 100 * time.Millisecond
-	// confirmationRetryDelay separates the rounds of ConfirmLeadership.
-	confirmationRetryDelay = 4 * time.Millisecond
+	maxRetryDelay  = 32 * time.Millisecond
 	// A first round of at least minSingleProbeCount reads asks only one other member of each region, and the
 	// rest after backupProbeDelay plus backupProbeFactor times the usual latency of the fastest peer that it
 	// asked, so that an overload adds no probes. Fewer reads share their messages so little that speed matters more.
 	minSingleProbeCount = 4
-	backupProbeFactor   = 2
-	backupProbeDelay    = 5 * time.Millisecond
+	backupProbeFactor   = 3
+	backupProbeDelay    = 20 * time.Millisecond
 	// prefetchDistance is the number of replicas whose cache misses overlap.
 	prefetchDistance = 8
 )
-
-// barrierBackoff separates the rounds of a read barrier.
-var barrierBackoff = timeutil.Backoff{Min: time.Millisecond, Max: 32 * time.Millisecond}
 
 // readState is a replica's state for reads.
 type readState struct {
@@ -62,6 +57,8 @@ type readState struct {
 	// dataSafeTS is the highest T that has passed by a comparison of logs at the current epoch.
 	dataSafeTS   protocol.Timestamp
 	confirmation stampedConfirmation
+	// hasRegainedLog is set once hasRegainedLogLocked has returned true.
+	hasRegainedLog bool
 	// waits are confirmed barriers whose index is not applied yet.
 	waits []*barrierWait
 }
@@ -90,7 +87,7 @@ type barrierRound struct {
 	readTS protocol.Timestamp
 	// asksOneMember limits each wait to one probe at a time, if that can complete a quorum.
 	asksOneMember bool
-	// minPeerLatency is the lowest answerLatency of the peers that the last sendProbes asked.
+	// minPeerLatency is the lowest probeLatency of the peers that the last sendProbes asked.
 	minPeerLatency time.Duration
 	pendingCount   atomic.Int64
 	done           syncutil.Signal
@@ -157,8 +154,8 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		kind = dataBarrier
 	}
 	start, firstFailure := time.Now(), time.Time{}
-	for retryCount := 0; len(pending) > 0; retryCount++ {
-		asksOneMember := retryCount == 0 && len(pending) >= minSingleProbeCount
+	for retryDelay := time.Millisecond; len(pending) > 0; retryDelay = min(2*retryDelay, maxRetryDelay) {
+		asksOneMember := retryDelay == time.Millisecond && len(pending) >= minSingleProbeCount
 		round, waits := startBarrierRound(readTS, pending, kind, asksOneMember)
 		if asksOneMember && !round.wait(ctx, min(backupProbeDelay+backupProbeFactor*round.minPeerLatency, stragglerTimeout/2)) {
 			round.sendBackupProbes(waits)
@@ -166,7 +163,7 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		isExpired := func() bool {
 			hasPassed = hasPassed || hasPassedWait(waits)
 			elapsed := time.Since(start)
-			return elapsed >= timeouts.BarrierTimeout || hasPassed && elapsed >= stragglerTimeout || ctx.Err() != nil || h.isDiskSlow(nil)
+			return elapsed >= barrierTimeout || hasPassed && elapsed >= stragglerTimeout || ctx.Err() != nil || h.isDiskSlow(nil)
 		}
 		for !round.wait(ctx, stragglerTimeout/2) && !isExpired() {
 		}
@@ -176,20 +173,15 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		remaining := pending[:0]
 		for i, read := range pending {
 			if read.Err == nil && waits[i].outcome.Load() != waitPassed {
-				if read.Err = read.Replica.checkContact(); read.Err == nil {
-					remaining = append(remaining, read)
-				}
+				remaining = append(remaining, read)
 			}
 		}
 		if pending = remaining; len(pending) == 0 || isExpired() || time.Since(firstFailure) >= refusalTimeout {
 			break
 		}
-		time.Sleep(barrierBackoff.GetDelay(retryCount))
+		time.Sleep(retryDelay)
 	}
 	for _, read := range pending {
-		if ctx.Err() == nil {
-			read.Replica.recordBarrierTimeout()
-		}
 		read.Err = newUnavailableError(read.Replica.regionID, "read barrier timed out: no leader, no quorum or a lagging replica")
 	}
 }
@@ -210,12 +202,12 @@ func (h *Host) ConfirmLeadership(ctx context.Context, regionID protocol.RegionID
 	if r == nil {
 		return 0, newNotFoundError(regionID)
 	}
-	for start := time.Now(); time.Since(start) < timeouts.BarrierTimeout && ctx.Err() == nil; time.Sleep(confirmationRetryDelay) {
+	for start := time.Now(); time.Since(start) < barrierTimeout && ctx.Err() == nil; time.Sleep(maxRetryDelay / 8) {
 		read := &Read{Replica: r, Region: r.Region()}
 		round, waits := startBarrierRound(0, []*Read{read}, leadershipCheck, false)
 		if read.Err != nil && read.Region == r.Region() {
 			return 0, read.Err
-		} else if round.wait(ctx, timeouts.BarrierTimeout) && waits[0].outcome.Load() == waitPassed {
+		} else if round.wait(ctx, barrierTimeout) && waits[0].outcome.Load() == waitPassed {
 			return waits[0].term, nil
 		}
 	}
@@ -235,7 +227,7 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 		w.round, w.replica, w.epoch = round, r, protocol.Epoch(read.Region.Epoch)
 		r.mutex.Lock()
 		read.Err = r.checkServing(w.epoch)
-		if read.Err == nil && kind == leadershipCheck && !r.isLeader() && !r.election.IsDesignated {
+		if read.Err == nil && kind == leadershipCheck && !r.isLeader() && !r.election.isDesignated {
 			read.Err = newNotLeaderError(r.regionID)
 		}
 		if read.Err != nil {
@@ -272,18 +264,15 @@ func (b *barrierRound) wait(ctx context.Context, timeout time.Duration) bool {
 func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 	w.term = r.term
 	if known := r.reads.confirmation; known.stamp != 0 && r.isLeader() && w.round.asksOneMember && known.peer.isLive() {
-		w.index, w.confirmations, w.probed = r.raiseMaxReadTimestampLocked(w.round.readTS, kind), r.self, r.self
+		w.index, w.confirmations, w.probed = r.raiseMaxReadTimestampLocked(w.round.readTS), r.self, r.self
 		w.queueProbe(known)
 		return
 	}
-	if r.requestApplyLocked() {
-		r.schedule()
-	}
 	if kind == dataBarrier {
-		r.compareLogLocked(w, r.self, r.reportLastIndexLocked(r.term))
+		r.compareLogLocked(w, r.self, r.reportLastIndexLocked())
 	}
-	if r.recovery.IsWaiting() || r.findBarrierLeaderLocked() == nil {
-		if r.election.IsUrgent = true; !r.mayPassByComparison(w) {
+	if r.recovery != nil || r.findBarrierLeaderLocked() == nil {
+		if r.election.isUrgent = true; !r.mayPassByComparison(w) {
 			w.finish(waitFailed)
 			return
 		}
@@ -291,7 +280,7 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 	if kind == leadershipCheck {
 		w.index = r.termStartIndex
 	} else if r.isLeader() {
-		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS, kind)
+		w.index = r.raiseMaxReadTimestampLocked(w.round.readTS)
 	}
 	w.confirmations, w.probed = r.self, r.self
 	r.addProbesLocked(w)
@@ -306,11 +295,9 @@ func (r *Replica) findBarrierLeaderLocked() *member {
 	return nil
 }
 
-// raiseMaxReadTimestampLocked returns the index of a barrier. A forced one also covers what only a follower has applied.
-func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp, kind barrierKind) uint64 {
-	if r.reads.maxReadTS = max(r.reads.maxReadTS, readTS); kind != forcedReadBarrier {
-		return max(r.appliedIndex, r.reads.lastOrderedIndex)
-	}
+// raiseMaxReadTimestampLocked returns the index of a barrier.
+func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp) uint64 {
+	r.reads.maxReadTS = max(r.reads.maxReadTS, readTS)
 	return max(r.commitIndex, r.reads.lastOrderedIndex)
 }
 
@@ -318,7 +305,7 @@ func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp, kind ba
 func (r *Replica) advanceWaitLocked(w *barrierWait) {
 	hasQuorum := w.index != 0 && r.voters.isQuorum(w.confirmations)
 	switch {
-	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen || r.mayHaveDivergedLocked():
+	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen:
 		w.finish(waitFailed)
 	case hasQuorum && w.index <= r.appliedIndex:
 		r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)
@@ -330,9 +317,7 @@ func (r *Replica) advanceWaitLocked(w *barrierWait) {
 		w.finish(waitFailed)
 	case hasQuorum && !w.isConfirmed:
 		if w.isConfirmed = true; len(r.reads.waits) < maxBarrierBatchSize {
-			if r.reads.waits = append(r.reads.waits, w); r.requestApplyLocked() {
-				r.schedule()
-			}
+			r.reads.waits = append(r.reads.waits, w)
 		} else {
 			w.finish(waitFailed)
 		}

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 )
 
 const (
@@ -74,7 +72,7 @@ func (w *barrierWait) queueProbe(target stampedConfirmation) {
 
 func (b *barrierRound) sendProbes() {
 	for i, group := range b.probes {
-		if latency := time.Duration(group.peer.answerLatency.Load()); i == 0 || latency < b.minPeerLatency {
+		if latency := time.Duration(group.peer.probeLatency.Load()); i == 0 || latency < b.minPeerLatency {
 			b.minPeerLatency = latency
 		}
 		group.peer.barriers.push(group.probes...)
@@ -97,11 +95,11 @@ func (b *barrierRound) sendBackupProbes(waits []barrierWait) {
 	b.sendProbes()
 }
 
-// recordLatency updates a moving average. A lost update does no harm.
-func recordLatency(average *atomic.Int64, latency time.Duration) {
+// recordProbeLatency updates a moving average. A lost update does no harm.
+func (p *peer) recordProbeLatency(latency time.Duration) {
 	const sampleWeightDivisor = 4
-	previous := average.Load()
-	average.Store(previous + (int64(latency)-previous)/sampleWeightDivisor)
+	average := p.probeLatency.Load()
+	p.probeLatency.Store(average + (int64(latency)-average)/sampleWeightDivisor)
 }
 
 func (p *peer) confirmTerms(probes []barrierProbe) {
@@ -140,16 +138,15 @@ func (p *peer) confirmTerms(probes []barrierProbe) {
 func (p *peer) requestConfirmations(request *protocol.BarrierRequest) *protocol.BarrierResponse {
 	count, start := len(request.RegionIds), time.Now()
 	if p.isLive() {
-		ctx, cancel := p.newCallContext(timeouts.BarrierTimeout)
+		ctx, cancel := p.newCallContext(barrierTimeout)
 		defer cancel()
 		response, err := protocol.ConfirmTerms.Call(ctx, p.host.config.Client, p.getAddress(), request)
 		if err == nil && len(response.Answers) == count && len(response.LastIndexes) == count {
-			recordLatency(&p.probeLatency, time.Since(start))
-			recordLatency(&p.answerLatency, time.Since(start))
+			p.recordProbeLatency(time.Since(start))
 			return response
 		}
 	}
-	recordLatency(&p.probeLatency, timeouts.BarrierTimeout)
+	p.recordProbeLatency(barrierTimeout)
 	return &protocol.BarrierResponse{Answers: make([]uint64, count), LastIndexes: make([]uint64, count)}
 }
 
@@ -193,7 +190,7 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 		if r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
 			r.mutex.Lock()
 			response.Answers[i] = r.answerProbeLocked(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]), &output)
-			response.LastIndexes[i] = r.reportLastIndexLocked(request.Terms[i])
+			response.LastIndexes[i] = r.reportLastIndexLocked()
 			r.mutex.Unlock()
 		}
 	}
@@ -211,10 +208,10 @@ func (r *Replica) ConfirmsTerm(term uint64) bool {
 
 func (r *Replica) answerProbeLocked(term uint64, readTS protocol.Timestamp, output *dispatcher) uint64 {
 	switch {
-	case r.isStopped || r.recovery.IsWaiting() || r.term > term:
+	case r.isStopped || r.recovery != nil || r.term > term:
 		return answerRefused
 	case r.isLeader() && r.term == term:
-		index := r.raiseMaxReadTimestampLocked(readTS, forcedReadBarrier) // A probe does not name its kind.
+		index := r.raiseMaxReadTimestampLocked(readTS)
 		r.announceCommitLocked(index, output)
 		return index
 	}

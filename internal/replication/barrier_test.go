@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +8,6 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 )
 
 func TestH21NewLeaderWaitsForItsOwnTerm(t *testing.T) {
@@ -95,7 +93,7 @@ func TestBarrierWaitsForPlainCommandOnlyOnceItIsAcknowledged(t *testing.T) {
 		key, written := makeKey(0), make(chan Result, 1)
 		resumeFirst, resumeSecond := c.pause(1, firstRegionID), c.pause(2, firstRegionID)
 		proposal := Proposal{RegionID: firstRegionID, Epoch: 1, Data: encodeIncrement(key, 0)}
-		c.getHost(0).Submit(slices.Values([]Proposal{proposal}), func(result Result) { written <- result })
+		c.getHost(0).Submit(proposal, func(result Result) { written <- result })
 		time.Sleep(settleTime)
 		require.Equal(t, readResult{}, <-c.startRead(2, key))
 		resumeFirst()
@@ -229,7 +227,7 @@ func TestSlowRegionDoesNotHoldUpBatch(t *testing.T) {
 		host, start := c.getHost(2), time.Now()
 		reads := newReads(host.FindReplicas(keys.FullSpan()))
 		host.PassBarrier(t.Context(), c.getTimestamp(), reads, BarrierOptions{})
-		require.Less(t, time.Since(start), timeouts.BarrierTimeout)
+		require.Less(t, time.Since(start), barrierTimeout)
 		require.NoError(t, reads[0].Err)
 		requireRejection(t, reads[1].Err, codeUnavailable)
 		require.NoError(t, reads[2].Err)

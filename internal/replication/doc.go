@@ -22,7 +22,4 @@
 // One goroutine, timer or fsync per region does not scale to thousands of regions a node. So a fixed
 // pool of workers steps all groups, one goroutine syncs all logs, messages travel in batches per node
 // pair, and failure detection is per node pair, which lets an idle region stop all activity.
-//
-// The subpackages hold what needs no replica: recovery, election and liveness are state machines without I/O, and
-// snapshot moves data between engines.
 package replication

@@ -20,14 +20,11 @@ const hostPrefix = storage.ReplicationPrefix
 
 // The second byte of a key below hostPrefix.
 const (
-	hostStateTag  byte = 'h'
-	ingestionTag  byte = 'i'
-	journalTag    byte = 'j' // Followed by the sequence.
-	recoveryTag   byte = 'm' // Followed by the region ID.
-	quarantineTag byte = 'q' // Followed by the region ID.
-	replicaTag    byte = 'r' // Followed by the region ID and a record suffix.
-	tombstoneTag  byte = 't' // Followed by the region ID. The value is the lowest allowed replica ID.
-	witnessTag    byte = 'w' // Followed by a node ID.
+	hostStateTag byte = 'h'
+	ingestionTag byte = 'i'
+	journalTag   byte = 'j' // Followed by the sequence.
+	replicaTag   byte = 'r' // Followed by the region ID and a record suffix.
+	tombstoneTag byte = 't' // Followed by the region ID. The value is the lowest allowed replica ID.
 )
 
 // The suffixes of a replica's records, in key order.
@@ -129,13 +126,12 @@ func newStoredReplica(state *protocol.RegionState, applied *protocol.AppliedStat
 
 func newAppliedState(position logPosition, attributes Attributes) *protocol.AppliedState {
 	return &protocol.AppliedState{
-		AppliedIndex:       position.index,
-		AppliedTerm:        position.term,
-		GcSafePoint:        uint64(attributes.GCSafePoint),
-		SnapshotTimestamps: attributes.SnapshotTimestamps,
-		OutcomeHorizon:     uint64(attributes.OutcomeHorizon),
-		SizeBytes:          attributes.SizeBytes,
-		MachineState:       attributes.MachineState,
+		AppliedIndex:   position.index,
+		AppliedTerm:    position.term,
+		GcSafePoint:    uint64(attributes.GCSafePoint),
+		OutcomeHorizon: uint64(attributes.OutcomeHorizon),
+		SizeBytes:      attributes.SizeBytes,
+		MachineState:   attributes.MachineState,
 	}
 }
 
@@ -198,21 +194,4 @@ func readTombstones(engine *storage.Engine) (map[protocol.RegionID]protocol.Repl
 		return nil
 	})
 	return tombstones, err
-}
-
-func makeRecoveryKey(regionID protocol.RegionID) []byte {
-	return appendRegionKey(nil, recoveryTag, regionID)
-}
-
-func deleteRecoveryRecord(batch *pebble.Batch, regionID protocol.RegionID) {
-	mustSucceed(batch.Delete(makeRecoveryKey(regionID), nil), "delete a recovery record")
-}
-
-func readRecoveryStates(engine *storage.Engine) (map[protocol.RegionID]*protocol.RecoveryState, error) {
-	states := make(map[protocol.RegionID]*protocol.RecoveryState)
-	return states, storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, recoveryTag}), func(key, value []byte) error {
-		state := &protocol.RecoveryState{}
-		states[protocol.RegionID(binary.BigEndian.Uint64(key[2:]))] = state
-		return state.UnmarshalVT(value)
-	})
 }

@@ -17,8 +17,6 @@ const (
 	slowLeader
 	// replicaMissing means that the sender needs a snapshot before it can take part.
 	replicaMissing
-	// replicaWaiting means that the sender acknowledges nothing until an unreachable voter returns.
-	replicaWaiting
 	// replicaRemoved means that the receiver is no longer a member of its region.
 	replicaRemoved
 	// regionMerged means that the receiver's region was merged into its left neighbor.
@@ -72,6 +70,11 @@ func newEntry(term, index uint64, entryType raftpb.EntryType, data []byte) *raft
 	entry := &block.entry
 	entry.Term, entry.Index, entry.Type, entry.Data = &block.term, &block.index, &block.entryType, data
 	return entry
+}
+
+// newLocalMessage returns a message to this replica that stands for something it learned outside Raft.
+func (r *Replica) newLocalMessage(messageType raftpb.MessageType, from, term uint64) *raftpb.Message {
+	return newMessage(messageValues{messageType: messageType, from: from, to: uint64(r.replicaID), term: term})
 }
 
 // newNotice returns the envelope that answers request with a notice.

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -52,9 +51,9 @@ func (c *testCluster) forceElection(index int, regionID protocol.RegionID) {
 // submitIncrement starts an increment, and returns once the node has done all that it can without waiting.
 func (c *testCluster) submitIncrement(index int, region *protocol.RegionDescriptor, key keys.Key) <-chan Result {
 	results := make(chan Result, 1)
-	c.getHost(index).Submit(slices.Values([]Proposal{{
+	c.getHost(index).Submit(Proposal{
 		RegionID: region.ID(), Epoch: protocol.Epoch(region.Epoch), Data: encodeIncrement(key, 0), NeedsCommitTimestamp: true,
-	}}), func(result Result) { results <- result })
+	}, func(result Result) { results <- result })
 	synctest.Wait()
 	return results
 }
@@ -85,8 +84,4 @@ func (c *testCluster) overflowLog(key keys.Key) (last counter) {
 		last = c.incrementWithPadding(key, 200)
 	}
 	return last
-}
-
-func (r *Replica) newLocalMessage(messageType raftpb.MessageType, from, term uint64) *raftpb.Message {
-	return r.getAdapter().forge(messageValues{messageType: messageType, from: from, term: term})
 }

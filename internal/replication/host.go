@@ -13,8 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/protocol"
-	"tessel/internal/replication/liveness"
-	"tessel/internal/replication/snapshot"
+	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
 
@@ -30,17 +29,20 @@ type Host struct {
 	config  Config
 	metrics *metrics
 	// incarnation increases at every start.
-	incarnation      uint64
-	disk             diskProof
-	isFenceChangeDue syncutil.Signal
+	incarnation uint64
 	// clock is the current tick.
 	clock atomic.Int64
 	// lastReplicaTick is the last tick that all replicas have had.
 	lastReplicaTick atomic.Int64
 	isTickDue       syncutil.Signal
 	peerChanges     workQueue[peerChange]
-	liveness        liveness.Node
-	startTime       time.Time
+	// hasSlowSync is true while the current sync is overdue. The ticker writes it.
+	hasSlowSync atomic.Bool
+	// slowSyncStart is the tick at which hasSlowSync was set, while it is.
+	slowSyncStart atomic.Int64
+	// hasSlowLink is true while the node's latency is far above its peers'. The ticker writes it.
+	hasSlowLink atomic.Bool
+	startTime   time.Time
 	// floorWaitStart is the tick since which the oracle has answered no request for a floor, or 0.
 	floorWaitStart atomic.Int64
 	// replicaCount counts the handles that were ever created.
@@ -53,10 +55,11 @@ type Host struct {
 	logWriter  logWriter
 	awake      workQueue[*Replica]
 	lagging    workQueue[laggingVoter]
+	deferred   workQueue[*Replica]
 	floors     workQueue[floorRequest]
 	changes    changeFeed
 	sender     snapshotSender
-	stager     *snapshot.Stager
+	receiver   snapshotReceiver
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
 	lifecycle syncutil.Semaphore
 
@@ -74,18 +77,17 @@ func Open(config Config) (*Host, error) {
 	config.MaxLogSize = cmp.Or(config.MaxLogSize, defaultMaxLogSize)
 	h := &Host{config: config, lifecycle: syncutil.NewSemaphore(1), startTime: time.Now()}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
-	h.liveness.LoadFollowsLeader = config.LoadFollowsLeader
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)
-	h.isTickDue, h.isFenceChangeDue = syncutil.NewSignal(), syncutil.NewSignal()
+	h.isTickDue = syncutil.NewSignal()
 	h.termStamps.initialize()
-	h.scheduler.initialize(chooseBatchLimits(runtime.GOMAXPROCS(0)))
+	h.scheduler.initialize()
 	h.floors.initialize()
+	h.deferred.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
 	if err := h.loadReplicas(); err != nil {
 		h.cancel()
-		h.disk.close()
 		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
 	}
 
@@ -93,30 +95,37 @@ func Open(config Config) (*Host, error) {
 	protocol.PeerHeartbeats.Handle(config.Server, h.handleHeartbeat)
 	protocol.ConfirmTerms.Handle(config.Server, guardHandler(h, h.handleConfirmTerms))
 	protocol.ReportLogPositions.Handle(config.Server, guardHandler(h, h.handleReportLogPositions))
-	protocol.AbandonPeer.Handle(config.Server, h.handleAbandonPeer)
 	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
-	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.handleSnapshotChunk))
-	h.startWorkers()
+	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
+	for range config.WorkerCount {
+		h.startTask(h.runWorker)
+	}
 	h.startTask(h.logWriter.run)
 	h.startTask(h.runCheckpoints)
 	h.startTask(h.runTicker)
 	h.startTask(h.runReplicaTicker)
-	h.startTask(h.runFences)
 	h.startTask(h.runFloorRefresher)
+	h.startTask(h.runDeferredProposals)
 	return h, nil
 }
 
 func (h *Host) loadReplicas() error {
 	engine := h.config.Engine
-	proof, err := h.disk.load(&h.config)
-	if err != nil {
+	state := &protocol.HostState{}
+	if _, err := storage.ReadRecord(engine, []byte{hostPrefix, hostStateTag}, state); err != nil {
 		return err
+	} else if state.Incarnation > 0 && state.FormatVersion != formatVersion {
+		return fmt.Errorf("engine has format version %d, expected %d", state.FormatVersion, formatVersion)
+	} else if state.Incarnation > 0 && protocol.NodeID(state.NodeId) != h.config.NodeID {
+		return fmt.Errorf("engine belongs to node %d", state.NodeId)
 	}
-	h.incarnation = h.disk.state.Incarnation
+	h.incarnation = state.Incarnation + 1
+	batch := engine.NewBatch()
+	h.putHostState(batch)
+	commitBatch(batch, pebble.Sync)
 	h.peers.initialize(h)
-	h.restoreFences()
 
-	if err := h.openStager(); err != nil {
+	if err := h.receiver.initialize(h); err != nil {
 		return err
 	}
 	tombstones, err := readTombstones(engine)
@@ -128,32 +137,27 @@ func (h *Host) loadReplicas() error {
 	if err != nil {
 		return err
 	}
-	unfinished, err := readRecoveryStates(engine)
-	if err != nil {
-		return err
-	}
 	h.logWriter.initialize(h, sequences)
-	batch := engine.NewBatch()
 	for _, stored := range storedReplicas {
 		machine, err := h.config.StateMachine.Load(stored.state.Region, stored.applied.MachineState)
 		if err != nil {
-			return errors.Join(err, batch.Close())
+			return err
 		}
 		replica := h.newReplica(stored, machine)
-		replica.recovery = h.newRecovery(batch, replica.regionID, proof.DeriveState(unfinished[replica.regionID]))
+		replica.recovery = new(recovery)
 		h.logWriter.checkpoint.lastIndexes[replica] = stored.log.lastIndex
 		h.index.update(func() { h.index.addLocked(replica) })
 		replica.start()
-		if err := replica.restoreQuarantine(); err != nil {
-			return errors.Join(err, batch.Close())
-		}
 	}
-	h.disk.commitState(batch)
-	if h.config.RecordDiskCounter == nil {
-		return nil
-	}
-	// Meta must refuse each copy of the disk that still has the seal, before a replica promises anything.
-	return h.config.RecordDiskCounter(h.ctx)
+	return nil
+}
+
+func (h *Host) putHostState(batch *pebble.Batch) {
+	putRecord(batch, []byte{hostPrefix, hostStateTag}, &protocol.HostState{
+		FormatVersion: formatVersion,
+		NodeId:        uint64(h.config.NodeID),
+		Incarnation:   h.incarnation,
+	})
 }
 
 // Close stops the host and fails the requests in flight. The caller closes the engine afterwards.
@@ -163,12 +167,10 @@ func (h *Host) Close() {
 	h.tasksMutex.Unlock()
 	h.scheduler.close()
 	h.tasks.Wait()
-	h.stager.ExpireSessions(neverTick)
+	h.receiver.expireSessions(neverTick)
 	for _, replica := range h.index.listReplicas() {
 		replica.stop()
 	}
-	h.disk.seal(&h.config)
-	h.disk.close()
 }
 
 // Bootstrap creates this node's replica of a cluster's first region. Every initial voter calls it with
@@ -192,11 +194,8 @@ func (h *Host) Bootstrap(region *protocol.RegionDescriptor) error {
 	stored := newInitialReplica(region, Attributes{}, &protocol.VoteState{ReplicaId: self.ReplicaId, Term: initialTerm})
 	batch := h.config.Engine.NewBatch()
 	stored.writeTo(batch)
-	replica := h.newReplica(stored, machine)
-	if h.disk.mayHaveLostReplica(region.ID()) {
-		replica.recovery = h.newRecovery(batch, region.ID(), &protocol.RecoveryState{})
-	}
 	commitBatch(batch, pebble.Sync)
+	replica := h.newReplica(stored, machine)
 	h.index.update(func() { h.index.addLocked(replica) })
 	replica.start()
 	return nil

@@ -95,7 +95,7 @@ func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
 		replica := h.GetReplica(e.regionID)
 		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
 			output.schedule(replica)
-		} else if replica == nil || uint64(replica.replicaID) != e.message.GetTo() || !replica.IsQuarantined() {
+		} else {
 			h.answerForMissingReplica(&e, &output)
 		}
 	}
@@ -129,22 +129,14 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		r.stepLocalLocked(e.message)
 		return
 	}
-	if e.peer.liveness.IsFenced.Load() {
-		return
-	} else if e.kind == replicaRemoved || e.kind == regionMerged {
-		r.startRemovalLocked(e.kind == regionMerged, e.message.GetTerm())
+	if e.kind == replicaRemoved || e.kind == regionMerged {
+		r.startRemovalLocked(e.kind == regionMerged)
 		return
 	}
 	sender := r.identifySenderLocked(e, output)
-	if sender == nil {
-		return
-	} else if r.recovery.IsWaiting() {
-		if e.kind == raftMessage && len(r.recovery.ListAwaited()) > 0 {
-			r.sendNoticeLocked(replicaWaiting, sender, output)
-		}
+	if sender == nil || r.recovery != nil {
 		return
 	}
-	sender.isWaiting = e.kind == replicaWaiting
 	switch e.kind {
 	case replicaMissing:
 		r.handleMissingReplicaLocked(sender)
@@ -170,7 +162,6 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 	} else if e.epoch < r.epoch {
 		// The sender is in its own, older descriptor, and replica IDs are never reused.
 		notice := newNotice(replicaRemoved, e)
-		*notice.message.Term = r.term
 		output.send(&notice)
 		return nil
 	}
@@ -189,10 +180,10 @@ func (r *Replica) acceptMessageLocked(e *envelope, sender *member, output *dispa
 			return true
 		}
 		r.wakeLocked()
-		r.timers.lastContact, r.timers.hasRefusedBarrier = r.host.getTick(), false
+		r.timers.lastContact = r.host.getTick()
 		r.truncationIndex = e.truncationIndex
 		if message.GetType() == raftpb.MsgApp {
-			return !r.detectDivergenceLocked(message)
+			return true
 		} else if r.detectLostEntriesLocked(message) {
 			return false
 		}

@@ -13,7 +13,7 @@ import (
 	"tessel/internal/storage"
 )
 
-// The journal makes log entries durable without an engine key for each. A group commit usually writes one
+// The journal makes log entries durable without an engine key for each. One group commit writes one
 // record, which holds the appends of all regions, and the entries stay in memory. Most are truncated
 // within milliseconds. A checkpoint spills the others to keys of their own, and deletes the old records.
 //
@@ -25,8 +25,6 @@ const (
 	// checkpointSize is the size in bytes of new records that starts a checkpoint early. Twice this
 	// bounds the memory of the entries that are retained for lagging replicas.
 	checkpointSize = 16 << 20
-	// fullRecordSize is the size in bytes that ends a record within a group commit. A flush or compaction holds several copies of a value.
-	fullRecordSize = 256 << 10
 	// sequenceBits is the number of low bits of a journal sequence. The high bits are the incarnation.
 	sequenceBits = 40
 )

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"bytes"
-	"math"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,14 +13,6 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
 )
-
-// makeEntryData makes some entries fill a record, so that their append is divided among records.
-func makeEntryData(term, index uint64) []byte {
-	if (term+index)%8 == 0 {
-		return bytes.Repeat([]byte{byte(term)}, fullRecordSize)
-	}
-	return []byte{byte(term)}
-}
 
 // TestLoadedLogMatchesModel appends, overwrites, truncates and checkpoints a log in random order, and
 // loads it from the engine after each step.
@@ -50,9 +40,9 @@ func TestLoadedLogMatchesModel(t *testing.T) {
 				}
 				var entries []*raftpb.Entry
 				for i := range rapid.Uint64Range(1, 4).Draw(t, "entry_count") {
-					entries, terms = append(entries, newEntry(term, firstIndex+i, raftpb.EntryNormal, makeEntryData(term, firstIndex+i))), append(terms, term)
+					entries, terms = append(entries, newEntry(term, firstIndex+i, raftpb.EntryNormal, []byte{byte(term)})), append(terms, term)
 				}
-				r.writeLogLocked(entries, false, logCompletion{}, &dispatcher{})
+				r.writeLogLocked(entries, false, logCompletion{}, nil)
 			},
 			"apply": func(t *rapid.T) {
 				r.appliedIndex = rapid.Uint64Range(r.appliedIndex, r.log.lastIndex).Draw(t, "applied_index")
@@ -77,12 +67,12 @@ func TestLoadedLogMatchesModel(t *testing.T) {
 				require.LessOrEqual(t, loaded.log.truncated.index, max(r.log.truncated.index, initialIndex))
 				require.Equal(t, r.log.lastIndex, loaded.log.lastIndex)
 				require.Equal(t, terms[loaded.log.truncated.index-initialIndex], loaded.log.truncated.term)
-				entries, err := (*raftStorage)(loaded).Entries(loaded.log.truncated.index+1, loaded.log.lastIndex+1, math.MaxUint64)
+				entries, err := (*raftStorage)(loaded).Entries(loaded.log.truncated.index+1, loaded.log.lastIndex+1, maxAppendSize)
 				require.NoError(t, err)
 				require.Len(t, entries, int(loaded.log.lastIndex-loaded.log.truncated.index))
 				for _, entry := range entries {
 					expectedTerm := terms[entry.GetIndex()-initialIndex]
-					require.Equal(t, makeEntryData(expectedTerm, entry.GetIndex()), entry.Data)
+					require.Equal(t, []byte{byte(expectedTerm)}, entry.Data)
 					require.Equal(t, expectedTerm, loaded.log.getPosition(entry.GetIndex()).term)
 				}
 			},

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tessel/internal/replication/liveness"
 )
 
 const slowLinkDelay = 150 * time.Millisecond
@@ -26,7 +24,7 @@ func TestNodeOnSlowLinkHandsOverItsLeaderships(t *testing.T) {
 		require.Error(t, c.getHost(0).TransferLeader(t.Context(), firstRegionID, c.nodes[0].id))
 
 		c.network.SetDelay(func(string, string) time.Duration { return networkDelay })
-		time.Sleep((liveness.SlowLatencyHoldTicks + 10) * tickInterval)
+		time.Sleep((slowLatencyHoldTicks + 10) * tickInterval)
 		require.NoError(t, c.getHost(0).TransferLeader(t.Context(), firstRegionID, c.nodes[0].id))
 	})
 }

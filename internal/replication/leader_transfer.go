@@ -33,7 +33,7 @@ func (h *Host) TransferLeader(ctx context.Context, regionID protocol.RegionID, t
 			return false, newUnavailableError(regionID, fmt.Sprintf("node %d did not take over the leadership", target))
 		case r.leader == nil && nextRequest > 0:
 			return false, nil
-		case !r.isLeader() && transferee.peer != nil && !r.election.IsDesignated:
+		case !r.isLeader() && transferee.peer != nil && !r.election.isDesignated:
 			return false, newNotLeaderError(regionID)
 		case r.leader != nil && h.getTick() >= nextRequest:
 			nextRequest = h.getTick() + 1
@@ -50,9 +50,6 @@ func (r *Replica) transferLeaderLocked(transferee *member) {
 		if !r.host.isResponsive(transferee.peer) || !r.isCaughtUpLocked(transferee.replicaID, maxInflightSize) {
 			r.requestHeartbeatLocked(transferee)
 			return
-		}
-		if beforeTransfer := r.host.config.BeforeTransfer; beforeTransfer != nil && r.timers.transferee != transferee && transferee.peer != nil {
-			beforeTransfer(r.state.Region.Span(), transferee.nodeID)
 		}
 		r.timers.transferee = transferee
 	}
@@ -75,15 +72,15 @@ func (r *Replica) tickTransferLocked() {
 // acceptTimeoutNowLocked defers the leader's request to campaign while committed entries are unapplied,
 // because Raft drops it if a membership change is among them.
 func (r *Replica) acceptTimeoutNowLocked(message *raftpb.Message) bool {
-	r.timers.deferredTimeoutNow = message
+	r.election.deferredTimeoutNow = message
 	r.resumeTimeoutNowLocked()
 	return false
 }
 
 func (r *Replica) resumeTimeoutNowLocked() {
-	message := r.timers.deferredTimeoutNow
+	message := r.election.deferredTimeoutNow
 	if message != nil && r.appliedIndex >= r.raft.BasicStatus().GetCommit() {
-		r.timers.deferredTimeoutNow = nil
+		r.election.deferredTimeoutNow = nil
 		if r.isLogElectableLocked(r.log.getLastPosition()) {
 			r.stepLocalLocked(message)
 		}
@@ -100,18 +97,4 @@ func (r *Replica) chooseSuccessorLocked() (successor *member) {
 		}
 	})
 	return successor
-}
-
-func (h *Host) handOverLeaderships() {
-	budget := tickBudget
-	for _, r := range h.index.listReplicas() {
-		r.mutex.Lock()
-		if r.isLeader() && !r.isStopped && r.timers.transferee == nil && budget > 0 {
-			if successor := r.chooseSuccessorLocked(); successor != nil {
-				r.transferLeaderLocked(successor)
-				budget--
-			}
-		}
-		r.mutex.Unlock()
-	}
 }

@@ -5,15 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/replication/election"
-	"tessel/internal/replication/liveness"
-	"tessel/internal/timeouts"
 )
 
 // failoverTime is the virtual time within which commits resume after the loss of a leader.
@@ -93,14 +91,10 @@ func TestSimultaneousCampaignsElectInFirstTerm(t *testing.T) {
 		updateFollowers(func(r *Replica) {
 			r.forgetLeaderLocked()
 			r.wakeLocked()
-			r.election.AwaitLeader(election.Turn{Now: neverTick / 2})
-			terms[r.regionID] = r.term
+			r.election.campaignTick, terms[r.regionID] = neverTick, r.term
 		})
 		time.Sleep(time.Second + tickInterval/2)
-		updateFollowers(func(r *Replica) {
-			r.election.Reset()
-			r.election.IsCampaignDue(election.Turn{Now: r.host.getTick()}, 0)
-		})
+		updateFollowers(func(r *Replica) { r.election.campaignTick = r.host.getTick() })
 		time.Sleep(tickInterval)
 		require.Equal(t, len(regions), c.countLeaders(1, 2))
 		updateFollowers(func(r *Replica) { assert.Equal(t, terms[r.regionID]+1, r.term) })
@@ -174,6 +168,18 @@ func TestH48ElectionsArePaced(t *testing.T) {
 	})
 }
 
+func TestSuspicionTimeoutGrowsWithSaturationButNotAfterPause(t *testing.T) {
+	var detector failureDetector
+	require.EqualValues(t, suspicionTicks, detector.updateTimeout(time.Minute))
+	require.EqualValues(t, suspicionTicks, detector.updateTimeout(0))
+	detector.updateTimeout(tickInterval)
+	require.EqualValues(t, suspicionTicks+8, detector.updateTimeout(tickInterval))
+	for range 100 {
+		detector.updateTimeout(0)
+	}
+	require.EqualValues(t, suspicionTicks, detector.updateTimeout(0))
+}
+
 func TestFollowerThatIsCutOffDoesNotDeposeLeader(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		_, before := c.waitForLeader(makeKey(0))
@@ -193,7 +199,7 @@ func TestH44LeaderWithStalledDiskIsReplaced(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.waitUntilIdle()
 		c.stallDisk(0)
-		time.Sleep((liveness.DiskProbeTicks+liveness.DiskStallTicks)*tickInterval + failoverTime)
+		time.Sleep((diskProbeTicks+diskStallTicks)*tickInterval + failoverTime)
 		require.Equal(t, 1, c.countLeaders(1, 2))
 		expected := c.increment(makeKey(0))
 		openGate(&c.nodes[0].syncGate)
@@ -214,30 +220,54 @@ func TestSlowDiskDeposesOnlyBusyLeaders(t *testing.T) {
 	})
 }
 
-func TestRequestForRowLocksDeposesAnIdleLeaderWithASlowDisk(t *testing.T) {
-	runVoters(t, func(t *testing.T, c *testCluster) {
-		c.splitEvenly(2)
-		c.waitUntilIdle()
-		c.stallDisk(0)
-		_, err := c.tryIncrement(0, makeKey(0), 0)
-		require.ErrorIs(t, err, ErrOutcomeUnknown)
-		replicas := c.getHost(0).FindReplicas(keys.FullSpan())
-		require.Zero(t, replicas[len(replicas)-1].GetSettledTerm())
-		time.Sleep(timeouts.ElectionTicks * tickInterval)
-		require.Equal(t, 2, c.countLeaders(1, 2))
-	})
-}
-
 func TestSlowDisksOfAllVotersCauseNoElection(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		c.increment(makeKey(0))
 		electionCount := c.sumMetric(selectElections)
 		for index := range 3 {
 			c.stallDisk(index)
-			time.AfterFunc(liveness.DiskStallTicks*tickInterval*3/4, func() { openGate(&c.nodes[index].syncGate) })
+			time.AfterFunc(diskStallTicks*tickInterval*3/4, func() { openGate(&c.nodes[index].syncGate) })
 		}
 		c.increment(makeKey(0))
 		require.Equal(t, electionCount, c.sumMetric(selectElections))
+	})
+}
+
+func TestRestartDoesNotWaitForReplacedVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) {
+			config.IsReplaced = func(id protocol.NodeID) bool { return id == c.nodes[0].id }
+		}
+		c.increment(makeKey(0))
+		c.crash(0)
+		c.restart(1)
+		start := time.Now()
+		c.increment(makeKey(0))
+		require.Less(t, time.Since(start), failoverTime)
+	})
+}
+
+func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.isolate(2)
+		expected := c.increment(makeKey(0))
+		c.crash(0)
+		c.crash(1)
+		oldID, node := c.nodes[1].id, c.nodes[1]
+		node.disk, node.id = vfs.NewCrashableMem(), oldID+100
+		c.start(1)
+		c.network.Reset("node2")
+		c.network.Heal()
+		time.Sleep(2 * recoveryTimeoutTicks * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+
+		c.start(0)
+		c.waitUntil("the voter is replaced", func() bool {
+			leaderIndex, _ := c.waitForLeader(makeKey(0))
+			_, err := c.getHost(leaderIndex).MoveReplica(t.Context(), firstRegionID, oldID, node.id)
+			return err == nil
+		})
+		require.Equal(t, expected, c.read(1, makeKey(0)))
 	})
 }
 
@@ -247,6 +277,151 @@ func TestOpenRefusesEngineOfAnotherNode(t *testing.T) {
 		config.NodeID++
 		_, err := Open(config)
 		require.ErrorContains(t, err, "engine belongs to node 103")
+	})
+}
+
+// loseAcknowledgedWrite commits an increment on nodes 0 and 1 only, and stops node 1 with a disk that lacks it.
+func (c *testCluster) loseAcknowledgedWrite() counter {
+	c.increment(makeKey(0))
+	c.waitUntilIdle()
+	oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
+	c.isolate(2)
+	expected := c.increment(makeKey(0))
+	c.crash(1)
+	c.nodes[1].disk = oldDisk
+	c.network.Reset("node2")
+	return expected
+}
+
+func TestOldDiskWaitsForUnreachableVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		c.crash(0)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep((recoveryTimeoutTicks - 10) * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.start(0)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestOldDiskNeverVotesBelowReportedCommit(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		// Node 0 reports its log, but replicates nothing before it fails.
+		resume := c.pause(0, firstRegionID)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep(time.Second)
+		c.isolate(0)
+		resume()
+		c.crash(0)
+		c.network.Reset("node0")
+		c.network.Heal()
+		time.Sleep(3 * recoveryTimeoutTicks * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.start(0)
+		require.Equal(t, expected, c.read(2, makeKey(0)))
+	})
+}
+
+func TestOldDiskDoesNotElectInConfigurationThatItHasLeft(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		c.increment(key)
+		c.waitUntilIdle()
+		oldDisk := c.nodes[0].disk.CrashClone(vfs.CrashCloneCfg{})
+		// Node 1 misses the move from node 2 to node 3, and a write that only nodes 0 and 3 have.
+		resume := c.pause(1, firstRegionID)
+		c.move(key, 2, 3)
+		expected := c.increment(key)
+		time.Sleep(settleTime)
+		c.crash(0)
+		c.nodes[0].disk = oldDisk
+		c.getHost(1).GetReplica(firstRegionID).inbox.take(nil)
+		c.network.Partition([]string{"node3"}, []string{"node0", "node1"})
+		resume()
+		c.start(0)
+		time.Sleep(2 * recoveryTimeoutTicks * tickInterval)
+		require.Zero(t, c.countLeaders(0, 1))
+		c.network.Heal()
+		require.Equal(t, expected, c.read(0, key))
+	})
+}
+
+func TestPowerLossAfterMoveDoesNotBlockRecovery(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		key := makeKey(0)
+		expected := c.increment(key)
+		c.move(key, 2, 3)
+		time.Sleep(settleTime)
+		// The removed replica's tombstone is durable, but no other node has synced the removal as applied.
+		require.NoError(t, c.getHost(2).logWriter.sync(t.Context()))
+		survivors := []int{0, 1, 3}
+		for _, index := range survivors {
+			c.crash(index)
+		}
+		for _, index := range survivors {
+			c.start(index)
+			require.True(t, isMoving(c.getRegion(index, key)))
+		}
+		require.Equal(t, expected, c.read(3, key))
+	})
+}
+
+func TestVoteLimitOfDemotedReplicaExpires(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		r := c.getHost(1).GetReplica(firstRegionID)
+		r.mutex.Lock()
+		// The state after node 3, which is live but never campaigns, has reported a longer log.
+		last := r.log.getLastPosition()
+		r.voteLimits = &voteLimits{logEnds: []reportedLogEnd{{position: logPosition{last.term, last.index + 1}, holder: r.host.peers.getPeer(c.nodes[3].id)}}}
+		r.mutex.Unlock()
+		c.crash(0)
+		time.Sleep(3 * failoverTime)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.waitForLeader(makeKey(0))
+	})
+}
+
+func TestOldDiskCatchesUpUnderSameLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		c.network.Heal()
+		c.start(1)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestOldDiskWaitsForVoterThatItSuspectedWhenCopied(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.increment(makeKey(0))
+		c.network.Partition([]string{"node0"}, []string{"node1"})
+		time.Sleep(failoverTime)
+		oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
+		c.network.Heal()
+		c.isolate(2)
+		expected := c.increment(makeKey(0))
+		c.crash(1)
+		c.nodes[1].disk = oldDisk
+		c.network.Reset("node2")
+		c.crash(0)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep((recoveryTimeoutTicks - 10) * tickInterval)
+		require.Zero(t, c.countLeaders(1, 2))
+		c.start(0)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestRestartStopsWaitingForLostVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.increment(makeKey(0))
+		c.crash(0)
+		c.restart(1)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
 	})
 }
 

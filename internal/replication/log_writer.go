@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tessel/internal/replication/liveness"
 	"tessel/internal/syncutil"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -45,8 +44,8 @@ type logCompletion struct {
 	replica *Replica
 	local   []*raftpb.Message
 	done    syncutil.Signal
-	// isPassive lets the write wait for the next sync, instead of starting one.
-	isPassive bool
+	// isBackground lets the write wait for the next sync, instead of starting one.
+	isBackground bool
 }
 
 func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
@@ -55,19 +54,9 @@ func (w *logWriter) initialize(host *Host, sequences []journalSequence) {
 	w.checkpoint = checkpoint{sequences, make(map[*Replica]uint64)}
 }
 
-// journalLocked adds an append to the next record, and seals each record that reaches fullRecordSize.
+// journalLocked adds an append to the next record.
 func (w *logWriter) journalLocked(r *Replica, entries []*raftpb.Entry) {
-	previous, start, size := r.log.getPosition(entries[0].GetIndex()-1), 0, len(w.record)
-	for i, entry := range entries {
-		if size += len(entry.Data); size >= fullRecordSize {
-			w.record = appendJournalOperation(w.record, r.regionID, previous, entries[start:i+1])
-			w.sealRecordLocked()
-			previous, start, size = logPosition{entry.GetTerm(), entry.GetIndex()}, i+1, 0
-		}
-	}
-	if start < len(entries) {
-		w.record = appendJournalOperation(w.record, r.regionID, previous, entries[start:])
-	}
+	w.record = appendJournalOperation(w.record, r.regionID, r.log.getPosition(entries[0].GetIndex()-1), entries)
 	w.checkpoint.lastIndexes[r] = max(w.checkpoint.lastIndexes[r], entries[len(entries)-1].GetIndex())
 }
 
@@ -114,20 +103,17 @@ func (w *logWriter) write(addWrites func(*logWriter), completion logCompletion) 
 	addWrites(w)
 	w.completions = append(w.completions, completion)
 	w.mutex.Unlock()
-	if !completion.isPassive {
+	if !completion.isBackground {
 		w.nonEmpty.Notify()
 	}
-}
-
-// requestSync starts a sync even if there is nothing to write. done may be nil.
-func (w *logWriter) requestSync(done syncutil.Signal) {
-	w.write(func(w *logWriter) { mustSucceed(w.batch.LogData(nil, nil), "request a sync") }, logCompletion{done: done})
 }
 
 // sync waits until all earlier log writes and all batches committed to the engine are durable.
 func (w *logWriter) sync(ctx context.Context) error {
 	done := syncutil.NewSignal()
-	w.requestSync(done)
+	w.write(func(w *logWriter) {
+		mustSucceed(w.batch.LogData(nil, nil), "request a sync")
+	}, logCompletion{done: done})
 	select {
 	case <-done:
 		return nil
@@ -146,13 +132,12 @@ func (w *logWriter) getSyncTicks(now tick) tick {
 	return 0
 }
 
-// estimateSyncTicks returns the ticks that the last or the current sync has taken, up to liveness.DiskStallTicks.
+// estimateSyncTicks returns the whole ticks that the last or the current sync has taken, up to diskStallTicks.
 func (w *logWriter) estimateSyncTicks(now tick) tick {
-	lastSyncTicks := tick((time.Duration(w.lastSyncDuration.Load()) + tickInterval - 1) / tickInterval)
-	return min(max(lastSyncTicks, w.getSyncTicks(now)-1), liveness.DiskStallTicks)
+	return min(max(tick(time.Duration(w.lastSyncDuration.Load())/tickInterval), w.getSyncTicks(now)-1), diskStallTicks)
 }
 
-func (w *logWriter) isStalled(now tick) bool { return w.getSyncTicks(now) > liveness.DiskStallTicks }
+func (w *logWriter) isStalled(now tick) bool { return w.getSyncTicks(now) > diskStallTicks }
 
 func (w *logWriter) run() {
 	h := w.host
@@ -162,10 +147,6 @@ func (w *logWriter) run() {
 		batch := h.config.Engine.NewBatch()
 		w.mutex.Lock()
 		w.sealRecordLocked()
-		var syncCount uint64
-		if !w.batch.Empty() {
-			syncCount = h.disk.countSync(w.batch)
-		}
 		batch, w.batch = w.batch, batch
 		completions, w.completions = w.completions, completions[:0]
 		w.mutex.Unlock()
@@ -175,7 +156,6 @@ func (w *logWriter) run() {
 		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {
-			h.disk.writeMirror(syncCount)
 			duration := time.Since(start)
 			w.lastSyncDuration.Store(int64(duration))
 			h.metrics.syncSeconds.Observe(duration.Seconds())
@@ -192,5 +172,7 @@ func (w *logWriter) run() {
 		}
 		clear(completions)
 		output.flush()
+		// On an overloaded machine, each sync has to cover more writes.
+		time.Sleep(h.config.Client.Pacer.GetInterval() - time.Since(start))
 	}
 }

@@ -189,12 +189,10 @@ func (a *applier) applyMerge(command *protocol.AdminCommand) bool {
 		return false
 	}
 	merged := command.Regions[0]
-	history := r.attributes.GetHistory().Intersect(right.attributes.GetHistory())
 	a.batch.Attributes = Attributes{
-		GCSafePoint:        history.SafePoint,
-		SnapshotTimestamps: history.SnapshotTimestamps,
-		OutcomeHorizon:     max(r.attributes.OutcomeHorizon, right.attributes.OutcomeHorizon),
-		SizeBytes:          r.attributes.SizeBytes + right.attributes.SizeBytes,
+		GCSafePoint:    max(r.attributes.GCSafePoint, right.attributes.GCSafePoint),
+		OutcomeHorizon: max(r.attributes.OutcomeHorizon, right.attributes.OutcomeHorizon),
+		SizeBytes:      r.attributes.SizeBytes + right.attributes.SizeBytes,
 	}
 	mustSucceed(r.machine.Merge(&a.batch, merged, right.machine), "merge the state machines")
 	right.deleteRecords(a.batch.Batch, mergedTombstone)
@@ -247,7 +245,7 @@ func (h *Host) hasRightRegionAdvanced(left *protocol.RegionState) bool {
 		if replica.Node() == h.config.NodeID {
 			advanced |= 1 << position
 		} else if p := h.peers.getPeer(replica.Node()); p.isLive() {
-			reports := p.fetchReports([]uint64{left.PendingMerge.RightRegionId}, false)
+			reports := p.fetchReports([]uint64{left.PendingMerge.RightRegionId})
 			if reports != nil && (reports[0].Region == nil || reports[0].Region.Epoch > left.PendingMerge.RightEpoch) {
 				advanced |= 1 << position
 			}

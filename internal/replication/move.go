@@ -164,7 +164,7 @@ func (a *applier) applyChangeReplicas(region *protocol.RegionDescriptor) bool {
 		r.stop()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.startRemovalLocked(false, 0)
+		r.startRemovalLocked(false)
 		return false
 	}
 	state := &protocol.RegionState{Region: region}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/replication/liveness"
 	"tessel/internal/transport"
 )
 
@@ -25,17 +24,16 @@ type peer struct {
 	regionCount atomic.Int64
 	// learnedAddress comes from the node's heartbeats.
 	learnedAddress atomic.Pointer[string]
-	liveness       liveness.Peer
-	// scope bounds the calls to the node. The ticker replaces it when the node becomes suspected.
-	scope    atomic.Pointer[callScope]
-	barriers batchRunner[barrierProbe]
-	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration. It counts a failure as
-	// timeouts.BarrierTimeout, and answerLatency does not count it.
-	probeLatency, answerLatency atomic.Int64
+	liveness       liveness
+	barriers       batchRunner[barrierProbe]
+	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration.
+	probeLatency atomic.Int64
 	// isReportRequested is true while a ReportLogPositions call is in flight.
 	isReportRequested atomic.Bool
-	// inventory is nil until the node has answered such a call.
-	inventory atomic.Pointer[inventory]
+	// hasPrefetchedReports belongs to the task that has set isReportRequested.
+	hasPrefetchedReports bool
+	// prefetchedReports maps a prefetchedReportKey to a *protocol.LogPositionReport.
+	prefetchedReports sync.Map
 
 	// outboxMutex also keeps batches in order.
 	outboxMutex sync.Mutex
@@ -91,7 +89,13 @@ func (t *peerTable) listPeers() []*peer {
 }
 
 // isLive is true for a nil peer, which stands for the local node.
-func (p *peer) isLive() bool { return p == nil || !p.liveness.IsSuspected() }
+func (p *peer) isLive() bool { return p == nil || !p.liveness.isSuspected.Load() }
+
+// isReplaced reports whether the node is gone for good, with its disk.
+func (p *peer) isReplaced() bool {
+	isReplaced := p.host.config.IsReplaced
+	return isReplaced != nil && isReplaced(p.nodeID)
+}
 
 // getAddress prefers the address from heartbeats while they arrive. It returns "" if none is known.
 func (p *peer) getAddress() string {

@@ -261,7 +261,7 @@ func (c *randomRun) changeRandomRegion(random *rand.Rand) {
 // removeStaleReplicas shows one node a descriptor of another, as the routing table would.
 func (c *randomRun) removeStaleReplicas(random *rand.Rand) {
 	if r := c.getHost(random.IntN(randomNodeCount)).FindReplica(makeKey(random.IntN(randomKeyCount))); r != nil {
-		_ = c.getHost(random.IntN(randomNodeCount)).RemoveStaleReplicas(c.t.Context(), r.Status().Route())
+		_ = c.getHost(random.IntN(randomNodeCount)).RemoveStaleReplicas(c.t.Context(), r.Region())
 	}
 }
 
@@ -306,7 +306,7 @@ func (c *randomRun) checkConvergence() {
 		for number := range randomKeyCount {
 			_, leader := c.waitForLeader(makeKey(number))
 			for i, node := range c.nodes {
-				require.NoError(c.t, c.getHost(i).RemoveStaleReplicas(c.t.Context(), leader.Route()))
+				require.NoError(c.t, c.getHost(i).RemoveStaleReplicas(c.t.Context(), leader.Region))
 				r, isMember := c.getHost(i).FindReplica(makeKey(number)), leader.Region.FindReplica(node.id) != nil
 				isCurrent = isCurrent && (r != nil) == isMember && (r == nil || r.Region().Epoch == leader.Region.Epoch)
 			}

@@ -10,21 +10,20 @@ import (
 	"tessel/internal/protocol"
 )
 
-// RemoveStaleReplicas destroys the local replicas that route, whose descriptor some replica has
+// RemoveStaleReplicas destroys the local replicas that current, a descriptor that some replica has
 // applied, proves to be removed from their region or merged away. It is safe with any such descriptor.
-func (h *Host) RemoveStaleReplicas(ctx context.Context, route *protocol.RegionRoute) error {
+func (h *Host) RemoveStaleReplicas(ctx context.Context, current *protocol.RegionDescriptor) error {
 	if !h.beginTask() {
 		return errClosed
 	}
 	defer h.tasks.Done()
-	current := route.Region
 	for _, r := range h.FindReplicas(current.Span()) {
 		region := r.Region()
 		isMerged := isMergedAway(region, current)
 		isRemoved := region.ID() == current.ID() && region.Epoch < current.Epoch &&
 			current.FindReplica(h.config.NodeID).ID() != r.replicaID
 		if isMerged || isRemoved {
-			if err := h.removeReplica(ctx, r, isMerged, route.LeaderTerm); err != nil {
+			if err := h.removeReplica(ctx, r, isMerged); err != nil {
 				return err
 			}
 		}
@@ -38,25 +37,23 @@ func isMergedAway(region, other *protocol.RegionDescriptor) bool {
 	return region.ID() != other.ID() && region.Epoch < other.Epoch && other.Span().ContainsKey(region.StartKey)
 }
 
-func (r *Replica) startRemovalLocked(isMerged bool, regionTerm uint64) {
+func (r *Replica) startRemovalLocked(isMerged bool) {
 	if r.isRemovalStarted {
 		return
 	}
 	r.isRemovalStarted = true
 	h := r.host
 	h.startTask(func() {
-		if err := h.removeReplica(h.ctx, r, isMerged, regionTerm); err != nil && h.ctx.Err() == nil {
-			h.config.Logger.Error("cannot remove a stale replica", "region_id", r.regionID, "error", err)
+		if h.removeReplica(h.ctx, r, isMerged) == nil {
+			r.mutex.Lock()
+			r.isRemovalStarted = false
+			r.mutex.Unlock()
 		}
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.isRemovalStarted = false
 	})
 }
 
 // removeReplica destroys r and its data, unless it was replaced or a local merge still needs it.
-// regionTerm is a term that the region has reached, or 0.
-func (h *Host) removeReplica(ctx context.Context, r *Replica, isMerged bool, regionTerm uint64) error {
+func (h *Host) removeReplica(ctx context.Context, r *Replica, isMerged bool) error {
 	if err := h.lifecycle.Acquire(ctx); err != nil {
 		return err
 	}
@@ -67,8 +64,6 @@ func (h *Host) removeReplica(ctx context.Context, r *Replica, isMerged bool, reg
 	defer r.releaseOwnership()
 	if h.GetReplica(r.regionID) != r || isMerged && r.isAwaitedByMerge() {
 		return nil
-	} else if err := r.saveRowsIfDiverged(regionTerm); err != nil {
-		return err
 	}
 	minReplicaID := r.replicaID + 1
 	if isMerged {
@@ -118,8 +113,6 @@ func (r *Replica) deleteRecords(batch *pebble.Batch, minReplicaID protocol.Repli
 		mustSucceed(batch.Delete(makeRecordKey(r.regionID, suffix), nil), "delete a record")
 	}
 	clearSpan(engine.DB, batch, keys.PrefixSpan(makeRecordKey(r.regionID, logEntrySuffix)))
-	deleteRecoveryRecord(batch, r.regionID)
-	mustSucceed(batch.Delete(makeQuarantineKey(r.regionID), nil), "delete a record")
 	putTombstone(batch, r.regionID, minReplicaID)
 }
 

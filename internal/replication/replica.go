@@ -11,8 +11,6 @@ import (
 
 	"tessel/internal/kernel"
 	"tessel/internal/protocol"
-	"tessel/internal/replication/election"
-	"tessel/internal/replication/recovery"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
@@ -63,8 +61,8 @@ type Replica struct {
 	term, vote, commitIndex uint64
 	role                    raft.StateType
 	leader                  *member // nil if unknown.
-	// recovery is nil unless the replica may lack entries or votes that it has promised.
-	recovery *recovery.Recovery
+	// recovery is nil unless the replica waits for the reports of its peers after a restart.
+	recovery *recovery
 	// members are those of state.Region, in the same order.
 	members []*member
 	reads   readState
@@ -92,9 +90,10 @@ type Replica struct {
 	isAdminRunning   bool
 	isRemovalStarted bool
 	proposals        proposalQueue
-	backlog          applyBacklog
 	timers           timers
-	election         election.State
+	election         election
+	// voteLimits is nil unless the replica has completed a recovery.
+	voteLimits *voteLimits
 
 	// These need no lock of the replica.
 
@@ -105,9 +104,6 @@ type Replica struct {
 	ownership       syncutil.Semaphore
 	schedulingState atomic.Int32
 	inbox           inbox
-	isQuarantined   atomic.Bool
-	// areRowsSaved needs the ownership.
-	areRowsSaved bool
 }
 
 // newReplica returns a replica that is inactive until start.
@@ -121,11 +117,10 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		ownership:    syncutil.NewSemaphore(1),
 		appliedIndex: stored.applied.AppliedIndex,
 		attributes: Attributes{
-			GCSafePoint:        protocol.Timestamp(stored.applied.GcSafePoint),
-			SnapshotTimestamps: stored.applied.SnapshotTimestamps,
-			OutcomeHorizon:     protocol.Timestamp(stored.applied.OutcomeHorizon),
-			SizeBytes:          stored.applied.SizeBytes,
-			MachineState:       stored.applied.MachineState,
+			GCSafePoint:    protocol.Timestamp(stored.applied.GcSafePoint),
+			OutcomeHorizon: protocol.Timestamp(stored.applied.OutcomeHorizon),
+			SizeBytes:      stored.applied.SizeBytes,
+			MachineState:   stored.applied.MachineState,
 		},
 		reportedSize: stored.applied.SizeBytes,
 		log:          stored.log,
@@ -230,8 +225,6 @@ type Status struct {
 	IsFrozen     bool
 	// IsRecovering means that the replica has restarted, and counts in no quorum yet.
 	IsRecovering bool
-	// WaitReason is empty unless the replica cannot vote before an unreachable node returns.
-	WaitReason string
 	// IsRemoved means that this handle is obsolete. After a snapshot, GetReplica returns its successor.
 	IsRemoved    bool
 	AppliedIndex uint64
@@ -240,7 +233,7 @@ type Status struct {
 
 // Route returns the descriptor with the leader hint.
 func (s Status) Route() *protocol.RegionRoute {
-	return &protocol.RegionRoute{Region: s.Region, LeaderNodeId: uint64(s.LeaderNodeID), LeaderTerm: s.Term, WaitReason: s.WaitReason}
+	return &protocol.RegionRoute{Region: s.Region, LeaderNodeId: uint64(s.LeaderNodeID), LeaderTerm: s.Term}
 }
 
 // Status returns the replica's current state.
@@ -256,8 +249,7 @@ func (r *Replica) getStatusLocked() Status {
 		Term:         r.term,
 		IsLeader:     r.isLeader(),
 		IsFrozen:     r.state.IsFrozen,
-		IsRecovering: !r.isStopped && r.recovery.IsWaiting(),
-		WaitReason:   r.describeWaitLocked(),
+		IsRecovering: r.recovery != nil,
 		IsRemoved:    r.isStopped,
 		AppliedIndex: r.appliedIndex,
 		Attributes:   r.attributes,
@@ -273,24 +265,7 @@ func (r *Replica) getStatusLocked() Status {
 func (r *Replica) IsActiveLeader() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.isActiveLeaderLocked()
-}
-
-func (r *Replica) isActiveLeaderLocked() bool {
 	return r.isLeader() && r.hasLiveQuorumLocked() && !r.isDiskStragglerLocked(nil)
-}
-
-// GetSettledTerm returns the term of an active leader that is not transferring its leadership, and otherwise 0.
-func (r *Replica) GetSettledTerm() uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.isLeader() && r.isDiskStragglerLocked(nil) {
-		r.wakeLocked() // The caller has work for the region, so it needs another leader.
-	}
-	if r.timers.transferee != nil || !r.isActiveLeaderLocked() {
-		return 0
-	}
-	return r.term
 }
 
 // Region returns the replica's current descriptor, without locking.

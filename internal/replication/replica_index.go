@@ -9,7 +9,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"tessel/internal/invariants"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
@@ -58,9 +57,6 @@ func (x *replicaIndex) update(change func()) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	change()
-	if invariants.Enabled {
-		x.checkInvariantsLocked()
-	}
 }
 
 func (x *replicaIndex) addLocked(replica *Replica) {
@@ -78,19 +74,6 @@ func (x *replicaIndex) getMinReplicaID(regionID protocol.RegionID) protocol.Repl
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.tombstones[regionID]
-}
-
-// collectKnownRegionIDs returns the set of the regions in [startID, endID) that have a replica or a tombstone.
-func (x *replicaIndex) collectKnownRegionIDs(startID, endID protocol.RegionID) map[uint64]struct{} {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	regionIDs := make(map[uint64]struct{})
-	for id := startID; id < endID && id-startID < maxInventorySize; id++ {
-		if x.byRegion[id] != nil || x.tombstones[id] != 0 {
-			regionIDs[uint64(id)] = struct{}{}
-		}
-	}
-	return regionIDs
 }
 
 func (x *replicaIndex) listReplicas() []*Replica { return x.findOverlapping(keys.FullSpan()) }

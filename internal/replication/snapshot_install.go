@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/protocol"
-	"tessel/internal/replication/recovery"
 )
 
 // checkSnapshot reports whether the snapshot is to replace the overlapping replicas. It returns false
@@ -22,8 +21,6 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 	}
 	for i, r := range overlapping {
 		switch {
-		case r.IsQuarantined() && (r.regionID != region.ID() || r.replicaID == replicaID):
-			return false, errQuarantined
 		case r.regionID == region.ID() && r.replicaID == replicaID:
 			if r.hasEntry(getAppliedPosition(header.Applied)) {
 				return false, nil
@@ -43,7 +40,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 func (r *Replica) hasEntry(position logPosition) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return !r.log.getPosition(r.appliedIndex).isBefore(position) ||
+	return position.index <= r.appliedIndex ||
 		!r.isStopped && position.index <= r.log.lastIndex && r.log.getPosition(position.index) == position
 }
 
@@ -51,7 +48,7 @@ func (r *Replica) hasEntry(position logPosition) bool {
 // files. One synced batch decides the installation; Open completes the ingestion after a crash.
 func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHeader, records []byte, fileNames []string) error {
 	region := header.State.Region
-	if err := h.getLayout(header).VisitRecords(records, func(uint64, []byte, []byte) error { return nil }); err != nil {
+	if err := h.visitRecords(header, records, func(uint64, []byte, []byte) error { return nil }); err != nil {
 		return err
 	}
 	if err := h.lifecycle.Acquire(ctx); err != nil {
@@ -67,11 +64,6 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		return err
 	} else if !isNeeded {
 		return h.logWriter.sync(ctx)
-	}
-	for _, r := range replaced {
-		if err := r.saveRowsIfDiverged(header.SenderTerm); err != nil {
-			return err
-		}
 	}
 
 	vote := &protocol.VoteState{ReplicaId: header.ToReplicaId, Term: max(header.SenderTerm, splitTerm)}
@@ -99,33 +91,27 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	vote.JournalStart = uint64(h.logWriter.startRecord())
 	stored := newStoredReplica(header.State, header.Applied, vote)
 	stored.writeTo(batch)
-	var successorRecovery *recovery.Recovery
-	if isPredecessorIntact {
-		// The predecessor has accounted for any lost disk state, or is still doing so.
-		if successorRecovery = predecessor.recovery; successorRecovery != nil {
-			putRecord(batch, makeRecoveryKey(region.ID()), successorRecovery.State)
-		}
-	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.disk.mayHaveLostReplica(region.ID()) {
-		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
-		successorRecovery = h.newRecovery(batch, region.ID(), &protocol.RecoveryState{})
-		successorRecovery.NeedsFreshReports = predecessor != nil
-	}
 	writeRecord := func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }
-	mustSucceed(h.getLayout(header).VisitRecords(records, writeRecord), "write a snapshot")
+	mustSucceed(h.visitRecords(header, records, writeRecord), "write a snapshot")
 	if len(fileNames) > 0 {
-		putRecord(batch, makeIngestionKey(), &protocol.PendingIngestion{FileNames: fileNames})
+		putRecord(batch, []byte{hostPrefix, ingestionTag}, &protocol.PendingIngestion{FileNames: fileNames})
 	}
 	commitBatch(batch, pebble.Sync)
 	if len(fileNames) > 0 {
-		mustSucceed(h.stager.Ingest(fileNames), "ingest a snapshot")
-		mustSucceed(h.config.Engine.Delete(makeIngestionKey(), pebble.NoSync), "complete an ingestion")
+		mustSucceed(h.receiver.ingestFiles(fileNames), "ingest a snapshot")
 	}
 
 	machine, err := h.config.StateMachine.Load(region, header.Applied.MachineState)
 	mustSucceed(err, "load the state machine")
 	replica := h.newReplica(stored, machine)
-	replica.recovery = successorRecovery
-	replica.election.AwaitLeader(replica.getTurnLocked())
+	if isPredecessorIntact {
+		// The predecessor has accounted for any lost disk state, or is still doing so.
+		replica.recovery, replica.voteLimits = predecessor.recovery, predecessor.voteLimits
+	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.mayPredateStart(region.ID()) {
+		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
+		replica.recovery = &recovery{hasPredecessor: predecessor != nil}
+	}
+	replica.postponeCampaignLocked(electionTicks)
 	h.index.update(func() {
 		for _, r := range replaced {
 			h.index.removeLocked(r, getTombstone(r))

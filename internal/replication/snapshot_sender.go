@@ -6,13 +6,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/time/rate"
 
 	"tessel/internal/protocol"
-	"tessel/internal/replication/snapshot"
+	"tessel/internal/storage"
 )
 
 const (
+	snapshotChunkSize    = 1 << 20
 	snapshotChunkTimeout = 30 * time.Second
 	maxSnapshotSends     = 4
 	snapshotRetryTicks   = 3
@@ -37,7 +39,7 @@ type snapshotJob struct {
 }
 
 func (s *snapshotSender) initialize(host *Host) {
-	s.host, s.limiter = host, rate.NewLimiter(rate.Limit(host.config.SnapshotRate), snapshot.ChunkSize)
+	s.host, s.limiter = host, rate.NewLimiter(rate.Limit(host.config.SnapshotRate), snapshotChunkSize)
 	s.jobs.host, s.jobs.maxRunning, s.jobs.maxBatchSize = host, maxSnapshotSends, 1
 	s.jobs.runBatch = func(jobs []snapshotJob) { s.runJob(jobs[0]) }
 }
@@ -61,11 +63,7 @@ func (r *Replica) requestSnapshotLocked(m *member) {
 
 func (s *snapshotSender) runJob(job snapshotJob) {
 	h, r, receiver := s.host, job.replica, job.receiver
-	var header *protocol.SnapshotHeader
-	var view *pebble.Snapshot
-	if r.mayCreateReplica(receiver) {
-		header, view = r.captureSnapshot(receiver)
-	}
+	header, view := r.captureSnapshot(receiver)
 	isComplete := false
 	if header != nil {
 		err := s.streamSnapshot(receiver.peer, header, view)
@@ -83,23 +81,13 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 	h.metrics.snapshotsSent.Inc()
 	receiver.missingSince = 0
 	if r.isLeader() {
-		r.inbox.pushEnvelope(envelope{message: r.getAdapter().forgeSnapshotAcknowledgement(receiver.replicaID, r.term, header.Applied.AppliedIndex)})
+		// The index is committed, so it is in the log of the leader of any later term too.
+		acknowledgement := r.newLocalMessage(raftpb.MsgAppResp, receiver.replicaID, r.term)
+		*acknowledgement.Index = header.Applied.AppliedIndex
+		r.inbox.pushEnvelope(envelope{message: acknowledgement})
 		r.requestHeartbeatLocked(receiver)
 		r.schedule()
 	}
-}
-
-// mayCreateReplica is false if receiver is a learner only in an outdated descriptor. A new learner needs no
-// recovery, but that node may have been a voter since, on a disk state that it has lost.
-func (r *Replica) mayCreateReplica(receiver *member) bool {
-	r.mutex.Lock()
-	isVoter := receiver.isVoter()
-	r.mutex.Unlock()
-	if isVoter {
-		return true
-	}
-	_, err := r.host.ConfirmLeadership(r.host.ctx, r.regionID)
-	return err == nil
 }
 
 // captureSnapshot returns nil if the receiver can no longer use a snapshot of this replica.
@@ -123,18 +111,31 @@ func (r *Replica) captureSnapshot(receiver *member) (*protocol.SnapshotHeader, *
 // streamSnapshot returns errSnapshotComplete on success.
 func (s *snapshotSender) streamSnapshot(receiver *peer, header *protocol.SnapshotHeader, view *pebble.Snapshot) error {
 	chunk := &protocol.SnapshotChunk{ToNodeId: uint64(receiver.nodeID), Header: header}
-	chunkSize := cmp.Or(s.host.config.Engine.Hooks.SnapshotChunkSize, snapshot.ChunkSize)
-	return s.host.getLayout(header).Stream(view, chunkSize, func(records []byte, isLast bool) error {
-		chunk.Records, chunk.IsLast = records, isLast
-		return s.sendChunk(receiver, chunk)
-	})
+	for spanIndex, span := range s.host.config.StateMachine.EngineSpans(header.State.Region.Span()) {
+		err := storage.ScanSpan(view, span, func(key, value []byte) error {
+			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
+			if len(chunk.Records) < cmp.Or(s.host.config.Engine.Hooks.SnapshotChunkSize, snapshotChunkSize) {
+				return nil
+			}
+			return s.sendChunk(receiver, chunk)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	chunk.IsLast = true
+	return s.sendChunk(receiver, chunk)
+}
+
+func appendSnapshotRecord(records []byte, spanIndex int, key, value []byte) []byte {
+	return appendBytes(appendBytes(appendUvarints(records, uint64(spanIndex)), key), value)
 }
 
 // sendChunk sends chunk and resets it to be the next one.
 func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk) error {
 	h := s.host
-	for size := len(chunk.Records); size > 0; size -= snapshot.ChunkSize {
-		if err := s.limiter.WaitN(h.ctx, min(size, snapshot.ChunkSize)); err != nil {
+	for size := len(chunk.Records); size > 0; size -= snapshotChunkSize {
+		if err := s.limiter.WaitN(h.ctx, min(size, snapshotChunkSize)); err != nil {
 			return err
 		}
 	}
@@ -146,6 +147,6 @@ func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk
 	} else if response.IsComplete {
 		return errSnapshotComplete
 	}
-	chunk.Header, chunk.SessionId = nil, response.SessionId
+	chunk.Header, chunk.SessionId, chunk.Records = nil, response.SessionId, chunk.Records[:0]
 	return nil
 }

@@ -11,14 +11,13 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
-	"tessel/internal/replication/snapshot"
 	"tessel/internal/storage"
 )
 
 // largeKeyCount keys with largePaddingSize make a snapshot of several chunks.
 const (
 	largeKeyCount    = 12
-	largePaddingSize = snapshot.ChunkSize / 4
+	largePaddingSize = snapshotChunkSize / 4
 )
 
 func (c *testCluster) writeLargeRegion() {
@@ -36,7 +35,7 @@ func (c *testCluster) requireLargeRegion(index int, expectedCount uint64) {
 		require.Len(c.t, padding, largePaddingSize)
 		require.NoError(c.t, closer.Close())
 	}
-	names, err := c.nodes[index].disk.List(snapshot.GetDirectory(c.nodes[index].config.Engine))
+	names, err := c.nodes[index].disk.List(c.getHost(index).receiver.directory)
 	require.NoError(c.t, err)
 	require.Empty(c.t, names)
 }
@@ -51,7 +50,7 @@ func (c *testCluster) captureChunk(regionID protocol.RegionID, index int) *proto
 	chunk := &protocol.SnapshotChunk{Header: header, IsLast: true}
 	for spanIndex, span := range (counterStore{}).EngineSpans(header.State.Region.Span()) {
 		require.NoError(c.t, storage.ScanSpan(view, span, func(key, value []byte) error {
-			chunk.Records = snapshot.AppendRecord(chunk.Records, spanIndex, key, value)
+			chunk.Records = appendSnapshotRecord(chunk.Records, spanIndex, key, value)
 			return nil
 		}))
 	}
@@ -60,7 +59,7 @@ func (c *testCluster) captureChunk(regionID protocol.RegionID, index int) *proto
 }
 
 func (c *testCluster) deliverChunk(index int, chunk *protocol.SnapshotChunk) error {
-	_, err := c.getHost(index).handleSnapshotChunk(c.t.Context(), chunk)
+	_, err := c.getHost(index).receiver.handleChunk(c.t.Context(), chunk)
 	return err
 }
 
@@ -176,7 +175,7 @@ func TestMalformedSnapshotChangesNothing(t *testing.T) {
 		for _, corrupt := range []func(*protocol.SnapshotChunk){
 			func(chunk *protocol.SnapshotChunk) { chunk.Records = chunk.Records[:len(chunk.Records)-3] },
 			func(chunk *protocol.SnapshotChunk) {
-				chunk.Records = snapshot.AppendRecord(nil, 0, append([]byte{counterPrefix}, makeKey(1)...), nil)
+				chunk.Records = appendSnapshotRecord(nil, 0, append([]byte{counterPrefix}, makeKey(1)...), nil)
 			},
 			func(chunk *protocol.SnapshotChunk) { chunk.Header.ToReplicaId++ },
 			func(chunk *protocol.SnapshotChunk) { chunk.Header.State = nil },
@@ -248,7 +247,7 @@ func hasPendingIngestion(t *testing.T, disk *vfs.MemFS) bool {
 }
 
 func TestH50LogIsRetainedDuringRateLimitedSnapshot(t *testing.T) {
-	options := clusterOptions{4, 3, func(config *Config) { config.SnapshotRate = snapshot.ChunkSize }}
+	options := clusterOptions{4, 3, func(config *Config) { config.SnapshotRate = snapshotChunkSize }}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		c.writeLargeRegion()
 		start, moved := time.Now(), make(chan struct{})
@@ -287,7 +286,7 @@ func TestMoveWaitsForLearnerThatHasCaughtUp(t *testing.T) {
 }
 
 func TestH50InterruptedSnapshotIsSentAgain(t *testing.T) {
-	options := clusterOptions{3, 3, func(config *Config) { config.SnapshotRate, config.MaxLogSize = snapshot.ChunkSize, 256 }}
+	options := clusterOptions{3, 3, func(config *Config) { config.SnapshotRate, config.MaxLogSize = snapshotChunkSize, 256 }}
 	runCluster(t, options, func(t *testing.T, c *testCluster) {
 		c.crash(2)
 		c.writeLargeRegion()
@@ -296,7 +295,7 @@ func TestH50InterruptedSnapshotIsSentAgain(t *testing.T) {
 		require.Zero(t, c.sumMetric(selectSnapshots))
 		c.network.Reset("node2")
 		c.crash(0)
-		time.Sleep(3 * snapshot.SessionTicks * tickInterval)
+		time.Sleep(3 * snapshotSessionTicks * tickInterval)
 		c.requireLargeRegion(2, 1)
 	})
 }

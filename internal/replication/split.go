@@ -115,8 +115,7 @@ func (a *applier) createChild(
 	stored := newInitialReplica(region, attributes, &protocol.VoteState{ReplicaId: uint64(r.replicaID), Term: splitTerm, Vote: leaderID})
 	stored.writeTo(a.batch.Batch)
 	// If the split preceded this node's restart, the child may have existed on a disk state that was lost.
-	childRecovery := r.host.newRecovery(a.batch.Batch, region.ID(), r.deriveChildRecoveryState(region.ID(), a.entries[0].position))
-	mayHaveExisted := childRecovery != nil
+	mayHaveExisted := r.host.mayPredateStart(region.ID()) && r.mayHaveAppliedBeforeRestart(a.entries[0].position)
 	isDesignated := uint64(r.replicaID) == leaderID && !mayHaveExisted
 	if isDesignated {
 		stored.vote = &protocol.VoteState{ReplicaId: leaderID, Term: splitTerm - 1}
@@ -124,16 +123,16 @@ func (a *applier) createChild(
 	child := r.host.newReplica(stored, machine)
 	switch {
 	case mayHaveExisted:
-		child.recovery = childRecovery
+		child.recovery = new(recovery)
 	case isDesignated:
 		// Raft campaigns for splitTerm, and replaceDesignatedVote supplies the votes.
-		child.election.IsDesignated = true
-		child.inbox.pushEnvelope(envelope{message: child.getAdapter().forgeCampaign(splitTerm - 1)})
+		child.election.isDesignated = true
+		child.inbox.pushEnvelope(envelope{message: child.newLocalMessage(raftpb.MsgTimeoutNow, leaderID, splitTerm-1)})
 	default:
 		// The response makes the leader repeat an append that arrived before this replica existed.
-		child.inbox.pushEnvelope(envelope{message: child.getAdapter().forgeLeaderContact(leaderID, splitTerm)})
+		child.inbox.pushEnvelope(envelope{message: child.newLocalMessage(raftpb.MsgHeartbeat, leaderID, splitTerm)})
 	}
-	child.election.AwaitLeader(child.getTurnLocked())
+	child.postponeCampaignLocked(electionTicks)
 	return child
 }
 
@@ -141,8 +140,8 @@ func (a *applier) createChild(
 // has cast. The vote is delivered after a sync, so a replica that applies the split again after a
 // crash has never acted as the leader.
 func (r *Replica) replaceDesignatedVote(request *raftpb.Message) *raftpb.Message {
-	if r.election.IsDesignated && request.GetTerm() == splitTerm {
-		return r.getAdapter().forgeSplitVote(request.GetTo())
+	if r.election.isDesignated && request.GetTerm() == splitTerm {
+		return r.newLocalMessage(raftpb.MsgVoteResp, request.GetTo(), splitTerm)
 	}
 	return request
 }

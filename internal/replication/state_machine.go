@@ -24,8 +24,6 @@ type RegionMachine interface {
 	// Apply executes a committed command, deterministically, and returns the result for its proposer.
 	// The host has checked the command's epoch, and that the region is not frozen.
 	Apply(batch *ApplyBatch, command Command) (result any, err error)
-	// FinishBatch follows the last call of Apply for a batch, which may hold many entries. It adds the writes that Apply has deferred.
-	FinishBatch(batch *ApplyBatch) error
 	// Publish is called after each batch is committed to the engine, and makes the batch's in-memory
 	// effects visible. No Host.Capture of this replica runs between the commit and Publish.
 	Publish()
@@ -59,30 +57,19 @@ type Command struct {
 	// MinCommitTimestamp is the region's max_read_ts + 1 at the moment when the command got its log
 	// position. It is 0 unless Proposal.NeedsCommitTimestamp was set.
 	MinCommitTimestamp protocol.Timestamp
+	// HasSuccessor is true if the next call of Apply is for a command of the same entry, in the same batch.
+	HasSuccessor bool
 }
 
 // Attributes is replicated state of a region that belongs to no key. It survives restarts and travels
 // in snapshots. A split copies the timestamps and divides the size; a merge takes the higher
-// timestamps, intersects the histories and adds the sizes.
+// timestamps and adds the sizes.
 type Attributes struct {
-	GCSafePoint protocol.Timestamp
-	// SnapshotTimestamps is immutable. It has the timestamps below GCSafePoint that are still readable, in ascending order.
-	SnapshotTimestamps []uint64
-	OutcomeHorizon     protocol.Timestamp
+	GCSafePoint    protocol.Timestamp
+	OutcomeHorizon protocol.Timestamp
 	// SizeBytes is approximate.
 	SizeBytes int64
 	// MachineState is immutable, and is passed to StateMachine.Load. Replicas may have different ones
 	// for the same logical state. A split or a merge empties it.
 	MachineState []byte
-}
-
-// GetHistory returns the timestamps at which the region is readable.
-func (a *Attributes) GetHistory() protocol.History {
-	return protocol.History{SafePoint: a.GCSafePoint, SnapshotTimestamps: a.SnapshotTimestamps}
-}
-
-// RestrictHistory makes the region unreadable at the timestamps that history lacks.
-func (a *Attributes) RestrictHistory(history protocol.History) {
-	history = history.Intersect(a.GetHistory())
-	a.GCSafePoint, a.SnapshotTimestamps = history.SafePoint, history.SnapshotTimestamps
 }

@@ -1,24 +1,24 @@
 package replication
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"tessel/internal/protocol"
-	"tessel/internal/replication/liveness"
-	"tessel/internal/replication/snapshot"
-	"tessel/internal/replication/ticks"
-	"tessel/internal/timeouts"
 )
 
-type tick = ticks.Tick
+// tick is a time or a duration in units of tickInterval. A node that is paused or starved of CPU skips
+// ticks, so its timeouts do not all expire when it resumes.
+type tick int64
 
 const (
-	tickInterval = ticks.Interval
-	neverTick    = ticks.Never
+	tickInterval = 100 * time.Millisecond
+	neverTick    = tick(math.MaxInt64)
+	// heartbeatTicks is the longest silence of a leader that is not idle.
+	heartbeatTicks = 10
 	// stuckWarningTicks is the time without service after which a replica logs its state.
 	stuckWarningTicks  = 150
 	maxWarningsPerTick = 8
@@ -39,14 +39,9 @@ type timers struct {
 	isListed bool
 	// lastContact is when a follower last heard from its leader, or woke.
 	lastContact tick
-	// hasRefusedBarrier is set from a barrier that has timed out on a follower until the next message of a leader.
-	hasRefusedBarrier bool
 
 	// stuckTicks counts the consecutive ticks in which the replica could not serve.
 	stuckTicks tick
-
-	// deferredTimeoutNow is nil unless the leader has asked this follower to take over.
-	deferredTimeoutNow *raftpb.Message
 
 	// The rest is for leaders.
 	// transferee is nil unless a transfer of the leadership may be in progress.
@@ -68,11 +63,7 @@ func (r *Replica) wakeLocked() {
 	if t.isIdle || !t.isListed {
 		t.isIdle, t.lastContact = false, r.host.getTick()
 	}
-	r.listForTicksLocked()
-}
-
-func (r *Replica) listForTicksLocked() {
-	if t := &r.timers; !t.isListed {
+	if !t.isListed {
 		t.isListed = true
 		r.host.awake.push(r)
 	}
@@ -86,17 +77,13 @@ func (r *Replica) requestHeartbeatLocked(m *member) {
 
 // tickRound is the state of one tick.
 type tickRound struct {
-	now tick
-	// elapsedTicks is the time since the last round, which is 1 unless ticks were skipped.
-	elapsedTicks tick
-	budget       int
+	now    tick
+	budget int
 	// warningCount is the number of replicas that have logged their state.
 	warningCount int
 	output       dispatcher
 	// unreported holds the recovering replicas by the peer whose report they lack.
 	unreported map[*peer][]*Replica
-	// waitingCounts holds the number of replicas that cannot vote without each unreachable node.
-	waitingCounts map[protocol.NodeID]int
 	// merges holds the states of left regions whose merge has no local coordinator.
 	merges []*protocol.RegionState
 }
@@ -112,15 +99,16 @@ func (t *tickRound) takeBudget() bool {
 func (h *Host) runTicker() {
 	timer := time.NewTimer(tickInterval)
 	defer timer.Stop()
+	detector := failureDetector{host: h}
 	for due := time.Now(); ; {
 		if beforeTick := h.config.Engine.Hooks.BeforeTick; beforeTick != nil {
 			beforeTick()
 		}
 		now := tick(h.clock.Add(1))
-		h.checkPeers(now, due)
+		detector.checkPeers(now, due)
 		h.isTickDue.Notify()
-		if now%snapshot.SessionTicks == 0 {
-			h.startTask(func() { h.stager.ExpireSessions(now) })
+		if now%snapshotSessionTicks == 0 {
+			h.startTask(func() { h.receiver.expireSessions(now) })
 		}
 		current := time.Now()
 		due = current.Add(tickInterval - time.Duration(current.UnixNano())%tickInterval)
@@ -135,7 +123,6 @@ func (h *Host) runTicker() {
 
 // runReplicaTicker ticks the replicas after each tick of the host, and skips the ticks that it is too slow for.
 func (h *Host) runReplicaTicker() {
-	var waits waitReporter
 	for h.isTickDue.Wait(h.ctx) {
 		now := h.getTick()
 		for _, change := range h.peerChanges.takeAll() {
@@ -143,18 +130,15 @@ func (h *Host) runReplicaTicker() {
 				replica.handlePeerChange(change.peer, change.hasRestarted)
 			}
 		}
-		waits.reportWaits(h, now, h.tickReplicas(now))
-		if now/liveness.DiskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/liveness.DiskProbeTicks {
-			h.logWriter.requestSync(nil)
+		h.tickReplicas(now)
+		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
+			h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch) }, logCompletion{})
 		}
 	}
 }
 
-func (h *Host) tickReplicas(now tick) (waitingCounts map[protocol.NodeID]int) {
-	round := tickRound{
-		now: now, elapsedTicks: now - tick(h.lastReplicaTick.Load()), budget: tickBudget,
-		output: dispatcher{host: h}, unreported: make(map[*peer][]*Replica), waitingCounts: make(map[protocol.NodeID]int),
-	}
+func (h *Host) tickReplicas(now tick) {
+	round := tickRound{now: now, budget: tickBudget, output: dispatcher{host: h}, unreported: make(map[*peer][]*Replica)}
 	var served, unserved []*Replica
 	for _, r := range h.awake.takeAll() {
 		if isAwake := r.tick(&round); isAwake && round.budget >= 0 {
@@ -167,15 +151,13 @@ func (h *Host) tickReplicas(now tick) (waitingCounts map[protocol.NodeID]int) {
 	h.awake.push(append(unserved, served...)...)
 	h.metrics.awakeReplicas.Set(float64(len(served) + len(unserved)))
 	round.output.flush()
-	h.addInventoryRequests(&round)
 	for p, replicas := range round.unreported {
-		p.liveness.Watch(now)
+		p.liveness.reportDeadline.Store(int64(now + replyTicks))
 		h.requestReports(p, replicas)
 	}
 	for _, state := range round.merges {
 		h.resolveMerge(state)
 	}
-	return round.waitingCounts
 }
 
 // tick returns false if the replica needs no more ticks.
@@ -187,13 +169,23 @@ func (r *Replica) tick(round *tickRound) bool {
 		// liveness is left to wake the replica.
 		r.timers.isIdle = false
 	}
-	if r.tickBacklogLocked(round); r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
-		r.timers.isListed = !r.isStopped && !r.backlog.isEmpty()
-		return r.timers.isListed
+	if r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
+		r.timers.isListed = false
+		return false
 	}
-	r.tickRecoveryLocked(round)
 	switch {
-	case r.recovery.IsWaiting():
+	case r.recovery != nil:
+		unreported, isComplete := r.checkRecoveryLocked()
+		for _, p := range unreported {
+			if r.usePrefetchedReportLocked(p) {
+				round.output.schedule(r)
+			} else {
+				round.unreported[p] = append(round.unreported[p], r)
+			}
+		}
+		if isComplete {
+			round.output.schedule(r)
+		}
 	case r.isLeader() && r.isDiskStragglerLocked(nil):
 		r.notifyFollowersLocked(slowLeader, &round.output)
 	case r.isLeader() && !r.hasLiveQuorumLocked() && isJoint(r.state.Region):
@@ -209,7 +201,7 @@ func (r *Replica) tick(round *tickRound) bool {
 		round.output.schedule(r)
 	}
 	// A leader learns of its successor through a worker, and all workers may wait for the disk.
-	isDeposedByDisk := r.isDiskStragglerLocked(nil) && r.host.liveness.IsSuccessorDue(round.now)
+	isDeposedByDisk := r.isDiskStragglerLocked(nil) && round.now >= tick(r.host.slowSyncStart.Load())+successorTicks
 	if r.proposals.abandonAppended(round.now); !r.proposals.isEmpty() && (isDeposedByDisk || !r.hasLiveQuorumLocked()) {
 		r.proposals.rejectQueued(newNotLeaderError(r.regionID))
 		r.proposals.abandonAppended(neverTick)
@@ -230,7 +222,7 @@ func (r *Replica) warnIfStuckLocked(round *tickRound) {
 		round.warningCount++
 		r.host.config.Logger.Warn("replica has been unable to serve for 15 s",
 			"region_id", r.regionID, "epoch", r.epoch, "replicas", r.state.Region.Replicas, "has_live_quorum", r.hasLiveQuorumLocked(),
-			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery.IsWaiting(),
+			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery != nil,
 			"role", r.role, "term", r.term, "last_index", r.log.lastIndex, "commit_index", r.commitIndex,
 			"is_log_electable", r.isLogElectableLocked(r.log.getLastPosition()))
 	}
@@ -240,7 +232,7 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	r.tickTransferLocked()
 	r.tickFloorLocked(round.now)
 	t, lastIndex := &r.timers, r.log.lastIndex
-	isDue := t.isHeartbeatRequested || r.hasWithheldNoticeLocked() || round.now-max(t.lastAppend, t.lastHeartbeat) >= timeouts.LeaderHeartbeatTicks
+	isDue := t.isHeartbeatRequested || r.hasWithheldNoticeLocked() || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
 	if t.proposedIdleIndex == lastIndex && t.lastHeartbeat < t.lastAppend && !isDue && t.transferee == nil {
 		return // All followers are caught up, and the heartbeat that proposes to go idle is not due.
 	}
@@ -274,9 +266,9 @@ func (r *Replica) tickLeaderLocked(round *tickRound) {
 	}
 	isDue = isDue || isLagging && round.now-t.lastHeartbeat > t.retryTicks
 	if t.transferee != nil || isDue && round.takeBudget() {
-		isOverdue := !isCaughtUp && round.now-t.lastAppend >= timeouts.LeaderHeartbeatTicks
+		isOverdue := !isCaughtUp && round.now-t.lastAppend >= heartbeatTicks
 		r.background.isHeartbeatBackground = !t.isHeartbeatRequested && !isLagging && !isOverdue && t.transferee == nil
-		t.isHeartbeatRequested, t.lastHeartbeat, t.retryTicks = false, round.now, min(t.retryTicks+1, timeouts.LeaderHeartbeatTicks/2)
+		t.isHeartbeatRequested, t.lastHeartbeat, t.retryTicks = false, round.now, min(t.retryTicks+1, heartbeatTicks/2)
 		r.raft.Tick()
 		round.output.schedule(r)
 	}

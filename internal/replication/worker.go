@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"tessel/internal/invariants"
 	"tessel/internal/protocol"
 )
 
@@ -30,7 +29,7 @@ func (w *worker) process(r *Replica) {
 		r.mutex.Unlock()
 		return
 	}
-	r.advanceRecoveryLocked()
+	r.finishRecoveryLocked()
 	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
 	r.pendingWriteCount -= completionCount
 	hasEarlierWrites := r.pendingWriteCount > 0
@@ -44,32 +43,26 @@ func (w *worker) process(r *Replica) {
 	// barrier cannot enter.
 	r.appendProposalsLocked()
 
+	var committed *raftpb.Message
 	if r.raft.HasReady() {
-		r.handleReadyLocked(&w.output)
+		committed = r.handleReadyLocked(&w.output)
 	}
-	if due := r.takeDueBacklogLocked(); !due.isEmpty() {
+	if committed != nil {
 		r.mutex.Unlock()
-		w.prepareForApply(due.size)
+		w.prepareForApply(committed.Entries)
 		start := time.Now()
-		w.applier.applyEntries(r, due.entries, &w.output)
+		w.applier.applyEntries(r, committed.Entries, &w.output)
 		r.host.metrics.applySeconds.Observe(time.Since(start).Seconds())
 		r.mutex.Lock()
-		r.finishApplyLocked(due.responses)
-	}
-	if !r.backlog.isEmpty() {
-		r.listForTicksLocked()
+		r.finishApplyLocked(committed)
 	}
 	r.truncateLogLocked()
-	r.completeRecoveryLocked()
-	if invariants.Enabled {
-		r.checkInvariantsLocked()
-	}
 	r.notifyProgressLocked()
 	if r.inbox.deferCompletions(r.canDeferCompletionsLocked(hasEarlierWrites)) {
 		r.schedule()
 	}
-	if r.pendingWriteCount > 0 && r.hasUnsyncedCommitLocked() {
-		w.output.needsSync = true // A committed entry may be in a background write.
+	if r.pendingWriteCount > 0 && r.commitIndex > r.appliedIndex {
+		r.host.logWriter.nonEmpty.Notify() // A committed entry may be in a background write.
 	}
 	r.mutex.Unlock()
 }
@@ -80,12 +73,15 @@ func (r *Replica) canDeferCompletionsLocked(hasEarlierWrites bool) bool {
 	if r.isLeader() {
 		return !hasEarlierWrites && r.commitIndex == r.appliedIndex && !r.voters.isQuorum(r.self)
 	}
-	return r.role == raft.StateFollower && !r.hasUnsyncedCommitLocked()
+	return r.role == raft.StateFollower && r.commitIndex == r.appliedIndex
 }
 
 // prepareForApply keeps a long apply from delaying the worker's messages and its other replicas.
-func (w *worker) prepareForApply(size int) {
-	if w.appliedSize += size; w.appliedSize >= w.output.host.scheduler.limits.applySize {
+func (w *worker) prepareForApply(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		w.appliedSize += len(entry.Data)
+	}
+	if w.appliedSize >= maxBatchApplySize {
 		w.output.host.scheduler.putBack(w.batch)
 		w.batch = nil
 		w.flush()
@@ -97,24 +93,24 @@ func (w *worker) flush() {
 	w.appliedSize = 0
 }
 
-func (r *Replica) finishApplyLocked(responses []*raftpb.Message) {
+func (r *Replica) finishApplyLocked(committed *raftpb.Message) {
 	if r.isStopped {
 		return
 	}
-	for _, response := range responses {
+	for _, response := range committed.GetResponses() {
 		r.stepLocalLocked(response)
 	}
 	r.resumeTimeoutNowLocked()
 	if r.isLeader() {
 		r.updateRetentionLocked()
 	}
-	if r.raft.HasReady() || len(r.proposals.queued) > 0 && r.appliedIndex == r.log.lastIndex {
+	if r.raft.HasReady() || len(r.proposals.queued) > 0 && !r.proposals.isDeferred && r.appliedIndex == r.log.lastIndex {
 		r.schedule()
 	}
 }
 
-// handleReadyLocked sends Raft's messages, starts its log write, and adds its committed entries to the backlog.
-func (r *Replica) handleReadyLocked(output *dispatcher) {
+// handleReadyLocked sends Raft's messages, starts its log write, and returns its committed entries or nil.
+func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Message) {
 	ready := r.raft.Ready()
 	hasNewVote := false
 	if state := ready.HardState; state != nil {
@@ -123,7 +119,8 @@ func (r *Replica) handleReadyLocked(output *dispatcher) {
 			r.handleNewTermLocked()
 		}
 		if hasNewVote {
-			r.election.RecordVote(r.getTurnLocked())
+			r.election.voteTick = r.host.getTick()
+			r.postponeCampaignLocked(electionTicks)
 		}
 		r.term, r.vote, r.commitIndex = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
@@ -131,7 +128,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) {
 	for _, message := range ready.Messages {
 		switch message.GetType() {
 		case raftpb.MsgStorageApply:
-			r.backlog.add(message)
+			committed = message
 		case raftpb.MsgStorageAppend:
 			for _, response := range message.Responses {
 				if response.GetType() == raftpb.MsgPreVoteResp && !response.GetReject() {
@@ -158,6 +155,7 @@ func (r *Replica) handleReadyLocked(output *dispatcher) {
 			r.handleNewRoleLocked(&state)
 		}
 	}
+	return committed
 }
 
 // isRepeatedAcknowledgementLocked reports whether response tells the leader nothing new. Raft answers
@@ -208,11 +206,10 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 		}
 		return
 	}
-	completion.isPassive = true
-	output.needsSync = output.needsSync || hasNewVote || !r.isBackgroundWriteLocked(entries)
+	completion.isBackground = !hasNewVote && r.isBackgroundWriteLocked(entries)
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.
-	hasConfChange := slices.ContainsFunc(entries, isConfChange)
+	hasConfChange := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
 	r.writeLocked(func(w *logWriter) {
 		if len(entries) > 0 {
 			r.log.deleteSpilledOutside(w.batch, r.regionID, 1, entries[0].GetIndex()-1)
@@ -246,7 +243,7 @@ func (r *Replica) handleNewRoleLocked(state *raft.SoftState) {
 	r.role, r.leader = state.RaftState, r.findSender(state.Lead)
 	r.timers.transferee = nil
 	if r.leader != nil {
-		r.election.Reset()
+		r.election.reset()
 	}
 	if r.isLeader() {
 		r.termStartIndex, r.reads.lastOrderedIndex, r.promptCommitIndex = r.log.lastIndex, r.log.lastIndex, r.log.lastIndex

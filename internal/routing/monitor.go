@@ -2,24 +2,29 @@ package routing
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
-// pingBackoff is the pause between the pings of a failed store that no call waits for. It doubles, so
-// that many routers cannot keep an overloaded store down.
-var pingBackoff = timeutil.Backoff{Min: timeouts.StoreMonitorInterval / 2, Max: 2 * time.Second}
+// The monitor counts its own intervals instead of reading the clock. A process that is paused or starved
+// of CPU runs fewer of them, and so does not mistake its own delay for the silence of every store.
+const (
+	monitorInterval = 100 * time.Millisecond
+	// maxSilentIntervalCount is how long a store may answer neither a ping nor any call before its calls are canceled.
+	maxSilentIntervalCount = 6
+	// maxPingBackoff bounds the pause between the pings of a failed store that no call waits for. It doubles, so
+	// that many routers cannot keep an overloaded store down.
+	maxPingBackoff = 2 * time.Second
+)
 
 // pingState belongs to the monitor.
 type pingState struct {
 	// cancel is nil unless a ping is in flight.
 	cancel              context.CancelFunc
 	silentIntervalCount int
-	// hadCalls is set if calls were in flight at the previous check.
-	hadCalls bool
 	// backoff is 0 unless the last ping has failed. nextTime is then the earliest time of the next.
 	backoff  time.Duration
 	nextTime time.Time
@@ -27,17 +32,10 @@ type pingState struct {
 
 // monitorStores pings the stores that have failed, and those whose calls have had no response for
 // a whole interval.
-//
-// The monitor counts its own intervals instead of reading the clock. A process that is paused or starved
-// of CPU runs fewer of them, and so does not mistake its own delay for the silence of every store.
 func (r *Router) monitorStores() {
-	for timeutil.SleepUntilTick(r.ctx, timeouts.StoreMonitorInterval) {
-		for id, value := range r.stores.Range {
-			store := value.(*Store)
-			// A gateway that restarts has a new ID.
-			if store.checkResponses(); store.IsGateway() && store.hasFailed.Load() && !store.isPinging.Load() && r.findGatewayNode(store.ID) == nil {
-				r.stores.Delete(id)
-			}
+	for timeutil.SleepUntilTick(r.ctx, monitorInterval) {
+		for _, value := range r.stores.Range {
+			value.(*Store).checkResponses()
 		}
 	}
 }
@@ -51,39 +49,22 @@ func (s *Store) checkResponses() {
 	case state.cancel != nil && hasResponded:
 		state.silentIntervalCount = 0
 	case state.cancel != nil:
-		if state.silentIntervalCount++; state.silentIntervalCount >= timeouts.StoreSilenceIntervalCount || s.isNewlySuspected() {
+		if state.silentIntervalCount++; state.silentIntervalCount >= maxSilentIntervalCount || s.isNewlySuspected() {
 			state.cancel()
 		}
 	case isSilent || s.hasFailed.Load() && (s.isAwaited.Swap(false) || !time.Now().Before(state.nextTime)):
 		var ctx context.Context
 		ctx, state.cancel = context.WithCancel(s.router.ctx)
-		if isSilent && state.hadCalls && !s.hasFailed.Load() {
-			state.silentIntervalCount = 1 // The store has had a whole interval to answer a call.
-		}
 		s.isPinging.Store(true)
 		s.router.goroutines.Go(func() { s.ping(ctx) })
-	}
-	state.hadCalls = s.callCount.Load() > 0
-	if s.overduePing.Store(nil); state.silentIntervalCount >= timeouts.DeposedStoreSilenceIntervalCount && !s.hasFailed.Load() {
-		s.overduePing.Store(new(state.cancel))
-	}
-}
-
-// handleDeposition ends the calls to a silent store when one of its regions has elected another leader. They would otherwise
-// reach that leader only after the timeout of a ping, which must exceed the time of an election, or after that of a relay.
-func (s *Store) handleDeposition() {
-	if s.hasFailed.Load() {
-		s.relayScope.Swap(s.router.newCallScope()).cancel()
-	} else if cancel := s.overduePing.Swap(nil); cancel != nil && !s.hasResponded.Load() {
-		(*cancel)()
 	}
 }
 
 func (p *pingState) finishPing(hasFailed bool) {
 	p.cancel()
-	backoff := pingBackoff.GetNextDelay(p.backoff)
+	backoff := min(max(2*p.backoff, monitorInterval/2), maxPingBackoff)
 	if *p = (pingState{}); hasFailed {
-		p.backoff, p.nextTime = backoff, time.Now().Add(timeutil.ApplyJitter(backoff))
+		p.backoff, p.nextTime = backoff, time.Now().Add(backoff/2+rand.N(backoff/2))
 	}
 }
 
@@ -98,12 +79,8 @@ func (s *Store) isNewlySuspected() bool { return !s.hasFailed.Load() && s.isSusp
 
 func (s *Store) ping(ctx context.Context) {
 	defer s.isPinging.Store(false)
-	address, isAnswered := s.resolveAddress()
-	// A ping that no failure has caused watches the direct calls, which a gateway also makes for other gateways.
-	if owner := s.FindForwarder(); owner != nil && s.hasFailed.Load() {
-		response, err := forwardCall(ctx, s, owner, protocol.PingStore, &protocol.PingStoreRequest{})
-		isAnswered = err == nil && !response.IsDiskStalled
-	} else if isAnswered {
+	address, isAnswered := s.router.meta.ResolveStore(s.ID)
+	if isAnswered {
 		response, err := protocol.PingStore.Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
 		isAnswered = err == nil && !response.IsDiskStalled
 	}

@@ -25,7 +25,7 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 		// Meta's suspicion alone does not rule out a leader, which may only be cut off from meta.
 		leader := r.GetStore(region.Leader)
 		if leader.isHealthy() || attempt > 0 && leader.isReachable() ||
-			replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER && leader.hasFailed.Load() && leader.chooseRelay(region.Voters) {
+			replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER && leader.hasFailed.Load() && leader.chooseRelay(region) {
 			return leader
 		}
 		rotation = attempt

@@ -4,24 +4,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"tessel/internal/keys"
-	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
 )
 
 const (
-	// retryBackoff doubles up to failoverRetryDelay. After the time of a failover, it grows again as a
+	// UnavailableTimeout is how long work is retried while none of it is accepted.
+	UnavailableTimeout = 15 * time.Second
+
+	minRetryDelay = 500 * time.Microsecond
+	// The delay doubles up to failoverRetryDelay. After the time of a failover, it grows again as a
 	// fraction of the time since the first failure, so that retries do not prolong an overload.
 	failoverRetryDelay = 100 * time.Millisecond
 	retryDelayDivisor  = 12
+	maxRetryDelay      = 400 * time.Millisecond
 	// gapRefreshTimeout bounds a look-up of work that has no route at all.
 	gapRefreshTimeout = 2 * time.Second
 )
-
-var retryBackoff = timeutil.Backoff{Min: 500 * time.Microsecond, Max: 400 * time.Millisecond}
 
 var (
 	errRejected = errors.New("its replicas have no leader, or are being changed")
@@ -47,32 +49,18 @@ type Retry struct {
 	// Attempt is the number of consecutive attempts that failed, as ChooseStore takes it.
 	Attempt      int
 	firstFailure time.Time
-	// region is the route of the work's first key at the last attempt, or nil.
-	region *Region
-}
-
-// pause waits for delay, or until the route of key is newer than at the last attempt and names a leader. It reports the latter.
-func (r *Retry) pause(ctx context.Context, router *Router, key keys.Key, delay time.Duration) (hasNewRoute bool) {
-	ctx, cancel := context.WithTimeout(ctx, delay)
-	defer cancel()
-	return router.routeChanges.WaitUntil(ctx, func() bool {
-		region := router.Snapshot().Find(key)
-		return region != nil && region != r.region && region.Leader != 0
-	}) == nil
 }
 
 // Wait prepares the next attempt at pending, which is not empty: it backs off, and looks up the
 // routes that are missing or probably stale. cause is the error of the last attempt, or nil after a
-// rejection. Wait returns an *UnavailableError once ctx has ended or timeouts.RegionUnavailableTimeout has passed.
+// rejection. Wait returns an *UnavailableError once ctx has ended or UnavailableTimeout has passed.
 func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, cause error) error {
 	if r.Attempt == 0 {
 		r.firstFailure = time.Now()
 	} else {
 		// The first retry is immediate, because its rejection usually brought the right route.
-		delay := min(retryBackoff.GetDelay(r.Attempt), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor))
-		if r.pause(ctx, router, pending[0].Start, timeutil.ApplyJitter(delay)) {
-			r.Attempt = 0 // The next attempt follows the new hint.
-		}
+		delay := min(minRetryDelay<<min(r.Attempt, 16), max(failoverRetryDelay, time.Since(r.firstFailure)/retryDelayDivisor), maxRetryDelay)
+		timeutil.Sleep(ctx, delay/2+rand.N(delay/2))
 	}
 	r.Attempt++
 
@@ -82,10 +70,10 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 	} else if !router.isWatching.Load() && r.Attempt%(leaderHintAttemptCount+1) == 0 {
 		lookupErr = router.refreshRoutes(ctx, pending, refreshTimeout)
 	}
-	if r.region = router.Snapshot().Find(pending[0].Start); ctx.Err() != nil {
-		return router.NewUnavailableError(pending[0], ctx.Err())
+	if ctx.Err() != nil {
+		return router.newUnavailableError(pending[0], ctx.Err())
 	}
-	if time.Since(r.firstFailure) < timeouts.RegionUnavailableTimeout {
+	if time.Since(r.firstFailure) < UnavailableTimeout {
 		return nil
 	}
 	if cause == nil {
@@ -95,28 +83,15 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 		// The look-up's own timeout must not pass for the caller's.
 		cause = fmt.Errorf("%w (look-up at meta: %s)", cause, lookupErr.Error())
 	}
-	return router.NewUnavailableError(pending[0], cause)
+	return router.newUnavailableError(pending[0], cause)
 }
 
-// NewUnavailableError names the first region of pending, or pending itself if that has no route.
-func (r *Router) NewUnavailableError(pending keys.Span, cause error) error {
+// newUnavailableError names the first region of pending, or pending itself if that has no route.
+func (r *Router) newUnavailableError(pending keys.Span, cause error) error {
 	if region := r.Snapshot().Find(pending.Start); region != nil {
 		pending = region.Span
-		if reason, isWaiting := r.waitReasons.Load(region.ID); isWaiting {
-			cause = fmt.Errorf("%w: %s", cause, reason)
-		}
 	}
 	return &UnavailableError{Span: pending, Cause: cause}
-}
-
-func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
-	for _, route := range routes {
-		if route.WaitReason != "" {
-			r.waitReasons.Store(route.Region.ID(), route.WaitReason)
-		} else if route.LeaderNodeId != 0 {
-			r.waitReasons.Delete(route.Region.ID())
-		}
-	}
 }
 
 // CheckMajority returns an *UnavailableError with cause if most voters of a region in span are
@@ -124,7 +99,7 @@ func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
 func (r *Router) CheckMajority(span keys.Span, cause error) error {
 	for _, region := range r.Snapshot().Cut(span) {
 		if region != nil && !r.hasHealthyMajority(region) {
-			return r.NewUnavailableError(region.Span, cause)
+			return &UnavailableError{Span: region.Span, Cause: cause}
 		}
 	}
 	return nil
@@ -135,7 +110,7 @@ func (r *Router) CheckMajority(span keys.Span, cause error) error {
 func (r *Router) CheckAllMajorities(cause error) error {
 	suspectedCount := 0
 	for _, store := range r.stores.Range {
-		if store := store.(*Store); !store.IsGateway() && !store.isHealthy() {
+		if !store.(*Store).isHealthy() {
 			suspectedCount++
 		}
 	}

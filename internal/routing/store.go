@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"tessel/internal/protocol"
 	"tessel/internal/transport"
@@ -39,9 +39,7 @@ type Store struct {
 	ID protocol.NodeID
 
 	router *Router
-	// gateway is nil for a store.
-	gateway atomic.Pointer[protocol.Node]
-	scope   atomic.Pointer[callScope]
+	scope  atomic.Pointer[callScope]
 	// hasFailed is set from a failed call or ping until the next answered ping.
 	hasFailed atomic.Bool
 	// isAwaited is set by work that needs the store while hasFailed is set, and cleared by the next ping.
@@ -51,19 +49,12 @@ type Store struct {
 	hasResponded atomic.Bool
 	isPinging    atomic.Bool
 	pingState    pingState
-	// overduePing cancels a ping that has been silent for timeouts.DeposedStoreSilenceIntervalCount, and is otherwise nil.
-	overduePing atomic.Pointer[context.CancelFunc]
-	// relay, if not nil, forwards the calls while hasFailed is set.
-	relay atomic.Pointer[Store]
-	// relayFailureTimes maps the protocol.NodeID of each relay that has failed to the time.Time of that.
-	relayFailureTimes sync.Map
-	// relayScope is that of the relayed calls.
-	relayScope atomic.Pointer[callScope]
+	// relay, if not nil, forwards the calls while hasFailed is set. relayTurn rotates its choice.
+	relay            atomic.Pointer[Store]
+	relayTurn        atomic.Uint64
+	relayFailureTime atomic.Pointer[time.Time]
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
-	// deliveryMutex guards deliveries, the latest window, and the retries of all windows.
-	deliveryMutex sync.Mutex
-	deliveries    *deliveryWindow
 }
 
 // GetStore returns the store with the ID.
@@ -72,20 +63,9 @@ func (r *Router) GetStore(id protocol.NodeID) *Store {
 	if !ok {
 		store := &Store{ID: id, router: r}
 		store.scope.Store(r.newCallScope())
-		store.relayScope.Store(r.newCallScope())
 		value, _ = r.stores.LoadOrStore(id, store)
 	}
 	return value.(*Store)
-}
-
-func (s *Store) resolveAddress() (address string, ok bool) {
-	if address, ok = s.router.meta.ResolveStore(s.ID); ok {
-		return address, true
-	}
-	if s.gateway.Load() == nil {
-		s.gateway.CompareAndSwap(nil, s.router.findGatewayNode(s.ID))
-	}
-	return s.gateway.Load().GetPeerAddress(), s.gateway.Load() != nil
 }
 
 // ListHealthyStores returns the stores that neither this router nor meta suspects.
@@ -111,33 +91,13 @@ func Call[Request, Response any](
 	if relay := store.relay.Load(); relay != nil && store.hasFailed.Load() {
 		return callThroughRelay(ctx, store, relay, method, request)
 	}
-	return callThroughOwner(ctx, store, method, request)
+	return callDirectly(ctx, store, method, request)
 }
 
-// callThroughOwner leaves the monitoring of the store to its owner.
-func callThroughOwner[Request, Response any](
+func callDirectly[Request, Response any](
 	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	owner := store.FindForwarder()
-	if owner == nil || store.hasFailed.Load() {
-		return CallDirectly(ctx, store, method, request)
-	}
-	response, err := forwardCall(ctx, store, owner, method, request)
-	if errors.Is(err, errRelayFailed) {
-		store.hasFailed.Store(true)
-	}
-	return response, err
-}
-
-// CallDirectly is Call for a gateway that acts as the store's owner.
-func CallDirectly[Request, Response any](
-	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
-) (*Response, error) {
-	address, ok := store.resolveAddress()
-	if !ok {
-		store.router.meta.LoadStore(ctx, store.ID)
-		address, ok = store.resolveAddress()
-	}
+	address, ok := store.router.meta.ResolveStore(store.ID)
 	if !ok {
 		return nil, &StoreError{NodeID: store.ID, Cause: errNoAddress}
 	}
@@ -170,23 +130,20 @@ func CallDirectly[Request, Response any](
 	return nil, &StoreError{NodeID: store.ID, Cause: err}
 }
 
-// IsCalledDirectly reports whether calls to the store pass through no other node, so that Send reaches it too.
-func (s *Store) IsCalledDirectly() bool { return !s.hasFailed.Load() && s.FindForwarder() == nil }
-
-// Send queues a one-way message on a direct connection. It may be lost.
+// Send queues a one-way message for store. It may be lost.
 func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
-	if address, ok := store.resolveAddress(); ok {
+	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
 		stream.Send(store.router.transport, address, message)
 	}
 }
 
 // isReachable reports whether a call to the store has a chance to succeed.
 func (s *Store) isReachable() bool {
-	_, hasAddress := s.resolveAddress()
+	_, hasAddress := s.router.meta.ResolveStore(s.ID)
 	return hasAddress && !s.hasFailed.Load()
 }
 
 // isHealthy reports whether neither this router nor meta suspects the store.
 func (s *Store) isHealthy() bool {
-	return !s.hasFailed.Load() && (s.IsGateway() || s.router.meta.FindStore(s.ID).GetIsLive())
+	return !s.hasFailed.Load() && s.router.meta.FindStore(s.ID).GetIsLive()
 }

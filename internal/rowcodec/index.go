@@ -33,17 +33,11 @@ func (c *Codec) NewIndexCodecs() []*IndexCodec {
 }
 
 // EncodeEntry returns the entry of a table row, of which it reads only Entries.SourceOrdinals.
-// expressionValues holds the value of each of Index.Expressions.
-func (c *IndexCodec) EncodeEntry(row []types.Datum, expressionValues ...types.Datum) Entry {
+func (c *IndexCodec) EncodeEntry(row []types.Datum) Entry {
 	var stackBuffer [8]types.Datum
 	values, isUnique := stackBuffer[:0], c.Index.IsUnique
-	for i, ordinal := range c.Entries.SourceOrdinals {
-		if ordinal < 0 {
-			values = append(values, expressionValues[schema.ToExpressionOrdinal(ordinal)])
-		} else {
-			values = append(values, row[ordinal])
-		}
-		isUnique = isUnique && (i >= len(c.Index.Columns) || !values[i].IsNull())
+	for _, ordinal := range c.Entries.SourceOrdinals {
+		values, isUnique = append(values, row[ordinal]), isUnique && !row[ordinal].IsNull()
 	}
 	if isUnique {
 		values = append(values, types.NewString(""))
@@ -63,23 +57,15 @@ func (c *IndexCodec) DecodeRowKey(key keys.Key, value []byte) (keys.Key, error) 
 	}
 	row := make([]types.Datum, len(c.rowCodec.table.Columns))
 	for i, ordinal := range c.Entries.SourceOrdinals {
-		if ordinal >= 0 {
-			row[ordinal] = values[i]
-		}
+		row[ordinal] = values[i]
 	}
 	return c.rowCodec.AppendKey(nil, row), nil
 }
 
-// IsUniqueKey reports whether key is that of an entry with an empty tiebreaker, which only one row may have.
-func (c *IndexCodec) IsUniqueKey(key keys.Key) bool {
-	keyValues, _ := c.entryCodec.decodeKeyPrefix(key)
-	return c.Index.IsUnique && len(keyValues) > len(c.Index.Columns) && keyValues[len(c.Index.Columns)].Text() == ""
-}
-
 // FormatKey renders a key or a key prefix of the index, without an empty tiebreaker.
 func (c *IndexCodec) FormatKey(key keys.Key) string {
-	if c.IsUniqueKey(key) {
-		keyValues, _ := c.entryCodec.decodeKeyPrefix(key)
+	if keyValues, _ := c.entryCodec.decodeKeyPrefix(key); c.Index.IsUnique && len(keyValues) > len(c.Index.Columns) &&
+		keyValues[len(c.Index.Columns)].Text() == "" {
 		key = c.entryCodec.AppendKeyPrefix(nil, keyValues[:len(c.Index.Columns)])
 	}
 	return c.entryCodec.FormatKey(key)

@@ -46,10 +46,6 @@ type Column struct {
 	// Default is the SQL text of the default expression, or empty for NULL.
 	Default  string
 	Identity Identity
-	// Generated is the SQL text of GENERATED ALWAYS AS, over the table's other column names.
-	Generated string `cbor:",omitempty"`
-	// Domain is nil unless the column is declared with one.
-	Domain *DomainUse `cbor:",omitempty"`
 	// MissingValue is the value of the column in rows written before the column
 	// was added. It is constant for the lifetime of ID.
 	MissingValue types.Datum
@@ -64,16 +60,12 @@ type Check struct {
 	IsValidating bool
 	// NotNullColumnID, if not 0, is the column that becomes NotNull in place of the constraint once it is valid.
 	NotNullColumnID ColumnID
-	// IsFromDomain is set for the copy of a check of a column's domain, which is no constraint of the table.
-	IsFromDomain bool `cbor:",omitempty"`
 }
 
 // Table is one version of a table's definition.
 type Table struct {
-	ID   keys.TableID
-	Name string
-	// Schema is empty in an EntryTable and in a virtual table.
-	Schema  string `cbor:",omitempty"`
+	ID      keys.TableID
+	Name    string
 	Version Version
 	// Columns is sorted by ID and excludes dropped columns.
 	Columns []Column
@@ -136,27 +128,9 @@ func (t *Table) Clone() *Table {
 	clone.Checks = slices.Clone(t.Checks)
 	clone.Indexes = slices.Clone(t.Indexes)
 	for i := range clone.Indexes {
-		index := &clone.Indexes[i]
-		index.Columns, index.Expressions, index.Included = slices.Clone(index.Columns), slices.Clone(index.Expressions), slices.Clone(index.Included)
+		clone.Indexes[i].Columns = slices.Clone(clone.Indexes[i].Columns)
 	}
 	return &clone
-}
-
-// ListRowExpressions returns the SQL texts that may refer to the table's columns.
-func (t *Table) ListRowExpressions() (texts []*string) {
-	for i := range t.Columns {
-		texts = append(texts, &t.Columns[i].Generated)
-	}
-	for i := range t.Checks {
-		texts = append(texts, &t.Checks[i].Expression)
-	}
-	for i := range t.Indexes {
-		texts = append(texts, &t.Indexes[i].Predicate)
-		for j := range t.Indexes[i].Expressions {
-			texts = append(texts, &t.Indexes[i].Expressions[j].Text)
-		}
-	}
-	return slices.DeleteFunc(texts, func(text *string) bool { return *text == "" })
 }
 
 // Validate checks the invariants that the row format depends on.

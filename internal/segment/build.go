@@ -14,8 +14,12 @@ import (
 	"tessel/internal/timeutil"
 )
 
-// maxBuildWait is about twice the time that one core needs to build a region of 96 MiB.
-const maxBuildWait = 3 * time.Second
+const (
+	// targetSegmentBytes ends a segment of large rows early.
+	targetSegmentBytes = 16 << 20
+	// maxBuildWait is about twice the time that one core needs to build a region of 96 MiB.
+	maxBuildWait = 3 * time.Second
+)
 
 // buildTask is a span of one region to build from the row store.
 type buildTask struct {
@@ -40,16 +44,6 @@ func (s *Store) WaitForSegments(ctx context.Context, span keys.Span) {
 			if s.areBuildsSuspended() || !timeutil.Sleep(ctx, maintenanceInterval) {
 				return
 			}
-		}
-	}
-}
-
-// revisitEmptySegments has the builder join each empty segment with its small neighbors in the same region. A
-// queue leaves one behind in each of its regions, which merge only after their garbage is collected.
-func (s *Store) revisitEmptySegments() {
-	for _, segment := range s.listSegments() {
-		if !segment.isPlaceholder() && segment.rowCount == 0 {
-			segment.table.gaps.add(segment.span)
 		}
 	}
 }
@@ -83,7 +77,7 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 	}
 	if s.foregroundBuildSlot.Acquire(ctx) == nil {
 		defer s.foregroundBuildSlot.Release()
-		s.runBuildTasks(ctx, engine, s.limitBuildWorkers(workerCount), tasks)
+		s.runBuildTasks(ctx, engine, workerCount, tasks)
 	}
 	return true
 }
@@ -134,7 +128,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 		t.mutex.RLock()
 		t.list.visitParts(region.Span, func(part keys.Span, s *Segment) {
 			switch {
-			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.validSpan)):
+			case s != nil && (s.isPlaceholder() || !s.isSmall() || !part.Equal(s.span)):
 				finishRun()
 			case run.IsEmpty():
 				run, isWorthBuilding = part, s == nil
@@ -150,7 +144,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 
 func (s *Segment) isSmall() bool {
 	const smallFraction = 16
-	return s.rowCount < s.table.getTargetRowCount()/smallFraction && s.sumColumnSizes() < s.table.store.getTargetSegmentBytes()/smallFraction
+	return s.rowCount < s.table.store.config.TargetRowCount/smallFraction && s.sumColumnSizes() < targetSegmentBytes/smallFraction
 }
 
 // buildSpan starts recording before it takes its view, so each version is in the
@@ -161,7 +155,6 @@ func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildT
 	if placeholder == nil {
 		return
 	}
-	defer t.store.chargeBuild()()
 	snapshot, err := engine.NewSnapshot(protocol.MaxTimestamp, []mvcc.RegionSpan{task.RegionSpan})
 	if err == nil {
 		if view := &snapshot.Views[0]; !view.IsRejected {
@@ -186,11 +179,10 @@ func (w *worker) buildView(ctx context.Context, view *mvcc.View, placeholder *Se
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	iterator.Reset(view, view.Span, nil, false)
 	decoder := t.codec.NewDecoder(t.definition.ListOrdinals())
-	targetRowCount, targetBytes := t.getTargetRowCount(), store.getTargetSegmentBytes()
 	for hasRow := iterator.Next(); placeholder != nil && ctx.Err() == nil; {
 		decoder.Reset()
 		sourceBytes := 0
-		for ; hasRow && decoder.RowCount() < targetRowCount && sourceBytes < targetBytes; hasRow = iterator.Next() {
+		for ; hasRow && decoder.RowCount() < store.config.TargetRowCount && sourceBytes < targetSegmentBytes; hasRow = iterator.Next() {
 			if err := decoder.AppendRow(iterator.Key(), iterator.Value()); err != nil {
 				return placeholder, err
 			}

@@ -37,7 +37,6 @@ type cacheState struct {
 
 // register counts a segment that joins its table.
 func (s *Segment) register() {
-	s.creationTime.refresh(s.table.store)
 	s.cache.fixedBytes = int64(unsafe.Sizeof(*s))
 	for ordinal := range s.columns {
 		c := &s.columns[ordinal]
@@ -81,7 +80,7 @@ func (s *Segment) discardFile() {
 }
 
 func (s *Store) getFreeBytes() int64 {
-	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.buildBytes.Load()
+	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load()
 }
 
 func (s *Store) measureDictionaries() {

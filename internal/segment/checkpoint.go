@@ -12,13 +12,8 @@ import (
 	"tessel/internal/storage"
 )
 
-const (
-	// checkpointInterval is short enough that most journal records are deleted in the memtable.
-	checkpointInterval = time.Second
-	// A segment is not stored while it gains a version for each rowsPerUnstoredVersion rows between
-	// checkpoints. Storing it for some seconds would cost more than building it after a restart.
-	rowsPerUnstoredVersion = 16
-)
+// checkpointInterval is short enough that most journal records are deleted in the memtable.
+const checkpointInterval = time.Second
 
 // checkpointer brings the records in Pebble up to date with the segments in memory, and deletes the
 // journal records that this makes redundant, in one batch. It belongs to one goroutine.
@@ -130,11 +125,7 @@ func (c *checkpointer) storeTable(t *Table) error {
 	}
 	var added []*Segment
 	for _, s := range t.listSegments() {
-		if s.isPlaceholder() || s.isTrimmed.Load() || s.log.isOverflowed.Load() {
-			continue
-		}
-		if s.updateWriteRate() || !c.hasRoomForLog(s, stored.segments[s]) {
-			c.store.isCheckpointDue.Store(true) // The writes may end.
+		if s.isPlaceholder() || s.log.isOverflowed.Load() {
 			continue
 		}
 		if stored.segments[s] == nil {
@@ -153,44 +144,18 @@ func (c *checkpointer) storeTable(t *Table) error {
 	return errors.Join(c.deleteUnlistedSegments(stored), c.storeDictionaries(t, stored))
 }
 
-// updateWriteRate reports whether s has gained too many versions since the previous call to be worth storing.
-func (s *Segment) updateWriteRate() (isTooHigh bool) {
-	previousCount := s.log.checkpointedCount
-	s.log.checkpointedCount = len(s.log.getVersions())
-	return (s.log.checkpointedCount-previousCount)*rowsPerUnstoredVersion > s.estimateRebuildCost()
-}
-
-// hasRoomForLog reports whether the batch can take the versions of s that stored, which may be nil, lacks.
-// A later checkpoint stores a segment that does not fit, after a rebuild if its log alone is too large.
-func (c *checkpointer) hasRoomForLog(s *Segment, stored *storedSegment) bool {
-	versions, sizeBytes := s.log.getVersions(), 0
-	if stored != nil {
-		versions = versions[stored.versionCount:]
-	}
-	for i := range versions {
-		sizeBytes += len(versions[i].Key) + len(versions[i].Value)
-	}
-	maxBatchBytes := int(max(c.store.config.MemoryLimit/segmentsPerLimit, minTargetSegmentBytes))
-	if sizeBytes > maxBatchBytes {
-		s.forceRebuild()
-	}
-	return sizeBytes <= maxRecordBytes || c.batch.Len()+sizeBytes <= maxBatchBytes
-}
-
 func (c *checkpointer) storeLog(s *Segment, stored *storedSegment) error {
 	stored.lastCheckpoint = c.count
 	versions := s.log.getVersions()
-	var chunk []byte
-	for stored.versionCount < len(versions) {
-		for chunk = chunk[:0]; stored.versionCount < len(versions) && len(chunk) < maxRecordBytes; stored.versionCount++ {
-			chunk = appendVersion(chunk, &versions[stored.versionCount])
-		}
-		stored.chunkCount++
-		if err := c.batch.Set(s.makeChunkKey(stored.chunkCount-1), chunk, nil); err != nil {
-			return err
-		}
+	if len(versions) == stored.versionCount {
+		return nil
 	}
-	return nil
+	var chunk []byte
+	for i := stored.versionCount; i < len(versions); i++ {
+		chunk = appendVersion(chunk, &versions[i])
+	}
+	stored.versionCount, stored.chunkCount = len(versions), stored.chunkCount+1
+	return c.batch.Set(s.makeChunkKey(stored.chunkCount-1), chunk, nil)
 }
 
 func (c *checkpointer) deleteUnlistedSegments(table *storedTable) (err error) {

@@ -10,9 +10,6 @@ import (
 	"tessel/internal/mvcc"
 )
 
-// maxRecordBytes ends a record of the journal or a chunk of a log. Pebble copies a value several times when it flushes and compacts it.
-const maxRecordBytes = 256 << 10
-
 // journal numbers the records that make changes durable until the next checkpoint. Each record is in the
 // Pebble batch of its changes. The records of one key are in the order of their changes.
 type journal struct {
@@ -50,37 +47,27 @@ func (j *journal) getBounds() (firstUnobserved, next uint64) {
 }
 
 // PrepareChanges implements mvcc.Observer. It journals the versions of the tables that have segments.
-func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report) error {
+func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report, added mvcc.Changes) error {
 	// The sequence precedes the look-up of the table, as Table.firstSequence requires.
 	sequence := s.journal.assignSequence(report)
 	var stackBuffer [1024]byte
 	record := stackBuffer[:0]
 	var tableID keys.TableID
 	hasSegments := false
-	for i := range report.Versions {
-		if len(record) >= maxRecordBytes {
-			if err := putJournalRecord(batch, sequence, record); err != nil {
-				return err
-			}
-			sequence, record, tableID, hasSegments = s.journal.assignSequence(report), record[:0], 0, false
-		}
-		if id := keys.DecodeTableID(report.Versions[i].Key); id != tableID {
+	for i := range added.Versions {
+		if id := keys.DecodeTableID(added.Versions[i].Key); id != tableID {
 			tableID, hasSegments = id, s.getTable(id) != nil
 		}
 		if hasSegments {
-			record = appendVersion(record, &report.Versions[i])
+			record = appendVersion(record, &added.Versions[i])
 		}
 	}
-	for _, span := range report.InvalidSpans {
+	for _, span := range added.InvalidSpans {
 		record = appendInvalidSpan(record, span)
 	}
 	if len(record) == 0 {
 		return nil
 	}
-	return putJournalRecord(batch, sequence, record)
-}
-
-func putJournalRecord(batch *pebble.Batch, sequence uint64, record []byte) error {
 	operation := batch.SetDeferred(journalKeyLength, len(record))
 	appendJournalKey(operation.Key[:0], sequence)
 	copy(operation.Value, record)

@@ -18,8 +18,7 @@ const (
 	// tableIdleTimeout is how long a table keeps its segments without a scan.
 	tableIdleTimeout = 6 * time.Hour
 	// segmentIdleTimeout is how long the overlay of a segment is kept ready after a read.
-	segmentIdleTimeout   = 10 * time.Second
-	emptySegmentInterval = time.Minute
+	segmentIdleTimeout = 10 * time.Second
 	// failureBackoff suspends builds after an error, which would probably recur.
 	failureBackoff = 10 * time.Second
 	maxWorkerCount = 4
@@ -29,11 +28,8 @@ const (
 func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	s.engine.Store(engine)
 	group, ctx := errgroup.WithContext(ctx)
-	runPeriodically := func(interval time.Duration, prepare func(), run func() error) {
+	runPeriodically := func(interval time.Duration, run func() error) {
 		group.Go(func() (err error) {
-			if prepare != nil {
-				prepare()
-			}
 			for err == nil && timeutil.Sleep(ctx, interval) {
 				err = run()
 			}
@@ -41,16 +37,12 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 		})
 	}
 	startTime := time.Now()
-	runPeriodically(checkpointInterval, s.config.PrepareThread, s.checkpointer.writeCheckpoint)
-	runPeriodically(emptySegmentInterval, nil, func() error {
-		s.revisitEmptySegments()
-		return nil
-	})
-	runPeriodically(maintenanceInterval, s.config.PrepareBuildThread, func() error {
+	runPeriodically(checkpointInterval, s.checkpointer.writeCheckpoint)
+	runPeriodically(maintenanceInterval, func() error {
 		s.buildMissingSegments(ctx, engine)
 		return nil
 	})
-	runPeriodically(maintenanceInterval, s.config.PrepareThread, func() error {
+	runPeriodically(maintenanceInterval, func() error {
 		s.clock.Store(int64(initialClock + time.Since(startTime)))
 		s.forceLargestRebuilds()
 		runWorkers(ctx, getBackgroundWorkerCount(), s.queue.takeAll(), (*worker).maintainSegment)
@@ -77,30 +69,25 @@ var workerPool = sync.Pool{New: func() any { return new(worker) }}
 // getBackgroundWorkerCount returns a quarter of the processors, within [1, maxWorkerCount].
 func getBackgroundWorkerCount() int { return min(max(runtime.GOMAXPROCS(0)/4, 1), maxWorkerCount) }
 
-// runWorkers processes items on at most workerCount goroutines, the calling one included, until ctx ends.
+// runWorkers processes items on at most workerCount goroutines, until ctx ends.
 func runWorkers[T any](ctx context.Context, workerCount int, items []T, process func(w *worker, item T)) {
-	if len(items) == 0 {
-		return
-	}
 	pending := make(chan T, len(items))
 	for _, item := range items {
 		pending <- item
 	}
 	close(pending)
 	var group sync.WaitGroup
-	processPending := func() {
-		w := workerPool.Get().(*worker)
-		defer workerPool.Put(w)
-		for item := range pending {
-			if ctx.Err() == nil {
-				process(w, item)
+	for range min(workerCount, len(items)) {
+		group.Go(func() {
+			w := workerPool.Get().(*worker)
+			defer workerPool.Put(w)
+			for item := range pending {
+				if ctx.Err() == nil {
+					process(w, item)
+				}
 			}
-		}
+		})
 	}
-	for range min(workerCount, len(items)) - 1 {
-		group.Go(processPending)
-	}
-	processPending()
 	group.Wait()
 }
 
@@ -118,7 +105,7 @@ func (w *worker) maintainSegment(s *Segment) {
 	}
 	var err error
 	startTime, versions, isIdle := time.Now(), s.log.getVersions(), s.isIdle()
-	if mergeTS := s.chooseMergeTS(); s.isTrimmed.Load() || s.isRebuildDue(versions, mergeTS) {
+	if mergeTS := max(table.readLag.getMergeTS(), s.baseTS); s.isRebuildDue(versions, mergeTS) {
 		err = w.rebuildSegment(s, mergeTS)
 		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
 		store.evictColumns()
@@ -135,9 +122,6 @@ func (w *worker) maintainSegment(s *Segment) {
 }
 
 func (w *worker) indexOverlay(s *Segment) error {
-	if s.log.sizeBytes.Load() == 0 {
-		return nil
-	}
 	startTime := time.Now()
 	defer func() { s.table.store.metrics.indexSeconds.Add(time.Since(startTime).Seconds()) }()
 	w.finder.reset(s)

@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"hash/crc32"
 	"slices"
-	"time"
 
 	"tessel/internal/kernel"
-	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/vector"
@@ -19,39 +17,13 @@ const (
 	rowsPerVersion = 32
 	// thresholdSpreadPercent is how far the threshold of one segment may be above or below that ratio.
 	thresholdSpreadPercent = 25
-	// fixedCostPercent of the target row count takes as long to encode as the fixed part of a rebuild:
-	// a file that is created and deleted, its code tables, and a new overlay.
-	fixedCostPercent = 25
-	// overlayReadsPerRow is the number of overlay rows that a scan reads in the time that a rebuild takes for one row.
-	overlayReadsPerRow = 16
-	// A segment that is younger than minRebuildInterval waits for youngThresholdFactor times as many
-	// versions. Under fast writes they hold their memory only briefly, and share the cost of one rebuild.
-	minRebuildInterval   = 10 * time.Second
-	youngThresholdFactor = 8
+	// minRebuildVersionCount amortizes the fixed cost of rebuilding a small segment.
+	minRebuildVersionCount = 16
 	// overlayPercent of the memory limit is the size of all overlays above which the largest are rebuilt early.
 	overlayPercent = 25
 	// maxEarlyRebuildCount bounds those rebuilds in one round of maintenance.
 	maxEarlyRebuildCount = 32
-	// About one in dictionaryRetryInterval rebuilds tries again to find a dictionary for a column that had none.
-	dictionaryRetryInterval = 8
 )
-
-// estimateRebuildCost returns the number of rows that take about as long to encode as a rebuild of s does.
-func (s *Segment) estimateRebuildCost() int {
-	return max(s.rowCount, s.table.store.config.TargetRowCount*fixedCostPercent/100)
-}
-
-// recordOverlayRead forces a rebuild once the overlay has cost its readers as much. The caller holds overlay.mutex.
-func (s *Segment) recordOverlayRead(rowCount int) {
-	if s.overlay.readRowCount += rowCount; s.overlay.readRowCount > overlayReadsPerRow*s.estimateRebuildCost() {
-		s.forceRebuild()
-	}
-}
-
-func (s *Segment) forceRebuild() {
-	s.log.isRebuildForced.Store(true)
-	s.enqueue()
-}
 
 func (s *Segment) getRebuildThreshold() int {
 	if s.log.isRebuildForced.Load() {
@@ -59,7 +31,7 @@ func (s *Segment) getRebuildThreshold() int {
 	}
 	// Under uniform writes, equal thresholds would make all segments of a table rebuild within the same second.
 	percent := 100 - thresholdSpreadPercent + int(crc32.ChecksumIEEE(s.span.Start)%(2*thresholdSpreadPercent))
-	threshold := max(s.estimateRebuildCost()*percent/100/rowsPerVersion, 1)
+	threshold := max(s.rowCount*percent/100/rowsPerVersion, minRebuildVersionCount)
 	if s.isIdle() {
 		return 2 * threshold
 	}
@@ -83,42 +55,29 @@ func (s *Store) forceLargestRebuilds() {
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
 	for i := 0; i < min(len(candidates), maxEarlyRebuildCount) && excessBytes > 0; i++ {
-		candidates[i].segment.forceRebuild()
+		candidates[i].segment.log.isRebuildForced.Store(true)
+		candidates[i].segment.enqueue()
 		excessBytes -= candidates[i].sizeBytes
 	}
 }
 
-// hasLargeLog reports whether the log of s is halfway to an overflow.
-func (s *Segment) hasLargeLog() bool { return s.log.sizeBytes.Load() > maxLogBytes/2 }
-
-// chooseMergeTS returns the highest commit_ts that a rebuild of s should merge. It allows
-// for old reads only while the log is small, because an overflow would cost all reads the segment.
-func (s *Segment) chooseMergeTS() protocol.Timestamp {
-	return max(s.table.readLag.getMergeTS(!s.hasLargeLog()), s.baseTS)
-}
-
-// isRebuildDue reports whether a rebuild would merge enough of versions. Those that remain
-// are decoded again, so they must be at most a third, or half if the rebuild is urgent.
+// isRebuildDue reports whether a rebuild would merge enough of versions. Those that
+// remain are decoded again, so they must not be the majority.
 func (s *Segment) isRebuildDue(versions []mvcc.Version, mergeTS protocol.Timestamp) bool {
-	requiredCount := max(s.getRebuildThreshold(), len(versions)*2/3)
-	if s.hasLargeLog() || s.log.isRebuildForced.Load() {
-		requiredCount = max(s.getRebuildThreshold(), len(versions)/2)
-	} else if s.creationTime.getIdleTime(s.table.store) < minRebuildInterval {
-		requiredCount = max(youngThresholdFactor*s.getRebuildThreshold(), requiredCount)
+	requiredCount := max(s.getRebuildThreshold(), len(versions)/2)
+	if len(versions) < requiredCount {
+		return false
 	}
-	surplusCount := len(versions) - requiredCount
-	for i := len(versions) - 1; i >= 0 && surplusCount >= 0; i-- {
-		if versions[i].CommitTS > mergeTS {
-			surplusCount--
+	for i := range versions {
+		if versions[i].CommitTS <= mergeTS {
+			requiredCount--
 		}
 	}
-	return surplusCount >= 0
+	return requiredCount <= 0
 }
 
 // mergePlan describes the rows of a segment at one timestamp.
 type mergePlan struct {
-	// span is the valid span of the segment.
-	span keys.Span
 	// baseTS is the highest commit_ts that the rows reflect.
 	baseTS protocol.Timestamp
 	// versionCount is the length of the prefix of the log that was considered.
@@ -133,7 +92,6 @@ type mergePlan struct {
 // below mergeTS.
 func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	t := s.table
-	defer t.store.chargeBuild()()
 	columns, err := s.loadAllColumns()
 	if err != nil {
 		return err
@@ -143,17 +101,15 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 		return err
 	}
 	// Rounding to the nearest count splits a segment at 1.5 times the target size.
-	rowCount, targetRowCount, targetBytes := len(plan.order), t.getTargetRowCount(), t.store.getTargetSegmentBytes()
+	rowCount, targetRowCount := len(plan.order), t.store.config.TargetRowCount
 	sizeBytes := s.sumColumnSizes() + int(plan.overlayRows.MemorySize())
-	count := max((rowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetBytes/2)/targetBytes)
+	count := max((rowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetSegmentBytes/2)/targetSegmentBytes)
 	replacements := make([]*Segment, max(min(count, rowCount), 1))
 	for i := range replacements {
 		replacements[i] = t.newSegment((rowCount+i)/len(replacements), plan.baseTS, s.sourceSequence)
 	}
-	defer func() { w.encoder.skipsDictionary = false }()
 	for ordinal, c := range columns {
 		w.concatenateColumn(c, s.rowCount, plan.overlayRows.Columns[ordinal])
-		w.encoder.skipsDictionary = c.encoding == encodingString && rowCount < 2*s.rowCount && s.fileNumber%dictionaryRetryInterval != 0
 		order := plan.order
 		for _, replacement := range replacements {
 			w.merged.Gather(&w.concatenation, order[:replacement.rowCount])
@@ -163,13 +119,13 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	}
 	for i, replacement := range replacements {
 		replacement.finishBase()
-		if replacement.span = plan.span; i > 0 {
+		if replacement.span = s.span; i > 0 {
 			replacement.span.Start, replacements[i-1].span.End = replacement.firstKeys[0], replacement.firstKeys[0]
 		}
 	}
 	isInstalled, err := t.installSegments(s, replacements, plan.versionCount)
 	if isInstalled && replacements[0].isSmall() && !s.isSmall() {
-		t.gaps.add(plan.span)
+		t.gaps.add(s.span)
 	}
 	t.store.metrics.rebuiltRows.Add(float64(rowCount))
 	return err
@@ -204,26 +160,18 @@ func (w *worker) planMerge(s *Segment, mergeTS protocol.Timestamp) (mergePlan, e
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	s.table.mutex.Lock()
-	versions, span := s.log.getVersions(), s.validSpan
+	versions := s.log.getVersions()
 	s.table.mutex.Unlock()
-	// The replacements inherit the versions above mergeTS, so those at the end need no decoding here.
-	for len(versions) > 0 && versions[len(versions)-1].CommitTS > mergeTS {
-		versions = versions[:len(versions)-1]
-	}
 	w.finder.reset(s)
 	if err := o.catchUp(versions, &w.finder); err != nil {
 		return mergePlan{}, err
 	}
-	startRow, endRow, err := w.finder.findRows(span)
-	if err != nil {
-		return mergePlan{}, err
-	}
 
-	plan := mergePlan{span: span, baseTS: s.baseTS, versionCount: len(versions)}
-	retained, isWhole := kernel.SelectRange(nil, startRow, endRow), span.Equal(s.span)
+	plan := mergePlan{baseTS: s.baseTS, versionCount: len(versions)}
+	retained := kernel.SelectRange(nil, 0, s.rowCount)
 	var liveEntries []int
 	for i, entry := range o.entries {
-		if entry.commitTS > mergeTS || !isWhole && !span.ContainsKey(o.versions[i].Key) {
+		if entry.commitTS > mergeTS {
 			continue
 		}
 		plan.baseTS = max(plan.baseTS, entry.commitTS)

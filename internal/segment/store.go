@@ -36,14 +36,11 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds one file for each segment.
 	Directory string
-	// MemoryLimit bounds the bytes of bases, overlays and builds in memory.
+	// MemoryLimit bounds the bytes of bases and overlays in memory.
 	MemoryLimit int64
 	// TargetRowCount is the number of rows in a new segment. The default is 65,536.
 	TargetRowCount int
-	// PrepareThread and PrepareBuildThread, if not nil, are called once on each goroutine of the periodic maintenance, and on
-	// that of the builds from the row store, which holds no lock that readers need.
-	PrepareThread, PrepareBuildThread func()
-	Logger                            *slog.Logger
+	Logger         *slog.Logger
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -80,8 +77,6 @@ type Store struct {
 	fixedBytes, fileBytes atomic.Int64
 	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
 	dictionaryBytes atomic.Int64
-	// buildBytes estimates the buffers of the running builds and rebuilds.
-	buildBytes atomic.Int64
 	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
 	hasRefusedColumn atomic.Bool
 	// buildResumeTime is the clock reading before which no segment is built.
@@ -125,7 +120,7 @@ func (s *Store) FindLayout(id keys.TableID) *schema.Table {
 	return nil
 }
 
-// DropSegments drops the segments' copy of span, also for a restart. It is built again from the rows.
+// DropSegments drops the segments that overlap span, also for a restart. They are built again from the rows.
 func (s *Store) DropSegments(span keys.Span) error { return mvcc.InvalidateSpan(s.config.DB, s, span) }
 
 func (s *Store) adoptLayout(definition *schema.Table) *Table {

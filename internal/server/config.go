@@ -14,10 +14,9 @@ import (
 
 	"tessel/internal/credentials"
 	"tessel/internal/protocol"
-	"tessel/internal/replication"
-	"tessel/internal/routing"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
+	"tessel/internal/txn"
 )
 
 // Defaults and limits of Config.
@@ -30,7 +29,6 @@ const (
 	DefaultRetention     = 10 * time.Minute
 	MinRetention         = 2 * time.Second
 	DefaultStoreDownTime = 30 * time.Second
-	DefaultMergeHoldTime = 10 * time.Minute
 	MinMemoryLimit       = 64 << 20
 )
 
@@ -57,8 +55,6 @@ type Config struct {
 	// MemoryLimit is the memory that the node should stay within, in bytes. It sizes caches and budgets.
 	// The default is half of the machine's memory.
 	MemoryLimit int64
-	// CoreCount is the size of the machine for placement. The default is the number of cores that the process may use.
-	CoreCount int
 	// QueryThreadCount is the number of low-priority threads on which a store runs large queries. The default is one per core.
 	QueryThreadCount int
 
@@ -78,18 +74,13 @@ type Config struct {
 	Retention time.Duration
 	// StoreDownTime is how long a store is down before its replicas are replaced. Only meta nodes use it.
 	StoreDownTime time.Duration
-	// MergeHoldTime is how long the regions of a forced split, or of one by load, are not merged. Only meta nodes use it.
-	MergeHoldTime time.Duration
 	// InitialStoreCount is the number of stores that a new cluster waits for. By default it waits
 	// for three, or for fewer once none has joined for 10 s. Only meta nodes use it.
 	InitialStoreCount int
 
 	// SQLListen is the "host:port" on which a gateway serves the PostgreSQL protocol.
 	SQLListen string
-	// PeerListen is the "host:port" on which a gateway serves other nodes. The default is a free port on the host of SQLListen.
-	PeerListen string
-	// MaxFanOut is the number of stores above which scans go through the gateways that own them. Above a quarter of it,
-	// stores reach meta through their owners.
+	// MaxFanOut is the number of stores above which scans go through coordinating stores.
 	MaxFanOut int
 	// SlowQueryThreshold is the duration from which a gateway logs a statement. With 0, it logs none.
 	SlowQueryThreshold time.Duration
@@ -108,18 +99,16 @@ type Config struct {
 
 	// FS is the file system. The default is the operating system's.
 	FS vfs.FS
-	// Mirror is that of replication.Config. The default is a directory in /dev/shm, or none if Network is set.
-	Mirror replication.MirrorDirectory
 	// Network carries all connections. The default is TCP.
 	Network transport.Network
 	// WrapPeerNetwork, if not nil, wraps the connections between nodes above their encryption, for fault tests.
 	WrapPeerNetwork func(transport.Network) transport.Network
 	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
 	GetClockOffset func() time.Duration
-	// GetBusyShare, if not nil, gives the share of the machine's CPU time that is not idle, on an in-memory network.
-	GetBusyShare func() float64
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
+	// GroupLimits lets a simulation with a few stores reach the commit paths of a large cluster.
+	GroupLimits txn.GroupLimits
 	// SegmentMemoryLimit, if not 0, replaces the share of MemoryLimit that a store's column segments get.
 	SegmentMemoryLimit int64
 	// Logger defaults to slog.Default.
@@ -137,14 +126,10 @@ func (c *Config) complete(role protocol.NodeRole) error {
 		c.Network = transport.TCP{}
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	if c.MemoryLimit == 0 {
-		c.MemoryLimit = max(FindAvailableMemory()/2, MinMemoryLimit)
-	}
+	c.MemoryLimit = cmp.Or(c.MemoryLimit, findDefaultMemoryLimit())
 	c.RegionSize = cmp.Or(c.RegionSize, DefaultRegionSize)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.StoreDownTime = cmp.Or(c.StoreDownTime, DefaultStoreDownTime)
-	c.MergeHoldTime = cmp.Or(c.MergeHoldTime, DefaultMergeHoldTime)
-	c.MaxFanOut = cmp.Or(c.MaxFanOut, routing.DefaultMaxFanOut)
 	join := DefaultMetaListen
 	switch role {
 	case protocol.NodeRole_NODE_ROLE_META:
@@ -154,8 +139,6 @@ func (c *Config) complete(role protocol.NodeRole) error {
 		c.Listen = cmp.Or(c.Listen, DefaultStoreListen)
 	case protocol.NodeRole_NODE_ROLE_GATEWAY:
 		c.Listen = cmp.Or(c.SQLListen, DefaultSQLListen)
-		host, _, _ := net.SplitHostPort(c.Listen) // check reports a malformed address.
-		c.PeerListen = cmp.Or(c.PeerListen, net.JoinHostPort(host, "0"))
 	}
 	if c.Join = slices.Compact(slices.Sorted(slices.Values(c.Join))); len(c.Join) == 0 {
 		c.Join = []string{join}
@@ -165,7 +148,7 @@ func (c *Config) complete(role protocol.NodeRole) error {
 
 func (c *Config) check(role protocol.NodeRole) error {
 	advertise := cmp.Or(c.Advertise, c.Listen)
-	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen), cmp.Or(c.PeerListen, c.Listen)}, c.Join...) {
+	for _, address := range append([]string{c.Listen, advertise, cmp.Or(c.HTTPListen, c.Listen)}, c.Join...) {
 		if _, _, err := net.SplitHostPort(address); err != nil {
 			return fmt.Errorf("expected an address of the form host:port: %w", err)
 		}
@@ -194,8 +177,6 @@ func (c *Config) check(role protocol.NodeRole) error {
 		return fmt.Errorf("the retention is %s, but must be at least %s", c.Retention, MinRetention)
 	case c.ShutdownTimeout < 0 || c.ShutdownDelay < 0:
 		return fmt.Errorf("the shutdown timeout %s and delay %s must not be negative", c.ShutdownTimeout, c.ShutdownDelay)
-	case c.MergeHoldTime < 0:
-		return fmt.Errorf("the merge hold time %s must not be negative", c.MergeHoldTime)
 	case c.SlowQueryThreshold < 0:
 		return fmt.Errorf("the slow query threshold %s must not be negative", c.SlowQueryThreshold)
 	case c.StoreDownTime < 0 || c.InitialStoreCount < 0:

@@ -55,7 +55,7 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 	n.limitHeap(ctx, cacheBytes)
 	engine, err := storage.Open(storage.Config{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
-		Hooks: n.config.Hooks, PrepareBackgroundThread: n.newOneCoreThreadPreparer(compactionNice),
+		Hooks: n.config.Hooks,
 	})
 	if err != nil {
 		return nil, nil, err

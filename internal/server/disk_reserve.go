@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"fmt"
 	"syscall"
 
@@ -20,14 +19,12 @@ func (n *node) newReservingFS() vfs.FS {
 	return reservingFS{FS: n.config.FS, minFreeBytes: uint64(n.config.MinFreeDisk)}
 }
 
-// checkSpace returns an error that wraps ENOSPC if only the reserve is free beside the file at path. A temporary file
-// also gets none of the margin above the minimum, so that a query cannot make a store refuse writes.
-func (r reservingFS) checkSpace(path string, isTemporary bool) error {
+// checkSpace returns an error that wraps ENOSPC if only the reserve is free beside the file at path.
+func (r reservingFS) checkSpace(path string) error {
 	usage, err := r.GetDiskUsage(r.PathDir(path))
-	minFreeBytes := cmp.Or(r.minFreeBytes, getDefaultMinFreeBytes(usage))
-	reservedBytes := min(getDefaultMinFreeBytes(usage), minFreeBytes) / 2
-	if isTemporary && usage.AvailBytes >= minFreeBytes {
-		reservedBytes = minFreeBytes + min(getDefaultMinFreeBytes(usage), minFreeBytes)/recoveryMarginDivisor
+	reservedBytes := getDefaultMinFreeBytes(usage) / 2
+	if r.minFreeBytes > 0 {
+		reservedBytes = min(reservedBytes, r.minFreeBytes/2)
 	}
 	if err == nil && usage.AvailBytes < reservedBytes {
 		return fmt.Errorf("%w: %d bytes are free in %s, and %d are reserved", syscall.ENOSPC, usage.AvailBytes, r.PathDir(path), reservedBytes)
@@ -37,7 +34,7 @@ func (r reservingFS) checkSpace(path string, isTemporary bool) error {
 
 // Create checks only once, because segments and the files of a backup have a few MiB.
 func (r reservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := r.checkSpace(path, false); err != nil {
+	if err := r.checkSpace(path); err != nil {
 		return nil, err
 	}
 	return r.FS.Create(path, category)
@@ -59,7 +56,7 @@ type reservingFile struct {
 }
 
 func (f reservingFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := f.fs.checkSpace(f.path, true); err != nil {
+	if err := f.fs.checkSpace(f.path); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(data, offset)

@@ -35,20 +35,3 @@ func TestOnlyTheEngineMayUseTheReserve(t *testing.T) {
 	_, err = (&node{config: Config{FS: disk, MinFreeDisk: 98}}).newReservingFS().Create("/data/1.segment", vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 }
-
-func TestTemporaryFilesDoNotMakeAStoreRefuseWrites(t *testing.T) {
-	// The minimum is 100 bytes.
-	disk := &fixedUsageFS{FS: vfs.NewMem(), usage: vfs.DiskUsage{TotalBytes: 1000, AvailBytes: 125}}
-	fs := (&node{config: Config{FS: disk}}).newReservingFS()
-	file, err := (&spill.Directory{FS: fs, Path: "/data", Limit: spillLimit}).Create()
-	require.NoError(t, err)
-	defer file.Close()
-	_, err = file.Append([]byte("rows"))
-	require.NoError(t, err)
-
-	disk.usage.AvailBytes = 124
-	_, err = file.Append([]byte("rows"))
-	require.Equal(t, sqlerror.DiskFull, sqlerror.GetCode(err))
-	_, err = fs.Create("/data/1.segment", vfs.WriteCategoryUnspecified)
-	require.NoError(t, err)
-}

@@ -1,26 +1,19 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"net"
-	"time"
 
-	"tessel/internal/admission"
-	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/gateway"
 	"tessel/internal/membership"
-	"tessel/internal/meta/relay"
 	"tessel/internal/pgwire"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/timeutil"
 )
 
 // spillLimit bounds the bytes of the temporary files of a gateway or a store.
 const spillLimit = 64 << 30
-
-const metaDialTimeout, metaRedialDelay = 4 * time.Second, 100 * time.Millisecond
 
 // RunGateway runs a gateway until ctx ends or the node fails. Connections wait until it has joined the cluster.
 func RunGateway(ctx context.Context, config Config) error {
@@ -32,18 +25,7 @@ func startGateway(ctx context.Context, node *node) error {
 	node.limitHeap(ctx, 0)
 	router := routing.NewRouter(node.meta, node.client)
 	node.addCleanup(router.Close)
-	router.MaxFanOut = config.MaxFanOut
-	peerServer := node.serveTransport(ctx)
-	metaRelay := relay.New(peerServer, node.meta, router)
-	node.tasks.Go(func() error {
-		metaRelay.Run(ctx)
-		return nil
-	})
-	var err error
-	if node.description.PeerAddress, err = node.findPeerAddress(ctx); err != nil {
-		return err
-	}
-	router.ServeAsOwner(peerServer, node.description.PeerAddress)
+	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)
 	router.StartWatch()
 	member, err := membership.Open(node.description, nil, node.meta, config.Logger)
 	if err != nil {
@@ -67,41 +49,10 @@ func startGateway(ctx context.Context, node *node) error {
 	if config.DataDir != "" {
 		spillDirectory = &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit}
 	}
-	var throttle *admission.Throttle
-	if node.ownsProcess() {
-		throttle = admission.NewThrottle(exec.GetMaxWorkerCount())
-	}
 	return gateway.Serve(ctx, gateway.Config{
-		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS,
-		SpillDirectory: spillDirectory, Throttle: throttle, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
+		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS, GroupLimits: config.GroupLimits,
+		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
 		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
-		Server: peerServer, Scheduler: node.startScheduler(), Client: node.client,
-		Meta: node.meta, Router: router, MemoryLimit: node.getDivisibleMemory(), Logger: config.Logger, Registerer: node.registry,
+		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
-}
-
-// findPeerAddress returns the address at which other nodes reach a gateway's peerListener. If that listens on all
-// interfaces and no host is advertised, the host is the local address of a connection to a meta node.
-func (n *node) findPeerAddress(ctx context.Context) (string, error) {
-	_, port, err := net.SplitHostPort(n.peerListener.Addr().String())
-	if err != nil {
-		return "", err
-	}
-	address := n.config.PeerListen
-	if isWildcard(address) {
-		address = n.description.Address
-	}
-	for attempt := 0; isWildcard(address); attempt++ {
-		dialCtx, cancel := context.WithTimeout(ctx, metaDialTimeout)
-		conn, err := n.config.Network.Dial(dialCtx, n.config.Join[attempt%len(n.config.Join)])
-		cancel()
-		if err == nil {
-			address = conn.LocalAddr().String()
-			_ = conn.Close() // It has carried no data.
-		} else if !timeutil.Sleep(ctx, metaRedialDelay) {
-			return "", ctx.Err()
-		}
-	}
-	host, _, err := net.SplitHostPort(address)
-	return net.JoinHostPort(host, port), err
 }

@@ -19,14 +19,6 @@ import (
 	"tessel/internal/transport/memnet"
 )
 
-// startMeta runs a meta node until the end of the test.
-func startMeta(t *testing.T, config server.Config) {
-	var running sync.WaitGroup
-	t.Cleanup(running.Wait)
-	running.Go(func() { assert.NoError(t, server.RunMeta(t.Context(), config)) })
-	synctest.Wait()
-}
-
 func TestHTTPOutsideLoopbackNeedsTLS(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		directory := credentials.Directory(t.TempDir())
@@ -35,7 +27,12 @@ func TestHTTPOutsideLoopbackNeedsTLS(t *testing.T) {
 		require.NoError(t, err)
 		config := newConfig()
 		config.Credentials, config.IsInsecure, config.HTTPListen = secrets, false, "node:2"
-		startMeta(t, config)
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		running.Go(func() { assert.NoError(t, server.RunMeta(ctx, config)) })
+		synctest.Wait()
 
 		httpTransport := newHTTPTransport(config.Network)
 		httpTransport.TLSClientConfig = &tls.Config{RootCAs: secrets.NewPeerTLSConfig().RootCAs}
@@ -97,7 +94,12 @@ func TestNodeWithoutCredentialsRefusesOtherHostNames(t *testing.T) {
 		config := newConfig()
 		config.Network, config.HTTPListen = memnet.New().Host("localhost"), "localhost:2"
 		config.Listen, config.Join = "localhost:1", nil
-		startMeta(t, config)
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		running.Go(func() { assert.NoError(t, server.RunMeta(ctx, config)) })
+		synctest.Wait()
 		for host, expected := range map[string]int{"localhost": http.StatusOK, "[::1]:2": http.StatusOK, "site.invalid:2": http.StatusForbidden} {
 			request, err := http.NewRequest(http.MethodGet, "http://localhost:2/debug/pprof/", nil)
 			require.NoError(t, err)

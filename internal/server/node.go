@@ -10,7 +10,6 @@ import (
 	"os"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +20,6 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
-	"tessel/internal/routing"
-	"tessel/internal/server/malloc"
 	"tessel/internal/transport"
 )
 
@@ -33,17 +30,15 @@ const maxReadySilence = 10 * time.Second
 type node struct {
 	config      Config
 	description *protocol.Node
-	// listener serves SQL on a gateway, and is peerListener on other nodes.
-	listener, peerListener net.Listener
-	registry               *prometheus.Registry
-	client                 *transport.Client
-	meta                   *metaclient.Client
+	listener    net.Listener
+	registry    *prometheus.Registry
+	client      *transport.Client
+	meta        *metaclient.Client
 	// adminHandlers holds the paths of the HTTP port that only its administrator may use.
 	adminHandlers http.ServeMux
 	isReady       atomic.Bool
 	// isCatchingUp makes /ready fail although isReady is set.
-	isCatchingUp       atomic.Bool
-	priorityFailureLog sync.Once
+	isCatchingUp atomic.Bool
 	// member and prepareShutdown are set before isReady.
 	member          *membership.Member
 	prepareShutdown func(context.Context)
@@ -64,9 +59,6 @@ func runNode(ctx context.Context, config Config, role protocol.NodeRole, start f
 	}
 	tasks, runCtx := errgroup.WithContext(context.WithoutCancel(ctx))
 	running := &node{config: config, registry: config.NewRegistry(), tasks: tasks}
-	if role != protocol.NodeRole_NODE_ROLE_META && running.ownsProcess() {
-		limitProcessors(config.MemoryLimit)
-	}
 	tasks.Go(func() error {
 		if err := running.open(runCtx, role); err != nil {
 			return err
@@ -109,24 +101,14 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
 
-	n.description.CoreCount = uint32(cmp.Or(n.config.CoreCount, runtime.NumCPU()))
-	if n.peerListener = n.listener; role == protocol.NodeRole_NODE_ROLE_GATEWAY {
-		if n.peerListener, err = n.listen(peerNetwork, n.config.PeerListen); err != nil {
-			return err
-		}
-	}
 	n.registerNodeMetrics()
 
 	n.client = transport.NewClient(peerNetwork)
 	n.addCleanup(n.client.Close)
-	if role == protocol.NodeRole_NODE_ROLE_STORE {
-		n.meta = metaclient.NewForStore(n.client, n.config.Join, n.description, routing.GetSmallClusterLimit(n.config.MaxFanOut))
-	} else {
-		n.meta = metaclient.New(n.client, n.config.Join)
-	}
+	n.meta = metaclient.New(n.client, n.config.Join)
 	n.addCleanup(n.meta.Close)
-	if n.ownsProcess() && role == protocol.NodeRole_NODE_ROLE_STORE {
-		if err := n.startBusyShareSampler(ctx); err != nil {
+	if _, isRealNetwork := n.config.Network.(transport.TCP); isRealNetwork {
+		if err := n.startPacing(ctx, n.client.Pacer); err != nil {
 			return err
 		}
 	}
@@ -142,8 +124,8 @@ func (n *node) reportCredentials() {
 		return
 	}
 	promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
-		Name: "tessel_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate or its authority expires.",
-	}).Set(float64(n.config.Credentials.ExpiryTime.Unix()))
+		Name: "tessel_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
+	}).Set(float64(n.config.Credentials.Certificate.Leaf.NotAfter.Unix()))
 }
 
 func (n *node) listen(network transport.Network, address string) (net.Listener, error) {
@@ -158,7 +140,8 @@ func (n *node) listen(network transport.Network, address string) (net.Listener, 
 // serveTransport returns a server that stops before any cleanup runs, so that no handler uses a closed component.
 func (n *node) serveTransport(ctx context.Context) *transport.Server {
 	server := transport.NewServer(n.config.Logger)
-	server.Serve(n.peerListener)
+	server.Pacer = n.client.Pacer
+	server.Serve(n.listener)
 	n.tasks.Go(func() error {
 		<-ctx.Done()
 		server.Close()
@@ -191,29 +174,16 @@ func (n *node) checkReadiness() error {
 // ownsProcess reports whether the node may change settings of the Go runtime. One on an in-memory network shares its process.
 func (n *node) ownsProcess() bool { return n.config.Network == (transport.TCP{}) }
 
-// getDivisibleMemory returns the bytes of the memory limit that the node divides among its caches and pools.
-func (n *node) getDivisibleMemory() int64 {
-	if !n.ownsProcess() {
-		return n.config.MemoryLimit
-	}
-	return n.config.MemoryLimit - min(overheadBytes, n.config.MemoryLimit/overheadDivisor)
-}
-
 // limitHeap gives the Go heap what the memory limit leaves beside the engine's cache, which Pebble
 // allocates outside the heap.
 func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 	if n.ownsProcess() {
-		malloc.FixThresholds()
-		ballastLimitBytes := min(int64(runtime.GOMAXPROCS(0))*ballastBytesPerCore, maxBallastBytes)
+		ballastLimitBytes := int64(maxBallastBytes)
 		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			ballastLimitBytes = maxGatewayBallastBytes
 		}
 		ballast, advised, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
-		if os.Getenv("GOMEMLIMIT") == "" {
-			limiter := heapLimiter{limitBytes: n.config.MemoryLimit, maxHeapBytes: n.config.MemoryLimit - cacheBytes, ballastBytes: int64(len(ballast))}
-			n.tasks.Go(func() error { return limiter.run(ctx) })
-		}
 		if adviceErr != nil {
 			n.config.Logger.Debug("the heap gets no huge pages", "cause", adviceErr)
 			return

@@ -20,8 +20,7 @@ import (
 const (
 	maxBackupInterval = 8 * time.Second
 	backupTimeout     = 10 * time.Second
-	clearTargetSQL    = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota, history_items, history_secrets,
-	history_debits, history_credits, history_retired, history_archive;
+	clearTargetSQL    = `DROP TABLE IF EXISTS history_rows, history_markers, history_quota, history_items, history_secrets;
 		DROP SEQUENCE IF EXISTS history_sequence; DROP ROLE IF EXISTS history_auditor`
 )
 

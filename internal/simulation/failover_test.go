@@ -27,7 +27,8 @@ const (
 	zoneCount          = 3
 
 	nodeFailoverBound = 1500 * time.Millisecond
-	zoneFailoverBound = 3 * time.Second
+	// partitionBound applies if clients must discover several unreachable links, one after another.
+	partitionBound = 3 * time.Second
 )
 
 // failover is a fault that leaves every region a majority.
@@ -39,7 +40,7 @@ type failover struct {
 }
 
 func newFailovers() map[string]failover {
-	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, zoneFailoverBound}}
+	failovers := map[string]failover{"isolate-zone": {(*simulation).isolateZone, partitionBound}}
 	targets := map[string]func(*simulation) string{
 		"store":       func(s *simulation) string { return drawItem(s.random, s.ListNames("store")...) },
 		"meta-leader": func(s *simulation) string { return s.GetMetaLeaderName() },
@@ -79,7 +80,11 @@ func newFailovers() map[string]failover {
 	}
 	for targetName, drawTarget := range targets {
 		for faultName, inject := range nodeFaults {
-			failovers[faultName+"-"+targetName] = failover{bound: nodeFailoverBound, inject: func(s *simulation) func() {
+			bound := nodeFailoverBound
+			if faultName == "partial-partition" {
+				bound = partitionBound
+			}
+			failovers[faultName+"-"+targetName] = failover{bound: bound, inject: func(s *simulation) func() {
 				name := drawTarget(s)
 				s.logf("%s %s", faultName, name)
 				return inject(s, name)
@@ -164,7 +169,7 @@ func TestFailover(t *testing.T) {
 
 func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall time.Duration)) {
 	random := rand.New(rand.NewPCG(seed, 0))
-	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount, GatewayCount: 2})
+	s := startSimulation(t, seed, random, testcluster.Options{StoreCount: drawItem(random, 3, 6, 6, 9), ZoneCount: zoneCount})
 	s.setMeanDelay(drawItem(random, 200*time.Microsecond, time.Millisecond))
 	failovers := newFailovers()
 	var longest longestStall
@@ -186,7 +191,6 @@ func runFailovers(t *testing.T, seed uint64, recordStall func(name string, stall
 		}
 	})
 	for code := range report.ErrorCounts {
-		// The writers lock rows in random order, so some of them deadlock.
-		assert.Contains(t, []string{"40001", "40P01", "23505", "23514", "22003"}, code, "a statement failed for a reason other than a conflict")
+		assert.Contains(t, []string{"40001", "23505", "22003"}, code, "a statement failed for a reason other than a conflict")
 	}
 }

@@ -29,13 +29,7 @@ const (
 const (
 	defaultCacheSize = 64 << 20
 	minMemTableSize  = 1 << 20
-	// maxMemTableSize bounds the log that a restart replays.
-	maxMemTableSize = 256 << 20
-	// Level 0 is compacted at compactedSublevelCount. With random keys each compaction rewrites all of the next
-	// level, so it should bring many flushes. Each sublevel adds a seek to a range read.
-	compactedSublevelCount = 6
-	// indexBlockSize gives a file a single index block, which saves a seek the look-up of a second one.
-	indexBlockSize = 256 << 10
+	maxMemTableSize  = 64 << 20
 	// pebbleFormatVersion is fixed, because with FormatNewest a newer library would convert every data
 	// directory, and the previous release could not open it again.
 	pebbleFormatVersion = pebble.FormatValueSeparation
@@ -51,8 +45,6 @@ type Config struct {
 	Comparer *pebble.Comparer
 	Logger   *slog.Logger
 	Hooks    Hooks
-	// PrepareBackgroundThread, if not nil, is called on the goroutine of each flush and compaction, which ends with it.
-	PrepareBackgroundThread func()
 }
 
 // Hooks are the points at which a simulation blocks a node. It cannot block file system calls instead:
@@ -73,7 +65,7 @@ type Engine struct {
 	Options   *pebble.Options
 	Directory string
 	Hooks     Hooks
-	backlog   *backlog
+	backlog   backlog
 }
 
 // WaitBeforeSync runs Hooks.BeforeSync. The caller must hold no mutex.
@@ -103,7 +95,7 @@ func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
 	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
-		FS:                          zeroFillingFS{config.FS},
+		FS:                          config.FS,
 		Comparer:                    config.Comparer,
 		Logger:                      Logger{config.Logger},
 		EventListener:               newEventListener(config.Logger),
@@ -111,21 +103,14 @@ func Open(config Config) (*Engine, error) {
 		CacheSize:                   cacheSize,
 		MemTableSize:                uint64(memTableSize),
 		MemTableStopWritesThreshold: stopMemTableCount,
-		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble compacts at half of this.
+		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       stopSublevelCount,
 		LBaseMaxBytes:               4 * memTableSize,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())/2, 1), 4) },
-	}
-	if prepare := config.PrepareBackgroundThread; prepare != nil {
-		options.EventListener.FlushBegin = func(pebble.FlushInfo) { prepare() }
-		options.EventListener.CompactionBegin = func(pebble.CompactionInfo) { prepare() }
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(max(runtime.GOMAXPROCS(0)/2, 1), 4) },
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
-	options.Levels[0].IndexBlockSize = indexBlockSize
 	options.TargetFileSizes[0] = 4 << 20
-	backlog := new(backlog)
-	backlog.listenTo(options.EventListener)
 	options.EnsureDefaults()
 	db, err := pebble.Open(config.Directory, options)
 	if errors.Is(err, syscall.EAGAIN) {
@@ -134,5 +119,5 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the engine in %s: %w", config.Directory, err)
 	}
-	return &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks, backlog: backlog}, nil
+	return &Engine{DB: db, Options: options, Directory: config.Directory, Hooks: config.Hooks}, nil
 }

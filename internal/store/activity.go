@@ -1,8 +1,6 @@
 package store
 
 import (
-	"cmp"
-	"slices"
 	"time"
 
 	"tessel/internal/protocol"
@@ -17,10 +15,10 @@ const (
 
 // publishLoads keeps the loads of the busiest of sorted for SampleActivity.
 func (s *Store) publishLoads(sorted []*regionLoad, getRate func(load int) uint64) {
-	share := clusterSampledRegionCount / max(s.meta.GetStoreCount(), 1)
+	share := clusterSampledRegionCount / max(len(*s.meta.GetDirectory()), 1)
 	loads := &protocol.StoreActivity{}
 	for _, load := range sorted[:min(len(sorted), max(share, minSampledRegionCount), maxSampledRegionCount)] {
-		loads.RegionIds = append(loads.RegionIds, load.region.RegionId)
+		loads.RegionIds = append(loads.RegionIds, uint64(load.id))
 		loads.WriteLoads = append(loads.WriteLoads, uint32(getRate(load.writeLoad)))
 		loads.ReadLoads = append(loads.ReadLoads, uint32(getRate(load.readLoad)))
 	}
@@ -35,9 +33,6 @@ func (s *Store) SampleActivity() *protocol.StoreActivity {
 		FollowerLags: s.host.SampleFollowerLags(),
 	}
 	activity.OldestLocks, activity.LockCount = s.rows.SampleLocks(sampledHolderCount, s.isLeader)
-	oldestRowLocks, rowLockCount := s.rowLocks.Sample(sampledHolderCount)
-	activity.OldestLocks, activity.LockCount = append(activity.OldestLocks, oldestRowLocks...), activity.LockCount+rowLockCount
-	slices.SortFunc(activity.OldestLocks, func(a, b *protocol.HeldLocks) int { return cmp.Compare(a.StartTs, b.StartTs) })
 	for _, held := range activity.OldestLocks {
 		held.AgeSeconds = max(time.Since(protocol.Timestamp(held.StartTs).Time()), 0).Seconds()
 	}

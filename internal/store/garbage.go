@@ -21,11 +21,9 @@ func (s *Store) handleCollectGarbage(
 		return nil, err
 	}
 	collection := mvcc.Collection{
-		SafePoint:            protocol.Timestamp(request.GetSafePoint()),
-		SnapshotTimestamps:   request.GetSnapshotTimestamps(),
-		DroppedSnapshotCount: request.GetDroppedSnapshotCount(),
-		OutcomeHorizon:       protocol.Timestamp(request.GetOutcomeHorizon()),
-		DroppedSpans:         protocol.KeySpans(request.GetDroppedSpans()),
+		SafePoint:      protocol.Timestamp(request.GetSafePoint()),
+		OutcomeHorizon: protocol.Timestamp(request.GetOutcomeHorizon()),
+		DroppedSpans:   protocol.KeySpans(request.GetDroppedSpans()),
 	}
 	if collection.OutcomeHorizon > collection.SafePoint {
 		return nil, fmt.Errorf("outcome_horizon %d is above safe_point %d", collection.OutcomeHorizon, collection.SafePoint)
@@ -66,7 +64,6 @@ func (s *Store) findLockFreeRegions(
 	var regions []*protocol.RegionDescriptor
 	var holders []mvcc.LockHolder
 	for _, view := range result.Views {
-		view.View.CountOpenStagingsAsLocks()
 		view.View.VisitLockHolders(func(holder mvcc.Transaction) {
 			holders = append(holders, mvcc.LockHolder{Transaction: holder, RegionID: view.View.RegionID})
 		})

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeouts"
+	"tessel/internal/txn"
 )
 
-// liveWriterTable has the transactions whose gateways have said, within timeouts.LockTTL, that they are
+// liveWriterTable has the transactions whose gateways have said, within txn.LockTTL, that they are
 // still committing. It only delays the sweeper. The zero value is empty.
 type liveWriterTable struct {
 	mutex sync.Mutex
@@ -41,7 +41,5 @@ func (t *liveWriterTable) contains(startTS protocol.Timestamp) bool {
 func (t *liveWriterTable) removeExpired() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Time) bool {
-		return time.Since(noticeTime) >= timeouts.LockTTL
-	})
+	maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Time) bool { return time.Since(noticeTime) >= txn.LockTTL })
 }

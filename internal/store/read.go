@@ -18,8 +18,6 @@ import (
 // errOutcomeCollected means that a view has a lock whose transaction's outcome record may have been deleted.
 var errOutcomeCollected = errors.New("the outcome of a lock is below the GC safe point")
 
-var errStagingRolledBack = errors.New("the rows that the transaction has imported were rolled back because its locks expired")
-
 // ReadRequest describes a read.
 type ReadRequest struct {
 	// ReadTS must not be above the oracle's last timestamp.
@@ -28,12 +26,6 @@ type ReadRequest struct {
 	Spans []keys.Span
 	// ReplicaRead, if it is REPLICA_READ_LEADER, rejects the regions that this store does not lead.
 	ReplicaRead protocol.ReplicaRead
-	// Hints, which may be nil, must have been collected for ReadTS.
-	Hints *protocol.OutcomeHints
-	// StagingIDs is as in protocol.RowsRequest. The views have the rows of these stagings.
-	StagingIDs []uint64
-	// showsNewest makes the views show all versions and locks. ReadTS is then only that of the barrier, or 0 for none.
-	showsNewest bool
 }
 
 // ReadView is the part of a requested span that lies in one region.
@@ -44,9 +36,6 @@ type ReadView struct {
 
 	read *replication.Read
 }
-
-// GetRegion returns the descriptor of the view's region, which must not be changed.
-func (v ReadView) GetRegion() *protocol.RegionDescriptor { return v.read.Region }
 
 // ReadResult is what a store can serve of a read. The spans of Views and of Rejection cover the
 // requested spans exactly once.
@@ -73,10 +62,10 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return !view.read.Attributes.GetHistory().Contains(request.ReadTS) }) {
+		if slices.ContainsFunc(result.Views, func(view ReadView) bool { return request.ReadTS < view.read.Attributes.GCSafePoint }) {
 			err = &txn.SnapshotTooOldError{Timestamp: request.ReadTS}
 		} else {
-			err = s.patchViews(ctx, result, request)
+			err = s.patchViews(ctx, result, request.ReadTS)
 		}
 		// The leader has resolved such a lock if its transaction committed, so a new barrier removes
 		// it from the view. If it is still there, the sweeper is about to roll it back.
@@ -157,17 +146,7 @@ func (p *readPlan) takePiece(readIndex int, span keys.Span) keys.Span {
 func (s *Store) takeViews(ctx context.Context, request ReadRequest, options replication.BarrierOptions) (*ReadResult, error) {
 	plan := s.planRead(request)
 	barrierStart := time.Now()
-	barrierTS := request.ReadTS
-	if count := len(request.StagingIDs); count > 0 {
-		// A replica may have passed the barrier at ReadTS before the rows were staged.
-		barrierTS = max(barrierTS, protocol.Timestamp(request.StagingIDs[count-1]))
-	}
-	if barrierTS != 0 || !request.showsNewest {
-		s.host.PassBarrier(ctx, barrierTS, plan.reads, options)
-	}
-	if request.showsNewest {
-		request.ReadTS = protocol.MaxTimestamp
-	}
+	s.host.PassBarrier(ctx, request.ReadTS, plan.reads, options)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
@@ -185,9 +164,6 @@ func (s *Store) takeViews(ctx context.Context, request ReadRequest, options repl
 		}
 		if len(result.Views) == 0 || result.Views[len(result.Views)-1].read != read {
 			result.RegionCount++
-		}
-		if len(request.StagingIDs) > 0 && !view.ShowOwnStagings(request.StagingIDs) {
-			return nil, errors.Join(errStagingRolledBack, result.Close())
 		}
 		view.RegionSizeBytes = read.Attributes.SizeBytes
 		result.LockCount += view.CountLocks()
@@ -218,13 +194,8 @@ type transactionSet struct {
 	indexes map[protocol.Timestamp]int
 }
 
-func (s *transactionSet) contains(startTS protocol.Timestamp) bool {
-	_, isKnown := s.indexes[startTS]
-	return isKnown
-}
-
 func (s *transactionSet) add(transaction mvcc.Transaction) {
-	if s.contains(transaction.StartTS) {
+	if _, isKnown := s.indexes[transaction.StartTS]; isKnown {
 		return
 	}
 	if s.indexes == nil {
@@ -235,7 +206,7 @@ func (s *transactionSet) add(transaction mvcc.Transaction) {
 }
 
 // patchViews looks up the outcome of each transaction that has locks in the views, once, and sets the patches.
-func (s *Store) patchViews(ctx context.Context, result *ReadResult, request ReadRequest) error {
+func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS protocol.Timestamp) error {
 	if result.LockCount == 0 {
 		return nil
 	}
@@ -244,27 +215,21 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, request Read
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	s.outcomes.Record(request.Hints.GetOutcomes()...)
-	lookedUp := slices.DeleteFunc(holders.list, func(holder mvcc.Transaction) bool {
-		_, isPending := slices.BinarySearch(request.Hints.GetPendingStartTimestamps(), uint64(holder.StartTS))
-		return isPending
-	})
-	start := time.Now()
-	outcomes, err := s.outcomes.LookUp(ctx, lookedUp, request.ReadTS)
-	if s.metrics.outcomeSeconds.Observe(time.Since(start).Seconds()); err != nil {
+	outcomes, err := s.transactions.LookUpOutcomes(ctx, holders.list, readTS)
+	if err != nil {
 		return err
 	}
-	committed := map[protocol.Timestamp]mvcc.Outcome{}
+	commitTimestamps := map[protocol.Timestamp]protocol.Timestamp{}
 	for i, outcome := range outcomes {
 		if outcome.Status == mvcc.StatusBelowSafePoint {
 			return errOutcomeCollected
 		}
 		if outcome.Status == mvcc.StatusCommitted {
-			committed[lookedUp[i].StartTS] = outcome
+			commitTimestamps[holders.list[i].StartTS] = outcome.CommitTS
 		}
 	}
-	for i := 0; i < len(result.Views) && len(committed) > 0 && err == nil; i++ {
-		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(committed)
+	for i := 0; i < len(result.Views) && len(commitTimestamps) > 0 && err == nil; i++ {
+		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(commitTimestamps)
 	}
 	return err
 }

@@ -5,15 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
-	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/txn"
-	"tessel/internal/txn/outcome"
 )
 
 // maxResponseBytes is the size after which a response rejects the rest of its spans, to be sent again.
@@ -39,37 +36,12 @@ func (s *Store) rejectFrom(result *ReadResult, viewIndex int, startKey keys.Key)
 	return s.newRejection(spans)
 }
 
-// A response above maxUnchargedResponseBytes reserves largeResponseBytes, which allows for the growth of its buffer.
-const maxUnchargedResponseBytes, largeResponseBytes = 64 << 10, 2 * maxResponseBytes
-
-var errResponseNotReserved = errors.New("the response must wait for memory")
-
-func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsRequest) (*protocol.RowsResponse, error) {
-	var memory *admission.MemoryAccount
-	var demand admission.Demand
-	response, err := s.readRows(ctx, request, func() bool {
-		memory, demand = &admission.MemoryAccount{Pool: s.memory}, admission.Demand{SizeBytes: largeResponseBytes, StartTime: time.Now()}
-		return memory.TryReserve(demand)
-	})
-	if errors.Is(err, errResponseNotReserved) {
-		// The first attempt has closed its iterator, so the wait holds no block of the engine.
-		if err = memory.Reserve(ctx, demand); err == nil {
-			response, err = s.readRows(ctx, request, nil)
-		}
-	}
-	if memory != nil {
-		memory.HoldUntil(ctx, int64(cap(response.GetRows())))
-	}
-	return response, err
-}
-
-// readRows calls tryReserve, unless that is nil, before its response becomes large.
-func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, tryReserve func() bool) (response *protocol.RowsResponse, err error) {
+func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsRequest) (response *protocol.RowsResponse, err error) {
 	spans, err := decodeSpans(request.GetSpans())
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.Read(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans, ReplicaRead: request.GetReplicaRead(), StagingIDs: request.GetStagingIds()})
+	result, err := s.Read(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans, ReplicaRead: request.GetReplicaRead()})
 	if _, isTooOld := errors.AsType[*txn.SnapshotTooOldError](err); isTooOld {
 		return &protocol.RowsResponse{IsTooOld: true}, nil
 	}
@@ -86,12 +58,6 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 				response.Rejection = s.rejectFrom(result, i, bytes.Clone(iterator.Key()))
 				return response, nil
 			}
-			if tryReserve != nil && len(response.Rows)+len(iterator.Value()) > maxUnchargedResponseBytes {
-				if !tryReserve() {
-					return nil, errResponseNotReserved
-				}
-				tryReserve = nil
-			}
 			response.Rows = mvcc.AppendMutation(response.Rows, mvcc.Mutation{Key: iterator.Key(), Value: iterator.Value()})
 		}
 		if err := iterator.Err(); err != nil {
@@ -101,32 +67,52 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 	return response, nil
 }
 
-// lockPageSize is the number of locks after which a LocksResponse rejects the rest of its spans.
-const lockPageSize = 4096
+func (s *Store) handleProbeRows(_ context.Context, request *protocol.ProbeRequest) (*protocol.ProbeResponse, error) {
+	spans := make([]mvcc.RegionSpan, len(request.GetKeys()))
+	for i, key := range request.GetKeys() {
+		if replica := s.host.FindReplica(key); replica != nil && replica.Status().IsLeader {
+			spans[i] = mvcc.RegionSpan{RegionID: replica.Region().ID(), Span: keys.PointSpan(key)}
+		}
+	}
+	snapshot, err := s.rows.NewSnapshot(protocol.MaxTimestamp, spans)
+	if err != nil {
+		return nil, err
+	}
+	response := &protocol.ProbeResponse{States: make([]protocol.RowState, len(spans))}
+	var iterator mvcc.Iterator
+	for i := range snapshot.Views {
+		if view := &snapshot.Views[i]; !view.IsRejected && !view.HasExclusiveLock() {
+			iterator.Reset(view, view.Span, nil, false)
+			if response.States[i] = protocol.RowState_ROW_STATE_ABSENT; iterator.Next() {
+				response.States[i] = protocol.RowState_ROW_STATE_PRESENT
+			}
+			err = errors.Join(err, iterator.Err())
+		}
+	}
+	return response, errors.Join(err, iterator.Close(), snapshot.Close())
+}
 
 func (s *Store) handleListLocks(ctx context.Context, request *protocol.LocksRequest) (*protocol.LocksResponse, error) {
 	spans, err := decodeSpans(request.GetSpans())
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.takeViews(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans, showsNewest: request.GetIncludesNewer()},
+	result, err := s.takeViews(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans},
 		replication.BarrierOptions{IgnoreSafeTimestamp: true})
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.LocksResponse{Rejection: result.Rejection}
+	sizeBytes := 0
 	for i, view := range result.Views {
-		if len(response.Locks) >= lockPageSize {
+		if sizeBytes >= maxResponseBytes {
 			response.Rejection = s.rejectFrom(result, i, keys.Min)
 			break
 		}
-		resumeKey := view.View.VisitFirstLocks(lockPageSize, func(key keys.Key, holder mvcc.Transaction) {
+		view.View.VisitLocks(func(key keys.Key, holder mvcc.Transaction) {
 			response.Locks = append(response.Locks, &protocol.LockInfo{Key: key, StartTs: uint64(holder.StartTS), PrimaryKey: holder.PrimaryKey})
+			sizeBytes += len(key) + len(holder.PrimaryKey)
 		})
-		if resumeKey != nil {
-			response.Rejection = s.rejectFrom(result, i, resumeKey)
-			break
-		}
 	}
 	return response, result.Close()
 }
@@ -141,20 +127,20 @@ type outcomeLookUp struct {
 // handleReadOutcomes answers from the local records. A decided outcome is valid on any replica at any
 // time; "pending" is valid at the read timestamp only after the barrier, which pushes a later commit above it.
 func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
-	transactions, err := mvcc.ParseTransactions(request.GetTransactions())
-	if err != nil {
-		return nil, err
+	response := &protocol.OutcomesResponse{
+		Statuses:         make([]protocol.CommandStatus, len(request.GetTransactions())),
+		CommitTimestamps: make([]uint64, len(request.GetTransactions())),
 	}
-	outcomes := make([]mvcc.Outcome, len(transactions))
 	var reads []replication.Read
-	undecided := make([]outcomeLookUp, 0, len(transactions))
+	var undecided []outcomeLookUp
 	var rejected []keys.Span
 	readOutcome := func(lookUp outcomeLookUp) (isPending bool, err error) {
 		outcome, err := s.rows.ReadOutcome(reads[lookUp.readIndex].Region.ID(), lookUp.transaction)
-		outcomes[lookUp.index] = outcome.GetOutcome()
+		response.Statuses[lookUp.index], response.CommitTimestamps[lookUp.index] = outcome.Status, uint64(outcome.CommitTS)
 		return outcome.Status == mvcc.StatusPending, err
 	}
-	for i, transaction := range transactions {
+	for i, reference := range request.GetTransactions() {
+		transaction := mvcc.NewTransaction(reference)
 		if last := len(reads) - 1; last < 0 || !reads[last].Region.Span().ContainsKey(transaction.PrimaryKey) {
 			if replica := s.host.FindReplica(transaction.PrimaryKey); replica != nil {
 				reads = append(reads, replication.Read{Replica: replica, Region: replica.Region()})
@@ -181,15 +167,14 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 		s.host.Capture(reads, func() {})
 		for _, lookUp := range undecided {
 			switch read := reads[lookUp.readIndex]; {
-			case outcomes[lookUp.index].Status != mvcc.StatusPending:
+			case response.Statuses[lookUp.index] != mvcc.StatusPending:
 			case read.Err != nil:
 				rejected = append(rejected, keys.PointSpan(lookUp.transaction.PrimaryKey))
 			case lookUp.transaction.StartTS <= read.Attributes.GCSafePoint:
-				outcomes[lookUp.index].Status = mvcc.StatusBelowSafePoint
+				response.Statuses[lookUp.index] = mvcc.StatusBelowSafePoint
 			}
 		}
 	}
-	response := outcome.Encode(outcomes)
 	response.Rejection = s.newRejection(rejected)
 	return response, ctx.Err()
 }

@@ -9,13 +9,20 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/timeouts"
 	"tessel/internal/timeutil"
-	"tessel/internal/txn/command"
+	"tessel/internal/txn"
 )
 
-// maxSweepBatchSize bounds the lock holders of one round of requests.
-const maxSweepBatchSize = 2048
+const (
+	sweepInterval = 250 * time.Millisecond
+	// minSweptLockAge is how long a lock stays before the sweeper asks the oracle whether it has expired.
+	// Under load every store has young locks, and their requests would outnumber the gateways'.
+	minSweptLockAge = time.Second
+	// decideTimeout bounds how long one unavailable primary region delays the other transactions' resolution.
+	decideTimeout = time.Second
+	// maxSweepBatchSize bounds the lock holders of one round of requests.
+	maxSweepBatchSize = 2048
+)
 
 // runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
 func (s *Store) runSweeper(ctx context.Context) {
@@ -25,7 +32,7 @@ func (s *Store) runSweeper(ctx context.Context) {
 	// currentTS was requested at currentTime.
 	var currentTS protocol.Timestamp
 	var currentTime time.Time
-	for timeutil.Sleep(ctx, timeouts.SweepInterval) {
+	for timeutil.Sleep(ctx, sweepInterval) {
 		s.liveWriters.removeExpired()
 		oldestTS := s.rows.FindOldestLock()
 		if oldestTS == 0 || oldestTS > watchedTS {
@@ -33,12 +40,12 @@ func (s *Store) runSweeper(ctx context.Context) {
 		}
 		// While slow commits overlap, each is the oldest only briefly, so the age by the oracle's time counts too.
 		age := time.Since(currentTime)
-		isOldByOracle := currentTS == 0 || oldestTS.Add(timeouts.MinSweptLockAge) <= currentTS.Add(age)
-		if oldestTS == 0 || !isOldByOracle && time.Since(watchStart) < timeouts.MinSweptLockAge {
+		isOldByOracle := currentTS == 0 || oldestTS.Add(minSweptLockAge) <= currentTS.Add(age)
+		if oldestTS == 0 || !isOldByOracle && time.Since(watchStart) < minSweptLockAge {
 			continue
 		}
 		// In an overload all stores have old locks of live writers. They ask the oracle again only when one is due.
-		if age < timeouts.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
+		if age < txn.LockTTL && len(s.listSweptHolders(currentTS.Add(age))) == 0 {
 			continue
 		}
 		requestTime := time.Now()
@@ -65,7 +72,7 @@ func (s *Store) listSweptHolders(currentTS protocol.Timestamp) []mvcc.LockHolder
 	})
 }
 
-// resolveHolders has the primaries' regions decide the holders' transactions, as outcome.Finder.Decide
+// resolveHolders has the primaries' regions decide the holders' transactions, as txn.Client.DecideOutcomes
 // describes, and resolves the locks of the decided ones. It continues after an error.
 func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp) (err error) {
 	for len(holders) > 0 {
@@ -76,8 +83,8 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 			transactions.add(holder.Transaction)
 		}
 		s.metrics.sweeperDecisions.Add(float64(len(transactions.list)))
-		decideCtx, cancel := context.WithTimeout(ctx, timeouts.DecideTimeout)
-		outcomes, decideErr := s.outcomes.Decide(decideCtx, transactions.list, currentTS)
+		decideCtx, cancel := context.WithTimeout(ctx, decideTimeout)
+		outcomes, decideErr := s.transactions.DecideOutcomes(decideCtx, transactions.list, currentTS)
 		cancel()
 		if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](decideErr); isUnavailable {
 			holders = slices.DeleteFunc(holders, func(holder mvcc.LockHolder) bool { return unavailable.Span.ContainsKey(holder.PrimaryKey) })
@@ -88,7 +95,7 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 		resolutions := map[protocol.RegionID][]*protocol.Resolution{}
 		for _, holder := range batch {
 			if outcome := outcomes[transactions.indexes[holder.StartTS]]; outcome.Status != mvcc.StatusPending {
-				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], outcome.NewResolution(holder.StartTS))
+				resolutions[holder.RegionID] = append(resolutions[holder.RegionID], newResolution(holder.Transaction, outcome))
 				if outcome.Status == mvcc.StatusCommitted {
 					s.metrics.sweptCommits.Inc()
 				} else {
@@ -102,7 +109,7 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 			if replica := s.host.GetReplica(regionID); replica != nil {
 				region = replica.Region()
 			}
-			commands = append(commands, newRegionCommand(region, command.NewResolve(list...)))
+			commands = append(commands, newRegionCommand(region, txn.NewResolveCommand(list...)))
 		}
 		err = errors.Join(err, decideErr, s.runOwnCommands(ctx, commands...))
 	}

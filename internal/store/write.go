@@ -8,29 +8,37 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
-	"tessel/internal/store/rowlock"
+	"tessel/internal/txn"
 )
+
+// handleResolutions proposes at each region's current epoch: a decided outcome is valid in any region.
+func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
+	s.liveWriters.add(batch.GetLiveStartTimestamps())
+	for i := range min(len(batch.GetRegionIds()), len(batch.GetResolutions())) {
+		regionID := protocol.RegionID(batch.GetRegionIds()[i])
+		data, err := txn.NewResolveCommand(batch.GetResolutions()[i]).MarshalVT()
+		if replica := s.host.GetReplica(regionID); replica != nil && err == nil {
+			epoch := protocol.Epoch(replica.Region().GetEpoch())
+			s.host.Submit(replication.Proposal{RegionID: regionID, Epoch: epoch, Data: data, IsDeferrable: true}, func(replication.Result) {})
+		}
+	}
+}
 
 // runCommands proposes the commands together and returns their results. It repeats a resolution until
 // it is complete, and a prewrite that lost the race for a lock until it wins or must fail.
-func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand, slot *bulkSlot) ([]*protocol.CommandResult, error) {
+func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionCommand, propose proposeFunc) ([]*protocol.CommandResult, error) {
 	results := make([]*protocol.CommandResult, len(commands))
 	pendingIndexes := make([]int, len(commands))
 	for i := range pendingIndexes {
 		pendingIndexes[i] = i
 	}
-	var admissions rowlock.Admissions
-	defer admissions.Finish()
-	defer slot.release()
 	for len(pendingIndexes) > 0 {
-		admissions.Finish()
-		slot.release()
-		proposedIndexes, proposals, err := s.prepareProposals(ctx, commands, pendingIndexes, results, &admissions, slot)
+		proposedIndexes, proposals, err := s.prepareProposals(ctx, commands, pendingIndexes, results)
 		if err != nil {
 			return nil, err
 		}
 		pendingIndexes = nil
-		for i, proposed := range s.host.ProposeAll(ctx, proposals) {
+		for i, proposed := range propose(ctx, proposals) {
 			index := proposedIndexes[i]
 			results[index] = s.newCommandResult(commands[index], proposed)
 			if status := results[index].GetStatus(); status == mvcc.StatusLocked || status == mvcc.StatusIncomplete {
@@ -42,7 +50,8 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 		}
 	}
 	for i, command := range commands {
-		if command.GetCommand().GetPrewrite() != nil {
+		if prewrite := command.GetCommand().GetPrewrite(); prewrite != nil {
+			s.reservations.release(protocol.Timestamp(prewrite.GetPriority()))
 			s.metrics.countPrewrite(results[i].GetStatus())
 		}
 	}
@@ -51,28 +60,17 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 
 // prepareProposals encodes the commands at indexes, except those whose result it can set at once. If a
 // prewrite fails, it rejects all others: they belong to the same transaction, whose locks would be in vain.
-// It returns proposals with slot held.
 func (s *Store) prepareProposals(
-	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult, admissions *rowlock.Admissions,
-	slot *bulkSlot,
+	ctx context.Context, commands []*protocol.RegionCommand, indexes []int, results []*protocol.CommandResult,
 ) (proposedIndexes []int, proposals []replication.Proposal, err error) {
-	if err := slot.acquire(ctx); err != nil {
-		return nil, nil, err
-	}
-	failure, err := s.admitPrewrites(ctx, commands, indexes, slot)
-	if err == nil && failure == nil {
-		err = slot.acquire(ctx)
-	}
+	failure, err := s.admitPrewrites(ctx, commands, indexes)
 	if err != nil {
 		return nil, nil, err
-	} else if failure == nil {
-		failure = s.admitPastRowLocks(commands, indexes, admissions)
-	}
-	if failure != nil {
+	} else if failure != nil {
 		for _, index := range indexes {
 			results[index] = &protocol.CommandResult{RegionError: &protocol.RegionError{}}
 		}
-		results[failure.index] = encodeResult(failure.result)
+		results[failure.index] = &protocol.CommandResult{Status: failure.result.Status, Key: failure.result.Key}
 		return nil, nil, nil
 	}
 	for _, index := range indexes {
@@ -84,7 +82,7 @@ func (s *Store) prepareProposals(
 				return nil, nil, err
 			}
 			if !isNeeded {
-				results[index] = encodeResult(outcome)
+				results[index] = &protocol.CommandResult{Status: outcome.Status, CommitTs: uint64(outcome.CommitTS)}
 				continue
 			}
 		}
@@ -107,7 +105,8 @@ func (s *Store) prepareProposals(
 // command tolerates duplicates.
 func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed replication.Result) *protocol.CommandResult {
 	if proposed.Err == nil {
-		return encodeResult(proposed.Value.(mvcc.Result))
+		result := proposed.Value.(mvcc.Result)
+		return &protocol.CommandResult{Status: result.Status, Key: result.Key, CommitTs: uint64(result.CommitTS)}
 	}
 	regionError := &protocol.RegionError{Routes: s.host.FindRoutes(command.GetSpan().KeySpan())}
 	if rejection, isRejected := errors.AsType[*replication.RejectionError](proposed.Err); isRejected {
@@ -116,17 +115,13 @@ func (s *Store) newCommandResult(command *protocol.RegionCommand, proposed repli
 	return &protocol.CommandResult{RegionError: regionError}
 }
 
-func encodeResult(result mvcc.Result) *protocol.CommandResult {
-	return &protocol.CommandResult{Status: result.Status, Key: result.Key, CommitTs: uint64(result.CommitTS), ExcludedMembers: []byte(result.Excluded)}
-}
-
 func newRegionCommand(region *protocol.RegionDescriptor, command *protocol.Command) *protocol.RegionCommand {
 	return &protocol.RegionCommand{RegionId: region.GetRegionId(), Epoch: region.GetEpoch(), Command: command}
 }
 
 // runOwnCommands runs commands that the store itself issues, and fails unless all succeed.
 func (s *Store) runOwnCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
-	results, err := s.runCommands(ctx, commands, nil)
+	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
 	for i, result := range results {
 		if result.GetRegionError() != nil {
 			return fmt.Errorf("region %d rejected a command: %s", commands[i].GetRegionId(), result.GetRegionError().GetCode())

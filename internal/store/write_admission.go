@@ -3,11 +3,9 @@ package store
 import (
 	"context"
 	"runtime"
-	"slices"
-	"sync/atomic"
 
-	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
@@ -15,60 +13,38 @@ import (
 // minBulkSlotCount is the number of chunks that keeps the network and the disk of a small node busy.
 const minBulkSlotCount = 2
 
-var prewriteBacklogLimit = storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40}
-
 func newBulkSlots() syncutil.Semaphore {
 	return syncutil.NewSemaphore(max(runtime.GOMAXPROCS(0)/2, minBulkSlotCount))
 }
 
-// bulkSlot is one request's turn among the chunks of large transactions. The slots bound those that are being checked or
-// are in the logs, which all other commands queue behind. A check that waited for a slot would be outdated, and
-// each replica would repeat it. A slot is never held during a wait for a lock. A nil bulkSlot admits at once.
-type bulkSlot struct {
-	store  *Store
-	isHeld atomic.Bool
-}
-
-// acquire does nothing if the slot is held.
-func (b *bulkSlot) acquire(ctx context.Context) error {
-	if b == nil || b.isHeld.Load() {
-		return nil
-	}
-	if err := b.store.bulkSlots.Acquire(ctx); err != nil {
-		return err
-	}
-	b.isHeld.Store(true)
-	b.store.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
-	return nil
-}
-
-// release is safe for concurrent use, and does nothing unless the slot is held.
-func (b *bulkSlot) release() {
-	if b != nil && b.isHeld.Swap(false) {
-		b.store.bulkSlots.Release()
-	}
-}
+// proposeFunc is replication.Host.ProposeAll, possibly after a wait.
+type proposeFunc func(context.Context, []replication.Proposal) []replication.Result
 
 // handleWrite delays only prewrites under overload, and later than bulk writes.
 // The other commands release locks or keep them alive.
 func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
 	commands := request.GetCommands()
 	if len(commands) > 0 && commands[0].GetCommand().GetPrewrite() != nil {
-		s.waitForBacklog(ctx, prewriteBacklogLimit)
+		s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 5, SublevelCount: 40})
 	}
-	results, err := s.runCommands(ctx, commands, nil)
+	results, err := s.runCommands(ctx, commands, s.host.ProposeAll)
 	return &protocol.WriteResponse{Results: results}, err
 }
 
 func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
-	release, isAdmitted := s.lockMemory.admit(ctx, s.rows, request.GetCommands())
-	if !isAdmitted {
-		refusal := encodeResult(mvcc.Result{Status: mvcc.StatusOutOfMemory})
-		return &protocol.WriteResponse{Results: slices.Repeat([]*protocol.CommandResult{refusal}, len(request.GetCommands()))}, nil
-	}
-	defer release()
-	results, err := s.runCommands(ctx, request.GetCommands(), &bulkSlot{store: s})
+	results, err := s.runCommands(ctx, request.GetCommands(), s.proposeBulk)
 	return &protocol.WriteResponse{Results: results}, err
+}
+
+// proposeBulk bounds the chunks of large transactions in the logs, which all other commands queue behind.
+// A slot is never held during a wait for a lock. After ctx has ended, it returns no results.
+func (s *Store) proposeBulk(ctx context.Context, proposals []replication.Proposal) []replication.Result {
+	if err := s.bulkSlots.Acquire(ctx); err != nil {
+		return nil
+	}
+	defer s.bulkSlots.Release()
+	s.waitForBacklog(ctx, storage.BacklogLimit{MemTableCount: 3, SublevelCount: 20})
+	return s.host.ProposeAll(ctx, proposals)
 }
 
 func (s *Store) waitForBacklog(ctx context.Context, limit storage.BacklogLimit) {

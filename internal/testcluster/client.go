@@ -32,7 +32,7 @@ func (c *Cluster) NewClient(host string) *Client {
 	client.Meta = metaclient.New(client.Transport, c.metaAddresses)
 	client.Router = routing.NewRouter(client.Meta, client.Transport)
 	client.Router.StartWatch()
-	client.Transactions = txn.NewClient(client.Meta, client.Router, c.logger.With("node", host), nil)
+	client.Transactions = txn.NewClient(client.Meta, client.Router, c.options.GroupLimits, c.logger.With("node", host), nil)
 	for _, cleanup := range []func(){client.Transport.Close, client.Meta.Close, client.Router.Close, client.Transactions.Close} {
 		c.t.Cleanup(cleanup)
 	}
@@ -59,16 +59,6 @@ func (c *Cluster) FindRegion(key keys.Key) (region *routing.Region) {
 			region = routing.NewRegion(statuses[0].Route)
 		}
 		return region != nil
-	})
-	return region
-}
-
-// FindRegionWithLeader is FindRegion once meta knows the region's leader, which it does not during a transfer or right after a split.
-func (c *Cluster) FindRegionWithLeader(key keys.Key) (region *routing.Region) {
-	c.t.Helper()
-	c.WaitUntil("the region of "+keys.Format(key)+" has a leader", func() bool {
-		region = c.FindRegion(key)
-		return region.Leader != 0
 	})
 	return region
 }

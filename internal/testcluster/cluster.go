@@ -17,11 +17,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"maps"
-	"math/rand/v2"
 	"net"
 	"os"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -33,6 +30,7 @@ import (
 	"tessel/internal/server"
 	"tessel/internal/storage"
 	"tessel/internal/transport/memnet"
+	"tessel/internal/txn"
 )
 
 const (
@@ -54,26 +52,21 @@ type Options struct {
 	MaxFanOut               int
 	SnapshotChunkSize       int
 	AllowsCommitFaults      bool
+	GroupLimits             txn.GroupLimits
 	// ShutdownTimeout, if not 0, makes Stop and Restart graceful. A crash never is.
 	ShutdownTimeout time.Duration
 	// BackupVolume, if not nil, is shared by all nodes and survives their crashes.
 	BackupVolume vfs.FS
-	// GetBusyShare, if not nil, gives what a store reports of its machine's CPU.
-	GetBusyShare func(name string) float64
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
 	WrapDialed func(net.Conn) net.Conn
-	// ConfigureNode, if not nil, changes a node's configuration at each start.
-	ConfigureNode func(*server.Config)
 }
 
 type node struct {
 	run    func(context.Context, server.Config) error
 	config server.Config
 	disk   *vfs.MemFS
-	// bootMemory is what outlives the node's process, but not a power loss.
-	bootMemory *vfs.MemFS
 	// network belongs to the current or the last run.
 	network *nodeNetwork
 	// syncGate is closed while the disk is stalled, and tickGate while the node is paused.
@@ -96,8 +89,8 @@ type Cluster struct {
 	metaAddresses []string
 
 	mutex sync.Mutex
-	// registries maps the metrics of every run of every node to the node's name.
-	registries map[*prometheus.Registry]string
+	// registries holds the metrics of every run of every node.
+	registries []*prometheus.Registry
 	nodes      map[string]*node
 	names      map[string][]string
 }
@@ -110,7 +103,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		cluster.AddStore()
 	}
 	for range options.GatewayCount {
-		cluster.AddGateway()
+		cluster.addNode("gateway", server.RunGateway)
 	}
 	cluster.WaitUntil("the first region has a leader", func() bool {
 		regions := cluster.ListRegions()
@@ -128,7 +121,7 @@ func StartMetaGroup(t testing.TB, options Options) *Cluster {
 		level = slog.LevelInfo
 	}
 	cluster := &Cluster{
-		Network: memnet.New(), t: t, options: options, nodes: map[string]*node{}, names: map[string][]string{}, registries: map[*prometheus.Registry]string{},
+		Network: memnet.New(), t: t, options: options, nodes: map[string]*node{}, names: map[string][]string{},
 		logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level})),
 	}
 	t.Cleanup(cluster.stopAll)
@@ -145,22 +138,16 @@ func StartMetaGroup(t testing.TB, options Options) *Cluster {
 // AddStore starts one more store, and returns its name.
 func (c *Cluster) AddStore() string { return c.addNode("store", server.RunStore) }
 
-// AddGateway starts one more gateway, and returns its name.
-func (c *Cluster) AddGateway() string { return c.addNode("gateway", server.RunGateway) }
-
 func (c *Cluster) addNode(role string, run func(context.Context, server.Config) error) string {
 	c.mutex.Lock()
 	index := len(c.names[role])
 	name := fmt.Sprintf("%s-%d", role, index+1)
-	added := &node{run: run, disk: vfs.NewCrashableMem(), bootMemory: vfs.NewCrashableMem(), config: server.Config{
+	added := &node{run: run, disk: vfs.NewCrashableMem(), config: server.Config{
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
-		MemoryLimit: 256 << 20, CoreCount: 1, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
+		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount, ShutdownTimeout: c.options.ShutdownTimeout,
-		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults,
+		Logger: c.logger.With("node", name), IsInsecure: true, AllowsCommitFaults: c.options.AllowsCommitFaults, GroupLimits: c.options.GroupLimits,
 	}}
-	if c.options.GetBusyShare != nil {
-		added.config.GetBusyShare = func() float64 { return c.options.GetBusyShare(name) }
-	}
 	if c.options.ZoneCount > 0 {
 		added.config.Zone = fmt.Sprintf("zone-%d", index%c.options.ZoneCount+1)
 	}
@@ -206,17 +193,13 @@ func (c *Cluster) Restart(name string) {
 	started := c.getNode(name)
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
-	config.Network, config.NewRegistry = started.network, func() *prometheus.Registry { return c.newRegistry(name) }
-	config.Mirror.FS = started.bootMemory
+	config.Network, config.NewRegistry = started.network, c.newRegistry
 	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
 	}
 	if c.options.BackupVolume != nil {
 		config.FS = mountedFS{config.FS, c.options.BackupVolume}
-	}
-	if c.options.ConfigureNode != nil {
-		c.options.ConfigureNode(&config)
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	hasEnded := make(chan struct{})
@@ -249,17 +232,9 @@ func (c *Cluster) Crash(name string) { c.CrashPartially(name, vfs.CrashCloneCfg{
 
 // CrashPartially is Crash, except that the part of the unsynced writes that loss selects survives.
 func (c *Cluster) CrashPartially(name string, loss vfs.CrashCloneCfg) {
-	c.Kill(name, loss)
-	c.getNode(name).bootMemory = vfs.NewCrashableMem()
-}
-
-// Kill is CrashPartially for only the node's process: the memory of its machine survives.
-func (c *Cluster) Kill(name string, loss vfs.CrashCloneCfg) {
 	// The node must not acknowledge a write that the copy lacks.
 	c.getNode(name).network.disconnect()
 	c.Network.Reset(name)
-	// The node runs until ReplaceDisk, and its mirror must not count a sync that the copy lacks.
-	c.getNode(name).bootMemory = c.getNode(name).bootMemory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	c.ReplaceDisk(name, c.getNode(name).disk.CrashClone(loss))
 }
 
@@ -281,27 +256,21 @@ func (c *Cluster) ReplaceDisk(name string, disk *vfs.MemFS) {
 	c.getNode(name).disk = cmp.Or(disk, vfs.NewCrashableMem())
 }
 
-func (c *Cluster) newRegistry(name string) *prometheus.Registry {
+func (c *Cluster) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.registries[registry] = name
+	c.registries = append(c.registries, registry)
 	return registry
 }
 
 // SumCounters returns each counter's total over all nodes, including those that have stopped.
-func (c *Cluster) SumCounters() map[string]float64 { return c.SumCountersOf("") }
-
-// SumCountersOf is SumCounters for the nodes whose names start with prefix.
-func (c *Cluster) SumCountersOf(prefix string) map[string]float64 {
+func (c *Cluster) SumCounters() map[string]float64 {
 	c.mutex.Lock()
-	registries := maps.Clone(c.registries)
+	registries := c.registries
 	c.mutex.Unlock()
 	totals := map[string]float64{}
-	for registry, name := range registries {
-		if !strings.HasPrefix(name, prefix) {
-			continue
-		}
+	for _, registry := range registries {
 		families, err := registry.Gather()
 		require.NoError(c.t, err)
 		for _, family := range families {

@@ -36,7 +36,7 @@ func waitForReplacement(t *testing.T, cluster *testcluster.Cluster, name string,
 }
 
 func getAccountLeaderName(cluster *testcluster.Cluster) string {
-	return cluster.GetStoreName(cluster.FindRegionWithLeader(getRowKey(accountTable, 0)).Leader)
+	return cluster.GetStoreName(cluster.FindRegion(getRowKey(accountTable, 0)).Leader)
 }
 
 func TestCommitsResumeAfterLossOfLeader(t *testing.T) {

@@ -1,4 +1,4 @@
-// Package timeutil provides waits that end with their context, and exponential backoff.
+// Package timeutil provides waits that end with their context.
 package timeutil
 
 import (

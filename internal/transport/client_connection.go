@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 type callResult struct {
@@ -24,14 +25,17 @@ type clientConnection struct {
 	// isEstablished is set before the first frame is written.
 	isEstablished atomic.Bool
 	activity      activity
+	// spacing applies only to ClassDefault, whose calls are short.
+	class   Class
+	spacing writeSpacing
 
 	mutex      sync.Mutex
 	lastCallID uint64
 	calls      map[uint64]chan callResult
 }
 
-func newClientConnection(client *Client) *clientConnection {
-	connection := &clientConnection{client: client, queue: newSendQueue(), calls: map[uint64]chan callResult{}}
+func newClientConnection(client *Client, class Class) *clientConnection {
+	connection := &clientConnection{client: client, class: class, queue: newSendQueue(), calls: map[uint64]chan callResult{}}
 	connection.ctx, connection.fail = context.WithCancelCause(client.ctx)
 	return connection
 }
@@ -40,6 +44,7 @@ func (c *clientConnection) call(ctx context.Context, method methodID, request me
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
+	start := time.Now()
 	results, kind, callback := make(chan callResult, 1), frameRequest, findOfferedCallback(ctx)
 	if callback != nil {
 		kind = frameRequestWithCallback
@@ -65,6 +70,7 @@ func (c *clientConnection) call(ctx context.Context, method methodID, request me
 		case result := <-results:
 			switch result.kind {
 			case frameResponse:
+				c.spacing.recordResponse(start)
 				return result.payload, nil
 			case frameUnhandled:
 				return nil, fmt.Errorf("%w: the node does not serve this method", ErrNotSent)
@@ -101,6 +107,16 @@ func (c *clientConnection) removeCall(callID uint64) chan callResult {
 	return results
 }
 
+func (c *clientConnection) waitBeforeWrite() {
+	if c.class == ClassDefault {
+		c.mutex.Lock()
+		openCallCount := len(c.calls)
+		c.mutex.Unlock()
+		c.spacing.waitBeforeWrite(openCallCount)
+	}
+	c.client.Pacer.waitForTick()
+}
+
 // run exchanges frames over conn until the connection fails.
 func (c *clientConnection) run(conn net.Conn) {
 	c.isEstablished.Store(true)
@@ -108,7 +124,7 @@ func (c *clientConnection) run(conn net.Conn) {
 	defer context.AfterFunc(c.ctx, func() { _ = conn.Close() })()
 	var writer sync.WaitGroup
 	if c.ctx.Err() == nil {
-		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn)) })
+		writer.Go(func() { c.fail(c.queue.writeTo(c.ctx, conn, c.waitBeforeWrite)) })
 		c.fail(c.readResponses(monitoredConn{Conn: conn, activity: &c.activity}))
 	}
 	_ = conn.Close()

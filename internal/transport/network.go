@@ -4,8 +4,6 @@ import (
 	"context"
 	"net"
 	"time"
-
-	"tessel/internal/timeouts"
 )
 
 const (
@@ -14,7 +12,7 @@ const (
 	// while the peer looks healthy on its other connections. A busy process still acknowledges packets.
 	retransmissionTimeout = 3 * time.Second
 	// serverKeepAliveIdle is longer than the interval of a client's pings, so only a lost client is probed.
-	serverKeepAliveIdle = 3 * keepAliveTicks * timeouts.ConnectionTick
+	serverKeepAliveIdle = 3 * keepAliveTicks * monitorInterval
 )
 
 // Network creates connections. Tests replace TCP with package memnet.

@@ -13,9 +13,6 @@ import (
 const (
 	// maxQueuedBytes is the size at which a send queue stops accepting frames.
 	maxQueuedBytes = 64 << 20
-	// A response of minLargeResponseBytes waits from maxQueuedResponseBytes on. Its handler's memory is
-	// accounted for until then, and small responses pass it.
-	minLargeResponseBytes, maxQueuedResponseBytes = 64 << 10, 2 << 20
 	// retainedBufferSize is the capacity of the largest buffer that a connection keeps for reuse.
 	retainedBufferSize = 1 << 20
 )
@@ -40,14 +37,10 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 	if size > MaxMessageSize {
 		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", size, MaxMessageSize)
 	}
-	limit := maxQueuedBytes
-	if header.kind == frameResponse && size >= minLargeResponseBytes {
-		limit = maxQueuedResponseBytes
-	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// Frames without a payload always fit: their number is bounded by the calls in flight.
-	if size > 0 && len(q.frames) >= limit {
+	if size > 0 && len(q.frames) >= maxQueuedBytes {
 		if q.drained == nil {
 			q.drained = make(chan struct{})
 		}
@@ -83,7 +76,7 @@ func (q *sendQueue) push(ctx, connectionCtx context.Context, header frameHeader,
 }
 
 // writeTo writes queued frames to conn until ctx ends or a write fails.
-func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
+func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn, waitBeforeWrite func()) error {
 	var frames []byte
 	for {
 		select {
@@ -91,6 +84,7 @@ func (q *sendQueue) writeTo(ctx context.Context, conn net.Conn) error {
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
+		waitBeforeWrite()
 		q.mutex.Lock()
 		frames, q.frames = q.frames, frames[:0]
 		if q.drained != nil {

@@ -21,6 +21,9 @@ type handler func(ctx context.Context, payload []byte) (message, error)
 
 // Server dispatches incoming calls and stream messages to their handlers.
 type Server struct {
+	// Pacer paces the writes of all connections. It may be replaced before Serve, to share a client's.
+	Pacer *Pacer
+
 	logger     *slog.Logger
 	handlers   sync.Map // methodID to handler
 	ctx        context.Context
@@ -34,7 +37,7 @@ type Server struct {
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(logger *slog.Logger) *Server {
-	server := &Server{logger: logger, idleWorkers: make(chan func())}
+	server := &Server{Pacer: new(Pacer), logger: logger, idleWorkers: make(chan func())}
 	server.refusalLog.Interval = refusalLogInterval
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server

@@ -4,65 +4,75 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/singleflight"
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/transport"
-	"tessel/internal/txn/batch"
-	"tessel/internal/txn/commit"
-	"tessel/internal/txn/outcome"
 )
 
 const toLeader = protocol.ReplicaRead_REPLICA_READ_LEADER
 
-// Client starts transactions. It is safe for concurrent use.
+// Client starts transactions and resolves locks. It is safe for concurrent use.
 type Client struct {
-	// Outcomes finds the outcomes of the transactions whose locks the node meets.
-	Outcomes *outcome.Finder
+	meta    *metaclient.Client
+	router  *routing.Router
+	logger  *slog.Logger
+	metrics metrics
+	limits  GroupLimits
 
-	meta     *metaclient.Client
-	router   *routing.Router
-	commits  *commit.Coordinator
-	batches  *batch.Queue
-	keyWaits singleflight.Group
-	// lockQueues maps a lockQueueKey to its *lockQueue.
-	lockQueues sync.Map
+	outcomes    outcomeCache
+	secondaries chan secondaryLocks
+	deferred    *deferredResolutions
+	probeQueue  chan *probe
+
+	commits, stalledCommits *commitPipeline
+	stalledRegions          *stalledRegions
+	// committingCount is the number of members in the running batches.
+	committingCount atomic.Int64
+
 	// ctx ends at Close.
-	ctx context.Context
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 }
 
 // NewClient returns a client, which must be closed before meta and router. registerer may be nil.
-func NewClient(meta *metaclient.Client, router *routing.Router, logger *slog.Logger, registerer prometheus.Registerer) *Client {
-	commits := commit.NewCoordinator(meta, router, logger, registerer)
-	return &Client{Outcomes: commits.Outcomes, meta: meta, router: router, commits: commits, batches: batch.NewQueue(commits), ctx: commits.Context()}
+func NewClient(meta *metaclient.Client, router *routing.Router, limits GroupLimits, logger *slog.Logger, registerer prometheus.Registerer) *Client {
+	client := &Client{
+		meta:           meta,
+		router:         router,
+		logger:         logger,
+		metrics:        newMetrics(registerer),
+		secondaries:    make(chan secondaryLocks, maxQueuedSecondaryCount),
+		deferred:       newDeferredResolutions(),
+		stalledRegions: newStalledRegions(),
+		limits:         limits.applyDefaults(),
+		probeQueue:     make(chan *probe, maxQueuedItemCount),
+	}
+	client.ctx, client.cancel = context.WithCancel(context.Background())
+	client.goroutines.Go(client.resolveSecondaries)
+	client.goroutines.Go(func() { client.deferred.run(client.ctx) })
+	client.commits, client.stalledCommits = client.startCommitPipeline(), client.startCommitPipeline()
+	probes := batcher[*probe]{
+		queue:    client.probeQueue,
+		getSize:  func(request *probe) int { return len(request.keys) },
+		fullSize: fullProbeBatchSize,
+		runBatch: client.sendProbes,
+	}
+	client.goroutines.Go(func() { probes.run(client.ctx) })
+	return client
 }
 
 // Close stops the background work. The stores' sweepers resolve the locks that it leaves.
-func (c *Client) Close() { c.commits.Close() }
-
-// ServeAsOwner makes a gateway's server forward the batches of other gateways, and answer for outcomes. It must precede all other calls.
-func (c *Client) ServeAsOwner(server *transport.Server, gatewayID protocol.NodeID) {
-	c.Outcomes.Serve(server, gatewayID)
-	c.commits.Links.Serve(server)
-}
-
-// FindCommit is that of the client's commit.Coordinator.
-func (c *Client) FindCommit(startTS protocol.Timestamp) (processID uint32, isFound bool) {
-	return c.commits.FindCommit(startTS)
-}
-
-// AddQueuedOutcomes returns hints with the outcomes that this gateway has yet to send to store. hints may be nil.
-func (c *Client) AddQueuedOutcomes(hints *protocol.OutcomeHints, store *routing.Store) *protocol.OutcomeHints {
-	return &protocol.OutcomeHints{
-		PendingStartTimestamps: hints.GetPendingStartTimestamps(), Outcomes: append(c.commits.Links.ListQueuedOutcomes(store), hints.GetOutcomes()...),
-	}
+func (c *Client) Close() {
+	c.cancel()
+	c.goroutines.Wait()
 }
 
 // Begin starts a transaction that sees every write acknowledged before the call.
@@ -103,24 +113,26 @@ func (c *Client) BeginAt(readTS protocol.Timestamp) (*Transaction, error) {
 	return &Transaction{client: c, attempt: attempt{startTS: readTS}, hold: hold}, nil
 }
 
-// BeginRerun starts the next attempt of a transaction that failed with conflict. If another one has written or
-// is committing the contended key, it reserves that key's row lock before it takes its snapshot. Reruns that all
-// started at once would fail again, all but a random one; now each commits after a bounded number of others.
+// BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until
+// the older reruns on the contended key have finished, and the attempt keeps the first one's priority.
+// So every transaction on a contended key commits after a bounded number of others.
 func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Transaction, error) {
-	transaction, err := c.Begin(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if conflict.priority != 0 {
-		transaction.priority, transaction.earlierOutcomes, transaction.ProcessID = conflict.priority, conflict.earlierOutcomes, conflict.processID
-	}
-	if conflict.Key != nil && (conflict.status == mvcc.StatusWriteConflict || conflict.status == mvcc.StatusLocked) {
-		if err := transaction.reserveRow(ctx, conflict.Key); err != nil {
-			transaction.Close()
+	if conflict.Key != nil && conflict.status != mvcc.StatusMissingRow {
+		request := &protocol.ReserveRequest{Key: conflict.Key, Priority: uint64(conflict.priority)}
+		err := routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{conflict.Key}, getKey,
+			func(ctx context.Context, batch routing.KeyBatch[keys.Key]) ([]keys.Key, error) {
+				_, err := routing.Call(ctx, batch.Store, protocol.StoreReserve, request)
+				return nil, err
+			})
+		if err != nil {
 			return nil, err
 		}
 	}
-	return transaction, nil
+	transaction, err := c.Begin(ctx)
+	if err == nil && conflict.priority != 0 {
+		transaction.priority, transaction.abortedStartTimestamps = conflict.priority, conflict.abortedStartTimestamps
+	}
+	return transaction, err
 }
 
 func getKey(key keys.Key) keys.Key { return key }

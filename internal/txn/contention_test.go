@@ -121,34 +121,35 @@ func TestIncrementsOfOneRowNeverConflictAndDoNotStarveAReader(t *testing.T) {
 
 func TestIncrementAfterAReadConflicts(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
-		blind, reader := f.Begin(f.Transactions), f.Begin(f.Transactions)
-		for _, transaction := range []*txn.Transaction{blind, blind, reader} {
+		prober, reader := f.Begin(f.Transactions), f.Begin(f.Transactions)
+		isAsExpected, err := prober.ExpectRows(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.LeftRow)}, true)
+		require.NoError(f.T, err)
+		require.True(f.T, isAsExpected)
+		for _, transaction := range []*txn.Transaction{prober, prober, reader} {
 			require.NoError(f.T, transaction.Increment(txntest.EncodeKey(txntest.LeftRow), f.EncodeDeltas(1)))
 		}
 		require.Equal(f.T, []int64{101, 100}, f.ListCounters(reader))
 		f.Commit(f.BeginPut(f.Transactions, 500, txntest.LeftRow))
 
-		_, err := reader.Commit(f.T.Context(), nil)
+		_, err = reader.Commit(f.T.Context(), nil)
 		require.ErrorAs(f.T, err, new(*txn.ConflictError))
-		f.Commit(blind)
+		f.Commit(prober)
 		f.RequireCounters(f.GetTimestamp(), 502, 100)
 	})
 }
 
-func TestLockRowsSeesAcknowledgedWrites(t *testing.T) {
+func TestExpectRowsSeesAcknowledgedWrites(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		writer := f.BeginPut(f.Transactions, 1, 5, txntest.RightRow+1)
 		require.NoError(f.T, writer.Delete(txntest.EncodeKey(txntest.RightRow)))
 		f.Commit(writer)
 		for row, hasRow := range map[int]bool{txntest.RightRow: false, txntest.RightRow + 1: true, txntest.LeftRow: true, 6: false} {
-			for _, options := range []txn.LockOptions{
-				{Mode: protocol.RowLockIncrement}, {Mode: protocol.RowLockShared}, {Mode: protocol.RowLockExclusive, ExpectsAbsence: true},
-			} {
-				locker := f.Begin(f.Transactions)
-				rows, err := locker.LockRows(f.T.Context(), []keys.Key{txntest.EncodeKey(row)}, options)
+			for _, isPresent := range []bool{false, true} {
+				prober := f.Begin(f.Transactions)
+				isAsExpected, err := prober.ExpectRows(f.T.Context(), []keys.Key{txntest.EncodeKey(row)}, isPresent)
 				require.NoError(f.T, err)
-				require.Equal(f.T, hasRow, rows[0].Value != nil, "row %d", row)
-				locker.Close()
+				require.Equal(f.T, hasRow == isPresent, isAsExpected, "row %d", row)
+				require.Equal(f.T, !isAsExpected, prober.HasRead())
 			}
 		}
 	})

@@ -3,12 +3,10 @@ package txn
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
-	"tessel/internal/txn/commit"
 )
 
 var (
@@ -16,30 +14,20 @@ var (
 	ErrReadOnly = errors.New("cannot write in a transaction that reads at a given timestamp")
 	// ErrFinished reports the use of a transaction after Commit or Close.
 	ErrFinished = errors.New("the transaction has finished")
-	// ErrLockNotAvailable reports a row lock that is not free, under the policy NoWait.
-	ErrLockNotAvailable = errors.New("could not obtain lock on row")
-	// ErrLockTimeout reports a wait beyond Transaction.LockTimeout.
-	ErrLockTimeout = errors.New("canceling statement due to lock timeout")
 )
 
 // ConflictError reports a transaction that did not commit because of a concurrent one.
 type ConflictError struct {
 	// Key is the contended key, or nil if the transaction was rolled back because its locks had expired.
 	Key keys.Key
-	// IsSole is set if the commit has found all other keys valid.
-	IsSole bool
 
-	priority  protocol.Timestamp
-	processID uint32
-	status    mvcc.Status
-	// earlierOutcomes is that of the next attempt.
-	earlierOutcomes []*protocol.Resolution
+	priority protocol.Timestamp
+	status   mvcc.Status
+	// abortedStartTimestamps is that of the next attempt.
+	abortedStartTimestamps []uint64
 }
 
 func (e *ConflictError) Error() string {
-	if e.Key == nil && e.status == mvcc.StatusRowLocked {
-		return "a row lock of the transaction was lost with its region's leader, by a stall of the gateway, or to a lock of its table"
-	}
 	if e.Key == nil {
 		return "the transaction was rolled back because its locks expired before it could commit"
 	}
@@ -49,37 +37,12 @@ func (e *ConflictError) Error() string {
 	return "a concurrent transaction has written or locked key " + keys.Format(e.Key)
 }
 
-// IsRowLocked reports whether another transaction's row lock has refused the write of Key.
-func (e *ConflictError) IsRowLocked() bool { return e.Key != nil && e.status == mvcc.StatusRowLocked }
-
-// HasFailedGuard reports whether the guard of an increment is false on a committed version of Key.
-func (e *ConflictError) HasFailedGuard() bool { return e.status == mvcc.StatusGuardFailed }
-
-// DeadlockError ends the wait of the youngest transaction in a cycle of waits for row locks.
-type DeadlockError struct {
-	// Cycle starts with that transaction. Each waits for the next, and the last for the first.
-	Cycle []*protocol.RowLockOwner
-}
-
-func (e *DeadlockError) Error() string {
-	waits := make([]string, len(e.Cycle))
-	for i, waiter := range e.Cycle {
-		waits[i] = fmt.Sprintf("Process %d waits for a row lock of process %d.", waiter.GetProcessId(), e.Cycle[(i+1)%len(e.Cycle)].GetProcessId())
-	}
-	return strings.Join(waits, "\n")
-}
-
 // DuplicateKeyError reports an Insert of a key that has a row.
 type DuplicateKeyError struct {
 	Key keys.Key
-	// IsSole is set if the commit has found all other keys valid.
-	IsSole bool
 }
 
 func (e *DuplicateKeyError) Error() string { return "key " + keys.Format(e.Key) + " already exists" }
-
-// ErrStoreOutOfMemory reports a large transaction whose locks do not fit beside those that a store holds.
-var ErrStoreOutOfMemory = errors.New("the transactions that are committing exceed a store's memory for their rows")
 
 // DiskFullError reports a write to a region that has a replica on a nearly full disk.
 type DiskFullError struct {
@@ -90,11 +53,24 @@ func (e *DiskFullError) Error() string {
 	return "cannot write the row: the disk of one of its stores is nearly full"
 }
 
-// UnknownOutcomeError reports a transaction that may or may not have committed.
-type UnknownOutcomeError = commit.UnknownOutcomeError
+// UnknownOutcomeError reports a transaction that may or may not have committed. It does not unwrap,
+// so that its cause cannot pass for an error that means "not committed".
+type UnknownOutcomeError struct {
+	Cause error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("the outcome of the commit is unknown: %v", e.Cause)
+}
 
 // SnapshotTooOldError reports a timestamp whose versions may have been garbage collected.
-type SnapshotTooOldError = commit.SnapshotTooOldError
+type SnapshotTooOldError struct {
+	Timestamp protocol.Timestamp
+}
+
+func (e *SnapshotTooOldError) Error() string {
+	return fmt.Sprintf("snapshot too old: timestamp %d is below the GC safe point", e.Timestamp)
+}
 
 // TooLargeError reports a key, a row or a transaction above its size limit.
 type TooLargeError struct {
@@ -105,28 +81,4 @@ type TooLargeError struct {
 
 func (e *TooLargeError) Error() string {
 	return fmt.Sprintf("the %s has %d bytes, above the limit of %d bytes", e.Subject, e.SizeBytes, e.LimitBytes)
-}
-
-// convertFailure turns a *commit.KeyFailure into the error that Commit returns for it, and keeps other errors.
-func (t *Transaction) convertFailure(err error) error {
-	failure, isFailure := errors.AsType[*commit.KeyFailure](err)
-	switch {
-	case !isFailure:
-		return err
-	case failure.IsConflict(), failure.Status == mvcc.StatusMissingRow, failure.Status == mvcc.StatusOverflow,
-		failure.Status == mvcc.StatusRowLocked, failure.Status == mvcc.StatusGuardFailed, failure.Status == mvcc.StatusContended:
-		return &ConflictError{
-			Key: failure.Key, IsSole: failure.IsSole, priority: t.priority, processID: t.ProcessID, status: failure.Status, earlierOutcomes: t.earlierOutcomes,
-		}
-	case failure.Status == mvcc.StatusDuplicateKey:
-		return &DuplicateKeyError{Key: failure.Key, IsSole: failure.IsSole}
-	case failure.Status == mvcc.StatusDiskFull:
-		return &DiskFullError{Key: failure.Key}
-	case failure.Status == mvcc.StatusOutOfMemory:
-		return ErrStoreOutOfMemory
-	case failure.Status == mvcc.StatusBelowSafePoint:
-		return &SnapshotTooOldError{Timestamp: t.startTS}
-	default:
-		return err
-	}
 }

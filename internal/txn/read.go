@@ -2,16 +2,15 @@ package txn
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"sync"
 
-	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/txn/outcome"
 )
 
 // readRows returns the stored rows of spans, which may overlap, in key order.
@@ -22,25 +21,19 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	if spans = keys.NewSpanSet(spans...).Spans(); len(spans) == 0 {
 		return nil, nil
 	}
-	if err := t.prepareRead(ctx); err != nil {
-		return nil, err
-	}
 	relay := t.NewOutcomeRelay(ctx)
 	defer relay.Close()
 	ctx = relay.Offer(ctx)
 	var mutex sync.Mutex
 	var rows []mvcc.Patch
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-		request := &protocol.RowsRequest{ReadTs: uint64(t.StatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans), StagingIds: t.stagingIDs}
+		request := &protocol.RowsRequest{ReadTs: uint64(t.startTS), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans)}
 		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
 		if err != nil {
 			return nil, err
 		}
 		if response.GetIsTooOld() {
-			return nil, &SnapshotTooOldError{Timestamp: t.StatementTS()}
-		}
-		if err := chargeRead(t.ReadMemory, len(response.GetRows())); err != nil {
-			return nil, err
+			return nil, &SnapshotTooOldError{Timestamp: t.startTS}
 		}
 		list, err := mvcc.ParseMutationList(response.GetRows())
 		if err != nil {
@@ -52,28 +45,46 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 			row := list.Get(i)
 			rows = append(rows, mvcc.Patch{Key: row.Key, Value: row.Value})
 		}
-		return t.client.router.AcceptRejection(response.GetRejection()), nil
+		return t.client.acceptRejection(response.GetRejection()), nil
 	})
 	slices.SortFunc(rows, func(a, b mvcc.Patch) int { return bytes.Compare(a.Key, b.Key) })
 	return rows, err
 }
 
-// chargeRead adds the size of a response to memory, which may be nil.
-func chargeRead(memory *admission.MemoryAccount, sizeBytes int) error {
-	if memory != nil {
-		if err := memory.Add(int64(sizeBytes)); err != nil {
-			return err
-		}
+// acceptRejection learns the routes of a rejection, which may be nil, and returns its spans.
+func (c *Client) acceptRejection(rejection *protocol.ReadRejection) []keys.Span {
+	if len(rejection.GetSpans()) == 0 {
+		return nil
 	}
-	return nil
+	c.router.UpdateRoutes(rejection.GetRoutes())
+	return protocol.KeySpans(rejection.GetSpans())
 }
 
-// NewOutcomeRelay returns a relay for the transaction's reads.
-func (t *Transaction) NewOutcomeRelay(ctx context.Context) *outcome.Relay {
-	return t.client.Outcomes.NewRelay(ctx, t.StatementTS())
+// Lock is an unresolved write of a transaction that is committing, or whose gateway has failed.
+type Lock struct {
+	mvcc.Transaction
+	Key keys.Key
 }
 
-// CollectOutcomeHints returns what the gateways know about their running commits at the transaction's read timestamp.
-func (t *Transaction) CollectOutcomeHints(ctx context.Context) *protocol.OutcomeHints {
-	return t.client.Outcomes.CollectHints(ctx, t.ReadTS())
+// ListLocks returns the locks in span with start_ts <= readTS, in key order. It resolves none.
+// readTS must not be above the oracle's last timestamp.
+func (c *Client) ListLocks(ctx context.Context, span keys.Span, readTS protocol.Timestamp) ([]Lock, error) {
+	var mutex sync.Mutex
+	var locks []Lock
+	err := c.router.DispatchSpans(ctx, toLeader, []keys.Span{span}, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
+		request := &protocol.LocksRequest{ReadTs: uint64(readTS), Spans: protocol.NewSpans(batch.Spans)}
+		response, err := routing.Call(ctx, batch.Store, protocol.StoreListLocks, request)
+		if err != nil {
+			return nil, err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, lock := range response.GetLocks() {
+			holder := mvcc.Transaction{StartTS: protocol.Timestamp(lock.GetStartTs()), PrimaryKey: lock.GetPrimaryKey()}
+			locks = append(locks, Lock{Transaction: holder, Key: lock.GetKey()})
+		}
+		return c.acceptRejection(response.GetRejection()), nil
+	})
+	slices.SortFunc(locks, func(a, b Lock) int { return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.StartTS, b.StartTS)) })
+	return locks, err
 }

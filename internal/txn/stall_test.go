@@ -104,7 +104,7 @@ func TestCommitsOnUnavailableRegionDoNotDelayOthers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount, GroupLimits: txn.GroupLimits{MinWindowRequestCount: 16}}, func(f *txntest.Fixture) {
 				const interval, detectionTime, duration = 10 * time.Millisecond, 2 * time.Second, 6 * time.Second
 				plan := planOutage(f, test.isLeaderLost)
 				for _, name := range plan.storeNames {
@@ -124,7 +124,9 @@ func TestCommitsOnUnavailableRegionDoNotDelayOthers(t *testing.T) {
 				writers.Wait()
 				early, late := slices.Max(latencies[:detectionTime/interval]), slices.Max(latencies[detectionTime/interval:])
 				f.T.Logf("the longest commit took %s in the first %s, and %s later; median %s", early, detectionTime, late, slices.Sorted(slices.Values(latencies))[len(latencies)/2])
-				require.Less(f.T, early, 2*time.Second)
+				// Until the first failure, a commit may share a group with a stalled one. That group splits at
+				// the first rejection after 2 s, which takes up to 1.4 s, and its rollback times out after 1 s.
+				require.Less(f.T, early, 4500*time.Millisecond)
 				require.Less(f.T, late, 20*time.Millisecond)
 			})
 		})

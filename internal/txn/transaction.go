@@ -4,61 +4,31 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
-	"unsafe"
 
-	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
 
-// Transaction reads one snapshot at a time, plus its own writes. Its reads may run concurrently with each other,
+// Transaction reads one snapshot plus its own writes. Its reads may run concurrently with each other,
 // but with no other method. It holds back garbage collection until Commit or Close.
 type Transaction struct {
 	// ReplicaRead selects the replicas that serve Get, BatchGet and Scan.
 	ReplicaRead protocol.ReplicaRead
-	// ReadMemory, if not nil, is charged for the rows that they receive. Its owner clears it.
-	ReadMemory *admission.MemoryAccount
 
 	attempt
 	client *Client
 	hold   metaclient.Hold
 	buffer writeBuffer
-	// stagingIDs is ascending and never modified. It has the ID of each finished staging, and then a timestamp
-	// from after its last row, at which reads pass their barrier. staged is nil before the first staging begins.
-	stagingIDs []uint64
-	staged     *stagedCommit
-	// statementTS is 0 until AdvanceSnapshot has moved the snapshot past startTS.
-	statementTS protocol.Timestamp
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
-	// hasWaitedForLock makes the commit urgent: others probably queue for the same row, and would all wait for the slowest member of its batch.
-	hasWaitedForLock bool
 	// AfterPrewrite, if not nil, runs once all locks are in place, before the commit timestamp is
-	// requested. An error rolls the transaction back. Such a transaction never joins a batch.
+	// requested. An error rolls the transaction back. Such a transaction never joins a commit group.
 	AfterPrewrite func(context.Context) error
-	// CommitFault holds all hooks for tests.
-	CommitFault CommitFault
 	// HasLowestKeyAsPrimary keeps the outcome in the region of the lowest written key, whose readers then depend on no other.
 	HasLowestKeyAsPrimary bool
-
-	// LocksRows is set by a caller that updates rows only under row locks, and calls LockIncrementedRows
-	// before each read that an increment must precede. Other reads then keep no increment from commuting.
-	LocksRows bool
-	// FailsOnRowLock makes Commit return a *ConflictError instead of waiting for the row lock of a key that it writes.
-	FailsOnRowLock bool
-	// LockTimeout, unless 0, bounds each wait for a row lock.
-	LockTimeout time.Duration
-	// CheckLockTS, if not nil, runs before locked rows are read at lockTS, above the snapshot. Its error fails LockRows.
-	CheckLockTS func(ctx context.Context, lockTS protocol.Timestamp) error
-	// RefreshSnapshot, if not nil, runs before each read of stored rows that the commit does not verify. It is to call
-	// AdvanceSnapshot and reset the field. The transaction must not be frozen meanwhile.
-	RefreshSnapshot func(context.Context) error
-	// locks is nil until the first row lock. lockTS is 0 until a lock has needed a timestamp after the snapshot's.
-	locks  *rowLockSet
-	lockTS protocol.Timestamp
 }
 
 // attempt describes one attempt to commit.
@@ -68,12 +38,9 @@ type attempt struct {
 	priority protocol.Timestamp
 	// startTime is when startTS arrived from the oracle, on this node's monotonic clock.
 	startTime time.Time
-	// isStartTSUsed is set if a physical transaction may have had startTS.
-	isStartTSUsed bool
-	// earlierOutcomes has those of the latest attempts in which the transaction has not committed. It is replaced, never modified.
-	earlierOutcomes []*protocol.Resolution
-	// ProcessID names the transaction's session in its locks.
-	ProcessID uint32
+	// abortedStartTimestamps has the latest earlier attempts that can never commit. It is replaced, never modified.
+	abortedStartTimestamps []uint64
+	CommitFault            CommitFault
 }
 
 // Row is a key and its value.
@@ -82,66 +49,17 @@ type Row struct {
 	Value []byte
 }
 
-// ReadTS returns the start_ts: the timestamp of the snapshot in which the transaction has first written, or else of its current one.
+// ReadTS returns the timestamp of the transaction's snapshot.
 func (t *Transaction) ReadTS() protocol.Timestamp { return t.startTS }
 
-// StatementTS returns the timestamp of the current snapshot.
-func (t *Transaction) StatementTS() protocol.Timestamp { return max(t.startTS, t.statementTS) }
-
-// IsReadOnly reports whether the transaction is from BeginAt.
-func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
-
-// AdvanceSnapshot makes later reads use readTS, which the oracle has just issued to the caller. It requires
-// LocksRows. Frozen views stay valid.
-func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
-	switch {
-	case readTS <= t.StatementTS():
-	case t.HasWrites():
-		t.statementTS = readTS
-	default:
-		t.startTS, t.startTime, t.statementTS = readTS, time.Now(), 0
-		t.hasRead.Store(false)
-	}
-}
-
-// prepareRead runs RefreshSnapshot, if that is set.
-func (t *Transaction) prepareRead(ctx context.Context) error {
-	if t.RefreshSnapshot == nil {
-		return nil
-	}
-	defer t.MarkRead()
-	return t.RefreshSnapshot(ctx)
-}
-
 // HasWrites reports whether Commit has anything to write.
-func (t *Transaction) HasWrites() bool {
-	return t.buffer.sizeBytes > 0 || t.staged != nil || (t.locks != nil && t.locks.sharedCount > 0)
-}
+func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
 
-// HasWritten reports whether the transaction has a write of key.
-func (t *Transaction) HasWritten(key keys.Key) bool {
-	_, isBuffered := t.buffer.get(key)
-	return isBuffered
-}
+// GetWriteBytes returns the memory that the buffered writes take.
+func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
 
-// EstimateMemory returns the bytes that the buffered writes and the row locks will take during the commit.
-func (t *Transaction) EstimateMemory() int {
-	// A mutation is in a node of the B-tree, which is about two thirds full, and in the commit's list.
-	const mutationBytes = 5 * int(unsafe.Sizeof(mvcc.Mutation{})) / 2
-	sizeBytes := t.buffer.sizeBytes
-	if t.buffer.mutations != nil {
-		sizeBytes += t.buffer.mutations.Len() * (mutationBytes - mvcc.Mutation{}.GetChargedSize())
-	}
-	if t.locks != nil {
-		sizeBytes += t.locks.sizeBytes
-	}
-	return sizeBytes
-}
-
-// Close discards the buffered writes. It releases the row locks without waiting, and does nothing after Commit.
+// Close discards the buffered writes. It sends no message, and does nothing after Commit.
 func (t *Transaction) Close() {
-	t.rollBackStagings(0)
-	t.locks.release()
 	t.hold.Release()
 	t.buffer, t.isFinished = writeBuffer{}, true
 }
@@ -158,6 +76,12 @@ func (t *Transaction) Get(ctx context.Context, key keys.Key) ([]byte, error) {
 // BatchGet is Get for keys in any order, with one request per store. The caller must not modify the values.
 func (t *Transaction) BatchGet(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	t.hasRead.Store(true)
+	return t.Peek(ctx, rowKeys)
+}
+
+// Peek is BatchGet for a caller that uses the result only to report early an error that Commit would
+// report too, such as a duplicate key. It does not count as a read in the sense of Increment.
+func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	var spans []keys.Span
 	for _, key := range rowKeys {
 		if mutation, isBuffered := t.buffer.get(key); !isBuffered || mutation.Kind == mvcc.KindIncrement {
@@ -230,7 +154,7 @@ func (t *Transaction) Put(key keys.Key, value []byte) error {
 }
 
 // Insert is Put for a key that must have no row. It returns a *DuplicateKeyError if the transaction has
-// written one. If another transaction has, Commit returns that error; a lock before Insert finds it earlier.
+// written one. If another transaction has, Commit returns that error; a Peek before Insert finds it earlier.
 func (t *Transaction) Insert(key keys.Key, value []byte) error {
 	return t.write(mvcc.Mutation{Key: key, Value: value, Kind: mvcc.KindPut, MustNotExist: true})
 }
@@ -240,72 +164,49 @@ func (t *Transaction) Delete(key keys.Key) error {
 	return t.write(mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
 }
 
-// MoveAway is Delete for a row that the caller writes under another key. It sets LockedRow.IsMoved for the key's next holder.
-func (t *Transaction) MoveAway(key keys.Key) error {
-	return t.write(mvcc.Mutation{Key: key, Value: []byte{1}, Kind: mvcc.KindDelete})
+// Lock makes the keys conflict like written ones, by writing each row, or its absence, back unchanged.
+func (t *Transaction) Lock(ctx context.Context, rowKeys []keys.Key) error {
+	values, err := t.BatchGet(ctx, rowKeys)
+	for i := 0; err == nil && i < len(rowKeys); i++ {
+		if values[i] == nil {
+			err = t.Delete(rowKeys[i])
+		} else {
+			err = t.Put(rowKeys[i], values[i])
+		}
+	}
+	return err
 }
 
-func (t *Transaction) checkWritable() error {
+func (t *Transaction) write(mutation mvcc.Mutation) error {
 	switch {
 	case t.isFinished:
 		return ErrFinished
 	case t.priority == 0:
 		return ErrReadOnly
 	default:
-		return nil
+		return t.buffer.add(mutation)
 	}
 }
 
-func (t *Transaction) write(mutation mvcc.Mutation) error {
-	if err := t.checkWritable(); err != nil {
-		return err
-	}
-	if mutation.Kind != mvcc.KindIncrement {
-		mutation.ReadTS = t.chooseReadTS(mutation)
-	}
-	return t.buffer.add(mutation)
-}
-
-// chooseReadTS returns the ReadTS of a put or a deletion.
-func (t *Transaction) chooseReadTS(mutation mvcc.Mutation) protocol.Timestamp {
-	switch lock := t.locks.get(mutation.Key); {
-	case !t.LocksRows || keys.DecodeTableID(mutation.Key) < keys.FirstUserTableID:
-		return t.statementTS
-	case lock.readTS != 0 || (mutation.MustNotExist && !t.HasRead()):
-		return lock.readTS
-	default:
-		// The key is new, or an index entry that the lock of its row protects.
-		return t.getLockTS()
-	}
-}
-
-// Savepoint is a state of a transaction's writes and row locks.
+// Savepoint is a state of a transaction's writes.
 type Savepoint struct {
-	buffer       writeBuffer
-	locks        LockMark
-	stagingCount int
+	buffer writeBuffer
 }
 
 // Savepoint returns the current state of the writes, in constant time.
-func (t *Transaction) Savepoint() Savepoint {
-	return Savepoint{t.buffer.clone(), t.MarkLocks(), len(t.stagingIDs)}
-}
+func (t *Transaction) Savepoint() Savepoint { return Savepoint{buffer: t.buffer.clone()} }
 
-// RollbackTo undoes the writes and releases the row locks since savepoint, which stays valid.
-func (t *Transaction) RollbackTo(savepoint Savepoint) {
-	t.buffer = savepoint.buffer.clone()
-	t.rollBackStagings(savepoint.stagingCount)
-	t.locks.rollBack(int(savepoint.locks), nil)
-}
+// RollbackTo undoes the writes since savepoint, which stays valid.
+func (t *Transaction) RollbackTo(savepoint Savepoint) { t.buffer = savepoint.buffer.clone() }
 
 // Freeze returns a read-only view of the snapshot and the writes so far, in constant time. It may be
 // read concurrently with any method of t, until t finishes. It needs no Close, and counts as a read.
 func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
-	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.StatementTS()}, buffer: t.buffer.clone(), stagingIDs: t.stagingIDs}
+	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.startTS}, buffer: t.buffer.clone()}
 }
 
-// MarkRead records that the caller depends on the snapshot.
+// MarkRead records that the caller depends on the snapshot, for example on a result of Peek.
 func (t *Transaction) MarkRead() { t.hasRead.Store(true) }
 
 // HasRead reports whether the transaction has read in the sense of Increment.

@@ -28,15 +28,13 @@ type writeBuffer struct {
 	arena []byte
 	// sizeBytes counts overwritten mutations too, because their blocks stay allocated.
 	sizeBytes int
-	// hasIncrements and hasUpdates tell whether an increment, and a put or deletion of a stored row, may be among mutations.
-	hasIncrements, hasUpdates bool
 }
 
 func (b *writeBuffer) clone() writeBuffer {
 	if b.mutations == nil {
 		return writeBuffer{}
 	}
-	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes, hasIncrements: b.hasIncrements, hasUpdates: b.hasUpdates}
+	return writeBuffer{mutations: b.mutations.Copy(), sizeBytes: b.sizeBytes}
 }
 
 func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
@@ -61,26 +59,17 @@ func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
 	return mutations
 }
 
-// checkMutation fails if no transaction may write mutation.
-func checkMutation(mutation mvcc.Mutation) error {
+func (b *writeBuffer) add(mutation mvcc.Mutation) error {
+	sizeBytes := b.sizeBytes + mutation.GetChargedSize()
 	switch {
 	case len(mutation.Key) > MaxKeyBytes:
 		return &TooLargeError{Subject: "key", SizeBytes: len(mutation.Key), LimitBytes: MaxKeyBytes}
 	case len(mutation.Value) > MaxRowBytes:
 		return &TooLargeError{Subject: "row", SizeBytes: len(mutation.Value), LimitBytes: MaxRowBytes}
+	case sizeBytes > MaxTransactionBytes:
+		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}
 	case len(mutation.Key) == 0 || bytes.Compare(mutation.Key, keys.Max) >= 0:
 		return fmt.Errorf("key %s is outside the key space", keys.Format(mutation.Key))
-	default:
-		return nil
-	}
-}
-
-func (b *writeBuffer) add(mutation mvcc.Mutation) error {
-	sizeBytes := b.sizeBytes + mutation.GetChargedSize()
-	if err := checkMutation(mutation); err != nil {
-		return err
-	} else if sizeBytes > MaxTransactionBytes {
-		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}
 	}
 	if b.mutations == nil {
 		isLess := func(a, b mvcc.Mutation) bool { return bytes.Compare(a.Key, b.Key) < 0 }
@@ -93,14 +82,10 @@ func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 			return &DuplicateKeyError{Key: mutation.Key}
 		}
 		// Only the first write of a key says what the stores must hold.
-		if mutation.MustNotExist = previous.MustNotExist; previous.Kind != mvcc.KindIncrement {
-			mutation.ReadTS = previous.ReadTS
-		}
+		mutation.MustNotExist = previous.MustNotExist
 		b.mutations.SetHint(mutation, &b.hint)
 	}
 	b.sizeBytes = sizeBytes
-	b.hasIncrements = b.hasIncrements || mutation.Kind == mvcc.KindIncrement
-	b.hasUpdates = b.hasUpdates || (mutation.Kind != mvcc.KindIncrement && !mutation.MustNotExist)
 	return nil
 }
 

@@ -26,7 +26,7 @@ func newMultidimensionalError() error {
 	return sqlerror.Unsupported("an array with several dimensions or explicit bounds")
 }
 
-func parseArray(t Type, text string, settings InputSettings) (Datum, error) {
+func parseArray(t Type, text string, zone *time.Location) (Datum, error) {
 	body, hasOpeningBrace := strings.CutPrefix(trimSpace(text), "{")
 	if strings.HasPrefix(trimSpace(body), "{") || (strings.HasPrefix(body, "[") && strings.Contains(body, "]={")) {
 		return Null, newMultidimensionalError()
@@ -35,9 +35,6 @@ func parseArray(t Type, text string, settings InputSettings) (Datum, error) {
 	var elements []Datum
 	isValid := hasOpeningBrace && hasClosingBrace
 	for hasMore := trimSpace(body) != ""; isValid && hasMore; {
-		if err := checkCanceled(settings.Monitor, len(elements)); err != nil {
-			return Null, err
-		}
 		var element Datum
 		element, body, isValid = cutArrayElement(trimSpace(body))
 		elements = append(elements, element)
@@ -46,16 +43,9 @@ func parseArray(t Type, text string, settings InputSettings) (Datum, error) {
 	if !isValid || trimSpace(body) != "" {
 		return Null, sqlerror.New(sqlerror.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
 	}
-	for i, element := range elements {
-		err := checkCanceled(settings.Monitor, i)
-		if err == nil && !element.IsNull() {
-			elements[i], err = parseUnmodifiedText(t.Element(), element.text, settings)
-		}
-		if err != nil {
-			return Null, err
-		}
-	}
-	return NewArray(elements), nil
+	return MapElements(NewArray(elements), func(element Datum) (Datum, error) {
+		return parseUnmodifiedText(t.Element(), element.text, zone)
+	})
 }
 
 // cutArrayElement consumes one quoted or unquoted element, as a string or NULL.

@@ -67,7 +67,7 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 	switch {
 	case t.IsArray:
 		return r.readArray(t.Element())
-	case t.Class() == ClassInt && t.Kind != KindEnum:
+	case t.Class() == ClassInt:
 		return checkBinaryInt(t, r.readInt(t.Size()))
 	}
 	switch t.Kind {
@@ -79,12 +79,10 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 		return NewNumeric(r.readNumeric()), nil
 	case KindInterval:
 		return NewInterval(Interval{Microseconds: r.readInt(8), Days: int32(r.readInt(4)), Months: int32(r.readInt(4))}), nil
-	case KindInet:
-		return r.readInet(), nil
 	case KindUUID:
 		return NewString(string(r.readBytes(uuidLength))), nil
 	case KindInternalChar:
-		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), InputSettings{})
+		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), nil)
 	case KindJSONB:
 		if r.readInt(1) != jsonbBinaryVersion {
 			r.isInvalid = true
@@ -95,7 +93,7 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 	if t.Kind == KindBytea {
 		return NewString(text), nil
 	}
-	return parseUnmodifiedText(t, text, InputSettings{})
+	return parseUnmodifiedText(t, text, nil)
 }
 
 func checkBinaryInt(t Type, value int64) (d Datum, err error) {
@@ -184,7 +182,7 @@ func AppendBinary(buffer []byte, t Type, d Datum) []byte {
 		return appendTupleBinary(buffer, t, d)
 	case t.IsArray:
 		return appendArrayBinary(buffer, t.Element(), d.Elements())
-	case t.Class() == ClassInt && t.Kind != KindEnum || t.Kind == KindFloat8:
+	case t.Class() == ClassInt || t.Kind == KindFloat8:
 		return appendInt(buffer, d.bits, t.Size())
 	}
 	switch t.Kind {
@@ -195,9 +193,7 @@ func AppendBinary(buffer []byte, t Type, d Datum) []byte {
 	case KindInterval:
 		value := d.Interval()
 		return appendInt(appendInt(appendInt(buffer, value.Microseconds, 8), int64(value.Days), 4), int64(value.Months), 4)
-	case KindInet:
-		return appendInetBinary(buffer, d.Inet())
-	case KindChar, KindEnum:
+	case KindChar:
 		return AppendText(buffer, t, d, nil)
 	case KindJSONB:
 		buffer = append(buffer, jsonbBinaryVersion)

@@ -4,8 +4,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
-	"math/big"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -18,50 +16,31 @@ import (
 // string result shares memory with text. zone, which is nil for UTC, applies to
 // a timestamptz without an offset.
 func ParseText(t Type, text string, zone *time.Location) (Datum, error) {
-	return InputSettings{Zone: zone}.ParseText(t, text)
-}
-
-// InputSettings holds the settings of a session that change the meaning of text input.
-type InputSettings struct {
-	// Zone is nil for UTC.
-	Zone      *time.Location
-	DateOrder DateOrder
-	// Monitor, if not nil, can end the parsing of a long array or JSON document.
-	Monitor Monitor
-}
-
-// ParseText is the function ParseText with these settings.
-func (s InputSettings) ParseText(t Type, text string) (Datum, error) {
-	d, err := parseUnmodifiedText(t, text, s)
+	d, err := parseUnmodifiedText(t, text, zone)
 	if err != nil {
 		return Null, err
 	}
 	return ApplyModifier(t, d, false)
 }
 
-func parseUnmodifiedText(t Type, text string, settings InputSettings) (Datum, error) {
+func parseUnmodifiedText(t Type, text string, zone *time.Location) (Datum, error) {
 	if t == Int2Vector {
-		if strings.Trim(text, "0123456789+- ") != "" || strings.Contains(text, ",") {
-			return Null, newSyntaxError(t, text)
-		}
 		text = "{" + strings.Join(strings.Fields(text), ",") + "}"
 	}
 	if t.IsArray {
-		return parseArray(t, text, settings)
+		return parseArray(t, text, zone)
 	}
 	switch t.Kind {
 	case KindBool:
 		return parseBool(text)
 	case KindRegProc:
-		return ParseText(Text, strings.TrimPrefix(text, "pg_catalog."), nil)
+		return ParseText(Text, strings.TrimPrefix(text, "pg_catalog."), zone)
 	case KindRegType:
 		if named, ok := lookupTypeSpelling(text); ok {
 			return NewInt(int64(named.OID())), nil
 		}
 		if oid, err := parseInt(OID, text); err == nil {
 			return oid, nil
-		} else if text == "-" {
-			return NewInt(0), nil
 		}
 		return Null, sqlerror.New(sqlerror.UndefinedObject, "type %q does not exist", text)
 	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass, KindRegNamespace:
@@ -72,17 +51,13 @@ func parseUnmodifiedText(t Type, text string, settings InputSettings) (Datum, er
 		value, err := ParseNumeric(text)
 		return NewNumeric(value), err
 	case KindDate, KindTime, KindTimestamp, KindTimestampTZ:
-		value, err := parseDateTime(t, text, settings)
+		value, err := parseDateTime(t, text, zone)
 		return NewInt(value), err
 	case KindInterval:
 		value, err := ParseInterval(text, UnitSecond)
 		return NewInterval(value), err
 	case KindUUID:
 		return parseUUID(text)
-	case KindInet:
-		return parseInet(text)
-	case KindEnum:
-		return parseEnum(t, text)
 	case KindBytea:
 		return parseBytea(text)
 	}
@@ -91,25 +66,15 @@ func parseUnmodifiedText(t Type, text string, settings InputSettings) (Datum, er
 	}
 	switch t.Kind {
 	case KindJSON, KindJSONB:
-		return parseJSON(t, text, settings.Monitor)
+		return parseJSON(t, text)
 	case KindChar:
 		text = strings.TrimRight(text, " ")
 	case KindName:
 		text = truncateBytes(text, maxNameLength)
 	case KindInternalChar:
-		text = parseInternalChar(text)
+		text = truncateBytes(text, 1)
 	}
 	return NewString(text), nil
-}
-
-// parseInternalChar returns the first byte of text, or the byte for a backslash and three octal digits.
-func parseInternalChar(text string) string {
-	if len(text) == len(`\377`) && text[0] == '\\' {
-		if code, err := strconv.ParseUint(text[1:], 8, 9); err == nil {
-			return strings.TrimPrefix(string([]byte{byte(code)}), "\x00")
-		}
-	}
-	return text[:min(len(text), 1)]
 }
 
 const maxNameLength = 63
@@ -209,9 +174,8 @@ func parseUUID(text string) (Datum, error) {
 
 func parseBytea(text string) (Datum, error) {
 	if digits, isHex := strings.CutPrefix(text, `\x`); isHex {
-		groups := strings.Fields(digits)
-		decoded, err := hex.DecodeString(strings.Join(groups, ""))
-		if err != nil || slices.ContainsFunc(groups, func(group string) bool { return len(group)%2 != 0 }) {
+		decoded, err := hex.DecodeString(strings.Join(strings.Fields(digits), ""))
+		if err != nil {
 			return Null, sqlerror.New(sqlerror.InvalidParameterValue, "invalid hexadecimal data")
 		}
 		return NewString(string(decoded)), nil
@@ -255,8 +219,6 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 	case KindRegType:
 		if named, ok := LookupOID(uint32(d.bits)); ok {
 			return append(buffer, named.String()...)
-		} else if d.bits == 0 {
-			return append(buffer, '-')
 		}
 		return strconv.AppendInt(buffer, d.bits, 10)
 	case KindInt2, KindInt4, KindInt8, KindOID, KindRegClass, KindRegNamespace:
@@ -275,17 +237,8 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 		return d.Interval().Append(buffer)
 	case KindUUID:
 		return appendUUID(buffer, viewBytes(d.text))
-	case KindInet:
-		return appendInetText(buffer, d.Inet())
-	case KindEnum:
-		return append(buffer, t.Enum.getLabel(d.bits)...)
 	case KindBytea:
 		return hex.AppendEncode(append(buffer, `\x`...), viewBytes(d.text))
-	case KindInternalChar:
-		if d.text != "" && d.text[0] >= utf8.RuneSelf {
-			return strconv.AppendUint(append(buffer, '\\'), uint64(d.text[0]), 8)
-		}
-		return append(buffer, d.text...)
 	case KindChar:
 		padding := max(t.MaxLength()-utf8.RuneCountInString(d.text), 0)
 		return append(append(buffer, d.text...), strings.Repeat(" ", padding)...)
@@ -306,34 +259,11 @@ func appendFloat(buffer []byte, value float64, bitSize int, exponentThreshold fl
 		return append(buffer, "Infinity"...)
 	case math.IsInf(value, -1):
 		return append(buffer, "-Infinity"...)
-	case magnitude >= exponentThreshold:
-		return appendLargeFloat(buffer, value, bitSize)
-	case magnitude < lowerThreshold && magnitude != 0:
+	case magnitude >= exponentThreshold || (magnitude < lowerThreshold && magnitude != 0):
 		return strconv.AppendFloat(buffer, value, 'e', -1, bitSize)
 	default:
 		return strconv.AppendFloat(buffer, value, 'f', -1, bitSize)
 	}
-}
-
-// appendLargeFloat avoids a text such as 1e+23, which is exactly halfway between two floats and so
-// parses back only by the rule for ties. PostgreSQL prints further digits then.
-func appendLargeFloat(buffer []byte, value float64, bitSize int) []byte {
-	start, mantissaBits := len(buffer), 53
-	if bitSize == 32 {
-		mantissaBits = 24
-	}
-	buffer = strconv.AppendFloat(buffer, value, 'e', -1, bitSize)
-	// A tie is an integer, and an odd one of mantissaBits+1 bits times a power of two.
-	for math.Abs(value) >= math.Ldexp(1, mantissaBits) {
-		text := string(buffer[start:])
-		exact, _, err := big.ParseFloat(text, 10, uint(2*mantissaBits), big.ToZero)
-		if err != nil || exact.Acc() != big.Exact || int(exact.MinPrec()) != mantissaBits+1 {
-			break
-		}
-		mantissa, _, _ := strings.Cut(strings.TrimPrefix(text, "-"), "e")
-		buffer = strconv.AppendFloat(buffer[:start], value, 'e', max(len(mantissa)-1, 1), bitSize)
-	}
-	return buffer
 }
 
 func appendUUID(buffer, uuid []byte) []byte {

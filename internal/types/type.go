@@ -43,15 +43,9 @@ const (
 	KindRegNamespace
 	// KindRegProc holds the name of a function, because functions have no object IDs.
 	KindRegProc
-	// The next two kinds occur only with IsArray. See tuple.go.
+	// The kinds below occur only with IsArray. See tuple.go.
 	KindInt2Vector
 	KindExpandedElement
-	// KindPaddedChar is the type bpchar of an expression whose values may differ in length. Unlike those of KindChar,
-	// its datums include their trailing spaces, so they do not compare as SQL does. No table has such a column.
-	KindPaddedChar
-	KindInet
-	// KindEnum holds the index of a label of Type.Enum. On the wire it is text.
-	KindEnum
 	kindCount
 )
 
@@ -77,7 +71,6 @@ type Type struct {
 	// Modifier is PostgreSQL's typmod plus 1, so that 0 means no modifier.
 	// Set it with WithModifiers.
 	Modifier int32 `cbor:"3,keyasint,omitempty"`
-	Enum     Enum  `cbor:"4,keyasint,omitzero"`
 }
 
 // The scalar types without modifiers. Never assign to them.
@@ -108,7 +101,6 @@ var (
 	RegClass     = Type{Kind: KindRegClass}
 	RegType      = Type{Kind: KindRegType}
 	RegNamespace = Type{Kind: KindRegNamespace}
-	Inet         = Type{Kind: KindInet}
 	Void         = Type{Kind: KindVoid}
 )
 
@@ -120,8 +112,6 @@ const (
 	CategoryArray    Category = 'A'
 	CategoryBoolean  Category = 'B'
 	CategoryDateTime Category = 'D'
-	CategoryEnum     Category = 'E'
-	CategoryNetwork  Category = 'I'
 	CategoryNumeric  Category = 'N'
 	CategoryPseudo   Category = 'P'
 	CategoryString   Category = 'S'
@@ -151,7 +141,6 @@ var kinds = [kindCount]kindProperties{
 	KindText:            {"text", "text", 25, 1009, -1, ClassString, CategoryString},
 	KindVarchar:         {"varchar", "character varying", 1043, 1015, -1, ClassString, CategoryString},
 	KindChar:            {"bpchar", "character", 1042, 1014, -1, ClassString, CategoryString},
-	KindPaddedChar:      {"bpchar", "character", 1042, 1014, -1, ClassString, CategoryString},
 	KindName:            {"name", "name", 19, 1003, 64, ClassString, CategoryString},
 	KindUUID:            {"uuid", "uuid", 2950, 2951, 16, ClassString, CategoryUser},
 	KindBytea:           {"bytea", "bytea", 17, 1001, -1, ClassString, CategoryUser},
@@ -170,12 +159,10 @@ var kinds = [kindCount]kindProperties{
 	KindInt2Vector:      {"int2vector", "int2vector", 0, 22, -1, ClassDatum, CategoryArray},
 	KindExpandedElement: {"record", "record", 0, 2249, -1, ClassDatum, CategoryArray},
 	KindRegProc:         {"regproc", "regproc", 24, 1008, 4, ClassString, CategoryString},
-	KindInet:            {"inet", "inet", 869, 1041, -1, ClassString, CategoryNetwork},
-	KindEnum:            {"anyenum", "anyenum", 25, 1009, -1, ClassInt, CategoryEnum},
 	KindVoid:            {"void", "void", 2278, 0, 4, ClassString, CategoryPseudo},
 }
 
-// ListTypes returns every built-in scalar and array type, without modifiers.
+// ListTypes returns every scalar and array type, without modifiers.
 func ListTypes() []Type {
 	all := make([]Type, 0, 2*kindCount)
 	for kind := range KindInt2Vector {
@@ -184,20 +171,12 @@ func ListTypes() []Type {
 			all = append(all, Type{Kind: kind, IsArray: true})
 		}
 	}
-	return append(all, Inet, Inet.Array())
-}
-
-// WithoutPadding returns t with KindChar in place of KindPaddedChar.
-func (t Type) WithoutPadding() Type {
-	if t.Kind == KindPaddedChar {
-		t.Kind = KindChar
-	}
-	return t
+	return all
 }
 
 // LookupOID returns the type with PostgreSQL's object ID oid.
 func LookupOID(oid uint32) (Type, bool) {
-	for kind := range KindEnum {
+	for kind := range kindCount {
 		if properties := &kinds[kind]; oid != 0 && (oid == properties.oid || oid == properties.arrayOID) {
 			return Type{Kind: kind, IsArray: oid == properties.arrayOID}, true
 		}
@@ -210,7 +189,7 @@ func LookupOID(oid uint32) (Type, bool) {
 func LookupName(name string) (Type, bool) {
 	name, hasBrackets := strings.CutSuffix(name, "[]")
 	name, hasUnderscore := strings.CutPrefix(name, "_")
-	for kind := range KindEnum {
+	for kind := range kindCount {
 		if name == kinds[kind].catalogName || name == kinds[kind].sqlName {
 			found := Type{Kind: kind, IsArray: hasBrackets || hasUnderscore || kind == KindInt2Vector}
 			return found, found.OID() != 0
@@ -254,10 +233,7 @@ func (t Type) Size() int16 {
 // CatalogName returns pg_type.typname, such as "int4" or "_int4".
 func (t Type) CatalogName() string {
 	if t.IsArray && !t.isTuple() {
-		return "_" + t.Element().CatalogName()
-	}
-	if t.Kind == KindEnum {
-		return t.Enum.Name
+		return "_" + kinds[t.Kind].catalogName
 	}
 	return kinds[t.Kind].catalogName
 }
@@ -268,8 +244,6 @@ func (t Type) String() string {
 	switch {
 	case t.IsArray && !t.isTuple():
 		return t.Element().String() + "[]"
-	case t.Kind == KindEnum:
-		return t.Enum.Name
 	case t.Modifier == 0:
 		return name
 	case t.Kind == KindNumeric:

@@ -14,23 +14,16 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"tessel/internal/protocol"
-	"tessel/internal/timeutil"
 )
 
 const (
-	bucketScheme = "s3://"
-	// defaultRegion signs the requests to an endpoint whose host name has no region.
+	bucketScheme  = "s3://"
 	defaultRegion = "us-east-1"
-	// maxDownloadCount bounds the downloads of one file. The client repeats only a request that fails before its body.
-	maxDownloadCount = 8
 	// requestTimeout bounds the transfer of one file, with the client's retries.
 	requestTimeout = 5 * time.Minute
 )
-
-var downloadBackoff = timeutil.Backoff{Min: 50 * time.Millisecond, Max: 3200 * time.Millisecond}
 
 // bucket is a storage under a prefix of an S3 bucket. It uses only the endpoint and the keys of its
 // location: no default endpoint, no environment and no instance metadata.
@@ -49,7 +42,7 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 	}
 	options := parsed.Query()
 	endpoint, err := url.Parse(options.Get("endpoint"))
-	region := options.Get("region")
+	region := cmp.Or(options.Get("region"), defaultRegion)
 	options.Del("endpoint")
 	options.Del("region")
 	switch {
@@ -59,9 +52,6 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 		return nil, newLocationError("it may have no user, and no options but endpoint and region")
 	case location.GetAccessKeyId() == "" || location.GetSecretAccessKey() == "":
 		return nil, newLocationError("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment of the command")
-	}
-	if region, err = chooseRegion(*endpoint, region); err != nil {
-		return nil, err
 	}
 	opened := &bucket{name: parsed.Host, prefix: strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
 	isSecure := endpoint.Scheme == "https"
@@ -76,15 +66,6 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 		return nil, newLocationError(err.Error())
 	}
 	return opened, nil
-}
-
-// chooseRegion refuses a region that contradicts an AWS endpoint, whose host the client would replace by that of the region.
-func chooseRegion(endpoint url.URL, region string) (string, error) {
-	hostRegion := s3utils.GetRegionFromURL(endpoint)
-	if region != "" && hostRegion != "" && region != hostRegion {
-		return "", newLocationError("its region is not the one in the host name of its endpoint")
-	}
-	return cmp.Or(region, hostRegion, defaultRegion), nil
 }
 
 func (b *bucket) prepare(ctx context.Context) (isEmpty bool, err error) {
@@ -107,17 +88,12 @@ func (b *bucket) write(ctx context.Context, name string, content []byte) error {
 func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for downloadCount := 1; ; downloadCount++ {
-		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-		if err != nil {
-			return nil, convertMissingObject(err)
-		}
-		content, err := io.ReadAll(body)
-		err = errors.Join(err, body.Close())
-		if err == nil || downloadCount == maxDownloadCount || !timeutil.Sleep(ctx, downloadBackoff.GetDelay(downloadCount-1)) {
-			return content, err
-		}
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	if err != nil {
+		return nil, convertMissingObject(err)
 	}
+	content, err := io.ReadAll(body)
+	return content, errors.Join(err, body.Close())
 }
 
 func (b *bucket) getSize(ctx context.Context, name string) (int64, error) {

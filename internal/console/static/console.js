@@ -15,10 +15,7 @@ let lastRequestNumber = 0;
 async function fetchOverview() {
   // fetch refuses a URL with a password, which the page's own may have.
   const url = new URL("overview.json", location.origin + location.pathname);
-  url.search = new URLSearchParams({
-    node_filter: getElement("node-filter").value, table_filter: getElement("table-filter").value,
-    statement_order: getElement("statement-order").value, ...zoomStack.at(-1),
-  });
+  url.search = new URLSearchParams({ node_filter: getElement("node-filter").value, table_filter: getElement("table-filter").value, ...zoomStack.at(-1) });
   const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMilliseconds) });
   if (!response.ok) throw new Error(await response.text());
   const overview = await response.json();
@@ -34,7 +31,7 @@ function renderWarnings(warnings, isStale) {
 function renderOverview(overview) {
   setContent("source", `${overview.version} · ${overview.gatewayName} · updated ${new Date().toLocaleTimeString("en-GB")}`);
   renderWarnings(overview.warnings, false);
-  setContent("table-count", describeMatches(overview.heatRows.length, overview.tableMatchCount, "table", "those with unavailable regions, then the busiest"));
+  setContent("table-count", describeMatches(overview.heatRows.length, overview.tableMatchCount, "table", "the busiest"));
   getElement("zoom-out").hidden = zoomStack.length === 0;
   renderHeatMap(overview.heatRows, (parameters) => {
     zoomStack.push(parameters);
@@ -62,7 +59,6 @@ function scheduleRefresh() {
 }
 
 getElement("node-filter").oninput = refreshPage;
-getElement("statement-order").onchange = refreshPage;
 getElement("table-filter").oninput = () => {
   zoomStack.length = 0;
   refreshPage();

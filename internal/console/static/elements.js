@@ -30,7 +30,7 @@ export function renderTable(id, rows, emptyText, columns) {
   const head = createElement("tr", {}, ...columns.map(([heading, className]) => createElement("th", { className }, heading)));
   const body = rows.map((row) => createElement("tr", {}, ...columns.map(([, className, createCell]) => {
     const cell = createElement("td", { className }, createCell(row));
-    return Object.assign(cell, className.startsWith("flexible") ? { title: cell.textContent } : {});
+    return Object.assign(cell, className === "flexible" ? { title: cell.textContent } : {});
   })));
   setContent(id, createElement("table", {}, createElement("thead", {}, head), createElement("tbody", {}, ...body)));
 }

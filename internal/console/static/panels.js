@@ -16,15 +16,10 @@ export function describeMatches(shownCount, matchCount, noun, order) {
 export function renderTotals(overview) {
   const oldestLockSeconds = findMax(overview.locks, "ageSeconds");
   const lagSeconds = findMax(overview.lags, "lagSeconds");
-  const { unavailableCount = 0, underReplicatedCount = 0 } = overview.regionHealth;
-  const { rate, errorCount } = overview.statementTotal;
   const totals = [
     ["Live nodes", `${formatNumber(overview.liveNodeCount)} / ${formatNumber(overview.nodeCount)}`, overview.liveNodeCount < overview.nodeCount ? "bad" : "good"],
     ["Regions", formatNumber(overview.regionCount), ""],
-    ["Unavailable", formatNumber(unavailableCount), unavailableCount > 0 ? "bad" : "good"],
-    ["Under-replicated", formatNumber(underReplicatedCount), underReplicatedCount > 0 ? "warning" : "good"],
-    ["Statements/s", formatNumber(rate), ""],
-    ["Errors, last minute", formatNumber(errorCount), errorCount > 0 ? "warning" : ""],
+    ["Statements per second", formatNumber(overview.statementRate), ""],
     ["Locks", formatNumber(overview.lockCount), ""],
     ["Oldest lock", overview.locks.length > 0 ? formatDuration(oldestLockSeconds) : "none", oldestLockSeconds > oldLockSeconds ? "warning" : ""],
     ["Follower lag", lagSeconds > 0 ? formatDuration(lagSeconds) : "none", lagSeconds > highLagSeconds ? "warning" : ""],
@@ -43,36 +38,23 @@ export function renderChanges({ changes, changeCounts }) {
   ]);
 }
 
-function describeErrors({ errorCounts }) {
-  const counts = Object.entries(errorCounts ?? {}).sort((a, b) => b[1] - a[1]);
-  return counts.length === 0 ? createSpan("muted", "0") : createSpan("bad lines", counts.map(([code, count]) => `${formatNumber(count)} × ${code}`).join("\n"));
-}
-
-export function renderStatements({ statements, statementTotal, statementCount }) {
+export function renderStatements({ statements }) {
   const maxSeconds = findMax(statements, "p99Seconds");
-  setContent("statement-count", `last minute, all gateways: ${describeMatches(statements.length, statementCount, "text", "and the total of all")}`);
-  renderTable("statements", statements.length > 0 ? [statementTotal, ...statements] : [], "No statements in the last minute.", [
-    ["Statement", "flexible", (statement) => (statement === statementTotal ? createElement("strong", {}, statement.text) : createCode(statement.text))],
+  renderTable("statements", statements, "No statements in the last minute.", [
+    ["Statement", "flexible", (statement) => createCode(statement.text)],
     ["Per second", "number", (statement) => formatNumber(statement.rate)],
     ["p50", "number", (statement) => formatDuration(statement.p50Seconds)],
     ["p99", "number", (statement) => createBar(formatDuration(statement.p99Seconds), statement.p99Seconds, maxSeconds)],
     ["Max", "number", (statement) => formatDuration(statement.maxSeconds)],
-    ["Errors by SQLSTATE", "number", describeErrors],
+    ["Errors", "number", (statement) => createSpan(statement.errorCount > 0 ? "bad" : "muted", formatNumber(statement.errorCount))],
   ]);
-}
-
-function describeLockOwner({ gateway, user, processId }) {
-  if (gateway === "") return createSpan("warning", "abandoned");
-  return processId === 0 ? `a commit of ${gateway}` : `${user} on ${gateway}, pid ${processId}`;
 }
 
 export function renderLocks({ locks }) {
   renderTable("locks", locks, "No locks.", [
     ["Age", "number", (lock) => createSpan(lock.ageSeconds > oldLockSeconds ? "warning" : "", formatDuration(lock.ageSeconds))],
-    ["First key", "flexible half", (lock) => describeInTable(lock.table, lock.key)],
+    ["First key", "flexible", (lock) => describeInTable(lock.table, lock.key)],
     ["Locks", "number", (lock) => createElement("span", { title: `start_ts ${lock.startTs}` }, formatNumber(lock.lockCount))],
-    ["Holder", "flexible half", describeLockOwner],
-    ["Waiters", "number", (lock) => formatNumber(lock.waiterCount)],
   ]);
 }
 
@@ -82,7 +64,7 @@ export function renderNodes({ nodes, nodeMatchCount }) {
   const formatForStore = (field) => (node) => (node.role === "store" ? formatNumber(node[field]) : "");
   setContent("node-count", describeMatches(nodes.length, nodeMatchCount, "node", "those that are not active, then the busiest"));
   renderTable("nodes", nodes, "No node matches.", [
-    ["Name", "name", (node) => node.name],
+    ["Name", "flexible", (node) => node.name],
     ["Role", "", (node) => node.role],
     ["Zone", "", (node) => node.zone],
     ["State", "", (node) => createSpan(stateClasses[node.state] ?? "warning", node.state)],
@@ -96,7 +78,7 @@ export function renderNodes({ nodes, nodeMatchCount }) {
 
 export function renderLags({ lags }) {
   renderTable("lags", lags, "No follower is behind.", [
-    ["Store", "name", (lag) => lag.store],
+    ["Store", "flexible", (lag) => lag.store],
     ["Regions", "number", (lag) => formatNumber(lag.regionCount)],
     ["Lag", "number", (lag) => createSpan(lag.lagSeconds > highLagSeconds ? "warning" : "", formatDuration(lag.lagSeconds))],
   ]);

@@ -29,23 +29,6 @@ type withoutInts struct{}
 func (withoutInts) getInts() ([]int64, int, bool) { return nil, 0, false }
 
 func newAccumulator(call *plan.AggregateCall) accumulator {
-	if len(call.OrderBy) > 0 && isRoundedInOrder(call) {
-		return newCollector(call)
-	}
-	return newUnorderedAccumulator(call)
-}
-
-// isRoundedInOrder reports whether call adds floats, so that its result depends on their order.
-func isRoundedInOrder(call *plan.AggregateCall) bool {
-	switch call.Function {
-	case plan.Sum, plan.Avg, plan.VarPop, plan.VarSamp, plan.StddevPop, plan.StddevSamp, plan.PairMoments:
-		return call.Type.Element().Class() == types.ClassFloat
-	default:
-		return false
-	}
-}
-
-func newUnorderedAccumulator(call *plan.AggregateCall) accumulator {
 	switch call.Function {
 	case plan.Count:
 		return nil
@@ -57,11 +40,6 @@ func newUnorderedAccumulator(call *plan.AggregateCall) accumulator {
 		return &average{sums: newSum(call.Type), resultType: call.Type, counts: newSum(types.Int8)}
 	case plan.Min, plan.BoolAnd:
 		return newExtreme(call.Type, false)
-	case plan.GroupValue:
-		if call.Type.Class() == types.ClassInt {
-			return newExtreme(call.Type, true) // Its results need no conversion.
-		}
-		return &groupValue{values: vector.New(call.Type)}
 	case plan.Max, plan.BoolOr, plan.AnyValue:
 		return newExtreme(call.Type, true)
 	case plan.BitAnd:
@@ -70,8 +48,6 @@ func newUnorderedAccumulator(call *plan.AggregateCall) accumulator {
 		return &fold{combine: func(a, b types.Datum) (types.Datum, error) { return types.NewInt(a.Int() | b.Int()), nil }}
 	case plan.VarPop, plan.VarSamp, plan.StddevPop, plan.StddevSamp, plan.Spread:
 		return newVariance(call)
-	case plan.PairMoments:
-		return &pairMoments{}
 	case plan.PercentileCont, plan.PercentileDisc:
 		return newPercentile(call)
 	default:
@@ -84,15 +60,9 @@ type fold struct {
 	withoutInts
 	combine func(state, value types.Datum) (types.Datum, error)
 	states  []types.Datum
-	// textSize is the bytes that states reference.
-	textSize int64
 }
 
-func (a *fold) resize(groupCount int) {
-	if a.states = extend(a.states, groupCount, types.Null); groupCount == 0 {
-		a.textSize = 0
-	}
-}
+func (a *fold) resize(groupCount int) { a.states = extend(a.states, groupCount, types.Null) }
 
 func (a *fold) add(groups []uint32, inputs []*vector.Vector, _ []int64) (err error) {
 	for row := 0; row < len(groups) && err == nil; row++ {
@@ -102,19 +72,17 @@ func (a *fold) add(groups []uint32, inputs []*vector.Vector, _ []int64) (err err
 }
 
 func (a *fold) addValue(group uint32, value types.Datum) (err error) {
-	state := &a.states[group]
-	oldSize := len(state.Text())
-	if state.IsNull() {
+	if state := &a.states[group]; state.IsNull() {
 		*state = value.Clone()
 	} else {
 		*state, err = a.combine(*state, value)
 	}
-	a.textSize += int64(len(state.Text()) - oldSize)
 	return err
 }
 
 func (a *fold) getResult(group int, _ int64) (types.Datum, error) { return a.states[group], nil }
 
+// getMemorySize assumes that a state references as much memory as it occupies.
 func (a *fold) getMemorySize() int64 {
-	return int64(unsafe.Sizeof(types.Datum{}))*int64(cap(a.states)) + a.textSize
+	return 2 * int64(unsafe.Sizeof(types.Datum{})) * int64(cap(a.states))
 }

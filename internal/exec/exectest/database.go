@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
@@ -79,22 +78,19 @@ func (d *Database) Query(ctx context.Context, root *plan.Node, options exec.Opti
 }
 
 // ReadVirtualTable implements exec.VirtualTableReader.
-func (d *Database) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
+func (d *Database) ReadVirtualTable(_ context.Context, schemaName, tableName string) ([][]types.Datum, error) {
 	rows, isPresent := d.VirtualTables[schemaName+"."+tableName]
 	if !isPresent {
-		return fmt.Errorf("virtual table %s.%s does not exist", schemaName, tableName)
+		return nil, fmt.Errorf("virtual table %s.%s does not exist", schemaName, tableName)
 	}
-	return exec.VisitRows(rows, visit)
+	return rows, nil
 }
 
 // Get implements exec.TableReader.
-func (d *Database) Get(_ context.Context, rowKeys []keys.Key, memory *admission.MemoryAccount) ([][]byte, error) {
+func (d *Database) Get(_ context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	values := make([][]byte, len(rowKeys))
 	for i, key := range rowKeys {
 		values[i], _ = d.rows.Get(string(key))
-		if err := memory.Add(int64(len(values[i]))); err != nil {
-			return nil, err
-		}
 	}
 	return values, nil
 }
@@ -205,12 +201,6 @@ func applyBound(batch *vector.Batch, bound plan.Bound) *vector.Batch {
 func applyKeyFilter(batch *vector.Batch, filter plan.KeyFilter) *vector.Batch {
 	for _, bound := range filter.Bounds {
 		batch = applyBound(batch, bound)
-	}
-	if filter.MayMatchRange != nil {
-		batch = selectRows(batch, slices.DeleteFunc(vector.ListRows(nil, batch.RowCount), func(row uint32) bool {
-			value := batch.Columns[filter.Column].Get(int(row)).Int()
-			return !filter.MayMatchRange(value, value)
-		}))
 	}
 	if batch.RowCount == 0 {
 		return batch

@@ -150,10 +150,6 @@ func (p *Prober) Find(keys []*vector.Vector, rowCount int) []uint32 {
 
 func (p *Prober) findWords(keys []*vector.Vector, rowCount int) []uint32 {
 	p.read(keys, rowCount, false)
-	if p.table.bitmap.bitCount > 0 {
-		p.findInBitmap()
-		return p.ids
-	}
 	if p.findSingleWords() || p.findDirect() {
 		return p.ids
 	}

@@ -51,7 +51,3 @@ INSERT INTO late VALUES (0, NULL)
 BEGIN; CREATE TABLE fresh (k int, v int); INSERT INTO fresh VALUES (1, 1), (2, 1); CREATE UNIQUE INDEX ON fresh (k); ALTER TABLE fresh ADD CHECK (v = 1)
 SAVEPOINT s; CREATE UNIQUE INDEX ON fresh (v)
 ROLLBACK TO s; COMMIT; SELECT v FROM fresh WHERE k = 2
-CREATE TABLE vectored (a int, b int, PRIMARY KEY (b, a))
-SELECT (indkey::int[])[0], array_position(indkey::int2[], 1::int2), array_lower(indkey::int2[], 1), 2 = ANY (indkey::int[]), unnest(indkey::int[]) FROM pg_index WHERE indrelid = 'vectored'::regclass
-SELECT format_type(1042, -1), format_type(1042, NULL), 0::regclass::text, 0::regtype::text, pg_size_pretty(11258449312612351), pg_size_pretty(-10485248::bigint)
-DROP TABLE vectored

@@ -39,16 +39,3 @@ DROP SEQUENCE owning_d_seq CASCADE
 BEGIN; DROP TABLE owning, sharing; ROLLBACK
 DROP TABLE owning CASCADE
 INSERT INTO sharing DEFAULT VALUES RETURNING *
-CREATE SEQUENCE moved; SELECT setval('moved', 100), nextval('moved'), currval('moved')
-BEGIN; SELECT setval('moved', 200); SELECT nextval('moved'); ROLLBACK
-SELECT nextval('moved')
-BEGIN; SELECT setval('moved', 300); SAVEPOINT a; SELECT setval('moved', 400, false); ROLLBACK TO a; SELECT nextval('moved'); COMMIT
-SELECT setval('moved', 500); SELECT absent
-SELECT nextval('moved')
-BEGIN; ALTER SEQUENCE moved RESTART 600; SELECT setval('moved', 700); ROLLBACK
-SELECT nextval('moved') < 600
-SELECT 1 FROM (SELECT setval('moved', 800)) unused
-SELECT nextval('moved')
-CREATE TABLE ordered_calls (line bigint, id bigint PRIMARY KEY)
-INSERT INTO ordered_calls (id, line) VALUES (nextval('moved'), currval('moved')), (nextval('moved'), currval('moved')) RETURNING *
-UPDATE ordered_calls SET id = nextval('moved'), line = nextval('moved') WHERE id = 802 RETURNING *

@@ -68,12 +68,3 @@ PREPARE add AS SELECT 1
 DEALLOCATE add; EXECUTE add(1, 1)
 SELECT $1
 DISCARD ALL
-CREATE TABLE fetched (id int PRIMARY KEY, amount int); INSERT INTO fetched SELECT i, 0 FROM generate_series(1, 6) i
-BEGIN; DECLARE locking CURSOR FOR SELECT * FROM fetched ORDER BY id FOR UPDATE; FETCH 1 locking; UPDATE fetched SET amount = 1 WHERE id <= 2; DELETE FROM fetched WHERE id = 4; SELECT id FROM fetched WHERE id = 5 FOR UPDATE; FETCH 2 locking; FETCH ALL locking; ROLLBACK
-BEGIN; DECLARE sharing CURSOR FOR SELECT * FROM fetched ORDER BY id FOR SHARE; UPDATE fetched SET amount = amount + 1 WHERE id = 1; FETCH 1 sharing; ROLLBACK
-BEGIN; DECLARE plain CURSOR FOR SELECT id FROM fetched ORDER BY id; SET TimeZone = 'Asia/Tokyo'; FETCH 1 plain; ROLLBACK
-BEGIN; SAVEPOINT a; SET TRANSACTION READ ONLY; RELEASE a; SHOW transaction_read_only; ROLLBACK
-BEGIN; SAVEPOINT a; SET TRANSACTION ISOLATION LEVEL REPEATABLE READ
-ROLLBACK; DROP TABLE fetched
-SELECT statement_timestamp() = now()
-PREPARE unmodified (varchar(2), numeric(2, 1)) AS SELECT $1, $2; EXECUTE unmodified('abc', 1.26)

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -69,11 +68,8 @@ func (s *Scheduler) balance(now time.Time) {
 			}
 		} else {
 			pass.balanceCopyset(scope.copyset, pass.planReplicaMove)
-			if pass.kind = leaderLoad; scope.copyset.findSoleLeader() != nil {
-				pass.gatherLeaders(scope.copyset)
-			} else {
-				pass.balanceCopyset(scope.copyset, pass.planLeaderTransfer)
-			}
+			pass.kind = leaderLoad
+			pass.balanceCopyset(scope.copyset, pass.planLeaderTransfer)
 		}
 		if pass.wasLimited {
 			s.unbalanced[scope] = struct{}{}
@@ -115,7 +111,7 @@ func (p *balancePass) moveBetweenCopysets() bool {
 	}
 	var heavy []*copyset
 	for _, candidate := range p.scheduler.copysets {
-		if p.exceedsTolerance(candidate.getMeanLoad(p.table), lightest) {
+		if mean := candidate.getMeanLoad(p.table); mean-lightest.getMeanLoad(p.table) > 1+mean/toleranceDivisor {
 			heavy = append(heavy, candidate)
 		}
 	}
@@ -127,40 +123,12 @@ func (p *balancePass) moveBetweenCopysets() bool {
 		}
 		return newOperator(PurposeBalanceReplica, newTarget(region, targets))
 	}
-	remainingCount := heavyCopysetCount
-	for _, candidate := range heavy {
-		sources := p.sortByDescendingLoad(candidate.stores)
-		if p.scheduler.usesTriples && !p.exceedsTolerance(float64(p.countMovableRegions(sources[0])), lightest) {
-			continue
-		}
-		if slices.ContainsFunc(sources, func(source *store) bool { return p.unload(source, plan) }) {
+	for _, candidate := range heavy[:min(len(heavy), heavyCopysetCount)] {
+		if slices.ContainsFunc(p.sortByDescendingLoad(candidate.stores), func(source *store) bool { return p.unload(source, plan) }) {
 			return true
-		}
-		if remainingCount--; remainingCount == 0 {
-			break
 		}
 	}
 	return false
-}
-
-// exceedsTolerance reports whether a copyset with meanLoad should give a region to lightest. Random splits, merges and moves
-// change the count of a triple by about its square root, and even out over the triples of a machine.
-func (p *balancePass) exceedsTolerance(meanLoad float64, lightest *copyset) bool {
-	lightestLoad, tolerance := lightest.getMeanLoad(p.table), meanLoad/toleranceDivisor
-	if p.scheduler.usesTriples {
-		tolerance = max(tolerance, math.Sqrt(lightestLoad))
-	}
-	return meanLoad-lightestLoad > 1+tolerance
-}
-
-// countMovableRegions leaves out the regions that are placed by load, each of which would otherwise displace a cold one.
-func (p *balancePass) countMovableRegions(source *store) (count int) {
-	for region := range source.iterateRegions(p.kind, p.table) {
-		if !p.scheduler.isPlacedByLoad(region, p.now) {
-			count++
-		}
-	}
-	return count
 }
 
 // unload starts one operator for a region of source, and reports whether it found one.
@@ -174,8 +142,7 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 		if remainingCount--; remainingCount < 0 {
 			break
 		}
-		isMisplaced := p.kind == leaderLoad && source.isFollowerOnly
-		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || !isMisplaced && p.scheduler.isPlacedByLoad(region, p.now) {
+		if !region.isIdle(p.now) || region.pinEnd.After(p.now) || p.scheduler.isPlacedByLoad(region) {
 			continue
 		}
 		operator := plan(region, source)

@@ -42,7 +42,7 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))
 		return
 	}
-	if !region.isHealthy() || len(region.stores) < ReplicaCount || region.spansCopysets() {
+	if !region.isHealthy() || len(region.stores) < ReplicaCount {
 		s.blocked[region] = struct{}{}
 	}
 	if s.checkGrowingEnd(region, now) {
@@ -59,7 +59,7 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 // those moves would use up.
 func (s *Scheduler) checkGrowingEnd(region *region, now time.Time) bool {
 	isLast := region.Region.Span.Contains(keys.Span{Start: region.Region.Span.Start, End: keys.TableSpan(region.table).End})
-	if !isLast || s.balancePauseCount > 0 || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) || s.usesTriples && s.isPlacedByLoad(region, now) {
+	if !isLast || now.Sub(region.spanChangeTime) > growthWindow || !region.isIdle(now) || region.pinEnd.After(now) {
 		return false
 	}
 	lightest := s.findLightestCopyset(region.table)
@@ -84,10 +84,6 @@ func (s *Scheduler) findRegion(route *routing.Region) *region {
 
 // isHealthy reports whether all of the region's stores are live.
 func (r *region) isHealthy() bool { return countStores(r.stores, (*store).isLive) == len(r.stores) }
-
-func (r *region) spansCopysets() bool {
-	return slices.ContainsFunc(r.stores, func(other *store) bool { return other.Copyset != r.stores[0].Copyset })
-}
 
 // isIdle reports whether an optional operator may start on the region.
 func (r *region) isIdle(now time.Time) bool {
@@ -134,22 +130,15 @@ func (s *Scheduler) planRepair(region *region) []*store {
 	return nil
 }
 
-// selectAdditionalStore returns a store without a replica of the region: from its copyset if that has one, else from a
-// neighbor of a triple, which bounds the peers of its members, and otherwise from anywhere.
+// selectAdditionalStore returns a store without a replica of the region: from its copyset if that
+// has one, and otherwise from anywhere.
 func (s *Scheduler) selectAdditionalStore(region *region, kept []*store) *store {
-	home := findHomeCopyset(region.stores)
-	added := selectStore(home.listStores(), kept, region.stores, region.table)
-	if added != nil {
-		return added
-	}
-	added = selectStore(s.listEligibleStores(), kept, region.stores, region.table)
-	if home != nil && s.usesTriples {
-		neighbor := selectStore(s.listNeighborStores(home), kept, region.stores, region.table)
-		if neighbor != nil && countConflicts(neighbor, kept) == countConflicts(added, kept) {
-			return neighbor
+	if home := findHomeCopyset(region.stores); home != nil {
+		if added := selectStore(home.stores, kept, region.stores, region.table); added != nil {
+			return added
 		}
 	}
-	return added
+	return selectStore(s.listEligibleStores(), kept, region.stores, region.table)
 }
 
 func selectWorstStore(stores []*store, table keys.TableID) *store {

@@ -40,7 +40,7 @@ func sumConflicts(group []*store) int {
 func selectStore(candidates, kept, excluded []*store, table keys.TableID) *store {
 	var best *store
 	for _, candidate := range candidates {
-		if candidate.acceptsReplicas() && !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
+		if !candidate.IsDiskFull && !slices.Contains(excluded, candidate) && (best == nil || cmp.Or(
 			cmp.Compare(countConflicts(candidate, kept), countConflicts(best, kept)),
 			compareLoads(candidate, best, replicaLoad, table),
 		) < 0) {
@@ -61,21 +61,11 @@ func selectStores(candidates []*store, table keys.TableID) []*store {
 	return selected
 }
 
-// selectLeader returns the live store of stores that is reachable, is meant to lead and leads the fewest regions, or nil.
+// selectLeader returns the live store of stores that leads the fewest regions, or nil.
 func selectLeader(stores []*store, table keys.TableID) *store {
-	getRank := func(candidate *store) int {
-		switch {
-		case candidate.machine.isUnreachable:
-			return 2
-		case candidate.isFollowerOnly:
-			return 1
-		default:
-			return 0
-		}
-	}
 	var best *store
 	for _, candidate := range stores {
-		if candidate.isLive() && (best == nil || cmp.Or(cmp.Compare(getRank(candidate), getRank(best)), compareLoads(candidate, best, leaderLoad, table)) < 0) {
+		if candidate.isLive() && (best == nil || compareLoads(candidate, best, leaderLoad, table) < 0) {
 			best = candidate
 		}
 	}

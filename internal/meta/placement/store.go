@@ -5,7 +5,6 @@ import (
 	"iter"
 	"maps"
 	"slices"
-	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -37,10 +36,6 @@ type StoreInfo struct {
 	State   StoreState
 	// IsDiskFull keeps new replicas away.
 	IsDiskFull bool
-	// CoreCount is that of the machine, or 0 if it is unknown.
-	CoreCount int
-	// IsChosenLeader is the last result of PlanLeaderShifts for the store.
-	IsChosenLeader bool
 }
 
 // loadKind selects one of the quantities that are balanced.
@@ -63,21 +58,12 @@ type store struct {
 	StoreInfo
 	// copyset is nil while the store is unassigned or not live.
 	copyset *copyset
-	machine *machine
-	// isFollowerOnly is set if another store of its triple is to lead all their regions.
-	isFollowerOnly bool
-	loads          [loadKindCount]load
-	// loadReportTime is when the last report of a hot region arrived.
-	loadReportTime time.Time
+	loads   [loadKindCount]load
 	// operatorCounts counts the running operators that occupy the store, by kind of limit.
 	operatorCounts [limitKindCount]int
 }
 
 func (s *store) isLive() bool { return s.State == StoreLive }
-
-func (s *store) acceptsReplicas() bool {
-	return !s.IsDiskFull && !s.machine.isUnreachable && !s.machine.isDedicated
-}
 
 // isLeaving reports whether the store still votes, but is to lead nothing.
 func (s *store) isLeaving() bool { return s.State == StoreDraining || s.State == StoreDecommissioning }
@@ -144,7 +130,7 @@ func newRegionSet() map[*region]struct{} { return map[*region]struct{}{} }
 func (s *Scheduler) getStore(id protocol.NodeID) *store {
 	found := s.stores[id]
 	if found == nil {
-		found = &store{StoreInfo: StoreInfo{ID: id}, machine: &machine{capacity: 1}}
+		found = &store{StoreInfo: StoreInfo{ID: id}}
 		for kind := range found.loads {
 			found.loads[kind].byTable = map[keys.TableID]map[*region]struct{}{}
 		}
@@ -169,17 +155,7 @@ func (s *Scheduler) SetStore(info StoreInfo) {
 			s.scheduleCheck(region, urgent)
 		}
 	}
-	s.hasStoreChanged, s.isLayoutStale = true, true
-	s.needsAssignment = s.needsAssignment || previous.State != info.State
-}
-
-// refreshStores updates what is derived from all stores together.
-func (s *Scheduler) refreshStores() {
-	if s.isLayoutStale {
-		s.isLayoutStale, s.usesTriples = false, fitsTriples(s.listMembers())
-		s.assignMachines()
-		s.concentrateLeaders()
-	}
+	s.hasStoreChanged = true
 }
 
 // CountRegions returns how many replicas and leaders the store has once the running operators have ended.

@@ -60,7 +60,7 @@ func (t *Tracker) answerCalls(ctx context.Context) {
 }
 
 func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer {
-	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal), LockClaims: t.claimLocks(call.LockOwners)}
+	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal)}
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}

@@ -26,26 +26,23 @@ func TestStatisticsAreBoundedAndExpire(t *testing.T) {
 	first := NewStatement("SELECT 1")
 	tracker.RecordExecution(Key{}, "", first, time.Second, "")
 	tracker.RecordExecution(Key{}, "", NewStatement("SELECT 2"), time.Second, sqlerror.QueryCanceled)
-	tracker.RecordExecution(Key{}, "", NewUnparsedStatement(), time.Microsecond, sqlerror.SyntaxError)
 	for i := range maxStatementCount + 9 {
 		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, "")
 	}
 	describe := func() (lines []string) {
 		latencies, _ := tracker.statements.summarize()
-		for _, latency := range latencies {
-			if !strings.Contains(latency.Text, "column") {
-				lines = append(lines, fmt.Sprintf("%s: %d, %v", latency.Text, Histogram(latency.BucketCounts).Count(), latency.ErrorCounts))
-			}
+		for _, latency := range latencies[:min(len(latencies), 2)] {
+			lines = append(lines, fmt.Sprintf("%s: %d, %d failed", latency.Text, Histogram(latency.BucketCounts).Count(), latency.ErrorCount))
 		}
 		return lines
 	}
 	for range slotCount {
-		require.Equal(t, []string{"SELECT ?: 2, map[57014:1]", unparsedText + ": 1, map[42601:1]", otherText + ": 910, map[]"}, describe())
+		require.Equal(t, []string{"SELECT ?: 2, 1 failed", otherText + ": 10, 0 failed"}, describe())
 		tracker.statements.advanceSlot()
 	}
 	require.Empty(t, describe())
 	tracker.RecordExecution(Key{}, "", first, time.Second, "")
-	require.Equal(t, []string{"SELECT ?: 1, map[]"}, describe())
+	require.Equal(t, []string{"SELECT ?: 1, 0 failed"}, describe())
 }
 
 func TestSlowLogIsRateLimited(t *testing.T) {

@@ -29,8 +29,6 @@ type Config struct {
 	Meta *metaclient.Client
 	// Node describes this gateway, which has joined the cluster.
 	Node *protocol.Node
-	// FindCommit, which may be nil, is that of the gateway's txn.Client.
-	FindCommit func(startTS protocol.Timestamp) (processID uint32, isFound bool)
 	// SlowQueryThreshold is the duration from which a statement is logged, or 0 for no log.
 	SlowQueryThreshold time.Duration
 	Logger             *slog.Logger
@@ -94,9 +92,6 @@ func (t *Tracker) Run(ctx context.Context) {
 		t.statements.advanceSlot()
 	}
 }
-
-// GetGatewayIndex returns the index of this gateway.
-func (t *Tracker) GetGatewayIndex() uint32 { return t.config.Node.GatewayIndex }
 
 // Register makes session visible under a new key, until Unregister.
 func (t *Tracker) Register(session Session) (key Key) {

@@ -10,9 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"tessel/internal/admission"
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
@@ -28,6 +26,9 @@ const (
 	maxAttemptCount = 200
 )
 
+// ErrTableChanged fails the commit of a transaction whose table has a newer definition.
+var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has written.")
+
 // Catalog is a gateway's access to the catalog. It is safe for concurrent use.
 type Catalog struct {
 	meta         *metaclient.Client
@@ -40,14 +41,6 @@ type Catalog struct {
 	mu       sync.Mutex
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
-	// versionPermit lets one statement at a time read the version key while a change is in flight, at newestTS, the highest
-	// timestamp that has needed a read or an observation.
-	versionPermit syncutil.Semaphore
-	newestTS      atomic.Uint64
-	// observation is replaced under the mutex of observer. lockSignal wakes pollLocks.
-	observation atomic.Pointer[observation]
-	observer    observer
-	lockSignal  syncutil.Signal
 
 	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
 	watermarkTime atomic.Int64
@@ -56,8 +49,6 @@ type Catalog struct {
 	// counters holds a *counter for each keys.TableID.
 	counters  sync.Map
 	estimates estimateCache
-	// memory is charged for the samples of Analyze.
-	memory *admission.MemoryPool
 	// dropSignal wakes the deletion of dropped spans.
 	dropSignal syncutil.Signal
 }
@@ -69,15 +60,13 @@ type cachedVersion struct {
 }
 
 // New returns a catalog with an empty cache. Run does its background work.
-func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, memory *admission.MemoryPool, logger *slog.Logger) *Catalog {
+func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, logger *slog.Logger) *Catalog {
 	c := &Catalog{
-		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
-		loadPermit: syncutil.NewSemaphore(1), versionPermit: syncutil.NewSemaphore(1),
-		lockSignal: syncutil.NewSignal(), dropSignal: syncutil.NewSignal(),
+		meta: meta, router: router, transactions: transactions, logger: logger, startTime: time.Now(),
+		loadPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
-	c.observation.Store(&observation{locksChanged: make(chan struct{})})
 	return c
 }
 
@@ -90,55 +79,12 @@ func readVersion(ctx context.Context, reader *txn.Transaction) (version protocol
 
 // GetSnapshot returns the catalog at readTS, which is at most a timestamp that this gateway has received.
 func (c *Catalog) GetSnapshot(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
-	if cached := c.findCachedSnapshot(readTS); cached != nil {
-		return cached, nil
-	}
-	if !c.observation.Load().isSettled(c.meta.CatalogWatermark()) {
-		c.raiseNewestTS(readTS)
-		c.lockSignal.Notify()
-		if snapshot, err := c.shareVersionRead(ctx, readTS); snapshot != nil || err != nil {
-			return snapshot, err
-		}
-	}
-	return c.readSnapshot(ctx, readTS)
-}
-
-// shareVersionRead reads the version key once for all waiting statements. It returns nil if that does not tell the catalog at readTS.
-func (c *Catalog) shareVersionRead(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
-	if err := c.versionPermit.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	defer c.versionPermit.Release()
-	if cached := c.findCachedSnapshot(readTS); cached != nil {
-		return cached, nil
-	}
-	if versions := *c.versions.Load(); len(versions) == 0 || versions[0].lastRead < readTS {
-		if _, err := c.readSnapshot(ctx, protocol.Timestamp(c.newestTS.Load())); err != nil {
-			return nil, err
-		}
-	}
-	return c.findCachedSnapshot(readTS), nil
-}
-
-func (c *Catalog) raiseNewestTS(timestamp protocol.Timestamp) {
-	for newest := c.newestTS.Load(); newest < uint64(timestamp) && !c.newestTS.CompareAndSwap(newest, uint64(timestamp)); {
-		newest = c.newestTS.Load()
-	}
-}
-
-// findCachedSnapshot returns the catalog at readTS if that is known, and otherwise nil.
-func (c *Catalog) findCachedSnapshot(readTS protocol.Timestamp) *Snapshot {
-	watermark, last := c.meta.CatalogWatermark(), c.observation.Load()
+	watermark := c.meta.CatalogWatermark()
 	for _, cached := range *c.versions.Load() {
-		if cached.firstRead <= readTS && (readTS <= cached.lastRead || last.isSettled(watermark) && cached.version == last.snapshot.version) {
-			return cached.Snapshot
+		if cached.firstRead <= readTS && (cached.version == watermark || readTS <= cached.lastRead) {
+			return cached.Snapshot, nil
 		}
 	}
-	return nil
-}
-
-// readSnapshot reads the version key at readTS, and the rest of the catalog unless that version is cached.
-func (c *Catalog) readSnapshot(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
 	reader, err := c.transactions.BeginAt(readTS)
 	if err != nil {
 		return nil, err
@@ -197,14 +143,12 @@ func (c *Catalog) getNewestSnapshot() *Snapshot {
 }
 
 func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, version protocol.Timestamp) (*Snapshot, error) {
-	snapshot, previous := newSnapshot(version), c.getNewestSnapshot()
-	var roleLoader errgroup.Group
-	roleLoader.Go(func() error { return snapshot.loadRoles(ctx, reader) })
 	rows, err := reader.Scan(ctx, keys.TableSpan(relationsTableID))
-	if err = cmp.Or(err, roleLoader.Wait()); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	c.counters.Delete(rowIDCounter) // A restored table may use the hidden keys of this gateway's block.
+	snapshot, previous := newSnapshot(version), c.getNewestSnapshot()
 	for _, row := range rows {
 		relation := previous.byID[getSystemKeyID(row.Key)]
 		if relation == nil || relation.encoded != string(row.Value) {
@@ -214,31 +158,30 @@ func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, ver
 		}
 		snapshot.add(relation)
 	}
-	return snapshot, nil
+	return snapshot, snapshot.loadRoles(ctx, reader)
 }
 
-// Freshness tells later whether the cached catalog was the current one when a transaction began without a new timestamp.
-type Freshness struct {
-	version protocol.Timestamp
-	watch   metaclient.WatermarkWatch
-}
-
-// WatchFreshness sends no message. isSettled is false while a change is in flight, and the result must not be used then.
-func (c *Catalog) WatchFreshness() (_ Freshness, isSettled bool) {
-	last := c.observation.Load() // It must precede the timestamps that confirm it.
-	watch := c.meta.WatchWatermark()
-	if !last.isSettled(watch.GetWatermark()) {
-		return Freshness{}, false
-	}
-	return Freshness{last.snapshot.version, watch}, true
-}
-
-// CheckFreshness fails with ErrTableChanged unless snapshot was the catalog at a timestamp that was requested
-// after WatchFreshness, such as commitTS.
-func (c *Catalog) CheckFreshness(ctx context.Context, freshness Freshness, snapshot *Snapshot, commitTS protocol.Timestamp) error {
-	if freshness.version == snapshot.version && freshness.watch.IsConfirmed() {
+// CheckTablesUnchanged fails with ErrTableChanged if one of the tables that a transaction has
+// written, as defined in snapshot, is dropped or altered at commitTS.
+func (c *Catalog) CheckTablesUnchanged(ctx context.Context, snapshot *Snapshot, tables []*Relation, commitTS protocol.Timestamp) error {
+	if snapshot.HasUncommittedChanges() {
+		// The transaction holds the lock of the version key.
 		return nil
 	}
+	current, err := c.GetSnapshot(ctx, commitTS)
+	if err != nil || current.version == snapshot.version {
+		return err
+	}
+	for _, table := range tables {
+		if found := current.byID[table.ID]; found == nil || found.encoded != table.encoded {
+			return ErrTableChanged
+		}
+	}
+	return nil
+}
+
+// CheckUnchanged fails with ErrTableChanged unless snapshot is the catalog at commitTS.
+func (c *Catalog) CheckUnchanged(ctx context.Context, snapshot *Snapshot, commitTS protocol.Timestamp) error {
 	current, err := c.GetSnapshot(ctx, commitTS)
 	if err == nil && current.version != snapshot.version {
 		return ErrTableChanged

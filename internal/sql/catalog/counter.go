@@ -3,9 +3,10 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math/bits"
 	"time"
 
-	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
 	"tessel/internal/syncutil"
@@ -52,7 +53,11 @@ func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint
 		}
 		return transaction.Put(key, encoded)
 	})
-	return first, clustererror.HideUnknownOutcome(err)
+	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
+		// The caller's own transaction has not committed, whatever became of this one.
+		return 0, sqlerror.New(sqlerror.SerializationFailure, "cannot reserve values of a sequence: %v", unknown.Cause)
+	}
+	return first, err
 }
 
 // takeValue returns a value of the counter that no gateway has returned before.
@@ -97,61 +102,29 @@ func (c *Catalog) NextValue(ctx context.Context, relation *Relation) (int64, err
 	if sequence.IsOriginUsed {
 		index++
 	}
-	if index > sequence.getLastIndex() {
+	// Unsigned arithmetic holds any distance between two int64 values.
+	step, distance := uint64(sequence.Increment), uint64(sequence.Maximum-sequence.Origin)
+	if sequence.Increment < 0 {
+		step, distance = -step, uint64(sequence.Origin-sequence.Minimum)
+	}
+	if overflow, offset := bits.Mul64(index, step); overflow != 0 || offset > distance {
 		return 0, sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "nextval: reached the limit of sequence %q", relation.Name)
 	}
 	return sequence.Origin + int64(index)*sequence.Increment, nil
 }
 
-// getLastIndex returns the number of values after Origin.
-func (s *Sequence) getLastIndex() uint64 {
-	// Unsigned arithmetic holds any distance between two int64 values.
-	if s.Increment < 0 {
-		return uint64(s.Origin-s.Minimum) / -uint64(s.Increment)
-	}
-	return uint64(s.Maximum-s.Origin) / uint64(s.Increment)
-}
-
-// ReadLastValue returns the last value of a sequence that any gateway has reserved, or its next value if none has.
-func (c *Catalog) ReadLastValue(ctx context.Context, relation *Relation) (value int64, isReserved bool, err error) {
-	sequence := relation.Sequence
-	var count uint64
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
-		return readValue(ctx, transaction, newSystemKey(countersTableID, sequence.CounterID), &count)
-	})
-	if sequence.IsOriginUsed {
-		count++
-	}
-	return sequence.Origin + int64(min(max(count, 1)-1, sequence.getLastIndex()))*sequence.Increment, count > 0, err
-}
-
-// AllocateCounter returns a sequence that continues from origin, and does not store it. A new counter voids the blocks of
-// all gateways. A relation with the ID 0 gets one.
-func (c *Catalog) AllocateCounter(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (_ *Relation, err error) {
+// RestartSequence stores a sequence that continues from origin. A new counter voids the blocks of
+// all gateways. An ID of 0 creates the relation.
+func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (err error) {
 	sequence := *relation.Sequence
 	if origin < sequence.Minimum || origin > sequence.Maximum {
-		return nil, sqlerror.New(sqlerror.NumericValueOutOfRange, "value %d is out of bounds for sequence %q (%d..%d)",
+		return sqlerror.New(sqlerror.NumericValueOutOfRange, "value %d is out of bounds for sequence %q (%d..%d)",
 			origin, relation.Name, sequence.Minimum, sequence.Maximum)
 	}
-	sequence.CounterID, err = c.allocateID(ctx)
-	sequence.Origin, sequence.IsOriginUsed = origin, isOriginUsed
-	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
-	return &relation, err
-}
-
-// WithCounterOf returns the sequence r with the next values of other.
-func (r *Relation) WithCounterOf(other *Relation) *Relation {
-	changed, sequence := *r, *r.Sequence
-	sequence.CounterID, sequence.Origin, sequence.IsOriginUsed = other.Sequence.CounterID, other.Sequence.Origin, other.Sequence.IsOriginUsed
-	changed.Sequence = &sequence
-	return &changed
-}
-
-// RestartSequence stores a sequence whose next value is origin. An ID of 0 creates the relation.
-func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64) error {
-	restarted, err := e.catalog.AllocateCounter(ctx, relation, origin, false)
-	if err != nil {
+	if sequence.CounterID, err = e.AllocateID(ctx); err != nil {
 		return err
 	}
-	return e.Put(*restarted)
+	sequence.Origin, sequence.IsOriginUsed = origin, isOriginUsed
+	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
+	return e.Put(relation)
 }

@@ -3,12 +3,16 @@ package catalog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"tessel/internal/keys"
 	"tessel/internal/txn"
 )
 
-// Editor changes the catalog inside a transaction, which must then commit through CommitChange.
+// splitTimeout bounds the wait for a new table's own region.
+const splitTimeout = 3 * time.Second
+
+// Editor changes the catalog inside a transaction, which must then call PrepareCommit and FinishCommit.
 type Editor struct {
 	catalog     *Catalog
 	transaction *txn.Transaction
@@ -25,11 +29,7 @@ func (e *Editor) Snapshot() *Snapshot { return e.snapshot }
 
 // AllocateID returns an ID that is never returned again, even if the transaction rolls back.
 func (e *Editor) AllocateID(ctx context.Context) (keys.TableID, error) {
-	return e.catalog.allocateID(ctx)
-}
-
-func (c *Catalog) allocateID(ctx context.Context) (keys.TableID, error) {
-	index, err := c.reserveValues(ctx, relationIDCounter, 1)
+	index, err := e.catalog.reserveValues(ctx, relationIDCounter, 1)
 	return keys.FirstUserTableID + keys.TableID(index), err
 }
 
@@ -78,4 +78,51 @@ func markDropped(transaction *txn.Transaction, storageIDs []keys.TableID) error 
 func subtractStorage(relation, other *Relation) []keys.TableID {
 	otherIDs := other.listStorageIDs()
 	return slices.DeleteFunc(relation.listStorageIDs(), func(id keys.TableID) bool { return slices.Contains(otherIDs, id) })
+}
+
+// RunChange commits what edit changes, in a transaction of its own. It calls edit again after a conflict.
+func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Editor) error) error {
+	var editor *Editor
+	err := c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
+		if err != nil {
+			return err
+		}
+		editor = c.NewEditor(transaction, snapshot)
+		if err := edit(ctx, editor); err != nil {
+			return err
+		}
+		return c.PrepareCommit(transaction)
+	})
+	if err == nil {
+		c.FinishCommit(ctx, editor.snapshot)
+	}
+	return err
+}
+
+// PrepareCommit must directly precede the commit of a transaction that has used an Editor.
+func (c *Catalog) PrepareCommit(transaction *txn.Transaction) error {
+	transaction.HasLowestKeyAsPrimary = true // That is the version key.
+	transaction.AfterPrewrite = func(ctx context.Context) error { return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS()) }
+	return writeValue(transaction, getVersionKey(), transaction.ReadTS())
+}
+
+// FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of
+// its own. That is an optimization, so a failure is only logged.
+func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
+	c.signalDrop()
+	var splitKeys []keys.Key
+	for _, relation := range snapshot.ListRelations() {
+		for _, id := range subtractStorage(relation, snapshot.WithoutUncommittedChanges().byID[relation.ID]) {
+			splitKeys = append(splitKeys, keys.TablePrefix(id))
+		}
+	}
+	if len(splitKeys) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+	defer cancel()
+	if err := c.meta.SplitAt(ctx, splitKeys...); err != nil {
+		c.logger.Warn("cannot split at the start of a new table", "error", err)
+	}
 }

@@ -19,7 +19,7 @@ type Image struct {
 	Statistics map[keys.TableID]storedStatistics
 }
 
-// ReadImage returns the catalog that reader sees, without what is temporary, and without the indexes and constraints that are still being built.
+// ReadImage returns the catalog that reader sees, without the indexes and constraints that are still being built.
 func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Image, error) {
 	snapshot, err := c.GetSnapshot(ctx, reader.ReadTS())
 	if err != nil {
@@ -27,10 +27,7 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 	}
 	image := &Image{Roles: snapshot.ListRoles(), Counters: map[keys.TableID]uint64{}, Statistics: map[keys.TableID]storedStatistics{}}
 	counterIDs := []keys.TableID{rowIDCounter}
-	for _, relation := range snapshot.ListObjects() {
-		if relation.IsTemporary() || relation.ID == publicSchemaID {
-			continue
-		}
+	for _, relation := range snapshot.ListRelations() {
 		definition := *relation
 		if relation.Table != nil {
 			table := relation.Table.Clone()
@@ -64,11 +61,7 @@ func (i *Image) Encode() ([]byte, error) { return encodeValue(i) }
 // DecodeImage is the inverse of Encode.
 func DecodeImage(encoded []byte) (*Image, error) {
 	image := &Image{}
-	err := decodeValue(encoded, image)
-	for i := range image.Relations {
-		image.Relations[i].setDefaults()
-	}
-	return image, err
+	return image, decodeValue(encoded, image)
 }
 
 func (i *Image) listStorageIDs() (ids []keys.TableID) {

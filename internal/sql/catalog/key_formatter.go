@@ -12,9 +12,9 @@ func (f KeyFormatter) GetTableName(key keys.Key) string {
 		return ""
 	}
 	if codec := table.FindIndex(keys.DecodeTableID(key)); codec != nil {
-		return FormatName(table.Schema, codec.Index.Name)
+		return codec.Index.Name
 	}
-	return table.FormatName()
+	return table.Name
 }
 
 // FormatKey returns key with its column values, if it belongs to a table.

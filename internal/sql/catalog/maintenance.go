@@ -6,28 +6,40 @@ import (
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
-// dropInterval is the time between searches for spans that a failed gateway has dropped.
-const dropInterval = time.Minute
+const (
+	// repairInterval is how long the watermark may name a change that has not committed.
+	repairInterval = 10 * time.Second
+	// dropInterval is the time between searches for spans that a failed gateway has dropped.
+	dropInterval = time.Minute
+)
 
 // Run does the background work until ctx ends.
 func (c *Catalog) Run(ctx context.Context) {
-	dropTicker, estimateTicker := time.NewTicker(dropInterval), time.NewTicker(minEstimateAge)
+	repairTicker, dropTicker, estimateTicker := time.NewTicker(repairInterval), time.NewTicker(dropInterval), time.NewTicker(minEstimateAge)
+	defer repairTicker.Stop()
 	defer dropTicker.Stop()
 	defer estimateTicker.Stop()
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.maintainStatistics(ctx) })
 	background.Go(func() { c.preloadSnapshots(ctx) })
-	background.Go(func() { c.pollLocks(ctx) })
+	var previousWatermark protocol.Timestamp
 	for {
 		var err error
 		select {
 		case <-ctx.Done():
 			return
+		case <-repairTicker.C:
+			watermark := c.meta.CatalogWatermark()
+			if watermark == previousWatermark && c.getNewestSnapshot().version < watermark {
+				err = c.repairVersion(ctx, watermark)
+			}
+			previousWatermark = watermark
 		case <-dropTicker.C:
 			err = c.deleteDroppedSpans(ctx)
 		case <-c.dropSignal:
@@ -50,6 +62,18 @@ func (c *Catalog) preloadSnapshots(ctx context.Context) {
 	}
 }
 
+// repairVersion commits an empty change if the one that raised the watermark has not committed.
+// Until the version equals the watermark again, every transaction reads the version key.
+func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestamp) error {
+	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
+		if err != nil || snapshot.version >= watermark {
+			return err
+		}
+		return c.PrepareCommit(transaction)
+	})
+}
+
 func (c *Catalog) signalDrop() {
 	c.dropSignal.Notify()
 }
@@ -62,7 +86,7 @@ func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 			return err
 		}
 		// Their spans go to meta in a later round, once this transaction has won against their publication.
-		if err := c.abandonReservations(ctx, transaction); err != nil {
+		if err := c.abandonFailedRestorations(ctx, transaction); err != nil {
 			return err
 		}
 		for _, row := range rows {

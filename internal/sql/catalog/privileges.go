@@ -18,15 +18,12 @@ const (
 // Privileges is what one role may do according to one snapshot. It is immutable.
 type Privileges struct {
 	// Snapshot is the source of the privileges.
-	Snapshot           *Snapshot
-	IsSuperuser        bool
-	CanCreateTemporary bool
+	Snapshot    *Snapshot
+	IsSuperuser bool
 
 	// onAll applies to every relation, and byRelation only to those in Snapshot.
 	onAll      privilege.Set
 	byRelation map[keys.TableID]privilege.Set
-	// roles holds the role and those that it inherits.
-	roles map[RoleID]*Role
 }
 
 // ResolvePrivileges combines the grants to a role, to the roles that it inherits and to the public.
@@ -38,8 +35,7 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 	}
 	resolved.IsSuperuser = s.roles[id].IsSuperuser
 	inherited := s.ListInheritedRoles(id)
-	inherited[PublicID], resolved.roles = s.roles[PublicID], inherited
-	resolved.CanCreateTemporary = resolved.IsSuperuser || s.roles[PublicID].TemporaryGrant == nil
+	inherited[PublicID] = s.roles[PublicID]
 	if inherited[ReadAllDataID] != nil {
 		resolved.onAll |= privilege.Select
 	}
@@ -47,7 +43,6 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 		resolved.onAll |= privilege.Insert | privilege.Update | privilege.Delete
 	}
 	for _, role := range inherited {
-		resolved.CanCreateTemporary = resolved.CanCreateTemporary || role.TemporaryGrant != nil && *role.TemporaryGrant
 		for relationID, granted := range role.Grants {
 			// A historical read can name a dropped table, whose grants nobody can revoke any more.
 			if s.byID[relationID] != nil {
@@ -58,29 +53,12 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 	return resolved
 }
 
-// HasRole reports whether the role is or inherits the one with the ID id, or is a superuser.
-func (p *Privileges) HasRole(id RoleID) bool { return p.IsSuperuser || p.roles[id] != nil }
-
-// Get returns the privileges on the relation with the ID id. Its owner has all, and nobody has any without USAGE on its schema.
+// Get returns the privileges on the relation with the ID id.
 func (p *Privileges) Get(id keys.TableID) privilege.Set {
-	const all = privilege.AllOnTable | privilege.AllOnSequence | privilege.AllOnSchema
 	if p.IsSuperuser {
-		return all
+		return privilege.AllOnTable | privilege.AllOnSequence
 	}
-	switch relation := p.Snapshot.byID[id]; {
-	case relation == nil:
-		return p.onAll
-	case relation.Namespace == nil && !p.Get(p.Snapshot.LookupSchema(relation.Schema).ID).Contains(privilege.Usage):
-		return 0
-	case p.HasRole(relation.Owner):
-		return all
-	case relation.Namespace == nil:
-		return p.onAll | p.byRelation[id]
-	case p.onAll != 0 || id == publicSchemaID && p.roles != nil:
-		return privilege.Usage | p.byRelation[id]
-	default:
-		return p.byRelation[id]
-	}
+	return p.onAll | p.byRelation[id]
 }
 
 // GetCurrentSnapshot returns a catalog with every change that committed before the last timestamp
@@ -88,8 +66,8 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 // watermark is older than maxWatermarkAge.
 func (c *Catalog) GetCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
 	isRecent := time.Since(c.startTime)-time.Duration(c.watermarkTime.Load()) < maxWatermarkAge
-	if watermark, last := c.meta.CatalogWatermark(), c.observation.Load(); isRecent && last.isSettled(watermark) {
-		return last.snapshot, nil
+	if versions := *c.versions.Load(); isRecent && len(versions) > 0 && versions[0].version >= c.meta.CatalogWatermark() {
+		return versions[0].Snapshot, nil
 	}
 	return c.FetchCurrentSnapshot(ctx)
 }

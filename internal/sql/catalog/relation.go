@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -10,7 +9,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
-	"tessel/internal/sql/planner"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 )
@@ -25,38 +23,24 @@ const (
 	statisticsHeadersTableID
 	statisticsTableID
 	rolesTableID
-	// reservationsTableID lists the key prefixes that a restore or an index build is writing.
-	reservationsTableID
-	// tableLocksTableID has no rows, only the locks of TableLocks.
-	tableLocksTableID
+	// restorationsTableID lists the restores that are writing rows.
+	restorationsTableID
 )
 
 // formatVersion starts every value of the system tables.
 const formatVersion = 1
 
-// Relation is a table, a view, a sequence, a schema or a type. Exactly one of these fields is set. It is immutable.
+// Relation is a table, a view or a sequence. Exactly one of these fields is set. It is immutable.
 type Relation struct {
 	// ID is the relation's object ID. Table.ID, its key prefix, starts equal and changes at TRUNCATE.
-	ID keys.TableID
-	// Schema is empty for a schema.
-	Schema    string `cbor:",omitempty"`
-	Name      string
-	Table     *schema.Table    `cbor:",omitempty"`
-	View      *View            `cbor:",omitempty"`
-	Sequence  *Sequence        `cbor:",omitempty"`
-	Namespace *Namespace       `cbor:",omitempty"`
-	UserType  *schema.UserType `cbor:",omitempty"`
-	Owner     RoleID           `cbor:",omitempty"`
-	// Comments is keyed by "" for the relation itself, and otherwise by a result of FormatPartKey.
-	Comments map[string]string `cbor:",omitempty"`
-	// LockCount counts the transactions that have locked the table with LOCK, and then written rows.
-	LockCount uint64 `cbor:",omitempty"`
-	// IsDroppedAtCommit is set for a temporary table with ON COMMIT DROP, which is never stored.
-	IsDroppedAtCommit bool `cbor:",omitempty"`
+	ID       keys.TableID
+	Name     string
+	Table    *schema.Table `cbor:",omitempty"`
+	View     *View         `cbor:",omitempty"`
+	Sequence *Sequence     `cbor:",omitempty"`
 
-	codec    *rowcodec.Codec
-	indexes  []*Index
-	computed planner.ComputedValues
+	codec       *rowcodec.Codec
+	indexCodecs []*rowcodec.IndexCodec
 	// encoded is the stored form. Snapshots share a relation while it is unchanged.
 	encoded string
 }
@@ -65,7 +49,7 @@ type Relation struct {
 type View struct {
 	Query   string
 	Columns []ViewColumn
-	// Dependencies has FormatName of the relations that Query uses, also through other views.
+	// Dependencies names the relations that Query uses, also through other views.
 	Dependencies []string
 	// UsedColumns holds the sorted "table.column" names that Query uses, also through other views.
 	UsedColumns []string
@@ -95,14 +79,14 @@ type Sequence struct {
 // Codec returns the row codec of a table.
 func (r *Relation) Codec() *rowcodec.Codec { return r.codec }
 
-// Indexes returns a table's secondary indexes.
-func (r *Relation) Indexes() []*Index { return r.indexes }
+// IndexCodecs returns the codec of each of a table's indexes.
+func (r *Relation) IndexCodecs() []*rowcodec.IndexCodec { return r.indexCodecs }
 
 // FindIndex returns the table's index with the key prefix id, or nil.
-func (r *Relation) FindIndex(id keys.TableID) *Index {
-	for _, index := range r.indexes {
-		if index.Index.ID == id {
-			return index
+func (r *Relation) FindIndex(id keys.TableID) *rowcodec.IndexCodec {
+	for _, codec := range r.indexCodecs {
+		if codec.Index.ID == id {
+			return codec
 		}
 	}
 	return nil
@@ -116,11 +100,6 @@ func (r *Relation) FormatKey(key keys.Key) string {
 	return r.codec.FormatKey(key)
 }
 
-// isSame reports whether other, which may be nil, has the same definition.
-func (r *Relation) isSame(other *Relation) bool {
-	return r == other || other != nil && r.encoded == other.encoded
-}
-
 // listStorageIDs returns the key prefixes of r, which may be nil.
 func (r *Relation) listStorageIDs() []keys.TableID {
 	if r == nil || r.Table == nil {
@@ -129,35 +108,13 @@ func (r *Relation) listStorageIDs() []keys.TableID {
 	return r.Table.ListStorageIDs()
 }
 
-// setDefaults completes a definition of release 0.1.0, which had one schema and one owner.
-func (r *Relation) setDefaults() {
-	if r.Owner = cmp.Or(r.Owner, AdministratorID); r.Namespace == nil {
-		r.Schema = cmp.Or(r.Schema, PublicSchema)
-	}
-	if r.Table != nil {
-		r.Table.Schema = r.Schema
-	}
-}
-
-// FormatName returns the name for messages, with the schema unless that is PublicSchema.
-func (r *Relation) FormatName() string { return FormatName(r.Schema, r.Name) }
-
-// FormatPartKey returns the key in Relation.Comments of a "column" by its ID, or of an "index" or a "constraint" by its name.
-func FormatPartKey(kindName string, identifier any) string {
-	return fmt.Sprint(kindName, " ", identifier)
-}
-
-// GetKindName returns "table", "view", "sequence", "schema" or "type".
+// GetKindName returns "table", "view" or "sequence".
 func (r *Relation) GetKindName() string {
 	switch {
 	case r.Table != nil:
 		return "table"
 	case r.View != nil:
 		return "view"
-	case r.UserType != nil:
-		return "type"
-	case r.Namespace != nil:
-		return "schema"
 	default:
 		return "sequence"
 	}
@@ -208,11 +165,12 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 	if err := decodeValue(encoded, relation); err != nil {
 		return nil, fmt.Errorf("decode relation: %w", err)
 	}
-	if relation.setDefaults(); relation.Table != nil {
+	if relation.Table != nil {
 		if err := relation.Table.Validate(); err != nil {
 			return nil, err
 		}
-		return relation, relation.bindTable()
+		relation.codec = rowcodec.New(relation.Table)
+		relation.indexCodecs = relation.codec.NewIndexCodecs()
 	}
 	return relation, nil
 }

@@ -8,6 +8,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -22,6 +23,13 @@ type Restoration struct {
 	newIDs    map[keys.TableID]keys.TableID
 	recordKey keys.Key
 	hold      metaclient.Hold
+}
+
+// restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
+type restorationRecord struct {
+	// HeldTS holds back the GC safe point. Once that has passed it, the gateway of the restoration has failed.
+	HeldTS     protocol.Timestamp
+	StorageIDs []keys.TableID
 }
 
 // BeginRestoration fails if a name of image is in use. Otherwise the caller must call Close.
@@ -40,12 +48,11 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 		return nil, err
 	}
 	recordID := keys.FirstUserTableID + keys.TableID(firstIndex)
-	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{}, recordKey: newSystemKey(reservationsTableID, recordID)}
-	r.newIDs[publicSchemaID] = publicSchemaID
+	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{}, recordKey: newSystemKey(restorationsTableID, recordID)}
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
-	var record reservation
+	var record restorationRecord
 	for _, id := range image.listStorageIDs() {
 		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])
 	}
@@ -72,8 +79,8 @@ func checkNamesUnused(image *Image, snapshot *Snapshot) error {
 				names = append(names, index.Name)
 			}
 		}
-		if index := slices.IndexFunc(names, func(name string) bool { return name != "" && snapshot.HasName(relation.Schema, name) }); index >= 0 {
-			return sqlerror.New(sqlerror.DuplicateTable, "relation or schema %q of the backup already exists", FormatName(relation.Schema, names[index])).WithHint(hint)
+		if index := slices.IndexFunc(names, func(name string) bool { return name != "" && snapshot.HasName(name) }); index >= 0 {
+			return sqlerror.New(sqlerror.DuplicateTable, "relation %q of the backup already exists", names[index]).WithHint(hint)
 		}
 	}
 	for _, role := range image.Roles {
@@ -127,7 +134,7 @@ func (r *Restoration) Publish(ctx context.Context) error {
 }
 
 func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
-	relation.ID, relation.Owner = r.newIDs[relation.ID], r.getNewRoleID(relation.Owner)
+	relation.ID = r.newIDs[relation.ID]
 	if relation.Table != nil {
 		relation.Table = relation.Table.Clone()
 		relation.Table.ID = r.newIDs[relation.Table.ID]
@@ -166,7 +173,7 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 		}
 	}
 	for id, granted := range old.Grants {
-		role.Grants[r.newIDs[id]] |= granted
+		role.Grants[r.newIDs[id]] = granted
 	}
 	return editor.PutRole(role)
 }
@@ -175,7 +182,7 @@ func (r *Restoration) putRole(editor *Editor, old Role) error {
 func (r *Restoration) Close(ctx context.Context) {
 	defer r.hold.Release()
 	err := r.catalog.runTransaction(ctx, func(transaction *txn.Transaction) error {
-		var record reservation
+		var record restorationRecord
 		if err := readValue(ctx, transaction, r.recordKey, &record); err != nil || record.HeldTS == 0 {
 			return err
 		}
@@ -185,4 +192,24 @@ func (r *Restoration) Close(ctx context.Context) {
 		r.catalog.logger.Warn("leaving the end of a restore to the catalog's maintenance", "error", err)
 	}
 	r.catalog.signalDrop()
+}
+
+func (record restorationRecord) abandon(transaction *txn.Transaction, key keys.Key) error {
+	return errors.Join(markDropped(transaction, record.StorageIDs), transaction.Delete(key))
+}
+
+// abandonFailedRestorations marks the rows of the restorations whose gateways have failed as dropped.
+func (c *Catalog) abandonFailedRestorations(ctx context.Context, transaction *txn.Transaction) error {
+	rows, err := transaction.Scan(ctx, keys.TableSpan(restorationsTableID))
+	for _, row := range rows {
+		var record restorationRecord
+		if err := decodeValue(row.Value, &record); err != nil {
+			return err
+		}
+		hold, holdErr := c.meta.HoldSafePoint(record.HeldTS)
+		if hold.Release(); errors.Is(holdErr, metaclient.ErrBelowSafePoint) {
+			err = errors.Join(err, record.abandon(transaction, row.Key))
+		}
+	}
+	return err
 }

@@ -12,51 +12,34 @@ import (
 
 // Snapshot is one state of the catalog. It is immutable.
 type Snapshot struct {
-	// version increases with each committed change. It is 0 before the first.
+	// version is the start timestamp of the last committed change, or 0 before the first.
 	version protocol.Timestamp
-	byName  map[qualifiedName]*Relation
+	byName  map[string]*Relation
 	byID    map[keys.TableID]*Relation
 	roles   map[RoleID]*Role
 	// base is set if the snapshot has uncommitted changes, to the state without them.
 	base *Snapshot
 }
 
-// qualifiedName has no schemaName for a schema.
-type qualifiedName struct{ schemaName, name string }
-
 func newSnapshot(version protocol.Timestamp) *Snapshot {
-	s := &Snapshot{version: version, byName: map[qualifiedName]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
-	s.add(publicSchema)
-	return s
+	return &Snapshot{version: version, byName: map[string]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
 }
 
-// Lookup returns the relation called name in a schema, or nil.
-func (s *Snapshot) Lookup(schemaName, name string) *Relation {
-	return s.byName[qualifiedName{schemaName, name}]
-}
-
-// LookupTable returns the relation with the schema and the name of table, or nil.
-func (s *Snapshot) LookupTable(table *schema.Table) *Relation {
-	return s.Lookup(table.Schema, table.Name)
-}
+// Lookup returns the relation called name, or nil.
+func (s *Snapshot) Lookup(name string) *Relation { return s.byName[name] }
 
 // LookupID returns the relation with the object ID id, or nil.
 func (s *Snapshot) LookupID(id keys.TableID) *Relation { return s.byID[id] }
 
-// ListRelations returns all tables, views and sequences, sorted by ID.
+// ListRelations returns all relations, sorted by ID.
 func (s *Snapshot) ListRelations() []*Relation {
-	return slices.DeleteFunc(s.ListObjects(), func(r *Relation) bool { return r.Table == nil && r.View == nil && r.Sequence == nil })
-}
-
-// ListObjects is ListRelations for every kind.
-func (s *Snapshot) ListObjects() []*Relation {
 	return slices.SortedFunc(maps.Values(s.byID), func(a, b *Relation) int { return cmp.Compare(a.ID, b.ID) })
 }
 
 // FindIndexOwner returns the table that has an index or primary key called name, or nil.
-func (s *Snapshot) FindIndexOwner(schemaName, name string) *Relation {
+func (s *Snapshot) FindIndexOwner(name string) *Relation {
 	for _, relation := range s.byID {
-		if table := relation.Table; table != nil && name != "" && relation.Schema == schemaName &&
+		if table := relation.Table; table != nil && name != "" &&
 			(table.PrimaryKeyName == name || slices.ContainsFunc(table.Indexes, func(index schema.Index) bool { return index.Name == name })) {
 			return relation
 		}
@@ -64,9 +47,9 @@ func (s *Snapshot) FindIndexOwner(schemaName, name string) *Relation {
 	return nil
 }
 
-// HasName reports whether a relation or an index of a schema is called name.
-func (s *Snapshot) HasName(schemaName, name string) bool {
-	return s.Lookup(schemaName, name) != nil || s.FindIndexOwner(schemaName, name) != nil
+// HasName reports whether a relation or an index is called name.
+func (s *Snapshot) HasName(name string) bool {
+	return s.Lookup(name) != nil || s.FindIndexOwner(name) != nil
 }
 
 // MapKeyPrefixes returns the table that owns each key prefix, as its rows or as an index.
@@ -83,22 +66,6 @@ func (s *Snapshot) MapKeyPrefixes() map[keys.TableID]*Relation {
 // HasUncommittedChanges reports whether s is the result of an Editor.
 func (s *Snapshot) HasUncommittedChanges() bool { return s.base != nil }
 
-// ListChangedTables returns the committed definitions of the tables that the uncommitted changes alter or drop.
-func (s *Snapshot) ListChangedTables() []*Relation {
-	return slices.DeleteFunc(s.WithoutUncommittedChanges().ListRelations(), func(committed *Relation) bool {
-		return committed.Table == nil || s.byID[committed.ID] == committed
-	})
-}
-
-// HasSameVersion reports whether s and other have the same committed state.
-func (s *Snapshot) HasSameVersion(other *Snapshot) bool { return s.version == other.version }
-
-// HasDefinition reports whether s defines relation in the same way.
-func (s *Snapshot) HasDefinition(relation *Relation) bool {
-	found := s.byID[relation.ID]
-	return found != nil && found.encoded == relation.encoded
-}
-
 // IsNewTable reports whether the key span of relation was created by the uncommitted changes.
 func (s *Snapshot) IsNewTable(relation *Relation) bool {
 	if s.base == nil || relation.Table == nil {
@@ -109,7 +76,7 @@ func (s *Snapshot) IsNewTable(relation *Relation) bool {
 }
 
 func (s *Snapshot) add(relation *Relation) {
-	s.byName[qualifiedName{relation.Schema, relation.Name}], s.byID[relation.ID] = relation, relation
+	s.byName[relation.Name], s.byID[relation.ID] = relation, relation
 }
 
 // cloneUncommitted returns a copy of s for an Editor to change.
@@ -123,7 +90,7 @@ func (s *Snapshot) cloneUncommitted() *Snapshot {
 func (s *Snapshot) without(id keys.TableID) *Snapshot {
 	changed := s.cloneUncommitted()
 	if relation := s.byID[id]; relation != nil {
-		delete(changed.byName, qualifiedName{relation.Schema, relation.Name})
+		delete(changed.byName, relation.Name)
 		delete(changed.byID, id)
 	}
 	return changed

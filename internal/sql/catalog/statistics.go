@@ -24,8 +24,6 @@ const (
 	maxStatisticsAge  = time.Hour
 	// claimDuration is how long the other gateways leave a table to the one that has begun to analyze it.
 	claimDuration = 30 * time.Second
-	// maxSampleBytes bounds the memory of a table's sample.
-	maxSampleBytes = 256 << 20
 )
 
 // storedStatistics is a value of statisticsTableID.
@@ -46,10 +44,7 @@ type statisticsHeader struct {
 // uses them at once, and the others within statisticsInterval.
 func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 	c.estimates.getEntry(table)
-	if err := c.loadSizes(ctx, table); err != nil {
-		return err
-	}
-	regions, err := c.meta.ListRegions(ctx, keys.TableSpan(table.ID))
+	regions, err := c.loadSizes(ctx, table)
 	if err != nil {
 		return err
 	}
@@ -60,10 +55,8 @@ func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 	}
 	defer reader.Close()
 	// Reading segments would build them for tables and columns that no query scans.
-	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, MemoryPool: c.memory, BypassesSegments: true}}
-	memory := c.memory.NewBoundedAccount(maxSampleBytes)
-	defer memory.Clear()
-	sample, err := scanner.Sample(ctx, table, statistics.ListOrdinals(table), regions, float64(entry.sizeBytes)/entry.rowBytes, memory)
+	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, BypassesSegments: true}}
+	sample, err := scanner.Sample(ctx, table, statistics.ListOrdinals(table), regions, float64(entry.sizeBytes)/entry.rowBytes)
 	if err != nil {
 		return err
 	}

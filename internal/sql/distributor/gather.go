@@ -4,17 +4,13 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/syncutil"
-	"tessel/internal/txn/outcome"
+	"tessel/internal/txn"
 )
 
 var errInexactCoverage = errors.New("the pages do not cover each key of the scan exactly once")
@@ -28,13 +24,7 @@ type gather struct {
 	// exchangeID is 0 unless stores retain their results of at least minRetainedSize bytes.
 	exchangeID      uint64
 	minRetainedSize int64
-	relay           *outcome.Relay
-	startTime       time.Time
-	// outcomeHints is set by the first request to a coordinator, which holds hintCollection meanwhile.
-	outcomeHints   atomic.Pointer[protocol.OutcomeHints]
-	hintCollection syncutil.Semaphore
-	// hasLargeOutput is set once a response has reported that.
-	hasLargeOutput atomic.Bool
+	relay           *txn.OutcomeRelay
 
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page
@@ -52,8 +42,6 @@ type page struct {
 	response *protocol.FragmentResponse
 	// covered is set only if the request is ordered or the store has retained the rows.
 	covered []keys.Span
-	// memory is charged for the page until releasePage.
-	memory *admission.MemoryAccount
 }
 
 // cover passes pages that cover the sorted spans exactly once to accept, on the calling goroutine.
@@ -62,7 +50,7 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	if g.pages = make(chan page); g.request.IsOrdered {
 		g.pending = newPendingSpans(spans)
 	}
-	g.relay, g.hintCollection = g.Transaction.NewOutcomeRelay(ctx), syncutil.NewSemaphore(1)
+	g.relay = g.Transaction.NewOutcomeRelay(ctx)
 	defer g.relay.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	var err error
@@ -76,13 +64,16 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	}()
 	defer func() {
 		cancel()
-		for page := range g.pages { // Wait for the goroutine to return.
-			releasePage(page.response, page.memory)
+		for range g.pages { // Wait for the goroutine to return.
 		}
 	}()
 	for page := range g.pages {
-		checksum -= page.response.CoveredChecksum
-		if err := g.consumePage(page, accept); err != nil {
+		if checksum -= page.response.CoveredChecksum; g.request.IsOrdered {
+			if err := g.markCovered(page.covered); err != nil {
+				return err
+			}
+		}
+		if err := accept(page); err != nil {
 			return err
 		}
 	}
@@ -90,16 +81,6 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 		return errInexactCoverage
 	}
 	return err
-}
-
-func (g *gather) consumePage(received page, accept func(page) error) error {
-	defer releasePage(received.response, received.memory)
-	if g.request.IsOrdered {
-		if err := g.markCovered(received.covered); err != nil {
-			return err
-		}
-	}
-	return accept(received)
 }
 
 // runUnordered reads spans from the replicas that replicaRead selects. A transaction's own writes
@@ -115,23 +96,19 @@ func (g *gather) runUnordered(ctx context.Context, spans []keys.Span, replicaRea
 // returns the spans that are not covered.
 func (g *gather) readPages(ctx context.Context, group routing.SpanGroup, mayDecline bool) (remaining []keys.Span, err error) {
 	for {
-		answers, err := g.requestWithinPool(ctx, group, mayDecline)
+		answers, err := g.requestHedged(ctx, group, mayDecline)
 		if err != nil {
 			return keys.NewSpanSet(group.ListSpans()...).Spans(), err
 		}
-		for i, result := range answers {
+		for _, result := range answers {
 			if err := g.acceptAnswer(ctx, result); err != nil {
-				for _, dropped := range answers[i+1:] {
-					releasePage(dropped.response, dropped.memory)
-				}
 				return nil, err
 			}
 			remaining = append(remaining, result.rejected...)
 		}
 		if len(answers) == 1 && len(remaining) == 0 && len(answers[0].unread) > 0 {
-			isLarge := group.IsDelegated() && answers[0].response.Output != nil && 2*len(answers[0].unread) > len(group.Batches)
-			if group = answers[0].getUnreadGroup(); isLarge && len(group.Batches) > 1 {
-				// An exchange that is too large for the owners is spread over the stores, which retain their own rows.
+			if group = answers[0].getUnreadGroup(); group.IsDelegated() && answers[0].response.Output != nil {
+				// The stores of a large exchange retain their own rows, which spreads it over all of them.
 				return nil, g.runUnordered(ctx, keys.NewSpanSet(group.ListSpans()...).Spans(), g.Transaction.ReplicaRead, false)
 			}
 			continue
@@ -155,16 +132,14 @@ func (g *gather) acceptAnswer(ctx context.Context, result *answer) error {
 // submitPage passes the page of source to the consumer.
 func (g *gather) submitPage(ctx context.Context, source *answer) error {
 	if !source.coversKeys() {
-		releasePage(source.response, source.memory)
 		return nil
 	}
-	result := page{store: source.group.Store, response: source.response, memory: source.memory}
+	result := page{store: source.group.Store, response: source.response}
 	if g.request.IsOrdered || source.response.Output != nil {
 		result.covered = source.listCoveredSpans()
 	}
 	if g.request.IsOrdered {
 		if err := g.waitForPrecedingPages(ctx, getBounds(result.covered)); err != nil {
-			releasePage(source.response, source.memory)
 			return err
 		}
 	}
@@ -172,7 +147,6 @@ func (g *gather) submitPage(ctx context.Context, source *answer) error {
 	case g.pages <- result:
 		return nil
 	case <-ctx.Done():
-		releasePage(source.response, source.memory)
 		return ctx.Err()
 	}
 }

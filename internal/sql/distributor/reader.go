@@ -2,9 +2,7 @@ package distributor
 
 import (
 	"context"
-	"time"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -18,8 +16,6 @@ type Reader struct {
 	Transaction *txn.Transaction
 	// MemoryLimit is the query's memory budget on each store, in bytes. With 0, exec's default applies.
 	MemoryLimit int64
-	// MemoryPool is nil, or is charged for the pages that have arrived and have not been consumed.
-	MemoryPool *admission.MemoryPool
 	// BypassesSegments makes fragments read only the row store.
 	BypassesSegments bool
 	// ExchangeThreshold is the size of a result, in bytes, from which a store retains it for an
@@ -28,9 +24,7 @@ type Reader struct {
 }
 
 // Get returns the row of each key, or nil where there is none.
-func (r *Reader) Get(ctx context.Context, rowKeys []keys.Key, memory *admission.MemoryAccount) ([][]byte, error) {
-	defer func(previous *admission.MemoryAccount) { r.Transaction.ReadMemory = previous }(r.Transaction.ReadMemory)
-	r.Transaction.ReadMemory = memory
+func (r *Reader) Get(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	return r.Transaction.BatchGet(ctx, rowKeys)
 }
 
@@ -50,7 +44,7 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 
 func (r *Reader) newGather(ctx context.Context, request *exec.GatherRequest) (*gather, error) {
 	patches, err := r.Transaction.GetPatches(ctx, getBounds(request.Spans))
-	g := &gather{Reader: r, request: request, patches: patches, startTime: time.Now()}
+	g := &gather{Reader: r, request: request, patches: patches}
 	if request.Annotate != nil {
 		g.statistics.stores = map[protocol.NodeID]struct{}{}
 	}

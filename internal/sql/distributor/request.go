@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -28,8 +27,6 @@ type answer struct {
 	// The page covers the group's spans except for these, which are disjoint.
 	unread             []routing.SpanBatch
 	declined, rejected []keys.Span
-	// memory holds the size of the page until it is consumed.
-	memory *admission.MemoryAccount
 }
 
 // requestPage requests one page for group.
@@ -43,15 +40,7 @@ func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDe
 			err = &routing.StoreError{NodeID: group.Store.ID, Cause: err}
 		}
 	} else if err == nil {
-		if err = result.readRemainders(g.Router); response.HasLargeOutput {
-			g.hasLargeOutput.Store(true)
-		}
-	}
-	for _, index := range response.GetHedgedAssignmentIndexes() {
-		if int(index) < len(group.Batches) {
-			group.Batches[index].Store.MarkSlow()
-			g.statistics.recordHedge()
-		}
+		err = result.readRemainders(g.Router)
 	}
 	if ctx.Err() == nil {
 		g.statistics.record(group, response.GetStatistics(), err != nil || len(result.rejected) > 0)
@@ -74,18 +63,15 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.
 		MinRetainedSize:  g.minRetainedSize,
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
-		HasLargeOutput:   g.hasLargeOutput.Load(),
-		StagingIds:       g.Transaction.ListStagingIDs(),
-		OutcomeHints:     g.outcomeHints.Load(),
-	}
-	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
-		request.PageSize = retainedPageSize
 	}
 	if group.IsDelegated() {
 		for _, batch := range group.Batches {
 			request.Assignments = append(request.Assignments, &protocol.Assignment{StoreId: uint64(batch.Store.ID), Spans: keys.PackSpans(batch.Spans)})
 		}
 		return request
+	}
+	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
+		request.PageSize = retainedPageSize
 	}
 	spans := group.Batches[0].Spans
 	request.Spans = keys.PackSpans(spans)
@@ -134,7 +120,11 @@ func (a *answer) coversKeys() bool { return a.response.CoveredChecksum != 0 }
 
 // getUnreadGroup returns the group for the next page.
 func (a *answer) getUnreadGroup() routing.SpanGroup {
-	return routing.SpanGroup{Store: a.group.Store, Batches: a.unread}
+	group := routing.SpanGroup{Store: a.group.Store, Batches: a.unread}
+	if len(a.unread) == 1 {
+		group.Store = a.unread[0].Store
+	}
+	return group
 }
 
 // listCoveredSpans returns the sorted spans of the page.

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -33,8 +32,6 @@ type stage struct {
 	// They get no further task, but still supply their outputs.
 	failedDisks []*routing.Store
 	diskErr     error
-	// extraStores get tasks although they hold no input.
-	extraStores []*routing.Store
 }
 
 // taskResult is the response to a task, or the error of its call.
@@ -43,8 +40,6 @@ type taskResult struct {
 	store    *routing.Store
 	response *protocol.TaskResponse
 	err      error
-	// memory is charged for the page of response.
-	memory *admission.MemoryAccount
 }
 
 func (e *exchange) RunStage(ctx context.Context, request *exec.StageRequest, deliver func(page []byte) error) (exec.Outputs, error) {
@@ -64,7 +59,6 @@ func (e *exchange) RunStage(ctx context.Context, request *exec.StageRequest, del
 }
 
 func (s *stage) createTasks() []task {
-	s.extraStores = s.getDistribution().chooseExtraStores(s.threshold, s.Router.ListHealthyStores)
 	d, taskSize := s.getDistribution(), int64(maxTaskSize)
 	if s.MemoryLimit > 0 {
 		taskSize = min(taskSize, s.MemoryLimit/4+1)
@@ -88,7 +82,6 @@ func (s *stage) runTasks(ctx context.Context, tasks []task) error {
 			failedRoundCount = 0
 		}
 		tasks = remaining
-		s.extraStores = slices.DeleteFunc(s.extraStores, func(store *routing.Store) bool { return slices.Contains(lostStores, store.ID) })
 		for _, input := range slices.Concat(s.inputs...) {
 			if err := input.replaceShares(ctx, lostStores); err != nil {
 				return err
@@ -101,14 +94,10 @@ func (s *stage) runTasks(ctx context.Context, tasks []task) error {
 	return sqlerror.New(sqlerror.ConnectionFailure, "stores failed repeatedly, and %d tasks of the query remain", len(tasks))
 }
 
-// listExecutors returns the stores that hold inputs and extraStores, or else one other store, except for failedDisks.
+// listExecutors returns the stores that hold inputs, or else one other store, except for failedDisks.
 func (s *stage) listExecutors() ([]*routing.Store, error) {
 	hasFailedDisk := func(store *routing.Store) bool { return slices.Contains(s.failedDisks, store) }
 	if holders := slices.DeleteFunc(s.getDistribution().listStores(), hasFailedDisk); len(holders) > 0 || s.diskErr == nil {
-		// A store that answers only through a relay is probably cut off from some of the holders too.
-		if reachable := slices.DeleteFunc(slices.Clone(holders), (*routing.Store).HasFailed); len(reachable) > 0 {
-			return reachable, nil
-		}
 		return holders, nil
 	}
 	if others := slices.DeleteFunc(s.Router.ListHealthyStores(), hasFailedDisk); len(others) > 0 {
@@ -119,21 +108,16 @@ func (s *stage) listExecutors() ([]*routing.Store, error) {
 
 // runRound runs tasks until all are done or one reports lost stores.
 func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, lostStores []protocol.NodeID, err error) {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	// Each store runs one task at a time, so a slow client holds at most one page per store.
 	idle, err := s.listExecutors()
 	if err != nil {
 		return nil, nil, err
 	}
 	results := make(chan taskResult, len(idle))
-	var calls sync.WaitGroup
-	ctx, cancel := context.WithCancel(ctx)
-	defer func() {
-		cancel()
-		calls.Wait()
-		for len(results) > 0 {
-			(<-results).memory.Clear()
-		}
-	}()
 	for runningCount := 0; ; runningCount-- {
 		for i := 0; i < len(idle) && len(tasks) > 0 && lostStores == nil; {
 			store := idle[i]
@@ -172,9 +156,9 @@ func (s *stage) callStore(ctx context.Context, store *routing.Store, t task) tas
 	if s.request.DeliverFetched != nil {
 		request.MinRetainedSize = min(maxResponseSize, s.threshold*(maxResponseSize/DefaultExchangeThreshold))
 	}
-	result := taskResult{task: t, store: store, memory: &admission.MemoryAccount{Pool: s.MemoryPool}}
+	result := taskResult{task: t, store: store}
 	if request.Inputs, result.err = s.listInputs(t); result.err == nil {
-		result.response, result.err = s.runTaskWithinPool(ctx, store, request, result.memory)
+		result.response, result.err = routing.Call(ctx, store, protocol.StoreRunTask, request)
 	}
 	return result
 }
@@ -194,7 +178,6 @@ func (s *stage) listInputs(t task) (inputs []*protocol.TaskInput, err error) {
 
 // acceptResult delivers the result of a task, or else returns the stores whose failure has prevented that.
 func (s *stage) acceptResult(ctx context.Context, result taskResult) (lostStores []protocol.NodeID, err error) {
-	defer result.memory.Clear()
 	response := result.response
 	switch {
 	case result.err != nil:

@@ -99,7 +99,7 @@ func checkDepth(sql string) error {
 	var previous pg.Token
 	for _, scannedToken := range scanned.Tokens {
 		token := scannedToken.Token
-		if isComment(scannedToken) {
+		if token == pg.Token_SQL_COMMENT || token == pg.Token_C_COMMENT {
 			continue
 		}
 		if scannedToken.KeywordKind != pg.KeywordKind_NO_KEYWORD && previous == pg.Token_ASCII_46 {

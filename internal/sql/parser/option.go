@@ -19,9 +19,3 @@ func FormatOption(argument *pg.Node) string {
 		return argument.GetString_().GetSval()
 	}
 }
-
-// IsSnapshotOption reports whether option is the storage parameter by which CREATE TABLE AS reads a named snapshot.
-func IsSnapshotOption(option *pg.Node) bool {
-	definition := option.GetDefElem()
-	return definition.GetDefnamespace() == "" && definition.GetDefname() == "snapshot"
-}

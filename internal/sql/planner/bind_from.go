@@ -96,21 +96,18 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 	if found.ViewQuery != "" {
 		return b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias)
 	}
-	return b.bindNamedTable(found, name)
+	return b.bindTable(found, name.Alias)
 }
 
 func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Relation {
 	rejectIf(name.Catalogname != "", "a reference with a database name")
-	found := b.findRelation(name.Schemaname, name.Relname)
+	found := must(b.catalog.LookupRelation(name.Schemaname, name.Relname))
 	if found == nil {
 		qualified := name.Relname
 		if name.Schemaname != "" {
 			qualified = name.Schemaname + "." + qualified
 		}
 		fail(sqlerror.UndefinedTable, "relation %q does not exist", qualified)
-	}
-	if b.needsQualifier(name.Schemaname, found) {
-		b.edits.Relations[name] = found.Schema
 	}
 	if !slices.ContainsFunc(b.dependencies, found.hasSameName) {
 		b.dependencies = append(b.dependencies, found)
@@ -120,11 +117,9 @@ func (b *binder) lookupRelation(name *pg.RangeVar, required privilege.Set) *Rela
 }
 
 func (b *binder) recordAccess(relation *Relation, required privilege.Set) {
-	access := Access{Relation: relation, Privileges: required}
-	if depth := len(b.expandingViews); depth > 0 {
-		access.View = b.expandingViews[depth-1]
+	if len(b.expandingViews) == 0 {
+		b.accesses = append(b.accesses, Access{relation, required})
 	}
-	b.accesses = append(b.accesses, access)
 }
 
 func (r *Relation) hasSameName(other *Relation) bool {
@@ -137,21 +132,14 @@ func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
 	if found.Table == nil {
 		scan = logical.Scan{Table: &schema.Table{Name: found.Name}, VirtualSchema: found.Schema, RowCount: defaultVirtualRowCount}
 		for _, column := range found.Columns {
-			scan.Table.AddColumn(schema.Column{Name: column.Name, Type: column.Type, IsHidden: column.Name == TableOIDColumn})
+			scan.Table.AddColumn(schema.Column{Name: column.Name, Type: column.Type})
 		}
-	}
-	if slices.ContainsFunc(scan.Table.Indexes, func(index schema.Index) bool { return index.IsComputed() }) {
-		scan.Indexes = must(BindComputedValues(scan.Table)).Indexes
 	}
 	if found.RowCount > 0 {
 		scan.RowCount = found.RowCount
 	}
 	columns := mapSlice(scan.Table.Columns, func(column schema.Column) namedValue {
-		value := b.columns.NewColumn(column.Type)
-		if column.Domain != nil {
-			b.recordDomain(value, column.Domain.Name)
-		}
-		return namedValue{column.Name, value, column.IsHidden}
+		return namedValue{column.Name, b.columns.NewColumn(column.Type), column.IsHidden}
 	})
 	entry := rangeEntry{schemaName: found.Schema, name: found.Name, columns: columns, table: found.Table}
 	return source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)}
@@ -164,7 +152,6 @@ func (b *binder) bindView(view *Relation) relation {
 	if len(b.expandingViews) == maxViewDepth {
 		fail(sqlerror.StatementTooComplex, "views are nested more than %d levels deep", maxViewDepth)
 	}
-	defer b.enterStoredSQL()()
 	statements := must(parser.Parse(view.ViewQuery))
 	if len(statements) != 1 || statements[0].Node.GetSelectStmt() == nil {
 		fail(sqlerror.InvalidObjectDefinition, "definition of view %q is not one SELECT statement", view.Name)

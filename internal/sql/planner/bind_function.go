@@ -38,7 +38,7 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindExpandArray(s, call)
 	}
 	name := getBuiltinName(call.Funcname)
-	if s = s.allowRowArgument(name, call); name == "row_to_json" && s.hasJSONRow() {
+	if s = s.allowRowArgument(name, call); name == "row_to_json" && s.findWholeRow(s.jsonRow.GetColumnRef()) != nil {
 		name = "to_json"
 	}
 	switch {
@@ -46,7 +46,7 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindRegression(s, name, call)
 	case name == "pg_typeof" && len(call.Args) == 1:
 		requireScalarSyntax(name, call)
-		return b.bindTypeOf(b.bindExpression(s, call.Args[0]))
+		return expr.NewConstant(types.NewString(b.bindExpression(s, call.Args[0]).Type.WithoutModifier().String()), types.Text)
 	}
 	b.rejectMissingFunction(name)
 	if call.AggStar && name != string(plan.Count) && plan.IsAggregate(name) {
@@ -93,14 +93,11 @@ func orderNamedArguments(name string, arguments []*pg.Node) []*pg.Node {
 	return mapSlice(ordered, func(argument *pg.Node) *pg.Node { return cmp.Or(argument, pg.MakeAConstIntNode(0, -1)) })
 }
 
-// callFunction resolves a scalar function. The subscripts of an int2vector are one less than those of an array.
+// callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
 func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 	result := must(b.resolver.Call(name, arguments...))
 	b.changesSettings = b.changesSettings || name == "set_config"
-	if name == "set_config" || name == "setval" {
-		b.assignmentCount++
-	}
-	if (name == "array_lower" || name == "array_upper" || name == "array_position") && isZeroBased(arguments[0]) {
+	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
 	}
 	return result
@@ -133,32 +130,18 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 			}
 		}
 	}
-	call, convertResult := b.resolveAggregate(name, arguments)
-	if call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
-		rejectComparisonKeys(name, call.Arguments)
-	}
-	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
-	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
-	return convertResult(b.addAggregate(s, call))
-}
-
-// resolveAggregate returns the call of a plain or window aggregate, and the conversion that its result column needs.
-func (b *binder) resolveAggregate(name string, arguments []*expr.Expr) (call plan.AggregateCall, convertResult logical.Rewriter) {
-	if (name == "min" || name == "max") && len(arguments) == 1 && arguments[0].Type == (types.Type{Kind: types.KindPaddedChar}) {
-		return must(plan.ResolveAggregate(b.resolver, name, []*expr.Expr{expr.MarkPadding(arguments[0])})), expr.UnmarkPadding
-	}
-	isPadded := len(arguments) > 0 && arguments[len(arguments)-1].Type.Kind == types.KindPaddedChar
-	rejectIf(isPadded && slices.Contains([]string{"min", "max", "mode", "percentile_disc"}, name), name+" over character values of different lengths")
-	if call = must(plan.ResolveAggregate(b.resolver, name, arguments)); call.Function == plan.Min || call.Function == plan.Max {
+	call := must(plan.ResolveAggregate(b.resolver, name, arguments))
+	isExtreme := call.Function == plan.Min || call.Function == plan.Max
+	if isExtreme || call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
 		rejectComparisonKeys(name, call.Arguments)
 	}
 	if call.Type.Kind == types.KindChar {
 		call.Type.Modifier = call.Arguments[len(call.Arguments)-1].Type.Modifier // The length determines the padding.
 	}
-	return call, keepExpression
+	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
+	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
+	return b.addAggregate(s, call)
 }
-
-func keepExpression(e *expr.Expr) *expr.Expr { return e }
 
 // isArrayAggregate reports whether name is an aggregate with an array form.
 func isArrayAggregate(name string) bool {
@@ -170,20 +153,11 @@ func isArrayAggregate(name string) bool {
 func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *expr.Expr {
 	b.chargeExpansion(proto.Size(call))
 	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
-	if name == "json_agg" && s.hasJSONRow() {
-		name = expr.RowsJSON
-	}
 	return must(b.resolver.CallInternal(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {
-		return b.bindFunction(s, replaceFunction(call, plan.ArrayAgg, argument))
+		collect := proto.CloneOf(call)
+		collect.Funcname, collect.Args = []*pg.Node{pg.MakeStrNode(string(plan.ArrayAgg))}, []*pg.Node{argument}
+		return b.bindFunction(s, collect)
 	})...))
-}
-
-// replaceFunction returns a call of function with the DISTINCT, ORDER BY, FILTER and OVER clauses of call.
-func replaceFunction(call *pg.FuncCall, function plan.AggregateFunction, arguments ...*pg.Node) *pg.FuncCall {
-	return &pg.FuncCall{
-		Funcname: []*pg.Node{pg.MakeStrNode(string(function))}, Args: arguments, Location: call.Location,
-		AggDistinct: call.AggDistinct, AggOrder: call.AggOrder, AggWithinGroup: call.AggWithinGroup, AggFilter: call.AggFilter, Over: call.Over,
-	}
 }
 
 // isSetFunction reports whether name is a set-returning function, of the executor or with an array form.
@@ -207,7 +181,7 @@ func (b *binder) bindTableFunction(s *scope, call *pg.FuncCall, hasOrdinality bo
 	rejectIf(name == string(plan.Unnest) && len(call.Args) > 1, "unnest with several arguments outside FROM")
 	requireScalarSyntax(name, call)
 	arguments := b.bindExpressions(s, call.Args)
-	if name == string(plan.GenerateSubscripts) && len(arguments) == 2 && isZeroBased(arguments[0]) {
+	if name == string(plan.GenerateSubscripts) && len(arguments) == 2 && arguments[0].Type == types.Int2Vector {
 		name, arguments = string(plan.GenerateSeries), []*expr.Expr{
 			b.callFunction("array_lower", arguments), b.callFunction("array_upper", arguments),
 		}

@@ -6,7 +6,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
-	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/privilege"
@@ -43,13 +42,10 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 	case isPlainValues(query):
 		ordinals = getOrdinals(len(query.ValuesLists[0].GetList().Items))
 		s := &scope{parent: outer, clause: clause{"VALUES", subqueries}}
-		written := bindRows(query.ValuesLists, func(i int, node *pg.Node) *expr.Expr { return b.bindColumnValue(s, node, getColumn(i)) })
-		rows := b.completeRows(table, ordinals, written)
-		if len(written) > 1 && !slices.IsSorted(ordinals) && slices.ContainsFunc(written, hasSeveralSessionCalls) {
-			// PostgreSQL evaluates one row in the order of the table's columns, and several in the written order.
-			result.root = b.newValues(written)
-			result.outputs = b.completeRows(table, ordinals, [][]*expr.Expr{result.root.Defined})[0]
-		} else if logical.CollectColumns(slices.Concat(rows...)...).IsEmpty() {
+		rows := b.completeRows(table, ordinals, bindRows(query.ValuesLists, func(i int, node *pg.Node) *expr.Expr {
+			return b.bindColumnValue(s, node, getColumn(i))
+		}))
+		if logical.CollectColumns(slices.Concat(rows...)...).IsEmpty() {
 			result.Write.Rows = rows
 		} else {
 			result.root = b.newValues(rows)
@@ -72,11 +68,6 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		b.recordAccess(target.relation, privilege.Select)
 	}
 	return result
-}
-
-// hasSeveralSessionCalls reports whether the order of evaluation shows in row, as with nextval and currval.
-func hasSeveralSessionCalls(row []*expr.Expr) bool {
-	return len(slices.DeleteFunc(slices.Clone(row), func(value *expr.Expr) bool { return !value.IsVolatile() || value.IsSerializable() })) > 1
 }
 
 // isPlainValues reports whether query is VALUES without further clauses, so that
@@ -126,7 +117,7 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	table := target.relation.Table
 	result := &OnConflict{}
 	if node.Infer != nil {
-		result.ArbiterIDs = b.findArbiters(table, node.Infer)
+		result.KeyColumns = findConflictKey(table, node.Infer)
 	}
 	if node.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
 		return result
@@ -144,43 +135,23 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	return result
 }
 
-// findArbiters returns the key prefixes of the primary key and unique indexes that target names.
-func (b *binder) findArbiters(table *schema.Table, target *pg.InferClause) (arbiterIDs []keys.TableID) {
-	newColumn := func(ordinal int) *expr.Expr { return expr.NewColumn(ordinal, table.Columns[ordinal].Type) }
-	elements := mapSlice(target.IndexElems, func(node *pg.Node) *expr.Expr {
+// findConflictKey returns the columns of the primary key or unique index that target names.
+func findConflictKey(table *schema.Table, target *pg.InferClause) []int {
+	rejectIf(target.WhereClause != nil, "WHERE in a conflict target")
+	ordinals := mapSlice(target.IndexElems, func(node *pg.Node) int {
 		element := node.GetIndexElem()
-		rejectIf(len(element.Collation) > 0 || len(element.Opclass) > 0 ||
+		rejectIf(element.Name == "" || len(element.Collation) > 0 || len(element.Opclass) > 0 ||
 			element.Ordering != pg.SortByDir_SORTBY_DEFAULT || element.NullsOrdering != pg.SortByNulls_SORTBY_NULLS_DEFAULT,
-			"a collation, an operator class or an order in a conflict target")
-		if element.Expr != nil {
-			return b.bindRowExpression(table, element.Expr)
-		}
-		return newColumn(findTargetColumn(table, &pg.ResTarget{Name: element.Name}))
+			"a conflict target other than column names")
+		return findTargetColumn(table, &pg.ResTarget{Name: element.Name})
 	})
-	var conditions []*expr.Expr
-	if target.WhereClause != nil {
-		conditions = b.bindRowExpression(table, target.WhereClause).Conjuncts()
-	}
-	containsAll := func(superset, subset []*expr.Expr) bool {
-		return !slices.ContainsFunc(subset, func(e *expr.Expr) bool { return !slices.ContainsFunc(superset, e.Equal) })
-	}
-	primaryKey := schema.Index{ID: table.ID, Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey}
-	expressions := append([]logical.IndexExpressions{{}}, must(BindComputedValues(table)).Indexes...)
-	for i, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
-		indexKeys := slices.Clone(expressions[i].Keys)
-		for _, ordinal := range index.Columns {
-			if ordinal >= 0 {
-				indexKeys = append(indexKeys, newColumn(ordinal))
-			}
-		}
+	slices.Sort(ordinals)
+	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey}
+	for _, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
 		isNamed := target.Conname != "" && index.Name == target.Conname
-		isInferred := containsAll(indexKeys, elements) && containsAll(elements, indexKeys) && containsAll(conditions, expressions[i].Predicate.Conjuncts())
-		if index.IsUnique && !index.IsBuilding && (isNamed || isInferred) {
-			arbiterIDs = append(arbiterIDs, index.ID)
+		if index.IsUnique && !index.IsBuilding && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
+			return index.Columns
 		}
-	}
-	if arbiterIDs != nil {
-		return arbiterIDs
 	}
 	if target.Conname != "" {
 		fail(sqlerror.UndefinedObject, "constraint %q for table %q does not exist", target.Conname, table.Name)

@@ -27,17 +27,8 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	if returnsRecords != (len(item.Coldeflist) > 0) {
 		fail(sqlerror.SyntaxError, "a column definition list is required for functions that return records, and not allowed for others")
 	}
-	listsOptions := call != nil && name == "pg_options_to_table" && len(call.Args) == 1
-	if listsOptions {
-		node = pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode(string(plan.Unnest))}, call.Args, call.Location)
-	}
 	query, position := b.bindFunctionRows(s, node, name, item.Ordinality)
 	switch value := query.columns[0].value; {
-	case listsOptions:
-		extract := func(pattern string) *expr.Expr {
-			return must(b.resolver.Call("substring", value, expr.NewConstant(types.NewString(pattern), types.Text)))
-		}
-		query.columns = []namedValue{{name: "option_name", value: extract("^[^=]*")}, {name: "option_value", value: extract("=(.*)")}}
 	case returnsRecords:
 		query.columns = b.bindRecordFields(value, item.Coldeflist)
 	case call != nil && isJSONFunction(name, "each", "each_text"):
@@ -57,7 +48,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	if item.Ordinality {
 		query.columns = append(query.columns, namedValue{name: "ordinality", value: position})
 	}
-	return b.newSource(query, rangeEntry{name: name, isScalar: len(query.columns) == 1 && !returnsRecords}, item.Alias)
+	return b.newSource(query, rangeEntry{name: name}, item.Alias)
 }
 
 // bindFunctionRows returns the results of the call node, and their positions if hasOrdinality is set.
@@ -97,7 +88,7 @@ func isJSONFunction(name string, suffixes ...string) bool {
 func (b *binder) bindRecordFields(object *expr.Expr, definitions []*pg.Node) []namedValue {
 	return mapSlice(definitions, func(node *pg.Node) namedValue {
 		definition := node.GetColumnDef()
-		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), b.bindTypeName(definition.TypeName)
+		key, columnType := expr.NewConstant(types.NewString(definition.Colname), types.Text), bindTypeName(definition.TypeName)
 		rejectIf(columnType.IsArray, "an array in a column definition list")
 		member := must(b.resolver.Operator("->>", object, key))
 		if columnType == types.JSON || columnType == types.JSONB {

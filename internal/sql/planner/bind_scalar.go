@@ -22,7 +22,6 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) *expr.Expr {
 	enclosing := b.current
 	b.current = node
 	bound := b.dispatchExpression(s, node)
-	rejectLostBounds(bound)
 	b.current = enclosing
 	return bound
 }
@@ -175,23 +174,15 @@ func (b *binder) bindBooleanTest(s *scope, test *pg.BooleanTest) *expr.Expr {
 }
 
 func (b *binder) bindCast(s *scope, cast *pg.TypeCast) *expr.Expr {
-	found := b.resolveTypeName(cast.TypeName)
-	target := found.Type
-	if array := cast.Arg.GetAArrayExpr(); array != nil && target.IsArray && target != types.Int2Vector && !found.IsDomain {
+	target := bindTypeName(cast.TypeName)
+	if array := cast.Arg.GetAArrayExpr(); array != nil && target.IsArray {
 		return must(b.resolver.Array(target, b.bindExpressions(s, array.Elements)...))
 	}
 	operand := b.bindExpression(s, cast.Arg)
 	if field, hasField := getIntervalField(cast.TypeName); hasField {
 		operand = applyIntervalField(operand, field)
 	}
-	value := must(b.resolver.Coerce(operand, target, expr.Explicit))
-	rejectCastOfBounds(operand, target, value)
-	if found.IsDomain {
-		b.checkDomainValue(found, cast.TypeName, value)
-		value = new(*value) // The operand keeps its own type.
-		b.recordDomain(value, found.Name)
-	}
-	return value
+	return must(b.resolver.Coerce(operand, target, expr.Explicit))
 }
 
 func (b *binder) bindCase(s *scope, node *pg.CaseExpr) *expr.Expr {
@@ -247,15 +238,12 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 		switch {
 		case indices == nil:
 			value = b.bindField(value, step.GetString_().GetSval())
-		case isZeroBased(value):
+		case value.Type == types.Int2Vector:
 			rejectIf(indices.IsSlice, "a slice of an int2vector")
 			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))
 			value = must(b.resolver.Call("subscript", value, position))
-		case value.Type == types.Name && !indices.IsSlice:
-			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))
-			value = must(b.resolver.Coerce(must(b.resolver.Call("substr", value, position, newInteger(1))), types.InternalChar, expr.Explicit))
 		case value.Type == types.JSONB && !indices.IsSlice:
-			value = must(b.resolver.Call("jsonb_extract_path", value, b.bindJSONSubscript(s, indices.Uidx)))
+			value = must(b.resolver.Operator("->", value, b.bindExpression(s, indices.Uidx)))
 		case value.Type.IsArray:
 			rejectIf(len(node.Indirection) > 1, "a multidimensional array")
 			arguments := []*expr.Expr{value}
@@ -268,15 +256,6 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 		}
 	}
 	return value
-}
-
-// bindJSONSubscript binds an integer or a string as a step of a path, which applies to both arrays and objects.
-func (b *binder) bindJSONSubscript(s *scope, node *pg.Node) *expr.Expr {
-	step := b.bindTyped(s, node)
-	if !expr.CanCast(step.Type, types.Int4, expr.Implicit) && !expr.CanCast(step.Type, types.Text, expr.Implicit) {
-		fail(sqlerror.DatatypeMismatch, "a jsonb subscript must be of type integer or text, not %s", step.Type)
-	}
-	return must(b.resolver.Coerce(step, types.Text, expr.Explicit))
 }
 
 // bindArrayIndex binds a subscript, or returns fallback for the omitted bound of a slice.

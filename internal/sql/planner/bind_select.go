@@ -7,7 +7,6 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -34,8 +33,6 @@ func (b *binder) projectRelation(query relation) relation {
 // between its FROM clause and its select list.
 type queryState struct {
 	from source
-	// targetNodes holds the syntax of each output, or nil for one that * stands for. It is empty without subqueries.
-	targetNodes []*pg.Node
 	grouping
 	windowing
 	// setFunctions holds the set-returning functions of the select list, which are joined laterally to its rows.
@@ -48,8 +45,8 @@ type selection struct {
 	sortKeys   []plan.SortKey
 	distinctOn []*expr.Expr
 	isDistinct bool
-	// setFunctions holds the set-returning functions of the select list, which node does not include yet.
-	setFunctions []*logical.Node
+	// positions holds the row numbers of the set-returning functions, which break the ties of sortKeys.
+	positions []*expr.Expr
 }
 
 // mapExpressions rewrites the expressions of s, but not its node.
@@ -61,9 +58,7 @@ func (s *selection) mapExpressions(rewrite logical.Rewriter) {
 
 // bindSelect binds a query that is not the statement itself.
 func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
-	if len(statement.LockingClause) > 0 {
-		return b.bindLockingSubquery(outer, statement)
-	}
+	rejectIf(len(statement.LockingClause) > 0, "FOR UPDATE or FOR SHARE in a subquery")
 	query, _ := b.bindQuery(outer, statement)
 	return query
 }
@@ -98,17 +93,9 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	const allFeatures = subqueries | aggregates | windowFunctions | setFunctions
 	b.defineWindows(s, statement.WindowClause)
 	var result selection
-	subqueryCount := len(b.deferred) + len(b.initPlans)
 	result.columns = b.bindTargets(s.enterClause("SELECT", allFeatures), statement.TargetList)
-	if len(b.deferred)+len(b.initPlans) > subqueryCount {
-		state.targetNodes = listTargetNodes(s, statement.TargetList)
-	}
-	if len(statement.SortClause)+len(statement.DistinctClause)+len(statement.GroupClause) > 0 {
-		b.separateVolatileOutputs(result.columns)
-	}
 	result.node = b.addFilter(state.from.node, b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.WhereClause))
 	having := b.bindCondition(s.enterClause("HAVING", subqueries|aggregates), "HAVING", statement.HavingClause)
-	b.bindGroupBy(s.enterClause("GROUP BY", subqueries), result.columns, statement)
 	result.sortKeys = b.bindSortKeys(statement.SortClause, func(node *pg.Node) *expr.Expr {
 		return b.bindOutputReference(s.enterClause("ORDER BY", allFeatures), result.columns, node)
 	})
@@ -119,19 +106,15 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 			result.distinctOn = append(result.distinctOn, b.bindOutputReference(s.enterClause("DISTINCT ON", allFeatures), result.columns, node))
 		}
 	}
+	b.bindGroupBy(s.enterClause("GROUP BY", subqueries), result.columns, statement)
 
-	rewrite := logical.Rewriter(keepExpression)
+	rewrite := logical.Rewriter(func(e *expr.Expr) *expr.Expr { return e })
 	if state.isGrouped = state.isGrouped || having != nil; state.isGrouped {
 		rewrite = func(e *expr.Expr) *expr.Expr { return b.rewriteOverGroups(state, e) }
 		result.node = b.projectGroupKeys(state, result.node)
 		// Rewriting may add columns that depend on a grouped primary key, so it comes first.
 		having = rewrite.Apply(having)
 		result.mapExpressions(rewrite)
-		for _, call := range state.calls {
-			if call.Function.IsOrderedSet() {
-				rewrite.ApplyAll(call.Arguments[:len(call.Arguments)-1]) // The direct arguments must be grouped.
-			}
-		}
 	}
 	for i, window := range state.windows {
 		state.windows[i].operator = window.operator.MapExpressions(rewrite).(logical.Window)
@@ -146,21 +129,12 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	for _, window := range state.windows {
 		result.node = b.addNode(window.operator, window.columns, result.node)
 	}
-	result.setFunctions = state.setFunctions
-	return result
-}
-
-// separateVolatileOutputs gives each repetition of a volatile output a column of its own. Sorting
-// and grouping would otherwise take it for the first one, and evaluate both once.
-func (b *binder) separateVolatileOutputs(outputs []namedValue) {
-	var seen []*expr.Expr
-	for i, value := range listValues(outputs) {
-		if slices.ContainsFunc(seen, value.Equal) {
-			outputs[i].value = b.deferVolatile(value)
-		} else if value.IsVolatile() {
-			seen = append(seen, value)
-		}
+	if len(state.setFunctions) > 0 {
+		functions, _ := zipSetFunctions(state.setFunctions)
+		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, functions.Outer), functions)
 	}
+	result.positions = mapSlice(state.setFunctions, func(function *logical.Node) *expr.Expr { return function.Defined[1] })
+	return result
 }
 
 // bindTargets binds a select list or a RETURNING list.
@@ -170,29 +144,14 @@ func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
 		target := node.GetResTarget()
 		if reference := target.Val.GetColumnRef(); isStar(reference) {
 			columns = append(columns, s.expandStar(reference)...)
-			if target.Name == CopyStarName {
-				columns = omitGeneratedColumns(columns, s.entries[0].table)
-			}
 		} else {
 			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: getTargetName(target)})
-			rejectIf(isZeroBasedArray(columns[len(columns)-1].value), zeroBasedArray)
 		}
 		if len(columns) > maxTargetCount {
 			fail(sqlerror.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)
 		}
 	}
 	return columns
-}
-
-func listTargetNodes(s *scope, targets []*pg.Node) (nodes []*pg.Node) {
-	for _, target := range targets {
-		if value := target.GetResTarget().Val; isStar(value.GetColumnRef()) {
-			nodes = append(nodes, make([]*pg.Node, len(s.expandStar(value.GetColumnRef())))...)
-		} else {
-			nodes = append(nodes, value)
-		}
-	}
-	return nodes
 }
 
 // getBareName returns the name of an unqualified column reference, or "".
@@ -208,21 +167,6 @@ func getBareName(node *pg.Node) string {
 // type, that output becomes text.
 func (b *binder) bindOutputReference(s *scope, outputs []namedValue, node *pg.Node) *expr.Expr {
 	b.current = node
-	index := findOutput(s, outputs, node)
-	var value *expr.Expr
-	if index < 0 {
-		value = b.bindTyped(s, node)
-	} else {
-		value = b.resolveUnknown(outputs[index].value)
-		outputs[index].value = value
-	}
-	requireComparable(value)
-	b.current = nil
-	return value
-}
-
-// findOutput returns the index of the one of outputs whose name, position or syntax node is, or -1.
-func findOutput(s *scope, outputs []namedValue, node *pg.Node) int {
 	index := -1
 	if literal := node.GetAConst(); literal != nil {
 		if literal.GetIval() == nil {
@@ -240,11 +184,16 @@ func findOutput(s *scope, outputs []namedValue, node *pg.Node) int {
 			index = i
 		}
 	}
-	if index < 0 && s.query != nil && node.GetColumnRef() == nil {
-		// Each binding of a subquery has its own columns, so only the syntax shows that two are the same.
-		return slices.IndexFunc(s.query.targetNodes, func(target *pg.Node) bool { return target != nil && parser.IsSameTree(target, node) })
+	var value *expr.Expr
+	if index < 0 {
+		value = b.bindTyped(s, node)
+	} else {
+		value = b.resolveUnknown(outputs[index].value)
+		outputs[index].value = value
 	}
-	return index
+	requireComparable(value)
+	b.current = nil
+	return value
 }
 
 // requireComparable rejects values that cannot be sorted or grouped.
@@ -301,11 +250,6 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 	}
 	s.checkDistinctOrder()
 	keys := slices.Concat(listSortExpressions(s.sortKeys), s.distinctOn)
-	// As in PostgreSQL, a sorted DISTINCT ON selects its rows before the set-returning functions that no key needs.
-	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.usesSetFunction(s.setFunctions, keys...)
-	if !expandsLast {
-		s.node = b.joinSetFunctions(s.node, s.setFunctions)
-	}
 	var keyColumns []*expr.Expr
 	s.node, keyColumns = b.project(s.node, keys)
 	s.mapExpressions(func(e *expr.Expr) *expr.Expr {
@@ -318,16 +262,11 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 		s.relation = b.projectRelation(s.relation)
 		s.node = removeDuplicates(s.node, listValues(s.columns))
 	}
-	if expandsLast {
-		sorted := logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
-		s.node = b.joinSetFunctions(logical.New(logical.Distinct{Keys: s.distinctOn}, nil, sorted), s.setFunctions)
-		s.distinctOn = nil
-	}
 	tieKeys := s.sortKeys
 	if len(s.sortKeys) > 0 {
-		for _, function := range s.setFunctions {
+		for _, position := range s.positions {
 			if !s.isDistinct {
-				s.sortKeys = append(s.sortKeys, plan.SortKey{Expr: function.Defined[1]}) // The position breaks ties.
+				s.sortKeys = append(s.sortKeys, plan.SortKey{Expr: position})
 			}
 		}
 		s.node = logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
@@ -350,14 +289,13 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 	// The stores and the gateway each evaluate a limit, so a volatile one is computed once beforehand.
 	counts := logical.NewSingleRow()
 	limit = limit.MapExpressions(func(count *expr.Expr) *expr.Expr {
-		count = b.deferVolatile(count)
+		if count.IsVolatile() {
+			count = b.deferColumn(count.Type, deferredColumn{value: count})
+		}
 		counts = b.attachDeferred(counts, logical.CollectColumns(count))
 		return count
 	}).(logical.Limit)
 	if statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
-		if statement.LimitCount.GetAConst().GetIsnull() {
-			fail(sqlerror.InvalidRowCountInLimitClause, "row count cannot be null in FETCH FIRST ... WITH TIES")
-		}
 		input, limit.Count = b.keepTies(input, limit, sortKeys), nil
 	}
 	if counts.Size > 1 {

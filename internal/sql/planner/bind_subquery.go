@@ -28,19 +28,11 @@ func (b *binder) deferColumn(columnType types.Type, definition deferredColumn) *
 	return column
 }
 
-// deferVolatile returns a column for one evaluation of value per row if it is volatile, and otherwise value.
-func (b *binder) deferVolatile(value *expr.Expr) *expr.Expr {
-	if !value.IsVolatile() {
-		return value
-	}
-	return b.deferColumn(value.Type, deferredColumn{value: value})
-}
-
 // shareValue returns an expression to use useCount times for one evaluation of value.
 func (b *binder) shareValue(s *scope, value *expr.Expr, useCount int) *expr.Expr {
 	if useCount > 1 && value.IsVolatile() {
 		rejectIf(!s.allows(subqueries), "a volatile CASE operand in "+s.clause.name)
-		return b.deferVolatile(value)
+		return b.deferColumn(value.Type, deferredColumn{value: value})
 	}
 	b.chargeCopies(value, useCount-1)
 	return value
@@ -136,11 +128,7 @@ func (b *binder) project(input *logical.Node, values []*expr.Expr) (*logical.Nod
 
 func (b *binder) bindSubqueryRows(s *scope, link *pg.SubLink) relation {
 	rejectIf(!s.allows(subqueries), "a subquery in "+s.clause.name)
-	// Such a subquery runs even where its value is not needed, which must leave no more than a gap in a sequence.
-	assignmentCount := b.assignmentCount
-	subquery := b.bindSelect(s, link.Subselect.GetSelectStmt())
-	rejectIf(b.assignmentCount > assignmentCount, "setval or set_config in a subquery of an expression")
-	return subquery
+	return b.bindSelect(s, link.Subselect.GetSelectStmt())
 }
 
 // bindSubqueryColumns binds a subquery that must have columnCount columns.
@@ -178,7 +166,11 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		}
 		left := b.bindRow(s, link.Testexpr)
 		subquery, right := b.bindSubqueryColumns(s, link, len(left))
-		left = mapSlice(left, b.deferVolatile)
+		for i, field := range left {
+			if field.IsVolatile() {
+				left[i] = b.deferColumn(field.Type, deferredColumn{value: field})
+			}
+		}
 		// x op ALL (q) is NOT (NOT (x op y) for ANY y in q).
 		isAll := link.SubLinkType == pg.SubLinkType_ALL_SUBLINK
 		test := negateIf(isAll, must(b.resolver.CoerceToBool("ANY", b.compareRows(operator, left, right))))
@@ -222,14 +214,10 @@ func (b *binder) deferScalars(subquery *logical.Node, values ...*expr.Expr) []*e
 func (b *binder) collectArray(subquery *logical.Node, element *expr.Expr) *expr.Expr {
 	rejectIf(element.Type.IsArray, "a multidimensional array")
 	arrayType := element.Type.WithoutModifier().Array()
-	if element.Type.Kind == types.KindChar {
-		arrayType = element.Type.Array() // The length determines the padding.
-	}
 	if !b.isCorrelated(subquery) {
 		return b.addInitPlan(plan.InitPlanArray, arrayType, subquery, element)
 	}
 	call := must(plan.ResolveAggregate(b.resolver, string(plan.ArrayAgg), []*expr.Expr{element}))
-	call.Type = arrayType
 	array := b.columns.NewColumn(call.Type)
 	aggregate := logical.New(logical.Aggregate{Calls: []plan.AggregateCall{call}}, []*expr.Expr{array}, subquery)
 	return b.deferScalars(aggregate, must(b.resolver.Coalesce(array, expr.NewConstant(types.NewArray(nil), arrayType))))[0]

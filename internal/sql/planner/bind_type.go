@@ -6,14 +6,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
-	"tessel/internal/schema"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
 // unsupportedTypes lists built-in types of PostgreSQL that Tessel lacks.
-const unsupportedTypes = " bit varbit timetz money cidr macaddr xml point line box circle polygon path" +
+const unsupportedTypes = " bit varbit timetz money inet cidr macaddr xml point line box circle polygon path" +
 	" tsvector tsquery int4range int8range numrange tsrange tstzrange daterange record "
 
 // intervalFields maps the parser's bit mask of INTERVAL '1' DAY to the unit.
@@ -21,101 +19,12 @@ var intervalFields = map[int32]string{1 << 1: "month", 1 << 2: "year", 1 << 3: "
 
 const allIntervalFields = 0x7FFF
 
-// bindTypeName resolves a type name other than a domain with constraints.
-func (b *binder) bindTypeName(typeName *pg.TypeName) types.Type {
-	found := b.resolveTypeName(typeName)
-	rejectIf(found.NotNull || len(found.Checks) > 0, "a domain with constraints in this position")
-	return found.Type
-}
-
-// findUserType returns nil if there is no such enum or domain.
-func (b *binder) findUserType(typeName *pg.TypeName) *schema.UserType {
-	names := append([]string{""}, parser.ListNames(typeName.Names)...)
-	schemaName, name := strings.Join(names[1:len(names)-1], "."), names[len(names)-1]
-	if schemaName == "" && b.isStored {
-		schemaName = publicSchema
-	}
-	if b.catalog == nil {
-		for i := 0; b.rowTable != nil && i < len(b.rowTable.Columns); i++ {
-			if found := b.rowTable.Columns[i].Type; found.Kind == types.KindEnum && found.Enum.Schema == schemaName && found.Enum.Name == name {
-				return &schema.UserType{Type: found}
-			}
-		}
-		return nil
-	}
-	found, foundSchema := b.catalog.LookupType(schemaName, name)
-	if found != nil && b.literals != nil && (foundSchema != publicSchema || b.qualifiesPublic) {
-		b.edits.Types[typeName] = foundSchema
-	}
-	if found != nil {
-		found = new(*found)
-		found.Name = schema.TypeName{Schema: foundSchema, Name: name}
-	}
-	return found
-}
-
-func (b *binder) recordDomain(value *expr.Expr, domain schema.TypeName) {
-	if b.domains == nil {
-		b.domains = map[*expr.Expr]schema.TypeName{}
-	}
-	b.domains[value] = domain
-}
-
-// bindTypeOf binds pg_typeof. No regtype value stands for an enum or a domain, so their names have the type text.
-func (b *binder) bindTypeOf(value *expr.Expr) *expr.Expr {
-	name, isUserType := b.domains[value]
-	for other := range b.domains {
-		// Some expressions, such as COALESCE and UNION, pass a domain on.
-		rejectIf(!isUserType && (value.Kind != expr.KindCall || value.Type.IsArray) && other.Type.Kind == value.Type.Kind, "pg_typeof of an expression that may have a domain")
-	}
-	if !isUserType && value.Type.Kind == types.KindEnum {
-		name, isUserType = schema.TypeName{Schema: value.Type.Enum.Schema, Name: value.Type.Enum.Name}, true
-	}
-	if !isUserType {
-		return expr.NewConstant(types.NewInt(int64(value.Type.OID())), types.RegType)
-	}
-	rejectIf(b.catalog == nil, "pg_typeof in this position")
-	text := expr.QuoteIdentifier(name.Name)
-	if _, visibleSchema := b.catalog.LookupType("", name.Name); visibleSchema != name.Schema {
-		text = expr.QuoteIdentifier(name.Schema) + "." + text
-	}
-	if value.Type.IsArray && b.domains[value] != name {
-		text += "[]"
-	}
-	return expr.NewConstant(types.NewString(text), types.Text)
-}
-
-// checkDomainValue evaluates the constraints of a domain, which a cast can do only for a constant.
-func (b *binder) checkDomainValue(domain *schema.UserType, typeName *pg.TypeName, value *expr.Expr) {
-	if !domain.NotNull && len(domain.Checks) == 0 {
-		return
-	}
-	rejectIf(value.Kind != expr.KindConstant, "a cast of a value other than a literal to a domain with constraints")
-	name := getBuiltinName(typeName.Names)
-	if domain.NotNull && value.Value.IsNull() {
-		fail(sqlerror.NotNullViolation, "domain %s does not allow null values", name)
-	}
-	for _, check := range must(BindChecks(b.catalog, domain.ToTable())) {
-		if holds := must(check.Condition.Evaluate(&expr.Environment{}, []types.Datum{value.Value})); !holds.IsNull() && !holds.Bool() {
-			fail(sqlerror.CheckViolation, "value for domain %s violates check constraint %q", name, check.Name)
-		}
-	}
-}
-
-// resolveTypeName returns a built-in type as a UserType with only a Type.
-func (b *binder) resolveTypeName(typeName *pg.TypeName) *schema.UserType {
+func bindTypeName(typeName *pg.TypeName) types.Type {
 	rejectIf(typeName.Setof, "SETOF")
 	rejectIf(typeName.PctType, "%TYPE")
 	name := getBuiltinName(typeName.Names)
 	found, exists := types.LookupName(name)
 	if !exists {
-		if userType := b.findUserType(typeName); userType != nil {
-			rejectIf(len(typeName.Typmods) > 0 || userType.IsDomain && len(typeName.ArrayBounds) > 0, "an array of a domain, or a modifier of a user type,")
-			if len(typeName.ArrayBounds) > 0 {
-				return &schema.UserType{Type: userType.Type.Array()}
-			}
-			return userType
-		}
 		rejectIf(strings.Contains(unsupportedTypes, " "+name+" "), "type "+name)
 		fail(sqlerror.UndefinedObject, "type %q does not exist", name)
 	}
@@ -130,9 +39,9 @@ func (b *binder) resolveTypeName(typeName *pg.TypeName) *schema.UserType {
 	}
 	found = must(found.WithModifiers(modifiers...))
 	if len(typeName.ArrayBounds) > 0 {
-		found = found.Array()
+		return found.Array()
 	}
-	return &schema.UserType{Type: found}
+	return found
 }
 
 // getIntervalField returns the unit of a type such as INTERVAL DAY.

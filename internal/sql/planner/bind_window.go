@@ -88,13 +88,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	rejectIf(len(node.AggOrder) > 0 || plan.AggregateFunction(name).IsOrderedSet(), "an ordered aggregate as a window function")
 	rejectIf(node.AggFilter != nil && plan.IsWindowFunction(name), "FILTER on a window function that is not an aggregate")
 	inner := s.enterClause("another window function call", subqueries|aggregates)
-	var call plan.WindowCall
-	convertResult := logical.Rewriter(keepExpression)
-	if arguments := b.bindExpressions(inner, node.Args); plan.IsAggregate(name) {
-		call.AggregateCall, convertResult = b.resolveAggregate(name, arguments)
-	} else {
-		call = must(plan.ResolveWindowCall(b.resolver, name, arguments))
-	}
+	call := must(plan.ResolveWindowCall(b.resolver, name, b.bindExpressions(inner, node.Args)))
 	call.Filter = b.bindCondition(inner, "FILTER", node.AggFilter)
 
 	definition := s.query.inheritWindow(node.Over)
@@ -103,7 +97,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	}
 	operator, frame := b.bindWindow(s, definition)
 	call.Frame = frame
-	return convertResult(s.query.addWindowCall(b.columns, operator, call))
+	return s.query.addWindowCall(b.columns, operator, call)
 }
 
 // bindWindow returns the partitioning, order and frame of definition.
@@ -126,9 +120,8 @@ func (w *windowing) addWindowCall(columns *logical.ColumnAllocator, operator log
 	}
 	shared := &w.windows[index]
 	isSameBound := func(a, b plan.FrameBound) bool { return a.Kind == b.Kind && a.Offset.Equal(b.Offset) }
-	isVolatile := call.Filter.IsVolatile() || slices.ContainsFunc(call.Arguments, (*expr.Expr).IsVolatile)
 	for i, other := range shared.operator.Calls {
-		if !isVolatile && call.WindowFunction == other.WindowFunction && isSameCall(call.AggregateCall, other.AggregateCall) &&
+		if call.WindowFunction == other.WindowFunction && isSameCall(call.AggregateCall, other.AggregateCall) &&
 			call.Frame.Unit == other.Frame.Unit && call.Frame.Exclusion == other.Frame.Exclusion &&
 			isSameBound(call.Frame.Start, other.Frame.Start) && isSameBound(call.Frame.End, other.Frame.End) {
 			return shared.columns[i]
@@ -168,19 +161,19 @@ func (b *binder) bindFrame(s *scope, definition *pg.WindowDef, orderBy []plan.So
 			bound.Kind = plan.BoundFollowing
 		}
 		if offset != nil && frame.Unit == plan.FrameRange {
-			bound.Offset = b.bindRangeOffset(s, offset, orderBy)
+			bound.Offset = b.bindRangeOffset(s, offset, bound.Kind, orderBy)
 		} else {
 			bound.Offset = b.bindRowCount(s, offset)
+			rejectIf(b.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
 		}
-		rejectIf(b.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
 		return bound
 	}
 	frame.Start, frame.End = bindBound(options, definition.StartOffset), bindBound(options>>1, definition.EndOffset)
 	return frame
 }
 
-// bindRangeOffset binds the offset of a RANGE frame, and converts the sort key to a type that it can be added to.
-func (b *binder) bindRangeOffset(s *scope, node *pg.Node, orderBy []plan.SortKey) *expr.Expr {
+// bindRangeOffset returns the value of the sort key at a bound of a RANGE frame.
+func (b *binder) bindRangeOffset(s *scope, node *pg.Node, kind plan.BoundKind, orderBy []plan.SortKey) *expr.Expr {
 	if len(orderBy) != 1 {
 		fail(sqlerror.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
 	}
@@ -201,7 +194,17 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, orderBy []plan.SortKey
 			"RANGE with an offset for a column of type "+keyType.String())
 	}
 	key.Expr = must(b.resolver.Coerce(key.Expr, keyType, expr.Implicit))
-	offset := b.bindExpression(s, node)
-	rejectIf(!expr.CanCast(offset.Type, offsetType, expr.Implicit), "a RANGE offset of type "+offset.Type.String()+" for a column of type "+keyType.String())
-	return must(b.resolver.Coerce(offset, offsetType, expr.Implicit))
+	offset := must(b.resolver.Coerce(b.bindExpression(s, node), offsetType, expr.Implicit))
+	if offset.Kind == expr.KindConstant {
+		if offset.Value.IsNull() {
+			fail(sqlerror.NullValueNotAllowed, "frame offset must not be null")
+		}
+		if types.Compare(offset.Value, must(types.ParseText(offsetType, "0", nil))) < 0 {
+			fail(sqlerror.InvalidPrecedingOrFollowingSize, "invalid preceding or following size in window function")
+		}
+	}
+	if (kind == plan.BoundFollowing) == key.IsDescending {
+		return must(b.resolver.Operator("-", key.Expr, offset))
+	}
+	return must(b.resolver.Operator("+", key.Expr, offset))
 }

@@ -4,7 +4,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"tessel/internal/expr"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
@@ -133,14 +132,7 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 	operandScope := b.bindWith(outer, statement)
 	initial := rename(b.bindCopy(operandScope, statement.Larg))
 	id := b.columns.NewColumn(types.Void)
-	// The rows of the recursive term need not fit the length or precision of the initial ones.
-	unconstrained := mapSlice(initial.columns, func(column namedValue) *expr.Expr {
-		if column.value.Type.Kind == types.KindChar {
-			return column.value // The length determines the padding.
-		}
-		return newNull(column.value.Type.WithoutModifier())
-	})
-	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, replaceValues(initial.columns, unconstrained)))
+	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
 	step := b.bindCopy(operandScope, statement.Rarg)
 	if !state.isReferenced {
 		return rename(b.bindCopy(outer, statement))

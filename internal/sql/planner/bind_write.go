@@ -25,7 +25,7 @@ func (b *binder) bindWriteTarget(name *pg.RangeVar, required privilege.Set) writ
 	if found.Table == nil {
 		fail(sqlerror.InsufficientPrivilege, "system table %q is read-only", found.Name)
 	}
-	return writeTarget{b.bindNamedTable(found, name), found}
+	return writeTarget{b.bindTable(found, name.Alias), found}
 }
 
 // toRowExpression rewrites e, which may be nil, to an expression over a row with the given columns.
@@ -60,7 +60,6 @@ func (b *binder) bindDefault(column schema.Column) *expr.Expr {
 		return newNull(column.Type)
 	}
 	return bindStored(b, func() *expr.Expr {
-		defer b.enterStoredSQL()()
 		return b.bindDefaultExpression(must(parser.ParseExpression(column.Default)), column)
 	})
 }
@@ -71,9 +70,6 @@ func (b *binder) bindDefaultExpression(node *pg.Node, column schema.Column) *exp
 
 // coerceExplicitValue converts a value that the statement, not a DEFAULT, supplies for column.
 func (b *binder) coerceExplicitValue(value *expr.Expr, column schema.Column) *expr.Expr {
-	if column.Generated != "" {
-		fail(sqlerror.GeneratedAlways, "column %q is a generated column and accepts only DEFAULT", column.Name)
-	}
 	if column.Identity == schema.IdentityAlways {
 		fail(sqlerror.GeneratedAlways, "column %q is GENERATED ALWAYS and accepts only DEFAULT, or an INSERT with OVERRIDING SYSTEM VALUE", column.Name)
 	}
@@ -97,7 +93,6 @@ func (b *binder) bindChecks(table *schema.Table) []Check {
 	}
 	return mapSlice(table.Checks, func(check schema.Check) Check {
 		return bindStored(b, func() Check {
-			defer b.enterStoredSQL()()
 			return Check{check.Name, b.bindCheckCondition(table, must(parser.ParseExpression(check.Expression)))}
 		})
 	})
@@ -105,8 +100,9 @@ func (b *binder) bindChecks(table *schema.Table) []Check {
 
 // bindCheckCondition returns node as an expression over a row of table.
 func (b *binder) bindCheckCondition(table *schema.Table, node *pg.Node) *expr.Expr {
-	s, row := b.enterRowScope(table, "check constraints")
-	return toRowExpression(row, b.bindCondition(s, "CHECK", node))
+	row := b.bindTable(&Relation{Name: table.Name, Table: table}, nil)
+	s := &scope{namespace: row.namespace, clause: clause{name: "check constraints"}}
+	return toRowExpression(row.node.Defined, b.bindCondition(s, "CHECK", node))
 }
 
 // bindAssignments binds a SET clause, and returns the ordinals and values of its columns.
@@ -136,12 +132,6 @@ func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*p
 		}
 		values = append(values, b.bindColumnValue(s, node, column))
 	}
-	if hasSeveralSessionCalls(values) {
-		// PostgreSQL evaluates them in the order of the table's columns.
-		row := assignColumns(make([]*expr.Expr, len(table.Columns)), ordinals, values)
-		slices.Sort(ordinals)
-		values = mapSlice(ordinals, func(ordinal int) *expr.Expr { return row[ordinal] })
-	}
 	return ordinals, values
 }
 
@@ -150,6 +140,6 @@ func (b *binder) bindReturning(s *scope, row []*expr.Expr, targets []*pg.Node, r
 	if len(targets) > 0 {
 		returned := b.bindTargets(s.enterClause("RETURNING", 0), targets)
 		values := mapSlice(listValues(returned), b.resolveUnknown)
-		result.Columns, result.Write.Returning = b.describeColumns(returned, values), toRowExpressions(row, values)
+		result.Columns, result.Write.Returning = describeColumns(returned, values), toRowExpressions(row, values)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tessel/internal/expr"
-	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
@@ -25,7 +24,6 @@ const maxRelationCount = 2_000
 // plan. Its methods report an invalid statement by panicking with a bindFailure,
 // which runBinder converts to an error.
 type binder struct {
-	planOptions
 	catalog  Catalog
 	resolver *expr.Resolver
 	columns  *logical.ColumnAllocator
@@ -33,19 +31,8 @@ type binder struct {
 	source string
 	// current is the innermost node being bound. It gives an error its position.
 	current *pg.Node
-	// literals maps each bound literal to its node. It is nil outside normalizeText, like the maps of edits.
+	// literals maps each bound literal to its node. It is nil outside normalizeLiterals.
 	literals map[*expr.Expr]*pg.A_Const
-	edits    parser.Edits
-	// isStored is set within SQL that the catalog stores, in which a name without a schema is one of publicSchema.
-	isStored bool
-	// qualifiesPublic makes normalizeText name that schema too.
-	qualifiesPublic bool
-	// rowTable is the table of enterRowScope. Without a catalog, its columns supply the types that are not built in.
-	rowTable *schema.Table
-	// domains has the columns and casts that are declared with a domain.
-	domains map[*expr.Expr]schema.TypeName
-	// namedRelations holds the relations that regclass literals name.
-	namedRelations []QualifiedName
 
 	// deferred holds the columns that expressions refer to before any node computes them.
 	deferred  map[logical.ColumnID]deferredColumn
@@ -55,15 +42,12 @@ type binder struct {
 	dependencies    []*Relation
 	accesses        []Access
 	changesSettings bool
-	// assignmentCount counts the calls of set_config and setval.
-	assignmentCount int
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
-	// hidesRows is set once a view that may discard rows has been bound.
-	hidesRows         bool
-	lockingSubqueries []*pg.SelectStmt
-	expansionSize     int
-	relationCount     int
+	// hidesRows is set once a view that may discard rows has been bound. With addsBarriers, a barrier covers each.
+	hidesRows, addsBarriers bool
+	expansionSize           int
+	relationCount           int
 }
 
 type bindFailure struct{ err error }
@@ -78,7 +62,7 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 		deferred: map[logical.ColumnID]deferredColumn{},
 	}
 	if catalog != nil {
-		b.resolver.Functions, b.resolver.ResolveRelationLiteral = catalog.GetFunctions(), b.resolveRelationLiteral
+		b.resolver.Functions = catalog.GetFunctions()
 	}
 	defer func() {
 		switch recovered := recover().(type) {

@@ -12,14 +12,12 @@ type Catalog interface {
 	// LookupRelation returns the relation called name, or nil if there is none. An
 	// empty schemaName means the search path.
 	LookupRelation(schemaName, name string) (*Relation, error)
-	// LookupType returns the enum or domain called name with its schema, or nil.
-	LookupType(schemaName, name string) (found *schema.UserType, foundSchema string)
 	// GetFunctions returns the functions that read the session or the catalog, by
 	// name. They are evaluated on the gateway. The map may be nil.
 	GetFunctions() map[string][]*expr.Function
 }
 
-// Relation is a stored table, a virtual table or a view. A sequence is a stored virtual table.
+// Relation is a stored table, a virtual table or a view.
 type Relation struct {
 	Schema, Name string
 	// IsStored is false for the relations that the system defines.
@@ -37,13 +35,8 @@ type Relation struct {
 	Statistics *statistics.Table
 }
 
-// TableOIDColumn is hidden in a virtual table.
-const TableOIDColumn = "tableoid"
-
 // Column is a column of a virtual table or of a result.
 type Column struct {
 	Name string
 	Type types.Type
-	// Domain is set for a column of a result that is a table column or a cast with that domain.
-	Domain schema.TypeName
 }

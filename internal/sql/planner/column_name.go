@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"cmp"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/sql/parser"
@@ -80,15 +79,6 @@ func deriveSubqueryName(link *pg.SubLink) string {
 		if len(query.TargetList) > 0 {
 			return getTargetName(query.TargetList[0].GetResTarget())
 		}
-		if len(query.ValuesLists) > 0 {
-			return "column1"
-		}
 	}
 	return ""
-}
-
-// NameExpression returns the name that an index gives to a column with the expression node.
-func NameExpression(node *pg.Node) string {
-	name, _ := deriveName(node)
-	return cmp.Or(name, "expr")
 }

@@ -13,6 +13,8 @@
 package planner
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
@@ -20,79 +22,41 @@ import (
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sql/planner/optimizer"
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
 // Plan plans a SELECT, INSERT, UPDATE or DELETE. parameterTypes holds the types
 // that the client declared; the missing and unknown ones are inferred.
 func Plan(catalog Catalog, statement parser.Statement, parameterTypes []types.Type) (*Statement, error) {
-	return planStatement(catalog, statement, parameterTypes, planOptions{})
+	return planStatement(catalog, statement, parameterTypes, false)
 }
 
-type planOptions struct {
-	// addsBarriers covers each view that may discard rows with a barrier.
-	addsBarriers bool
-	// recheckedTables holds the table references that read the virtual tables of RecheckSchema instead.
-	recheckedTables []*pg.RangeVar
-	// hasCandidateLimit is set if the LIMIT of a locking SELECT has been replaced with a parameter.
-	hasCandidateLimit bool
-}
-
-func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, options planOptions) (*Statement, error) {
+func planStatement(catalog Catalog, statement parser.Statement, parameterTypes []types.Type, addsBarriers bool) (*Statement, error) {
 	return runBinder(catalog, statement.Source, parameterTypes, func(b *binder) *Statement {
-		b.planOptions = options
+		b.addsBarriers = addsBarriers
 		bound := b.bindStatement(statement.Node)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
-		bound.ChangesSettings, bound.DeferredLiterals = b.changesSettings, b.resolver.DeferredLiteralCasts
-		if bound.Limit != nil {
-			return b.planCandidates(statement, &bound.Statement)
-		}
-		if options.recheckedTables == nil {
-			bound.LockingSubqueries = b.planLockingSubqueries(statement.Source, bound.ParameterTypes)
-		}
-		if bound.lockedTables != nil {
-			bound.recheck = &recheckPlanner{statement: statement, parameterTypes: bound.ParameterTypes, options: options}
-			bound.recheck.options.recheckedTables = bound.lockedTables
-		}
+		bound.ChangesSettings = b.changesSettings
 		if bound.root != nil {
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{
 				Root: root, Outputs: outputs, InitPlans: b.initPlans, Columns: b.columns, ParameterCount: len(bound.ParameterTypes),
 			})
-			bound.VectorNodeCount = bound.Query.CountVectorNodes()
 		}
-		if b.hidesRows && !options.addsBarriers {
-			options.addsBarriers = true
-			bound.Restricted = must(planStatement(catalog, statement, parameterTypes, options))
+		if b.hidesRows && !addsBarriers {
+			bound.Restricted = must(planStatement(catalog, statement, parameterTypes, true))
 		}
 		return &bound.Statement
 	})
 }
 
-// DescribeView returns the columns and the dependencies of the stored query of a view.
-func DescribeView(catalog Catalog, query *pg.Node) (*Statement, error) {
-	return runBinder(catalog, "", nil, func(b *binder) *Statement {
-		b.enterStoredSQL()
-		bound := b.bindStatement(query)
-		bound.Dependencies = b.dependencies
-		return &bound.Statement
-	})
-}
-
-// BindType resolves a type name other than a domain with constraints. catalog may be nil.
-func BindType(catalog Catalog, typeName *pg.TypeName) (types.Type, error) {
-	if _, err := BindColumnType(catalog, typeName); err != nil {
-		return types.Unknown, err
-	}
-	return runBinder(catalog, "", nil, func(b *binder) types.Type { return b.bindTypeName(typeName) })
-}
-
-// BindColumnType resolves a type name, with the default and the constraints of a domain.
-func BindColumnType(catalog Catalog, typeName *pg.TypeName) (*schema.UserType, error) {
-	return runBinder(catalog, "", nil, func(b *binder) *schema.UserType {
+// BindType resolves a type name.
+func BindType(typeName *pg.TypeName) (types.Type, error) {
+	return runBinder(nil, "", nil, func(*binder) types.Type {
 		_, hasField := getIntervalField(typeName)
 		rejectIf(hasField, "declaring an interval type with a field")
-		return b.resolveTypeName(typeName)
+		return bindTypeName(typeName)
 	})
 }
 
@@ -128,8 +92,6 @@ type boundStatement struct {
 	// root is nil if the statement needs no query. outputs are expressions over it.
 	root    *logical.Node
 	outputs []*expr.Expr
-	// lockedTables holds the references whose rows the session locks after the query has yielded them.
-	lockedTables []*pg.RangeVar
 }
 
 func (b *binder) bindStatement(node *pg.Node) boundStatement {
@@ -154,21 +116,59 @@ func (b *binder) bindStatement(node *pg.Node) boundStatement {
 func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 	query, state := b.bindQuery(nil, statement)
 	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveOutput)}
-	result.Columns = b.describeColumns(query.columns, result.outputs)
-	b.bindLocks(statement, state, &result)
+	result.Columns = describeColumns(query.columns, result.outputs)
+	for _, entry := range listLockedEntries(statement, state) {
+		lock := Lock{Table: entry.table}
+		for _, ordinal := range entry.table.PrimaryKey {
+			lock.KeyColumns, result.outputs = append(lock.KeyColumns, len(result.outputs)), append(result.outputs, entry.columns[ordinal].value)
+		}
+		result.Locks = append(result.Locks, lock)
+	}
 	return result
 }
 
 // resolveOutput converts a regclass or regnamespace to text, because the wire formats have no catalog to name it.
 func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
-	return must(b.resolver.ResolveCatalogNames(b.resolveUnknown(value)))
+	if expr.IsCatalogReference(value.Type) {
+		return must(b.resolver.Coerce(value, types.Text, expr.Explicit))
+	}
+	return b.resolveUnknown(value)
 }
 
 // describeColumns returns the names of columns with the types of values.
-func (b *binder) describeColumns(columns []namedValue, values []*expr.Expr) []Column {
+func describeColumns(columns []namedValue, values []*expr.Expr) []Column {
 	described := make([]Column, len(columns))
 	for i, column := range columns {
-		described[i] = Column{column.name, values[i].Type, b.domains[column.value]}
+		described[i] = Column{column.name, values[i].Type}
 	}
 	return described
+}
+
+// listLockedEntries returns the FROM items whose rows statement locks. Every lock
+// strength, FOR SHARE included, takes the same exclusive lock.
+func listLockedEntries(statement *pg.SelectStmt, state *queryState) (entries []*rangeEntry) {
+	for _, node := range statement.LockingClause {
+		locking := node.GetLockingClause()
+		rejectIf(locking.WaitPolicy != pg.LockWaitPolicy_LockWaitBlock, "NOWAIT or SKIP LOCKED")
+		rejectIf(state == nil || state.isGrouped || len(state.windows) > 0 || len(state.setFunctions) > 0 || len(statement.DistinctClause) > 0,
+			"FOR UPDATE with a set operation, VALUES, DISTINCT, grouping, or a window or set-returning function")
+		locked := state.from.entries
+		if len(locking.LockedRels) > 0 {
+			from := &scope{namespace: state.from.namespace}
+			locked = mapSlice(locking.LockedRels, func(name *pg.Node) *rangeEntry {
+				if name.GetRangeVar().Schemaname != "" {
+					fail(sqlerror.SyntaxError, "FOR UPDATE must specify unqualified relation names")
+				}
+				return from.resolveEntry([]string{name.GetRangeVar().Relname})
+			})
+		}
+		for _, entry := range locked {
+			rejectIf(entry.table == nil, "FOR UPDATE on a FROM item that is not a stored table")
+			rejectIf(entry.isNullable, "FOR UPDATE on the nullable side of an outer join")
+			if !slices.Contains(entries, entry) {
+				entries = append(entries, entry)
+			}
+		}
+	}
+	return entries
 }

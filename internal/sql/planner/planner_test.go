@@ -18,8 +18,6 @@ import (
 
 type testCatalog map[string]*Relation
 
-func (testCatalog) LookupType(_, _ string) (*schema.UserType, string) { return nil, "" }
-
 func (c testCatalog) LookupRelation(_, name string) (*Relation, error) { return c[name], nil }
 
 func (testCatalog) GetFunctions() map[string][]*expr.Function {
@@ -44,7 +42,7 @@ func (c testCatalog) addTable(name string, rowCount float64, keyLength int, colu
 
 func newTestCatalog() testCatalog {
 	c := testCatalog{
-		"nodes":   {Schema: "tessel", Name: "nodes", Columns: []Column{{Name: "name", Type: types.Text}, {Name: "is_live", Type: types.Bool}}},
+		"nodes":   {Schema: "tessel", Name: "nodes", Columns: []Column{{"name", types.Text}, {"is_live", types.Bool}}},
 		"debits":  {Schema: "public", Name: "debits", ViewQuery: "SELECT account_id, -amount FROM entries WHERE amount < 0", Columns: []Column{{Name: "id"}, {Name: "debit"}}},
 		"endless": {Schema: "public", Name: "endless", ViewQuery: "SELECT * FROM endless"},
 	}

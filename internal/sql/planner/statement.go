@@ -2,7 +2,6 @@ package planner
 
 import (
 	"tessel/internal/expr"
-	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/privilege"
@@ -13,8 +12,6 @@ import (
 // valid for any parameter values, so connections may share it.
 type Statement struct {
 	ParameterTypes []types.Type
-	// DeferredLiterals holds the casts of literals whose validity depends on the settings of the session.
-	DeferredLiterals []*expr.Expr
 	// Columns describes the rows that the client receives: the select list or the
 	// RETURNING list. It is nil for a write without RETURNING.
 	Columns []Column
@@ -22,6 +19,7 @@ type Statement struct {
 	// included. The plan is valid while each name resolves to the same definition.
 	Dependencies []*Relation
 	// Accesses lists the privileges that the statement needs, apart from those for Locks.
+	// It omits the relations inside views, which are read with the privileges of their owner.
 	Accesses []Access
 	// Restricted is set if the statement uses a view that may discard rows. It is the plan for
 	// a role that cannot read all Dependencies: none of its errors depends on such a row.
@@ -31,27 +29,23 @@ type Statement struct {
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or
 	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
 	Query *plan.Node
-	// VectorNodeCount is the CountVectorNodes of Query.
-	VectorNodeCount int
 	// Locks is set for SELECT ... FOR UPDATE.
 	Locks []Lock
-	// Limit is set if such a SELECT has LIMIT or OFFSET, which count only the rows that were locked and have passed
-	// their recheck. Query then takes one more parameter: the number of its rows to return, as a bigint.
-	Limit *RowLimit
-	// LockingSubqueries must run before Query, which reads the result of each as a virtual table of SubquerySchema.
-	LockingSubqueries []*Statement
 	// Write is nil for a SELECT.
 	Write *Write
-
-	recheck *recheckPlanner
 }
 
 // Access is a use of a relation.
 type Access struct {
 	Relation   *Relation
 	Privileges privilege.Set
-	// View is nil, or is the view whose query names Relation, and whose owner needs the privileges.
-	View *Relation
+}
+
+// Lock names the rows of one table that a SELECT ... FOR UPDATE locks.
+type Lock struct {
+	Table *schema.Table
+	// KeyColumns holds the indexes of the primary key in a row of Statement.Query.
+	KeyColumns []int
 }
 
 // WriteKind is the command of a Write.
@@ -109,7 +103,7 @@ type PointWrite struct {
 	Values []*expr.Expr
 	// Increments is set if the Update need not read the row: every assignment is
 	// c = c + value or c = c - value on an integer or numeric column that is in no
-	// key or index, there is no RETURNING, and the Guards stand for the Filter and the CHECKs.
+	// key or index, and there is no Filter, RETURNING or CHECK on the column.
 	Increments []Increment
 }
 
@@ -120,33 +114,13 @@ type Increment struct {
 	Delta *expr.Expr
 	// IsSubtraction is set for c = c - Delta.
 	IsSubtraction bool
-	Guards        []Guard
 }
-
-// Guard is the condition "column Comparison Limit" on the column of an Increment. Comparison is an inequality.
-type Guard struct {
-	Comparison expr.Comparison
-	// Limit is an expression over parameters, of the column's storage class.
-	Limit  *expr.Expr
-	Source GuardSource
-}
-
-// GuardSource tells which version of the row a Guard applies to.
-type GuardSource uint8
-
-const (
-	// GuardFromFilter applies to the old row.
-	GuardFromFilter GuardSource = iota
-	// GuardFromCheck applies to the new row.
-	GuardFromCheck
-	// GuardFromInvariant applies to the new row, and is known to hold for the old one.
-	GuardFromInvariant
-)
 
 // OnConflict is the ON CONFLICT clause of an Insert.
 type OnConflict struct {
-	// ArbiterIDs holds the key prefixes of the table and the indexes whose conflicts the clause handles, or is nil for all.
-	ArbiterIDs []keys.TableID
+	// KeyColumns holds the ordinals of the primary key or unique index whose
+	// conflicts are handled. It is nil if those of every one are (DO NOTHING only).
+	KeyColumns []int
 	// AssignedColumns is empty for DO NOTHING.
 	AssignedColumns []int
 	// Values and Filter (nil: true) are evaluated over the existing table row

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -15,83 +14,45 @@ import (
 // A literal such as '2026-01-01' as a timestamptz, or 'today', depends on the time zone or the clock. In SQL that
 // the catalog stores, it must mean the same to every session, so its value at the definition replaces it.
 
-// NormalizeView returns the text of a new view's query with such literals evaluated in environment, and with its names qualified.
-func NormalizeView(catalog Catalog, environment *expr.Environment, query string) (string, error) {
+// NormalizeViewLiterals returns the text of query with such literals evaluated in environment.
+func NormalizeViewLiterals(catalog Catalog, environment *expr.Environment, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
-		return b.normalizeText(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
+		node := must(parser.Parse(query))[0].Node
+		b.normalizeLiterals(environment, func() { b.bindStatement(node) })
+		return must(parser.FormatStatement(node))
 	})
 }
 
-// NormalizeTable is NormalizeView for the expressions of table. Those that previous also has are stored ones.
-func NormalizeTable(catalog Catalog, environment *expr.Environment, table, previous *schema.Table) error {
-	_, err := runBinder(catalog, "", nil, func(b *binder) struct{} { return b.normalizeTable(environment, table, previous) })
+// NormalizeTableLiterals binds the defaults and checks of table, and rewrites such literals in them.
+func NormalizeTableLiterals(catalog Catalog, environment *expr.Environment, table *schema.Table) error {
+	_, err := runBinder(catalog, "", nil, func(b *binder) struct{} {
+		normalize := func(text *string, bind func(*pg.Node)) {
+			node := must(parser.ParseExpression(*text))
+			if b.normalizeLiterals(environment, func() { bind(node) }) {
+				*text = must(parser.FormatExpression(node))
+			}
+		}
+		for i, column := range table.Columns {
+			if column.Default != "" {
+				normalize(&table.Columns[i].Default, func(node *pg.Node) { b.bindDefaultExpression(node, column) })
+			}
+		}
+		for i := range table.Checks {
+			normalize(&table.Checks[i].Expression, func(node *pg.Node) { b.bindCheckCondition(table, node) })
+		}
+		return struct{}{}
+	})
 	return err
 }
 
-// QualifyView returns the stored query of a view with every name qualified.
-func QualifyView(catalog Catalog, query string) (string, error) {
-	return runBinder(catalog, "", nil, func(b *binder) string {
-		b.isStored, b.qualifiesPublic = true, true
-		return b.normalizeText(nil, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
-	})
-}
-
-// QualifyTable is QualifyView for a copy of a stored table.
-func QualifyTable(catalog Catalog, table *schema.Table) (*schema.Table, error) {
-	return runBinder(catalog, "", nil, func(b *binder) *schema.Table {
-		qualified := table.Clone()
-		b.qualifiesPublic = true
-		b.normalizeTable(nil, qualified, table)
-		return qualified
-	})
-}
-
-func (b *binder) normalizeTable(environment *expr.Environment, table, previous *schema.Table) struct{} {
-	normalize := func(text *string, isStored bool, bind func(*pg.Node)) {
-		if b.isStored = isStored; *text != "" {
-			*text = b.normalizeText(environment, parser.ParseExpression, *text, bind)
+// normalizeLiterals modifies the syntax tree that bind binds, and reports whether it has changed.
+func (b *binder) normalizeLiterals(environment *expr.Environment, bind func()) bool {
+	b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
+	bind()
+	for _, cast := range b.resolver.DeferredLiteralCasts {
+		if text := b.literals[cast.Arguments[0]].GetSval(); text != nil {
+			text.Sval = types.FormatText(cast.Type, must(cast.Evaluate(environment, nil)), time.UTC)
 		}
 	}
-	for i, column := range table.Columns {
-		isStored := slices.ContainsFunc(previous.Columns, func(old schema.Column) bool { return old.ID == column.ID && old.Default == column.Default })
-		normalize(&table.Columns[i].Default, isStored, func(node *pg.Node) { b.bindDefaultExpression(node, column) })
-		normalize(&table.Columns[i].Generated, column.ID <= previous.LastColumnID, func(node *pg.Node) {
-			b.coerceToColumn(b.bindRowExpression(table, node), column)
-		})
-	}
-	for i := range table.Indexes {
-		index, bind := &table.Indexes[i], func(node *pg.Node) { b.bindRowExpression(table, node) }
-		isStored := slices.ContainsFunc(previous.Indexes, func(old schema.Index) bool { return old.Name == index.Name })
-		normalize(&index.Predicate, isStored, bind)
-		for j := range index.Expressions {
-			normalize(&index.Expressions[j].Text, isStored, bind)
-		}
-	}
-	for i, check := range table.Checks {
-		normalize(&table.Checks[i].Expression, slices.Contains(previous.Checks, check), func(node *pg.Node) { b.bindCheckCondition(table, node) })
-	}
-	return struct{}{}
-}
-
-// enterStoredSQL applies until the returned function is called. An ambiguous date in stored SQL
-// is from release 0.1.0, which did not rewrite such literals and always read the month first.
-func (b *binder) enterStoredSQL() (leave func()) {
-	ignoredDateOrder, wasStored := b.resolver.IgnoresDateOrder, b.isStored
-	b.resolver.IgnoresDateOrder, b.isStored = true, true
-	return func() { b.resolver.IgnoresDateOrder, b.isStored = ignoredDateOrder, wasStored }
-}
-
-// normalizeText parses and binds text, and returns it with its names qualified. It evaluates such literals unless environment is nil.
-func (b *binder) normalizeText(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
-	return must(parser.EditText(parse, text, func(node *pg.Node) parser.Edits {
-		b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
-		b.edits = parser.Edits{Literals: map[*pg.A_Const]string{}, Relations: map[*pg.RangeVar]string{}, Types: map[*pg.TypeName]string{}}
-		bind(node)
-		for _, cast := range b.resolver.DeferredLiteralCasts {
-			if literal := b.literals[cast.Arguments[0]]; literal.GetSval() != nil && environment != nil {
-				b.edits.Literals[literal] = types.FormatText(cast.Type, must(cast.Evaluate(environment, nil)), time.UTC)
-			}
-		}
-		return b.edits
-	}))
+	return len(b.resolver.DeferredLiteralCasts) > 0
 }

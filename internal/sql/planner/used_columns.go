@@ -3,17 +3,15 @@ package planner
 import (
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
+	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 )
 
-// ListUsedColumns returns the sorted "table.column" names that the stored query of a view refers to, also
-// through views. They change if a name in query resolves to another column of a table.
-func ListUsedColumns(catalog Catalog, query *pg.Node) ([]string, error) {
-	return runBinder(catalog, "", nil, func(b *binder) (names []string) {
-		b.enterStoredSQL()
-		bound := b.bindStatement(query)
+// ListUsedColumns returns the sorted "table.column" names that the SELECT statement refers to, also
+// through views. They change if a name in statement resolves to another column of a table.
+func ListUsedColumns(catalog Catalog, statement parser.Statement) ([]string, error) {
+	return runBinder(catalog, statement.Source, nil, func(b *binder) (names []string) {
+		bound := b.bindStatement(statement.Node)
 		root, outputs := b.project(bound.root, bound.outputs)
 		used, nodes := logical.CollectColumns(outputs...), []*logical.Node{root}
 		for _, initPlan := range b.initPlans {

@@ -1,4 +1,4 @@
-// Package privilege defines the privileges that a role can have on a table, a view, a sequence or a schema.
+// Package privilege defines the privileges that a role can have on a table, a view or a sequence.
 package privilege
 
 import (
@@ -19,19 +19,17 @@ const (
 	References
 	Trigger
 	Usage
-	Create
 
 	AllOnTable    = Insert | Select | Update | Delete | Truncate | References | Trigger
 	AllOnSequence = Select | Update | Usage
-	AllOnSchema   = Usage | Create
 )
 
 // letters holds the abbreviation of each privilege in an access control list.
-const letters = "arwdDxtUC"
+const letters = "arwdDxtU"
 
 // Parse returns the privilege with a name in any letter case, or 0.
 func Parse(name string) Set {
-	names := []string{"insert", "select", "update", "delete", "truncate", "references", "trigger", "usage", "create"}
+	names := []string{"insert", "select", "update", "delete", "truncate", "references", "trigger", "usage"}
 	if index := slices.Index(names, strings.ToLower(name)); index >= 0 {
 		return 1 << index
 	}

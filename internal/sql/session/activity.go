@@ -25,8 +25,8 @@ var idleStateNames = map[Status]string{Idle: "idle", InTransaction: "idle in tra
 type publishedState struct {
 	settings *settings.Values
 	status   Status
-	// query is the visible text of the running or the last statement. An idle session retains no more of it.
-	query string
+	// statement is the running or the last one, or nil.
+	statement *statement
 	// transactionStartTime is 0 outside a transaction.
 	transactionStartTime                int64
 	statementStartTime, stateChangeTime time.Time
@@ -48,14 +48,13 @@ func (s *Session) Describe() *protocol.SessionInfo {
 		RoleId: uint32(s.roleID), User: state.settings.User, Database: parser.Truncate(state.settings.Database, maxDescribedBytes),
 		ApplicationName: parser.Truncate(applicationName.Value, maxDescribedBytes), ClientAddress: s.clientAddress,
 		State: idleStateNames[state.status], StartTime: types.TimestampFromTime(s.startTime),
-		Progress:             s.progress.Load().describe(),
 		TransactionStartTime: state.transactionStartTime, StateChangeTime: types.TimestampFromTime(state.stateChangeTime),
 	}
 	if isWorking {
 		info.State = "active"
 	}
-	if !state.statementStartTime.IsZero() {
-		info.Query = state.query
+	if state.statement != nil {
+		info.Query = parser.Truncate(state.statement.getVisibleText(), maxDescribedBytes)
 		info.QueryStartTime = types.TimestampFromTime(state.statementStartTime)
 	}
 	return info
@@ -77,7 +76,7 @@ func (s *Session) publishStatement(statement *statement) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.publishTransactionLocked()
-	s.published.query, s.published.statementStartTime, s.published.stateChangeTime = statement.visibleText, now, now
+	s.published.statement, s.published.statementStartTime, s.published.stateChangeTime = statement, now, now
 	return now
 }
 
@@ -94,11 +93,4 @@ func (s *Session) recordExecution(statement *activity.Statement, startTime time.
 	duration := time.Since(startTime)
 	s.lastStatementEnd = startTime.Add(duration)
 	s.engine.config.Activity.RecordExecution(s.key, s.settings.User, statement, duration, code)
-}
-
-// recordRejection is recordExecution for a step before the execution, which counts only if it fails.
-func (s *Session) recordRejection(statement **activity.Statement, startTime time.Time, err *error) {
-	if *err != nil {
-		s.recordExecution(*statement, startTime, err)
-	}
 }

@@ -12,7 +12,6 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/ddl"
-	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
 )
 
@@ -24,23 +23,17 @@ import (
 type requirement struct {
 	relation   *catalog.Relation
 	privileges privilege.Set
-	// view is nil, or its owner needs the privileges in place of the session's role.
-	view *catalog.Relation
 }
 
 // listRequirements omits virtual tables, which restrict their own rows.
 func listRequirements(planned *planner.Statement, snapshot *catalog.Snapshot) (requirements []requirement) {
 	for _, access := range planned.Accesses {
-		required := requirement{relation: snapshot.Lookup(access.Relation.Schema, access.Relation.Name), privileges: access.Privileges}
-		if access.View != nil {
-			required.view = snapshot.Lookup(access.View.Schema, access.View.Name)
-		}
-		if access.Relation.IsStored && (required.view == nil || required.view.Owner != catalog.AdministratorID) && !slices.Contains(requirements, required) {
-			requirements = append(requirements, required)
+		if access.Relation.IsStored {
+			requirements = append(requirements, requirement{snapshot.Lookup(access.Relation.Name), access.Privileges})
 		}
 	}
-	for _, lock := range planned.ListLocks() {
-		requirements = append(requirements, requirement{relation: snapshot.LookupTable(lock.Table), privileges: privilege.Update})
+	for _, lock := range planned.Locks {
+		requirements = append(requirements, requirement{snapshot.Lookup(lock.Table.Name), privilege.Update})
 	}
 	return requirements
 }
@@ -92,56 +85,22 @@ func (x *execution) requirePrivileges(requirements ...requirement) error {
 	return nil
 }
 
-// authorizeFetch fails if the role has lost a privilege that the statement of opened needed.
-func (x *execution) authorizeFetch(opened *cursor) error {
-	if len(opened.requirements) == 0 {
-		return nil
-	}
-	if err := x.acquireSnapshot(); err != nil {
-		return err
-	}
-	return x.requirePrivileges(opened.requirements...)
-}
-
 // hasPrivileges also needs SELECT in the statement's own catalog, if that is not the current one.
 // Otherwise a new grant would expose the rows, columns and view definitions removed before it.
 func (x *execution) hasPrivileges(required requirement) bool {
-	if x.privileges.IsSuperuser {
+	if !x.privileges.Get(required.relation.ID).Contains(required.privileges) {
+		return false
+	}
+	if x.privileges.IsSuperuser || x.snapshot == x.privileges.Snapshot || !required.privileges.Contains(privilege.Select) {
 		return true
 	}
-	roleID, current := x.session.roleID, x.privileges
-	if required.view != nil {
-		roleID = required.view.Owner
-		current = current.Snapshot.ResolvePrivileges(roleID)
-	}
-	switch id := required.relation.ID; {
-	case x.isUncommitted(required.relation):
-		return x.snapshot.ResolvePrivileges(roleID).Get(id).Contains(required.privileges)
-	case !current.Get(id).Contains(required.privileges):
-		return false
-	default:
-		return current.IsSuperuser || x.snapshot == current.Snapshot || !required.privileges.Contains(privilege.Select) ||
-			x.snapshot.ResolvePrivileges(roleID).Get(id).Contains(privilege.Select)
-	}
-}
-
-// isUncommitted reports whether the transaction has created relation, so that the current catalog lacks it.
-func (x *execution) isUncommitted(relation *catalog.Relation) bool {
-	return x.snapshot.HasUncommittedChanges() && x.snapshot.WithoutUncommittedChanges().LookupID(relation.ID) == nil
-}
-
-// getPrivileges returns what the session's role may do with relation.
-func (x *execution) getPrivileges(relation *catalog.Relation) privilege.Set {
-	if !x.privileges.IsSuperuser && x.isUncommitted(relation) {
-		return x.snapshot.ResolvePrivileges(x.session.roleID).Get(relation.ID)
-	}
-	return x.privileges.Get(relation.ID)
+	return x.snapshot.ResolvePrivileges(x.session.roleID).Get(required.relation.ID).Contains(privilege.Select)
 }
 
 // restrictPlan returns the variant of planned that reveals no row that a view hides from the role.
 func (x *execution) restrictPlan(planned *cachedPlan) *cachedPlan {
 	if planned.Restricted == nil || !slices.ContainsFunc(planned.Dependencies, func(dependency *planner.Relation) bool {
-		return dependency.Table != nil && !x.hasPrivileges(requirement{relation: planned.snapshot.LookupTable(dependency.Table), privileges: privilege.Select})
+		return dependency.Table != nil && !x.hasPrivileges(requirement{planned.snapshot.Lookup(dependency.Name), privilege.Select})
 	}) {
 		return planned
 	}
@@ -153,7 +112,7 @@ func (x *execution) restrictPlan(planned *cachedPlan) *cachedPlan {
 // requireSequencePrivilege passes with any of accepted, or with INSERT on the table that owns the sequence.
 func (x *execution) requireSequencePrivilege(sequence *catalog.Relation, accepted privilege.Set) error {
 	ownerID := sequence.Sequence.OwnerID
-	if x.getPrivileges(sequence)&accepted != 0 || (ownerID != 0 && x.getPrivileges(x.snapshot.LookupID(ownerID)).Contains(privilege.Insert)) {
+	if x.privileges.Get(sequence.ID)&accepted != 0 || (ownerID != 0 && x.privileges.Get(ownerID).Contains(privilege.Insert)) {
 		return nil
 	}
 	return newPermissionError(sequence)
@@ -167,17 +126,14 @@ func (x *execution) RequireSuperuser(action string) error {
 	return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: only a superuser can %s", action)
 }
 
-// authorizeCatalogChange reserves a change for superusers, unless it is listed here or ddl.Executor checks it.
+// authorizeCatalogChange reserves every change of the catalog for superusers, except the two that it lists.
 func (x *execution) authorizeCatalogChange(command string) error {
 	if x.privileges.IsSuperuser {
 		return nil
 	}
 	node := x.prepared.statement.Node
-	if truncate := node.GetTruncateStmt(); truncate != nil {
+	if truncate := node.GetTruncateStmt(); truncate != nil && !truncate.RestartSeqs {
 		return x.authorizeTruncate(truncate)
-	}
-	if ddl.ChecksPrivileges(node) {
-		return nil
 	}
 	if alter := node.GetAlterRoleStmt(); alter != nil {
 		role, err := ddl.LookupRole(x.snapshot, alter.Role, x.session.roleID)
@@ -186,21 +142,16 @@ func (x *execution) authorizeCatalogChange(command string) error {
 			return err
 		}
 	}
-	if alter := node.GetAlterRoleSetStmt(); alter.GetRole() != nil && alter.Setstmt.Kind != pg.VariableSetKind_VAR_RESET_ALL && !settings.IsCeiling(alter.Setstmt.Name) {
-		if role, err := ddl.LookupRole(x.snapshot, alter.Role, x.session.roleID); err != nil || role.ID == x.session.roleID {
-			return err
-		}
-	}
 	return x.RequireSuperuser("run " + command)
 }
 
 func (x *execution) authorizeTruncate(statement *pg.TruncateStmt) error {
 	for _, name := range statement.Relations {
-		relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), name.GetRangeVar(), "table")
+		relation, err := ddl.LookupRelation(x.snapshot, name.GetRangeVar(), "table")
 		if err != nil {
 			return err
 		}
-		if err := x.requirePrivileges(requirement{relation: relation, privileges: privilege.Truncate}); err != nil {
+		if err := x.requirePrivileges(requirement{relation, privilege.Truncate}); err != nil {
 			return err
 		}
 	}
@@ -215,7 +166,7 @@ func (s *Session) redactError(failure *sqlerror.Error) *sqlerror.Error {
 	redacted := *failure
 	redacted.Message, redacted.Detail = keys.Redact(failure.Message), keys.Redact(failure.Detail)
 	if failure.TableName != "" {
-		if table := s.privileges.Snapshot.Lookup(failure.SchemaName, failure.TableName); table == nil || !s.privileges.Get(table.ID).Contains(privilege.Select) {
+		if table := s.privileges.Snapshot.Lookup(failure.TableName); table == nil || !s.privileges.Get(table.ID).Contains(privilege.Select) {
 			redacted.Detail = ""
 		}
 	}

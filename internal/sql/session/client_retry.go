@@ -21,24 +21,19 @@ type failedAttempt struct {
 	endTime   time.Time
 }
 
-// recordFailedAttempt takes the error of the current transaction's commit, or of its statement failedCall.
-func (s *Session) recordFailedAttempt(err error, failedCall call) {
-	if log := s.transaction.log; len(log) > 0 {
-		failedCall = log[0].call
-	}
-	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && failedCall.prepared != nil {
-		s.failedAttempt = &failedAttempt{conflict: conflict, firstCall: failedCall, endTime: time.Now()}
+// recordFailedAttempt takes the result of the commit of the current transaction.
+func (s *Session) recordFailedAttempt(err error) {
+	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && len(s.transaction.log) > 0 {
+		s.failedAttempt = &failedAttempt{conflict: conflict, firstCall: s.transaction.log[0].call, endTime: time.Now()}
 	}
 }
 
 // takeRetriedConflict returns the conflict of the previous transaction if this one starts with the
-// same statement and parameters, and otherwise nil. At READ COMMITTED a retry queues for its row locks
-// anyway, and a read-only transaction is none, so their first read must not wait for the contended row.
+// same statement and parameters, and otherwise nil.
 func (x *execution) takeRetriedConflict() *txn.ConflictError {
 	failed := x.session.failedAttempt
 	x.session.failedAttempt = nil
 	if failed == nil || x.prepared == nil || time.Since(failed.endTime) > maxClientRetryDelay ||
-		!promisesSnapshot(x.settings.Isolation) || x.isTransactionReadOnly() ||
 		x.prepared.statement.Text != failed.firstCall.prepared.statement.Text ||
 		slices.CompareFunc(x.parameters, failed.firstCall.parameters, types.Compare) != 0 {
 		return nil

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -17,8 +18,8 @@ type savepoint struct {
 	settings, sessionSettings *settings.Values
 	writes                    txn.Savepoint
 	// snapshot is nil if the transaction had not read yet.
-	snapshot                       *catalog.Snapshot
-	portalCount, writtenTableCount int
+	snapshot    *catalog.Snapshot
+	portalCount int
 }
 
 func isBegin(kind pg.TransactionStmtKind) bool {
@@ -38,11 +39,7 @@ func (x *execution) runTransactionControl(node *pg.TransactionStmt) (CommandTag,
 	case pg.TransactionStmtKind_TRANS_STMT_RELEASE:
 		return CommandTag{Command: "RELEASE"}, x.session.releaseSavepoint(node.SavepointName)
 	case pg.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
-		if err := x.session.rollBackToSavepoint(node.SavepointName); err != nil {
-			return CommandTag{}, err
-		}
-		x.settings = x.session.settings
-		return CommandTag{Command: "ROLLBACK"}, x.writeRestarts()
+		return CommandTag{Command: "ROLLBACK"}, x.session.rollBackToSavepoint(node.SavepointName)
 	default:
 		return CommandTag{}, sqlerror.Unsupported("PREPARE TRANSACTION")
 	}
@@ -96,10 +93,7 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxNamedObjectCount)
 	}
-	added := savepoint{
-		name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot,
-		portalCount: t.portalCount, writtenTableCount: len(t.writtenTables),
-	}
+	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot, portalCount: t.portalCount}
 	if t.snapshot != nil {
 		added.writes = t.buffer.Transaction.Savepoint()
 	}
@@ -123,8 +117,6 @@ func (s *Session) findSavepoint(command, name string) (int, error) {
 func (s *Session) releaseSavepoint(name string) error {
 	index, err := s.findSavepoint("RELEASE SAVEPOINT", name)
 	if err == nil {
-		// As in PostgreSQL, SET TRANSACTION READ ONLY ends with its subtransaction.
-		s.settings = s.settings.WithTransactionModes(s.transaction.savepoints[index].settings)
 		s.transaction.savepoints = slices.Delete(s.transaction.savepoints, index, len(s.transaction.savepoints))
 	}
 	return err
@@ -148,10 +140,9 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	t.forbidRerun()
 	if t.snapshot != nil {
 		t.buffer.RollbackTo(target.writes)
-		if t.snapshot = t.snapshot.WithoutUncommittedChanges(); target.snapshot != nil && target.snapshot.HasUncommittedChanges() {
-			t.snapshot = target.snapshot
-		}
-		t.writtenTables = t.writtenTables[:target.writtenTableCount:target.writtenTableCount]
+		t.snapshot = cmp.Or(target.snapshot, t.snapshot.WithoutUncommittedChanges())
+		// A table that was created after the savepoint has no committed definition to check.
+		t.writtenTables = slices.DeleteFunc(t.writtenTables, func(table *catalog.Relation) bool { return t.snapshot.LookupID(table.ID) != table })
 	}
 	return nil
 }

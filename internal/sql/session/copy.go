@@ -39,9 +39,6 @@ func getCopyQuery(node *pg.CopyStmt) *pg.Node {
 	for _, field := range fields {
 		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{field}, -1), -1))
 	}
-	if len(node.Attlist) == 0 {
-		query.TargetList[0].GetResTarget().Name = planner.CopyStarName
-	}
 	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}}
 }
 
@@ -73,23 +70,12 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 	for i, column := range planned.Columns {
 		columns[i] = copyformat.Column{Name: column.Name, Type: column.Type}
 	}
-	layout, err := copyformat.NewLayout(node, columns, x.settings.GetInputSettings())
+	layout, err := copyformat.NewLayout(node, columns, x.settings.TimeZone)
 	if err != nil {
 		return 0, err
 	}
 	x.writer.BeginCopyOut(layout.Format == copyformat.Binary, len(columns))
-	var relationID keys.TableID
-	if name := node.Relation; name != nil {
-		if relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), name, "table"); err == nil {
-			relationID = relation.ID
-		}
-	}
-	progress, finish := x.session.publishProgress("COPY TO", relationID)
-	defer finish()
-	writer, err := copyformat.NewWriter(layout, func(data []byte) error {
-		progress.byteCount.Add(int64(len(data)))
-		return x.writer.WriteCopyData(data)
-	})
+	writer, err := copyformat.NewWriter(layout, x.writer.WriteCopyData)
 	if err != nil {
 		return 0, err
 	}
@@ -99,7 +85,6 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 			row = batch.GetRow(i, row)
 			err = writer.WriteRow(row)
 		}
-		progress.rowCount.Add(int64(batch.RowCount))
 		return err
 	}
 	tag, err := x.runPlan(planned, nil)
@@ -140,13 +125,7 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	progress, finish := x.session.publishProgress("COPY FROM", loader.writer.Table.ID)
-	defer finish()
-	defer loader.writer.Close()
-	loader.writer.StagingThreshold, loader.writer.Lines = x.settings.StagingThreshold, &dml.Lines{AnnotateError: loader.layout.AnnotateError}
-	reader := copyformat.NewReader(loader.layout, countingReader{source, progress})
-	reader.SendWarning = func(warning *sqlerror.Error) { x.sendNotice(Warning, warning) }
-	err = loader.load(x.ctx, reader, progress)
+	err = loader.load(x.ctx, copyformat.NewReader(loader.layout, source))
 	return loader.writer.RowCount, err
 }
 
@@ -154,18 +133,18 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
 	}
-	relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), node.Relation, "table")
+	relation, err := ddl.LookupRelation(x.snapshot, node.Relation, "table")
 	if err != nil {
 		return nil, err
 	}
-	if err := x.requirePrivileges(requirement{relation: relation, privileges: privilege.Insert}); err != nil {
+	if err := x.requirePrivileges(requirement{relation, privilege.Insert}); err != nil {
 		return nil, err
 	}
 	if err := x.beginWrite("COPY FROM", relation); err != nil {
 		return nil, err
 	}
 	table := relation.Table
-	names := x.Names()
+	names := x.session.engine.newNameResolver(x.ctx, x.snapshot)
 	checks, err := planner.BindChecks(names, table)
 	if err != nil {
 		return nil, err
@@ -187,24 +166,19 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	for i, ordinal := range loader.ordinals {
 		columns[i] = copyformat.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type}
 	}
-	loader.layout, err = copyformat.NewLayout(node, columns, x.settings.GetInputSettings())
+	loader.layout, err = copyformat.NewLayout(node, columns, x.settings.TimeZone)
 	return loader, err
 }
 
-// resolveCopyColumns returns the ordinals of names, or without names those of all visible columns that are not generated.
+// resolveCopyColumns returns the ordinals of names, or without names those of all visible columns.
 func resolveCopyColumns(table *schema.Table, names []string) (ordinals []int, err error) {
 	if len(names) == 0 {
-		return slices.DeleteFunc(table.ListOrdinals(), func(ordinal int) bool {
-			return table.Columns[ordinal].IsHidden || table.Columns[ordinal].Generated != ""
-		}), nil
+		return slices.DeleteFunc(table.ListOrdinals(), func(ordinal int) bool { return table.Columns[ordinal].IsHidden }), nil
 	}
 	for _, name := range names {
 		ordinal, isFound := table.FindColumn(name)
 		if !isFound {
 			return nil, sqlerror.New(sqlerror.UndefinedColumn, "column %q of relation %q does not exist", name, table.Name)
-		}
-		if table.Columns[ordinal].Generated != "" {
-			return nil, sqlerror.New(sqlerror.InvalidColumnReference, "column %q is a generated column, which COPY cannot write", name)
 		}
 		if slices.Contains(ordinals, ordinal) {
 			return nil, sqlerror.New(sqlerror.DuplicateColumn, "column %q specified more than once", name)
@@ -214,30 +188,25 @@ func resolveCopyColumns(table *schema.Table, names []string) (ordinals []int, er
 	return ordinals, nil
 }
 
-func (l *copyLoader) load(ctx context.Context, reader *copyformat.Reader, progress *copyProgress) error {
+func (l *copyLoader) load(ctx context.Context, reader *copyformat.Reader) error {
 	rows, fields := dml.NewRows(copyBatchRowCount, len(l.defaults)), make([]types.Datum, len(l.ordinals))
 	lineNumbers := make([]int, 0, len(rows))
 	for ctx.Err() == nil {
 		var readErr error
-		var sizeBytes int64
-		for lineNumbers = lineNumbers[:0]; len(lineNumbers) < len(rows) && sizeBytes < vector.MaxBatchBytes; {
-			row := rows[len(lineNumbers)]
-			if readErr = l.readRow(reader, fields, row); readErr != nil {
+		for lineNumbers = lineNumbers[:0]; len(lineNumbers) < len(rows); lineNumbers = append(lineNumbers, reader.LineNumber()) {
+			if readErr = l.readRow(reader, fields, rows[len(lineNumbers)]); readErr != nil {
 				break
 			}
-			lineNumbers, sizeBytes = append(lineNumbers, reader.LineNumber()), sizeBytes+measureDatums(row)
 		}
 		// The rows before a malformed one are checked first, so that the error names the first bad line.
-		l.writer.Lines.Numbers = lineNumbers
-		isBuffered := !l.writer.IsStaging()
 		if failedIndex, err := l.writer.InsertRows(ctx, rows[:len(lineNumbers)]); err != nil {
 			return l.layout.AnnotateError(convertError(ctx, err), lineNumbers[failedIndex])
 		}
-		if progress.rowCount.Store(l.writer.RowCount); l.lines != nil && isBuffered {
+		if l.lines != nil {
 			l.lines.addRows(&l.writer, rows, lineNumbers)
 		}
 		if errors.Is(readErr, io.EOF) {
-			return l.writer.FinishStaging()
+			return nil
 		} else if readErr != nil {
 			return readErr
 		}

@@ -1,10 +1,9 @@
 // Package session runs the SQL statements of one connection: its transactions,
 // settings, prepared statements and portals.
 //
-// A transaction buffers its writes until it commits, and locks their rows as it goes. It can still
-// conflict: at REPEATABLE READ, after a lost lock or a schema change, or in a pipeline that has left its
-// checks to the commit. The session then runs the transaction again from a log of its statements,
-// reads included, if the client cannot tell:
+// Every transaction reads one snapshot and buffers its writes until it commits, so a
+// write conflict shows only at the commit. The session then runs the transaction
+// again from a log of its statements, reads included, if the client cannot tell:
 //
 //   - A result that has not been sent is replaced. This covers an autocommit
 //     statement and a pipelined BEGIN ... COMMIT, at every isolation level.

@@ -2,18 +2,16 @@ package session
 
 import (
 	"log/slog"
-	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/sql/activity"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
-	"tessel/internal/syncutil"
 )
 
 // Config holds what the sessions of a gateway share.
@@ -21,12 +19,12 @@ type Config struct {
 	system.Cluster
 	// QueryMemoryLimit is the default of tessel.query_memory_limit, in bytes.
 	QueryMemoryLimit int64
-	// Memory is charged for all statements and transactions.
-	Memory *admission.MemoryPool
-	// Throttle is nil if long queries never yield their processors.
-	Throttle *admission.Throttle
+	// QueryMemory is nil, or bounds the sum of the budgets of all queries.
+	QueryMemory *exec.MemoryPool
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
+	// WriteMemoryLimit bounds the buffered writes of all sessions together, in bytes.
+	WriteMemoryLimit int64
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
 	Logger             *slog.Logger
@@ -36,21 +34,13 @@ type Config struct {
 
 // Engine creates sessions. It is safe for concurrent use.
 type Engine struct {
-	config       Config
-	registry     *system.Registry
-	defaults     *settings.Values
-	statements   statementCache
-	roleSessions roleSessionCounts
-	// parsers has the goroutines that parse large texts, each with one of parserPermits.
-	parsers       sync.WaitGroup
-	parserPermits syncutil.Semaphore
-	// temporarySchemas has a key for each open session that may have created its temporary schema.
-	temporarySchemas   sync.Map
-	hasAbandonedSchema syncutil.Signal
+	config      Config
+	registry    *system.Registry
+	defaults    *settings.Values
+	statements  statementCache
+	writeMemory dml.MemoryBudget
 	// implicitCommit records the commits that follow the last statement of their transaction.
 	implicitCommit *activity.Statement
-	// unparsed records the texts that the parser rejects.
-	unparsed *activity.Statement
 
 	sessionCount    prometheus.Gauge
 	rerunCount      prometheus.Counter
@@ -59,19 +49,16 @@ type Engine struct {
 	commitDurations prometheus.Histogram
 }
 
-// NewEngine returns an engine, which must be closed after its sessions.
+// NewEngine returns an engine. It starts no goroutine.
 func NewEngine(config Config) *Engine {
 	factory := promauto.With(config.Registerer)
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 18)
 	return &Engine{
-		config:             config,
-		parserPermits:      syncutil.NewSemaphore(exec.GetMaxWorkerCount()),
-		statements:         statementCache{generationBytes: min(config.Memory.GetLimit()/cacheGenerationsPerPool, maxCacheGenerationBytes)},
-		hasAbandonedSchema: syncutil.NewSignal(),
-		unparsed:           activity.NewUnparsedStatement(),
-		implicitCommit:     activity.NewStatement("COMMIT"),
-		registry:           system.NewRegistry(),
-		defaults:           settings.NewDefaults(config.QueryMemoryLimit),
+		config:         config,
+		writeMemory:    dml.MemoryBudget{LimitBytes: config.WriteMemoryLimit},
+		implicitCommit: activity.NewStatement("COMMIT"),
+		registry:       system.NewRegistry(),
+		defaults:       settings.NewDefaults(config.QueryMemoryLimit),
 
 		sessionCount: factory.NewGauge(prometheus.GaugeOpts{Name: "tessel_sql_sessions", Help: "Open SQL sessions."}),
 		rerunCount: factory.NewCounter(prometheus.CounterOpts{
@@ -87,9 +74,3 @@ func NewEngine(config Config) *Engine {
 
 // GetActivity returns the tracker of the engine's sessions.
 func (e *Engine) GetActivity() *activity.Tracker { return e.config.Activity }
-
-// GetMemoryPool returns Config.Memory.
-func (e *Engine) GetMemoryPool() *admission.MemoryPool { return e.config.Memory }
-
-// Close waits for the parsers that canceled statements have left running.
-func (e *Engine) Close() { e.parsers.Wait() }

@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
-	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -40,24 +39,10 @@ type execution struct {
 	hasRows bool
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
-	// hasSnapshot is set once acquireSnapshot has chosen the statement's snapshot.
-	hasSnapshot bool
-	// pinned is that of the statement's portal.
-	pinned *pinnedSnapshot
-	// source is nil, or runs the query of a write that reads a named snapshot.
-	source *execution
-	// settingChanges holds the calls of set_config.
-	settingChanges []settingChange
-	// isRerun is set in the repetition of a logged statement.
-	isRerun bool
-	// plannedPath is the search path with which the statement was planned and authorized. It may call set_config.
-	plannedPath catalog.SearchPath
 	// privileges is current once acquireSnapshot has returned.
 	privileges *catalog.Privileges
-	// listRowLocks is nil until its first use. The session's mutex guards its creation.
-	listRowLocks func() ([]*protocol.RowLockInfo, error)
-	// hasSetValue is set by setval, under the session's mutex.
-	hasSetValue bool
+	// restarts holds the calls of setval, which take effect after the query.
+	restarts []sequenceRestart
 }
 
 // Execute runs requests in order. With isFinal, it then commits the implicit transaction. After an
@@ -65,9 +50,7 @@ type execution struct {
 func (s *Session) Execute(requests []Request, isFinal bool) error {
 	ctx := s.beginWork()
 	defer s.endWork()
-	defer s.settleMemory()
-	s.transaction.isPipelinePrepared, s.transaction.buffer.DefersChecks, s.transaction.isSnapshotFresh = false, false, false
-	s.transaction.buffer.DefersConditions = false
+	s.transaction.isPipelinePrefetched, s.transaction.buffer.DefersChecks = false, false
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
 			request.Writer.DiscardFollowing()
@@ -106,18 +89,12 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	if s.transaction.state == stateFailed && !portal.prepared.statement.isAllowedAfterFailure() {
 		return errFailedTransaction
 	}
-	if err := s.runDeferredBuild(ctx); err != nil {
-		return err
-	}
 	x := s.newExecution(ctx, call{portal.prepared, portal.parameters, s.settings}, request.Writer)
-	x.pipeline, x.isFinal, x.pinned = pipeline, isFinal, portal.pinned
-	if t := &s.transaction; !t.hasStatement {
-		x.environment.StatementTime, t.hasStatement = t.startTime, true
-	}
+	x.pipeline, x.isFinal = pipeline, isFinal
 	if err := x.runPortal(portal, request.RowLimit); err != nil {
 		return err
 	}
-	if isFinal && len(pipeline) == 1 && s.transaction.state == stateImplicit {
+	if (isFinal || s.transaction.commitsEarly) && len(pipeline) == 1 && s.transaction.state == stateImplicit {
 		// The commit belongs to the last statement: it shares its timeout, and a failure replaces its result.
 		if err = s.commit(ctx); err != nil {
 			request.Writer.Reset()
@@ -127,17 +104,13 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 }
 
 func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWriter) *execution {
-	s.writeResources.BeginStatement(ctx, len(s.memory.largeStatements) > 0)
 	x := &execution{session: s, ctx: ctx, call: inputs, writer: writer, snapshot: s.transaction.snapshot, privileges: s.privileges}
 	x.environment = expr.Environment{
 		Parameters:      inputs.parameters,
 		TransactionTime: s.transaction.startTime,
 		StatementTime:   types.TimestampFromTime(time.Now()),
 		TimeZone:        expr.TimeZone{Location: inputs.settings.TimeZone},
-		DateOrder:       inputs.settings.DateOrder,
-		Literals:        s.getLiteralEnvironment(inputs.prepared),
 		Session:         x,
-		Monitor:         x,
 	}
 	return x
 }
@@ -152,9 +125,6 @@ func (x *execution) runStatement() (CommandTag, error) {
 		return x.runSet(node.VariableSetStmt)
 	case *pg.Node_VariableShowStmt:
 		return CommandTag{Command: "SHOW"}, x.runShow(node.VariableShowStmt)
-	case *pg.Node_UnlistenStmt:
-		// No session can listen. asyncpg sends this when it returns a connection to its pool.
-		return CommandTag{Command: "UNLISTEN"}, nil
 	case *pg.Node_DiscardStmt:
 		return x.runDiscard(node.DiscardStmt)
 	case *pg.Node_PrepareStmt:
@@ -182,12 +152,12 @@ func (x *execution) runStatement() (CommandTag, error) {
 
 // runLogged runs a statement that a rerun of the transaction repeats.
 func (x *execution) runLogged() (CommandTag, error) {
-	inputs := x.call
-	tag, err := x.runWithReruns()
-	if err != nil {
-		x.session.recordFailedAttempt(err, inputs)
-	} else {
-		x.session.transaction.logStatement(loggedStatement{inputs, x.writer, tag, x.hasRows, x.settingChanges})
+	tag, err := x.runRepeatable()
+	if x.session.transaction.mayBeStale(err) {
+		tag, err = x.rerunFresh()
+	}
+	if err == nil {
+		x.session.transaction.logStatement(x, tag)
 	}
 	return tag, err
 }
@@ -202,8 +172,6 @@ func (x *execution) runRepeatable() (CommandTag, error) {
 		return CommandTag{Command: "EXPLAIN"}, x.runExplain(node.ExplainStmt)
 	case *pg.Node_CreateTableAsStmt:
 		return x.runCreateTableAs(node.CreateTableAsStmt)
-	case *pg.Node_LockStmt:
-		return CommandTag{Command: "LOCK TABLE"}, x.runLock(node.LockStmt)
 	default:
 		return x.runDDL()
 	}

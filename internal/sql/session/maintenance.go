@@ -24,20 +24,14 @@ func (x *execution) runVacuum(node *pg.VacuumStmt) (CommandTag, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return tag, err
 	}
-	if err := x.RequireSuperuser("run " + tag.Command + " on all tables"); err != nil && len(node.Rels) == 0 {
-		return tag, err
-	}
-	if err := x.requirePresent(tag.Command); err != nil {
+	if err := x.RequireSuperuser("run " + tag.Command); err != nil {
 		return tag, err
 	}
 	var relations []*catalog.Relation
 	for _, target := range node.Rels {
-		relation, err := ddl.LookupRelation(x.snapshot, x.SearchPath(), target.GetVacuumRelation().Relation, "table")
+		relation, err := ddl.LookupRelation(x.snapshot, target.GetVacuumRelation().Relation, "table")
 		if err != nil {
 			return tag, err
-		}
-		if !x.privileges.HasRole(relation.Owner) {
-			return tag, ddl.NewOwnerError(relation)
 		}
 		relations = append(relations, relation)
 	}
@@ -81,14 +75,6 @@ func (x *execution) runCall(node *pg.CallStmt) error {
 	}
 	if err := x.RequireSuperuser("call a procedure"); err != nil {
 		return err
-	}
-	if procedure.WritesRows && x.settings.IsReadOnly {
-		return x.checkWritable("this procedure")
-	}
-	if !procedure.HonorsReadTimestamp {
-		if err := x.requirePresent("this procedure"); err != nil {
-			return err
-		}
 	}
 	if index := slices.IndexFunc(values, types.Datum.IsNull); index >= 0 {
 		return sqlerror.New(sqlerror.NullValueNotAllowed, "argument %d of the procedure must not be NULL", index+1)

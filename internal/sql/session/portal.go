@@ -7,11 +7,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
-	"tessel/internal/plan"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -34,13 +31,9 @@ type Portal struct {
 
 	prepared   *Prepared
 	parameters []types.Datum
-	// sizeBytes is what the session holds for it, apart from cursor.
-	sizeBytes int64
 	// ordinal orders the portals of a transaction by their creation.
 	ordinal               int
 	hasStarted, hasFailed bool
-	// pinned is nil if the portal takes its snapshot when it starts.
-	pinned *pinnedSnapshot
 	// tag is the result of a statement that has run to completion without a cursor.
 	tag CommandTag
 	// cursor holds the rows that have not been fetched, once a fetch of only a part has begun.
@@ -49,16 +42,9 @@ type Portal struct {
 
 // cursor yields the buffered batches, and then those of query.
 type cursor struct {
-	columns  []planner.Column
-	buffered []*vector.Batch
-	// memory has cursorBytes, and the rows that bufferRows has kept.
-	memory admission.MemoryAccount
-	// requirements are checked again at each fetch.
-	requirements []requirement
-	// plan and settings are those of a SELECT. locked is set if it has a locking clause.
-	plan     *plan.Node
-	settings *settings.Values
-	locked   *cursorLocks
+	columns       []planner.Column
+	buffered      []*vector.Batch
+	bufferedBytes int64
 	// query is nil if the statement has run to completion, with the result tag.
 	query       *exec.Cursor
 	cancelQuery context.CancelCauseFunc
@@ -66,16 +52,15 @@ type cursor struct {
 }
 
 // Bind creates a portal. It replaces the one with the empty name.
-func (s *Session) Bind(name string, prepared *Prepared, parameters []types.Datum, resultFormats []int16) (*Portal, error) {
+func (s *Session) Bind(name string, prepared *Prepared, parameters []types.Datum, resultFormats []int16) error {
 	if s.transaction.state == stateFailed && !prepared.statement.isAllowedAfterFailure() {
-		return nil, errFailedTransaction
+		return errFailedTransaction
 	}
 	s.beginImplicitTransaction()
 	if name == "" {
 		s.ClosePortal(name)
 	}
-	portal := &Portal{prepared: prepared, parameters: parameters, ResultFormats: resultFormats}
-	return portal, s.addPortal(name, portal)
+	return s.addPortal(name, &Portal{prepared: prepared, parameters: parameters, ResultFormats: resultFormats})
 }
 
 func (s *Session) addPortal(name string, portal *Portal) error {
@@ -85,12 +70,6 @@ func (s *Session) addPortal(name string, portal *Portal) error {
 	if len(s.portals) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d portals", maxNamedObjectCount)
 	}
-	parameterBytes := measureDatums(portal.parameters)
-	if err := s.memory.addUntilSettled(objectBytes + parameterBytes); err != nil {
-		return err
-	}
-	portal.sizeBytes = portal.prepared.measureRetention() + parameterBytes
-	s.memory.heldBytes += portal.sizeBytes
 	s.portals[name], portal.ordinal = portal, s.transaction.portalCount
 	s.transaction.portalCount++
 	return nil
@@ -107,8 +86,7 @@ func (s *Session) LookupPortal(name string) (*Portal, error) {
 // ClosePortal removes the portal called name, if there is one.
 func (s *Session) ClosePortal(name string) {
 	if portal := s.portals[name]; portal != nil {
-		portal.cursor.close()
-		s.memory.heldBytes -= portal.sizeBytes
+		portal.cursor.closeQuery()
 		delete(s.portals, name)
 	}
 }
@@ -137,20 +115,9 @@ func (p *Portal) IsDeferrable() bool {
 	return !p.hasStarted && (statement.isData() || isBegin(statement.getTransactionKind()))
 }
 
-// IsQuery reports whether the portal is a SELECT, which reads the database as of its Bind.
-func (p *Portal) IsQuery() bool { return p.prepared.statement.Node.GetSelectStmt() != nil }
-
-// close releases c, which may be nil.
-func (c *cursor) close() {
-	if c != nil {
-		c.closeQuery()
-		c.memory.Clear()
-	}
-}
-
-// closeQuery stops the query of c.
+// closeQuery stops the query of c, which may be nil.
 func (c *cursor) closeQuery() {
-	if c.query != nil {
+	if c != nil && c.query != nil {
 		c.cancelQuery(nil)
 		c.query.Close()
 		c.query = nil
@@ -159,23 +126,17 @@ func (c *cursor) closeQuery() {
 
 // bufferRows keeps rows of a statement that cannot be suspended.
 func (c *cursor) bufferRows(batch *vector.Batch, memoryLimit int64) error {
-	if err := c.memory.Add(batch.MemorySize()); err != nil {
-		return err
-	}
-	if c.memory.GetUsed()-cursorBytes > memoryLimit {
+	if c.bufferedBytes += batch.MemorySize(); c.bufferedBytes > memoryLimit {
 		return sqlerror.New(sqlerror.OutOfMemory, "the result of a suspended statement exceeds tessel.query_memory_limit of %d bytes", memoryLimit)
 	}
 	c.buffered = append(c.buffered, batch.Clone())
 	return nil
 }
 
-// fetch passes up to rowLimit rows of c to emit, and returns their number.
-func (x *execution) fetch(c *cursor, rowLimit int64, emit func(*vector.Batch) error) (rowCount int64, err error) {
-	if err := x.checkSettings(c); err != nil {
-		return 0, err
-	}
+// fetch passes up to rowLimit rows to emit, and returns their number.
+func (c *cursor) fetch(ctx context.Context, rowLimit int64, emit func(*vector.Batch) error) (rowCount int64, err error) {
 	if cancel := c.cancelQuery; c.query != nil {
-		defer context.AfterFunc(x.ctx, func() { cancel(context.Cause(x.ctx)) })()
+		defer context.AfterFunc(ctx, func() { cancel(context.Cause(ctx)) })()
 	}
 	for rowCount < rowLimit {
 		if len(c.buffered) == 0 {
@@ -197,11 +158,6 @@ func (x *execution) fetch(c *cursor, rowLimit int64, emit func(*vector.Batch) er
 			batch, c.buffered[0] = batch.Slice(0, int(count)), batch.Slice(int(count), batch.RowCount)
 		} else {
 			c.buffered = c.buffered[1:]
-		}
-		if c.locked != nil {
-			if batch, err = x.dropChangedRows(c, batch); err != nil {
-				return 0, err
-			}
 		}
 		if err := emit(batch); err != nil {
 			return 0, err
@@ -235,14 +191,10 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 		if err := x.openCursor(portal.cursor, x.runStatement); err != nil {
 			return err
 		}
-	default:
-		if err := x.authorizeFetch(portal.cursor); err != nil {
-			return err
-		}
 	}
 	limit := cmp.Or(int64(rowLimit), math.MaxInt64)
 	x.writer.BeginRows(portal.cursor.columns, x.settings.TimeZone)
-	rowCount, err := x.fetch(portal.cursor, limit, x.writer.WriteRows)
+	rowCount, err := portal.cursor.fetch(x.ctx, limit, x.writer.WriteRows)
 	switch tag := portal.cursor.tag; {
 	case err != nil:
 		return err
@@ -259,10 +211,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 // openCursor directs the rows of run to opened. A SELECT only starts; anything else runs to completion.
 func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
 	x.session.transaction.forbidRerun()
-	x.cursor, opened.memory.Pool = opened, x.session.engine.config.Memory
-	if err := opened.memory.Resize(cursorBytes); err != nil {
-		return err
-	}
+	x.cursor = opened
 	opened.tag, err = run()
 	return err
 }
@@ -296,18 +245,15 @@ func (x *execution) runFetch(node *pg.FetchStmt) (_ CommandTag, err error) {
 		return CommandTag{}, sqlerror.Unsupported("a FETCH or MOVE that does not go forward")
 	}
 	defer func() { portal.hasFailed = err != nil }()
-	if err := x.authorizeFetch(portal.cursor); err != nil {
-		return CommandTag{}, err
-	}
 	if node.Ismove {
-		rowCount, err := x.fetch(portal.cursor, node.HowMany, discardRows)
+		rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, discardRows)
 		return newCountTag("MOVE", rowCount), err
 	}
 	if err := x.checkColumns(portal.cursor.columns); err != nil {
 		return CommandTag{}, err
 	}
 	x.beginRows(portal.cursor.columns)
-	rowCount, err := x.fetch(portal.cursor, node.HowMany, x.emitRows)
+	rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, x.emitRows)
 	return newCountTag("FETCH", rowCount), err
 }
 

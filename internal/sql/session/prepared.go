@@ -2,8 +2,8 @@ package session
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -27,25 +27,15 @@ type Prepared struct {
 	statement *statement
 	// isDescribed is false for a statement of a simple query, which may return any columns.
 	isDescribed bool
-	// sizeBytes is what the session holds for it while it is in Session.prepared.
-	sizeBytes int64
-	isNamed   bool
 	// checkedPlan is the last plan that matched the description.
 	checkedPlan *cachedPlan
-	// literals is set for a query. It has the settings of its preparation, and a TransactionTime from its first use.
-	literals *expr.Environment
 }
 
 // ParseQuery returns a portal for each statement of a simple query, which ends the unnamed statement and portal.
-func (s *Session) ParseQuery(sql string) (_ []*Portal, err error) {
-	ctx, cancel := s.withStatementTimeout(s.beginWork())
-	defer s.endWork()
-	defer cancel()
-	defer s.recordRejection(&s.engine.unparsed, time.Now(), &err)
-	defer s.finishStatement(ctx, &err)
+func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
 	s.ClosePrepared("")
 	s.ClosePortal("")
-	statements, _, err := s.parse(ctx, sql, nil)
+	statements, err := s.engine.statements.parse(sql, nil)
 	portals := make([]*Portal, len(statements))
 	for i, statement := range statements {
 		portals[i] = &Portal{prepared: &Prepared{statement: statement}}
@@ -58,25 +48,22 @@ func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) (err err
 	ctx, cancel := s.withStatementTimeout(s.beginWork())
 	defer s.endWork()
 	defer cancel()
-	tracked := s.engine.unparsed
-	defer s.recordRejection(&tracked, time.Now(), &err)
 	defer s.finishStatement(ctx, &err)
 	if name == "" {
 		s.ClosePrepared(name)
 	}
-	statements, ownBytes, err := s.parse(ctx, sql, declaredTypes)
+	statements, err := s.engine.statements.parse(sql, declaredTypes)
 	if err != nil {
 		return err
 	}
 	if len(statements) > 1 {
 		return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
-	tracked, s.parseDuration = statements[0].tracked, 0
 	s.publishStatement(statements[0])
-	return s.prepareStatement(ctx, name, statements[0], ownBytes)
+	return s.prepareStatement(ctx, name, statements[0])
 }
 
-func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement, ownBytes int64) error {
+func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement) error {
 	switch {
 	case s.transaction.state == stateFailed && !statement.isAllowedAfterFailure():
 		return errFailedTransaction
@@ -89,37 +76,19 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 	if err := s.describe(ctx, prepared); err != nil {
 		return err
 	}
-	if statement.isData() {
-		prepared.literals = &expr.Environment{TimeZone: expr.TimeZone{Location: s.settings.TimeZone}, DateOrder: s.settings.DateOrder}
-	}
-	prepared.sizeBytes, prepared.isNamed = objectBytes+ownBytes, name != ""
-	s.addPrepared(name, prepared)
-	return s.memory.addUntilSettled(objectBytes)
-}
-
-func (s *Session) addPrepared(name string, prepared *Prepared) {
-	s.ClosePrepared(name)
 	s.prepared[name] = prepared
-	s.memory.heldBytes += prepared.sizeBytes
-}
-
-// getLiteralEnvironment returns the environment in which the literals of prepared keep
-// their first meaning, as in PostgreSQL. It is nil if they are read at each execution.
-func (s *Session) getLiteralEnvironment(prepared *Prepared) *expr.Environment {
-	if prepared == nil || prepared.literals == nil {
-		return nil
-	}
-	if prepared.literals.TransactionTime == 0 {
-		prepared.literals.TransactionTime = s.transaction.startTime
-	}
-	return prepared.literals
+	return nil
 }
 
 // describe sets the parameter types and result columns of prepared.
 func (s *Session) describe(ctx context.Context, prepared *Prepared) (err error) {
 	statement := prepared.statement
 	if statement.query != nil {
-		planned, err := s.planForDescription(ctx, statement)
+		snapshot, err := s.getCatalogForPrepare(ctx)
+		if err != nil {
+			return err
+		}
+		planned, err := s.engine.getPlan(ctx, statement, snapshot)
 		if err != nil {
 			return err
 		}
@@ -148,11 +117,8 @@ func (s *Session) describe(ctx context.Context, prepared *Prepared) (err error) 
 
 // getCatalogForPrepare returns the catalog that the next statement would see, without fixing the transaction's snapshot.
 func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot, err error) {
-	if err := s.runDeferredBuild(ctx); err != nil {
-		return nil, err
-	}
-	if snapshot := s.transaction.snapshot; snapshot != nil && (!hasStatementSnapshots(s.settings) || snapshot.HasUncommittedChanges()) {
-		return snapshot, nil
+	if s.transaction.snapshot != nil {
+		return s.transaction.snapshot, nil
 	}
 	readTS := s.settings.ReadTimestamp
 	if readTS == 0 {
@@ -166,9 +132,9 @@ func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot
 	return s.engine.config.Catalog.GetSnapshot(ctx, readTS)
 }
 
-// getPreparedPlan returns the plan of prepared in snapshot, which may have changed since it was described.
-func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snapshot *catalog.Snapshot, path catalog.SearchPath) (*cachedPlan, error) {
-	planned, err := s.engine.getPlan(ctx, prepared.statement, snapshot, path)
+// getPreparedPlan returns the plan of prepared in the transaction's catalog, which may have changed since it was described.
+func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared) (*cachedPlan, error) {
+	planned, err := s.engine.getPlan(ctx, prepared.statement, s.transaction.snapshot)
 	if err != nil || planned == prepared.checkedPlan {
 		return planned, err
 	}
@@ -181,7 +147,7 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snaps
 	if !slices.Equal(planned.ParameterTypes, prepared.ParameterTypes) {
 		// The client keeps sending the types that were inferred at first.
 		prepared.statement = newStatement(prepared.statement.Statement, prepared.ParameterTypes)
-		if planned, err = s.engine.getPlan(ctx, prepared.statement, snapshot, path); err != nil {
+		if planned, err = s.engine.getPlan(ctx, prepared.statement, s.transaction.snapshot); err != nil {
 			return nil, err
 		}
 	}
@@ -195,14 +161,6 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snaps
 // errChangedResultType has the message by which drivers know to prepare the statement again.
 var errChangedResultType = sqlerror.New(sqlerror.FeatureNotSupported, "cached plan must not change result type")
 
-// measureRetention returns the bytes that a portal or a logged statement of p retains, apart from its parameters.
-func (p *Prepared) measureRetention() int64 {
-	if p.isNamed {
-		return objectBytes
-	}
-	return objectBytes + p.statement.sizeBytes
-}
-
 // LookupPrepared returns the prepared statement called name.
 func (s *Session) LookupPrepared(name string) (*Prepared, error) {
 	if prepared := s.prepared[name]; prepared != nil {
@@ -212,19 +170,10 @@ func (s *Session) LookupPrepared(name string) (*Prepared, error) {
 }
 
 // ClosePrepared removes the prepared statement called name, if there is one.
-func (s *Session) ClosePrepared(name string) {
-	if prepared := s.prepared[name]; prepared != nil {
-		s.memory.heldBytes -= prepared.sizeBytes
-		delete(s.prepared, name)
-	}
-}
+func (s *Session) ClosePrepared(name string) { delete(s.prepared, name) }
 
 func (s *Session) closeNamedStatements() {
-	for name := range s.prepared {
-		if name != "" {
-			s.ClosePrepared(name)
-		}
-	}
+	maps.DeleteFunc(s.prepared, func(name string, _ *Prepared) bool { return name != "" })
 }
 
 // GetUnnamedStatement returns the prepared statement with the empty name, or nil.
@@ -233,23 +182,19 @@ func (s *Session) GetUnnamedStatement() *Prepared { return s.prepared[""] }
 // RestoreUnnamedStatement undoes the calls of Prepare with the empty name since GetUnnamedStatement returned prepared.
 func (s *Session) RestoreUnnamedStatement(prepared *Prepared) {
 	if s.ClosePrepared(""); prepared != nil {
-		s.addPrepared("", prepared)
+		s.prepared[""] = prepared
 	}
 }
 
 func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
-	if err := x.acquireSnapshot(); err != nil {
-		return err
-	}
 	declaredTypes := make([]types.Type, len(node.Argtypes))
 	for i, typeName := range node.Argtypes {
-		if declaredTypes[i], err = planner.BindType(x.Names(), typeName.GetTypeName()); err != nil {
+		if declaredTypes[i], err = planner.BindType(typeName.GetTypeName()); err != nil {
 			return err
 		}
-		declaredTypes[i] = declaredTypes[i].WithoutModifier()
 	}
 	inner := parser.Statement{Node: node.Query, Source: x.prepared.statement.Source}
-	return x.session.prepareStatement(x.ctx, node.Name, newStatement(inner, declaredTypes), x.prepared.statement.sizeBytes)
+	return x.session.prepareStatement(x.ctx, node.Name, newStatement(inner, declaredTypes))
 }
 
 // runExecute continues the execution as that of the named statement.
@@ -277,7 +222,6 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (CommandTag, error) {
 		return CommandTag{}, err
 	}
 	x.prepared, x.parameters, x.environment.Parameters = target, parameters, parameters
-	x.environment.Literals = x.session.getLiteralEnvironment(target)
 	return x.runLogged()
 }
 
@@ -285,7 +229,7 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (CommandTag, error) {
 func (s *Session) bindArguments(ctx context.Context, nodes []*pg.Node, targetTypes, declaredTypes []types.Type) (
 	arguments []*expr.Expr, parameterTypes []types.Type, err error,
 ) {
-	names := s.engine.newNameResolver(ctx, &catalog.Snapshot{}, catalog.SearchPath{})
+	names := s.engine.newNameResolver(ctx, &catalog.Snapshot{})
 	arguments, parameterTypes = make([]*expr.Expr, len(nodes)), declaredTypes
 	for i, node := range nodes {
 		if arguments[i], parameterTypes, err = planner.BindScalar(names, node, targetTypes[i], parameterTypes); err != nil {
@@ -301,10 +245,6 @@ func (x *execution) evaluateArguments(arguments []*expr.Expr, parameterTypes []t
 	}
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
-	}
-	if slices.ContainsFunc(arguments, (*expr.Expr).IsVolatile) {
-		// The log has only the values, which may come from a sequence.
-		x.session.transaction.forbidRerun()
 	}
 	values = make([]types.Datum, len(arguments))
 	for i, argument := range arguments {

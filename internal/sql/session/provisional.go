@@ -10,8 +10,7 @@ import (
 // A transaction that only inserts and increments needs a unique start timestamp, but not a fresh one:
 // the stores check its rows against their newest versions. It depends on its snapshot only through the
 // catalog. If its client sees nothing before the commit, it therefore starts at a spare timestamp and
-// saves a round trip to the oracle. The commit fails, and the transaction reruns, unless the catalog was still the same at
-// some timestamp that the gateway has requested since.
+// saves a round trip to the oracle. The commit fails, and the transaction reruns, if the catalog has changed.
 
 // isWriteOnlyPipeline reports whether the transaction commits within the pipeline and, by the last plans
 // of its statements, reads nothing and returns no rows.
@@ -25,18 +24,15 @@ func (x *execution) isWriteOnlyPipeline() bool {
 		})
 }
 
-// beginProvisional returns nil if there is no spare timestamp, or if a change of the catalog is likely to fail the commit.
-func (x *execution) beginProvisional() *txn.Transaction {
-	freshness, isSettled := x.Cluster().Catalog.WatchFreshness()
-	if !isSettled {
-		return nil
-	}
-	t, opened := &x.session.transaction, x.Cluster().Transactions.BeginProvisional()
-	t.isProvisional, t.freshness = opened != nil, freshness
-	return opened
-}
-
 // mayBeStale reports whether a statement that ended with err has a result that the commit would not verify.
 func (t *transaction) mayBeStale(err error) bool {
 	return t.isProvisional && (err != nil || t.buffer.Transaction.HasRead() || !t.buffer.Transaction.HasWrites())
+}
+
+// rerunFresh repeats the transaction so far, and then the current statement, in a fresh snapshot.
+func (x *execution) rerunFresh() (CommandTag, error) {
+	if _, err := x.session.rerun(x.ctx, &txn.ConflictError{}); err != nil {
+		return CommandTag{}, err
+	}
+	return x.runRepeatable()
 }

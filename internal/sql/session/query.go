@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"tessel/internal/exec"
@@ -13,7 +12,6 @@ import (
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
-	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -25,47 +23,16 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
 	}
-	x.plannedPath = x.SearchPath()
-	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot, x.plannedPath)
-	if err == nil && x.session.transaction.buffer.Transaction.HasIncrements() && planned.Query != nil && len(planned.requirements) > 0 {
-		if err = x.lockIncrementedRows(); err == nil {
-			planned, err = x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot, x.plannedPath)
-		}
-	}
+	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared)
 	if err != nil {
 		return nil, err
 	}
-	for _, literal := range planned.DeferredLiterals {
-		if _, err := literal.Evaluate(&x.environment, nil); err != nil {
-			return nil, err
-		}
-	}
-	if x.cursor != nil {
-		x.cursor.requirements = planned.requirements
-		if planned.Write == nil && x.sink == nil {
-			x.cursor.plan, x.cursor.settings = planned.Query, x.settings
-		}
-	}
-	if err := x.requirePrivileges(planned.requirements...); err != nil {
-		return nil, err
-	}
-	if hasWaited, err := x.waitForLockedTargets(planned); err != nil {
-		return nil, err
-	} else if hasWaited {
-		return x.getPlan()
-	}
-	return x.restrictPlan(planned), x.prepareTableReads(planned)
+	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
 }
 
 // runQuery runs the statement's SELECT, INSERT, UPDATE or DELETE.
 func (x *execution) runQuery() (CommandTag, error) {
-	if x.mayDeferSnapshot() {
-		if tag, isDone, err := x.runWithDeferredSnapshot(); isDone {
-			return tag, err
-		}
-	}
-	defer x.closeSource()
-	planned, err := x.getSourcePlan()
+	planned, err := x.getPlan()
 	if err != nil {
 		return CommandTag{}, err
 	}
@@ -77,69 +44,60 @@ func (x *execution) runQuery() (CommandTag, error) {
 
 // runPlan emits the rows of planned. statistics is nil except for EXPLAIN ANALYZE.
 func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
-	x.session.lockedRowMemory.Limit = x.settings.QueryMemoryLimit
-	defer x.session.lockedRowMemory.Clear()
-	for _, lock := range planned.ListLocks() {
-		if err := x.beginWrite("SELECT FOR UPDATE", x.snapshot.LookupTable(lock.Table)); err != nil {
-			return tag, err
-		}
-	}
-	initialSettings := x.settings
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
 		tag, err = x.runSelect(planned, statistics)
 	}
-	if planned.Query != nil {
-		x.session.transaction.isSnapshotFresh = false // The query may have taken any time.
-	}
-	if err == nil {
-		err = x.checkOwnSettings(planned.Statement, initialSettings)
-	}
-	if err == nil && x.hasSetValue {
-		err = x.writeRestarts()
+	if err == nil && len(x.restarts) > 0 {
+		err = x.restartSequences()
 	}
 	return tag, err
 }
 
-func (x *execution) newOptions(planned *planner.Statement, rows *txn.Transaction, statistics *exec.Statistics) exec.Options {
+// newOptions makes a query read the transaction's writes as they are now. So a statement does not
+// see its own writes, and a cursor does not see those of later statements.
+func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
 		Router:            x.session.engine.config.Router,
-		Transaction:       rows,
+		Transaction:       x.session.transaction.buffer.Transaction.Freeze(),
 		MemoryLimit:       x.settings.QueryMemoryLimit,
-		MemoryPool:        x.session.engine.config.Memory,
 		BypassesSegments:  !x.settings.UsesSegments,
 		ExchangeThreshold: x.settings.ExchangeThreshold,
 	}
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,
-		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.Memory, SpillDirectory: x.session.engine.config.SpillDirectory,
-		IsAdmitted: len(x.session.memory.largeStatements) > 0, VectorNodeCount: planned.VectorNodeCount, Throttle: x.session.engine.config.Throttle,
-		History: &x.prepared.statement.history,
+		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.QueryMemory, SpillDirectory: x.session.engine.config.SpillDirectory,
 	}
 }
 
 func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
-	tag, locks := newCountTag("SELECT", 0), planned.ListLocks()
-	if x.cursor != nil && x.sink == nil && len(locks) == 0 {
+	tag := newCountTag("SELECT", 0)
+	if x.cursor != nil && x.sink == nil && len(planned.Locks) == 0 {
 		// The query outlives this execution, so it gets a copy with a context of its own.
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable = &suspended, true
-		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned.Statement, x.freezeRows(), nil))
+		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(nil))
 		return tag, nil
 	}
+	lockedTables := make([]*catalog.Relation, len(planned.Locks))
+	for i, lock := range planned.Locks {
+		lockedTables[i] = x.snapshot.Lookup(lock.Table.Name)
+		if err := x.beginWrite("SELECT FOR UPDATE", lockedTables[i]); err != nil {
+			return tag, err
+		}
+	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
-	emit := func(batch *vector.Batch) error {
+	err := exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error {
+		for i, lock := range planned.Locks {
+			if err := dml.LockRows(x.ctx, &x.session.transaction.buffer, lockedTables[i].Codec(), lock, batch); err != nil {
+				return err
+			}
+		}
 		tag.RowCount += int64(batch.RowCount)
 		return x.emitRows(batch)
-	}
-	var err error
-	if len(locks) > 0 {
-		err = x.runLockingSelect(planned.Statement, statistics, emit)
-	} else {
-		err = exec.Run(x.ctx, planned.Query, x.newOptions(planned.Statement, x.freezeRows(), statistics), emit)
-	}
+	})
 	return tag, err
 }
 
@@ -156,18 +114,15 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
 	}
-	if err := x.preparePipeline(); err != nil {
+	if err := x.prefetchPipeline(); err != nil {
 		return tag, err
 	}
 	writer := x.session.newWriter(planned.Write, planned.target, &x.environment)
-	defer writer.Close()
-	if writer.Emit = x.emitRows; planned.Write.Kind == planner.Insert && planned.Write.OnConflict == nil {
-		writer.StagingThreshold = x.settings.StagingThreshold
-	}
+	writer.Emit = x.emitRows
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)
 	} else {
-		err = x.writeQueryRows(planned.Statement, &writer, statistics)
+		err = exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error { return writer.WriteBatch(x.ctx, batch) })
 	}
 	if err == nil {
 		err = writer.Finish(x.ctx)
@@ -175,43 +130,23 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	return newCountTag(command, writer.RowCount), err
 }
 
-// preparePipeline runs at the first write of each pipeline. If only writes without a query follow up to the commit, and a
-// rerun can correct their results, the pipeline locks the rows that it reads in one batch, and leaves its other checks to the commit.
-func (x *execution) preparePipeline() error {
+// prefetchPipeline reads the keys of the pipeline's point writes, up to the commit, in one batch.
+// It runs at the first write of each pipeline.
+func (x *execution) prefetchPipeline() error {
 	t := &x.session.transaction
-	if x.pipeline == nil || t.isPipelinePrepared {
+	if x.pipeline == nil || t.isPipelinePrefetched {
 		return nil
 	}
-	t.isPipelinePrepared = true
 	requests, isCommitted := x.listUntilCommit()
-	if !isCommitted || !t.canRerun() {
+	t.isPipelinePrefetched, t.buffer.DefersChecks = true, isCommitted && t.canRerun()
+	if len(requests) == 1 {
 		return nil
 	}
-	plans := make([]*cachedPlan, len(requests))
+	calls := make([]call, len(requests))
 	for i, request := range requests {
-		if prepared := request.Portal.prepared; prepared.statement.isData() && len(requests) > 1 {
-			// A statement that cannot be planned reports that when it runs.
-			plans[i], _ = x.session.getPreparedPlan(x.ctx, prepared, t.snapshot, x.SearchPath())
-		}
-		if len(requests) > 1 && (plans[i] == nil || plans[i].Query != nil) {
-			return nil
-		}
+		calls[i] = call{request.Portal.prepared, request.Portal.parameters, x.settings}
 	}
-	t.buffer.DefersConditions = t.canRerunExactly(len(requests)) && !slices.ContainsFunc(plans, func(planned *cachedPlan) bool {
-		return planned != nil && planned.Columns != nil // Rows may fill the connection's buffer, which is then sent.
-	})
-	if t.buffer.DefersChecks = true; len(requests) == 1 {
-		return nil
-	}
-	var lockedKeys []keys.Key
-	for i, request := range requests {
-		if planned := plans[i]; t.buffer.IsRepeatableRead || !t.buffer.DefersConditions || !dml.IsWriteOnly(planned.Write) {
-			next := x.session.newExecution(x.ctx, call{request.Portal.prepared, request.Portal.parameters, x.settings}, nil)
-			writer := x.session.newWriter(planned.Write, planned.target, &next.environment)
-			lockedKeys = writer.AppendLockedKeys(lockedKeys)
-		}
-	}
-	return t.buffer.LockAhead(x.ctx, lockedKeys)
+	return x.session.prefetchKeys(x.ctx, calls)
 }
 
 // call is a statement with the inputs of its execution.
@@ -219,4 +154,32 @@ type call struct {
 	prepared   *Prepared
 	parameters []types.Datum
 	settings   *settings.Values
+}
+
+// prefetchKeys reads the keys that the point writes among calls will read. A statement that cannot
+// be planned is left to report that when it runs.
+func (s *Session) prefetchKeys(ctx context.Context, calls []call) error {
+	buffer := &s.transaction.buffer
+	plans := make([]*cachedPlan, len(calls))
+	for i, call := range calls {
+		if statement := call.prepared.statement; statement.isData() && !statement.isReadOnly() {
+			plans[i], _ = s.getPreparedPlan(ctx, call.prepared)
+		}
+		if buffer.DefersChecks && (plans[i] == nil || !dml.IsWriteOnly(plans[i].Write)) {
+			// A later read would meet increments of rows that may not exist.
+			buffer.Transaction.MarkRead()
+		}
+	}
+	if buffer.DefersChecks && !buffer.Transaction.HasRead() {
+		return nil
+	}
+	var readKeys []keys.Key
+	for i, call := range calls {
+		if planned := plans[i]; planned != nil && planned.Query == nil {
+			x := s.newExecution(ctx, call, nil)
+			writer := s.newWriter(planned.Write, planned.target, &x.environment)
+			readKeys = writer.AppendReadKeys(readKeys)
+		}
+	}
+	return buffer.Prefetch(ctx, readKeys)
 }

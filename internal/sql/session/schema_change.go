@@ -41,17 +41,12 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 }
 
 func (x *execution) newDDLExecutor(ctx context.Context, editor *catalog.Editor) *ddl.Executor {
-	// The views of other sessions may depend on a changed relation.
-	path := x.SearchPath()
-	path.SeesOtherSessions = true
 	return &ddl.Executor{
-		Path:                 x.SearchPath(),
-		ClaimTemporarySchema: x.session.claimTemporarySchema,
-		Editor:               editor,
-		RoleID:               x.session.roleID,
-		Catalog:              &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot, path: path},
-		Environment:          &x.environment,
-		SendNotice:           func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
+		Editor:      editor,
+		RoleID:      x.session.roleID,
+		Catalog:     &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
+		Environment: &x.environment,
+		SendNotice:  func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
 	}
 }
 
@@ -65,51 +60,80 @@ func (x *execution) runDDL() (CommandTag, error) {
 		nodeName := strings.TrimPrefix(fmt.Sprintf("%T", statement.Node.Node), "*pg_query.Node_")
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
-	mayAdvance := x.mayReplaceSnapshot()
-	err := x.editCatalog(command, func(editor *catalog.Editor) error {
-		return x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement)
+	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
+		if err := x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement); err != nil {
+			return err
+		}
+		return x.buildPending(editor)
 	})
-	if err == nil {
-		err = x.buildPending(mayAdvance)
+}
+
+func (x *execution) newBuilder() *ddl.Builder {
+	engine := x.session.engine
+	return &ddl.Builder{
+		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
+		NewNames: engine.newNameResolver, NewExecutor: x.newDDLExecutor, Environment: &x.environment,
 	}
-	return CommandTag{Command: command}, err
+}
+
+// buildPending builds the new indexes and constraints of tables that only this transaction has written.
+// The others are built after the commit, so they must not be able to fail it unless they are all there is.
+func (x *execution) buildPending(editor *catalog.Editor) error {
+	t := &x.session.transaction
+	for _, pending := range ddl.ListPending(editor.Snapshot()) {
+		switch {
+		case editor.Snapshot().IsNewTable(pending.Relation):
+			if err := x.newBuilder().BuildInTransaction(x.ctx, t.buffer.Transaction, editor, pending); err != nil {
+				return err
+			}
+		case !pending.CanBeViolated() || x.pipeline == nil:
+		case t.state == stateImplicit && len(x.pipeline) == 1 && len(t.log) == 0 && !t.isRerunForbidden:
+			t.commitsEarly = true
+		default:
+			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
+				"inside a transaction block", pending.Relation.Name).WithHint("Send the statement by itself.")
+		}
+	}
+	return nil
+}
+
+// buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending.
+func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot, isOnlyStatement bool) error {
+	x := s.newExecution(ctx, call{settings: s.settings}, nil)
+	x.snapshot, x.isSuspendable, x.environment.TransactionTime = snapshot, true, x.environment.StatementTime
+	for _, pending := range ddl.ListPending(snapshot) {
+		if err := x.newBuilder().BuildOnline(ctx, pending); err != nil && isOnlyStatement {
+			return err
+		} else if err != nil {
+			return sqlerror.New(sqlerror.StatementCompletionUnknown, "the transaction has committed, but an index on %q was not built: %v",
+				pending.Relation.Name, convertError(ctx, err))
+		}
+	}
+	return nil
 }
 
 func (x *execution) runCreateTableAs(node *pg.CreateTableAsStmt) (CommandTag, error) {
 	tag := CommandTag{Command: "CREATE TABLE AS"}
-	defer x.closeSource()
-	query, err := x.getSourcePlan()
+	query, err := x.getPlan()
 	if err != nil {
 		return tag, err
 	}
-	var created *pg.RangeVar
-	earlierSnapshot := x.snapshot
+	var isCreated bool
 	err = x.editCatalog(tag.Command, func(editor *catalog.Editor) (err error) {
-		created, err = x.newDDLExecutor(x.ctx, editor).CreateTableAs(x.ctx, node, query.Columns)
+		isCreated, err = x.newDDLExecutor(x.ctx, editor).CreateTableAs(x.ctx, node, query.Columns)
 		return err
 	})
-	if err != nil || created == nil || node.Into.SkipData {
+	if err != nil || !isCreated || node.Into.SkipData {
 		return tag, err
 	}
-	var planned *cachedPlan
-	if x.source != nil {
-		planned, err = x.planSourceInsert(x.newInsert(created).Node.GetInsertStmt(), query.ParameterTypes)
-	} else {
-		names := x.session.engine.newNameResolver(x.ctx, x.snapshot, x.SearchPath())
-		names.earlierSnapshot = earlierSnapshot
-		if planned, err = createPlan(newStatement(x.newInsert(created), query.ParameterTypes), names); err == nil {
-			planned = x.restrictPlan(planned)
-		}
-	}
+	insert := &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: &pg.InsertStmt{
+		Relation: node.Into.Rel, SelectStmt: node.Query, Override: pg.OverridingKind_OVERRIDING_NOT_SET,
+	}}}
+	statement := newStatement(parser.Statement{Node: insert, Source: x.prepared.statement.Source}, query.ParameterTypes)
+	planned, err := x.session.engine.getPlan(x.ctx, statement, x.snapshot)
 	if err != nil {
 		return tag, err
 	}
 	tag, err = x.runPlan(planned, nil)
 	return newCountTag("SELECT", tag.RowCount), err
-}
-
-// newInsert returns the statement that inserts the rows of a CREATE TABLE AS into target.
-func (x *execution) newInsert(target *pg.RangeVar) parser.Statement {
-	insert := &pg.InsertStmt{Relation: target, SelectStmt: x.prepared.statement.query, Override: pg.OverridingKind_OVERRIDING_NOT_SET}
-	return parser.Statement{Node: &pg.Node{Node: &pg.Node_InsertStmt{InsertStmt: insert}}, Source: x.prepared.statement.Source}
 }

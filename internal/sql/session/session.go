@@ -7,32 +7,23 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
-	"tessel/internal/types"
 )
 
 // Session is the SQL state of one connection. Only the methods of activity.Session may be called concurrently with other methods.
 type Session struct {
-	// progress is nil unless the running statement copies or inserts the rows of a query.
-	progress atomic.Pointer[copyProgress]
-
 	engine        *Engine
 	key           activity.Key
 	clientAddress string
 	startTime     time.Time
 	roleID        catalog.RoleID
-	// temporarySchema is unique in the cluster. It exists from the first temporary relation on.
-	temporarySchema string
 	// privileges is from the catalog that the last statement has checked.
 	privileges *catalog.Privileges
 	// ctx ends with the connection, or by terminate.
@@ -51,15 +42,6 @@ type Session struct {
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
 	lastStatementEnd time.Time
-	// checkLockTS is checkDefinitionsAt, bound once so that a transaction allocates no closure.
-	checkLockTS func(context.Context, protocol.Timestamp) error
-	// lockedRowMemory has the rows that the running statement has read in order to lock them.
-	lockedRowMemory admission.MemoryAccount
-	// writeResources serves one transaction after another.
-	writeResources dml.Resources
-	memory         sessionMemory
-	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
-	parseDuration time.Duration
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -75,32 +57,18 @@ type Session struct {
 // NewSession returns a session of an authenticated role with the startup parameters of a connection.
 // Its statements end with ctx.
 func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddress string, parameters map[string]string) (*Session, error) {
-	values, err := e.getRoleSettings(ctx, role, cmp.Or(parameters["database"], role.Name))
-	if err == nil {
-		values, err = applyStartupParameters(values, parameters)
-	}
-	if err == nil && values.ReadTimestamp != 0 {
-		values, err = e.resolveStartupSnapshot(ctx, values)
-	}
+	values, err := applyStartupParameters(e.defaults.WithIdentity(role.Name, cmp.Or(parameters["database"], role.Name), role.IsSuperuser), parameters)
 	if err != nil {
 		return nil, err
 	}
 	s := &Session{
 		engine: e, clientAddress: clientAddress, startTime: time.Now(), settings: values, startupSettings: values,
-		temporarySchema: newTemporaryName(),
-		roleID:          role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
+		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
 		prepared: map[string]*Prepared{}, portals: map[string]*Portal{}, lastSequenceValues: map[keys.TableID]int64{},
 	}
 	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
 		return nil, convertError(ctx, err)
 	}
-	if err := e.roleSessions.add(role); err != nil {
-		return nil, err
-	}
-	s.writeResources.Initialize(e.config.Memory, e.config.Throttle)
-	s.lockedRowMemory.Pool = e.config.Memory
-	s.memory.account.Pool = e.config.Memory
-	s.checkLockTS = s.checkDefinitionsAt
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
 	s.key = e.config.Activity.Register(s)
@@ -139,11 +107,7 @@ func parseStartupOptions(options string) (assignments []string) {
 func (s *Session) Close() {
 	s.endTransaction(false)
 	s.DiscardSpareSnapshot()
-	s.releaseTemporarySchema()
-	s.memory.heldBytes = 0
-	s.settleMemory()
 	s.engine.config.Activity.Unregister(s.key)
-	s.engine.roleSessions.remove(s.roleID)
 	s.engine.sessionCount.Dec()
 }
 
@@ -190,11 +154,10 @@ func (s *Session) endWork() {
 
 // withStatementTimeout applies statement_timeout.
 func (s *Session) withStatementTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	elapsed := s.parseDuration
-	if s.parseDuration = 0; s.settings.StatementTimeout == 0 {
+	if s.settings.StatementTimeout == 0 {
 		return ctx, func() {}
 	}
-	return context.WithTimeoutCause(ctx, s.settings.StatementTimeout-elapsed, errStatementTimeout)
+	return context.WithTimeoutCause(ctx, s.settings.StatementTimeout, errStatementTimeout)
 }
 
 // GetStatus returns the transaction status.
@@ -209,13 +172,12 @@ func (s *Session) GetStatus() Status {
 	}
 }
 
-// GetInputSettings returns the settings with which parameters are read.
-func (s *Session) GetInputSettings() types.InputSettings { return s.settings.GetInputSettings() }
+// GetTimeZone returns the zone in which parameters are read.
+func (s *Session) GetTimeZone() *time.Location { return s.settings.TimeZone }
 
 // GetIdleTimeout returns how long the client may take to send its next message, or 0 for no limit.
 func (s *Session) GetIdleTimeout() time.Duration {
-	// An implicit transaction waits for its client in a COPY, in a long result, and until a Sync.
-	if s.GetStatus() == Idle && s.transaction.snapshot == nil {
+	if s.GetStatus() == Idle {
 		return 0
 	}
 	return s.settings.IdleInTransactionTimeout

@@ -1,12 +1,14 @@
 package session
 
 import (
-	"cmp"
+	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/expr"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
@@ -58,16 +60,6 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 		return sqlerror.Unsupported("set_config() in a cursor or with a row limit")
 	}
 	s, t := x.session, &x.session.transaction
-	text, err := s.engine.resolveSnapshotName(x.ctx, name, text)
-	if err != nil {
-		return err
-	}
-	if x.settingChanges = append(x.settingChanges, settingChange{name, text}); x.isRerun {
-		// The session already has this change, and those of the later statements.
-		changed, err := x.settings.With(name, text)
-		x.settings = cmp.Or(changed, x.settings)
-		return err
-	}
 	changed, err := s.settings.With(name, text)
 	if err != nil {
 		return err
@@ -90,8 +82,8 @@ func (x *execution) checkSettingsChange(changed *settings.Values) error {
 	if err := s.checkCommitFault(changed); err != nil {
 		return err
 	}
-	if (t.snapshot != nil || len(t.savepoints) > 0) && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
-		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query or savepoint")
+	if t.snapshot != nil && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
+		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query")
 	}
 	if changed.ReadTimestamp == s.settings.ReadTimestamp {
 		return nil
@@ -103,8 +95,7 @@ func (x *execution) checkSettingsChange(changed *settings.Values) error {
 		// In a query string such as "SET ...; SELECT ...; RESET ...", the next statement starts a new snapshot.
 		s.closePortals()
 		t.releaseSnapshot()
-		t.forbidRerun()
-		t.isPipelinePrepared = false
+		t.log, t.isPipelinePrefetched = nil, false
 	}
 	return s.checkReadTimestamp(x.ctx, changed.ReadTimestamp)
 }
@@ -116,7 +107,7 @@ func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
 	}
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_SET_VALUE:
-		text, err := settings.FormatAssignment(node)
+		text, err := formatSettingValue(node)
 		if err != nil {
 			return tag, err
 		}
@@ -161,20 +152,57 @@ func (x *execution) resetSettings() error {
 func (x *execution) applyTransactionModes(options []*pg.Node, prefix string) error {
 	for _, node := range options {
 		option := node.GetDefElem()
-		if err := x.ChangeSetting(prefix+option.Defname, settings.FormatConstant(option.Arg.GetAConst()), prefix == ""); err != nil {
+		if err := x.ChangeSetting(prefix+option.Defname, formatConstant(option.Arg.GetAConst()), prefix == ""); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func formatConstant(constant *pg.A_Const) string {
+	switch value := constant.Val.(type) {
+	case *pg.A_Const_Ival:
+		return strconv.Itoa(int(value.Ival.Ival))
+	case *pg.A_Const_Fval:
+		return value.Fval.Fval
+	default:
+		return constant.GetSval().GetSval()
+	}
+}
+
+func formatSettingValue(node *pg.VariableSetStmt) (string, error) {
+	texts := make([]string, len(node.Args))
+	for i, argument := range node.Args {
+		constant := argument.GetAConst()
+		if constant == nil {
+			return "", sqlerror.Unsupported("SET %s to an expression", node.Name)
+		}
+		texts[i] = formatConstant(constant)
+		if hours, err := strconv.ParseFloat(texts[i], 64); err == nil && strings.EqualFold(node.Name, "timezone") {
+			texts[i] = formatOffsetZone(hours)
+		} else if node.Name == "search_path" {
+			texts[i] = expr.QuoteIdentifier(texts[i])
+		}
+	}
+	return strings.Join(texts, ", "), nil
+}
+
+// formatOffsetZone returns the POSIX name of the zone that is hours east of UTC. POSIX offsets count westward.
+func formatOffsetZone(hours float64) string {
+	minutes := int(math.Round(math.Abs(hours) * 60))
+	offset := fmt.Sprintf("%02d", minutes/60)
+	if minutes%60 != 0 {
+		offset += fmt.Sprintf(":%02d", minutes%60)
+	}
+	if hours < 0 {
+		return "<-" + offset + ">+" + offset
+	}
+	return "<+" + offset + ">-" + offset
+}
+
 func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 	s := x.session
 	tag := CommandTag{Command: "DISCARD " + strings.TrimPrefix(node.Target.String(), "DISCARD_")}
-	if node.Target == pg.DiscardMode_DISCARD_TEMP {
-		s.transaction.forbidRerun()
-		return tag, x.discardTemporary()
-	}
 	if node.Target != pg.DiscardMode_DISCARD_ALL && node.Target != pg.DiscardMode_DISCARD_SEQUENCES {
 		return tag, nil
 	}
@@ -186,11 +214,7 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 		if err := x.resetSettings(); err != nil {
 			return tag, err
 		}
-		// A pool's reset must not fail by a conflict with another change of the catalog.
-		s.releaseTemporarySchema()
-		s.temporarySchema = newTemporaryName()
 	}
-	s.transaction.forbidRerun()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	clear(s.lastSequenceValues)

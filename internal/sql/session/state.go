@@ -2,10 +2,9 @@ package session
 
 import (
 	"context"
-	"sync"
 
-	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
 	"tessel/internal/sqlerror"
@@ -32,23 +31,70 @@ func (x *execution) SendProgress(text string) {
 	x.writer.Flush()
 }
 
-func (x *execution) ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error) {
-	x.session.mu.Lock()
-	if x.listRowLocks == nil {
-		x.listRowLocks = sync.OnceValues(func() ([]*protocol.RowLockInfo, error) { return x.Cluster().Transactions.ListAwaitedRowLocks(x.ctx) })
-	}
-	x.session.mu.Unlock()
-	return x.listRowLocks()
+// ReadVirtualTable implements exec.VirtualTableReader.
+func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string) ([][]types.Datum, error) {
+	return x.Registry().LookupTable(schemaName, tableName).Read(x)
 }
 
-// ReadVirtualTable implements exec.VirtualTableReader.
-func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
-	if table := x.Registry().LookupTable(schemaName, tableName); table != nil {
-		return table.Read(x, visit)
+func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
+	if err := x.checkWritable("nextval()"); err != nil {
+		return 0, err
 	}
-	lastValue, isCalled, err := x.Cluster().Catalog.ReadLastValue(x.ctx, x.snapshot.Lookup(schemaName, tableName))
-	if err != nil {
+	if err := x.requireSequencePrivilege(sequence, privilege.Usage|privilege.Update); err != nil {
+		return 0, err
+	}
+	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence)
+	if err == nil {
+		x.session.setLastValue(sequence, value)
+	}
+	return value, err
+}
+
+func (s *Session) setLastValue(sequence *catalog.Relation, value int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastSequenceValues[sequence.ID] = value
+}
+
+func (x *execution) GetLastValue(sequence *catalog.Relation) (int64, error) {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	value, isSet := x.session.lastSequenceValues[sequence.ID]
+	if !isSet {
+		return 0, sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "currval of sequence %q is not yet defined in this session", sequence.Name)
+	}
+	return value, nil
+}
+
+// sequenceRestart is one call of setval.
+type sequenceRestart struct {
+	sequence *catalog.Relation
+	value    int64
+	isCalled bool
+}
+
+func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled bool) error {
+	if x.isSuspendable {
+		return sqlerror.Unsupported("setval() in a cursor or with a row limit")
+	}
+	if err := x.requirePrivileges(requirement{sequence, privilege.Update}); err != nil {
 		return err
 	}
-	return visit([]types.Datum{types.NewInt(lastValue), types.NewInt(0), types.NewBool(isCalled)})
+	x.restarts = append(x.restarts, sequenceRestart{sequence, value, isCalled})
+	return nil
+}
+
+// restartSequences applies setval as a change of the catalog, so that every gateway notices it.
+func (x *execution) restartSequences() error {
+	return x.editCatalogUnchecked("setval()", func(editor *catalog.Editor) error {
+		for _, restart := range x.restarts {
+			if err := editor.RestartSequence(x.ctx, *restart.sequence, restart.value, restart.isCalled); err != nil {
+				return err
+			}
+			if restart.isCalled {
+				x.session.setLastValue(restart.sequence, restart.value)
+			}
+		}
+		return nil
+	})
 }

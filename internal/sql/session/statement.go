@@ -2,18 +2,29 @@ package session
 
 import (
 	"context"
-	"slices"
-	"strings"
+	"fmt"
+	"sync"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tessel/internal/exec"
+	"tessel/internal/expr"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/system"
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
+)
+
+const (
+	// maxTextBytes bounds one query string, whose syntax tree takes over 100 times as much memory.
+	maxTextBytes = 8 << 20
+	// maxCachedTextBytes is the longest SQL text that the gateway caches.
+	maxCachedTextBytes = 16 << 10
+	// cacheGenerationBytes is the SQL text in one generation of the cache. Trees and plans take about 30 times as much.
+	cacheGenerationBytes = 512 << 10
 )
 
 // statement is a parsed statement with its last plan. Sessions share it.
@@ -26,28 +37,18 @@ type statement struct {
 	query    *pg.Node
 	lastPlan atomic.Pointer[cachedPlan]
 	tracked  *activity.Statement
-	// visibleText is the start of getVisibleText, in an allocation of its own.
-	visibleText string
-	// history is exec.Options.History.
-	history exec.History
-	// sizeBytes estimates the memory of the syntax tree and the plan.
-	sizeBytes int64
 }
 
-// cachedPlan is valid for one catalog snapshot and search path.
+// cachedPlan is valid for one catalog snapshot.
 type cachedPlan struct {
 	*planner.Statement
 	snapshot             *catalog.Snapshot
 	statisticsGeneration uint64
-	// schemas holds those of the search path that exist.
-	schemas []string
 	// target is the table that the statement writes, or nil.
 	target       *catalog.Relation
 	requirements []requirement
 	// isRestricted is set if Statement is the Restricted one of the cached plan.
 	isRestricted bool
-	// isSelfContained is the result of the function of that name.
-	isSelfContained bool
 }
 
 func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statement {
@@ -64,7 +65,6 @@ func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statemen
 	case *pg.Node_CopyStmt:
 		created.query = getCopyQuery(node.CopyStmt)
 	}
-	created.visibleText = strings.Clone(parser.Truncate(created.getVisibleText(), maxDescribedBytes))
 	return created
 }
 
@@ -94,29 +94,120 @@ func (s *statement) isAllowedAfterFailure() bool {
 }
 
 // getPlan returns the plan of statement.query in snapshot.
-func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot, path catalog.SearchPath) (*cachedPlan, error) {
-	var buffer [4]string
-	generation, schemas := e.config.Catalog.GetStatisticsGeneration(), path.AppendSchemas(buffer[:0], snapshot)
-	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot == snapshot && cached.statisticsGeneration == generation && slices.Equal(cached.schemas, schemas) {
+func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot) (*cachedPlan, error) {
+	generation := e.config.Catalog.GetStatisticsGeneration()
+	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot == snapshot && cached.statisticsGeneration == generation {
 		return cached, nil
 	}
-	cached, err := createPlan(statement, e.newNameResolver(ctx, snapshot, path))
-	if err == nil {
-		cached.statisticsGeneration, cached.schemas = generation, slices.Clone(schemas)
-		statement.lastPlan.Store(cached)
-	}
-	return cached, err
-}
-
-func createPlan(statement *statement, names *nameResolver) (*cachedPlan, error) {
-	snapshot := names.getSnapshot()
-	planned, err := planner.Plan(names, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
+	planned, err := planner.Plan(e.newNameResolver(ctx, snapshot), parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
 	if err != nil {
 		return nil, err
 	}
-	cached := &cachedPlan{Statement: planned, snapshot: snapshot, requirements: listRequirements(planned, snapshot), isSelfContained: isSelfContained(planned)}
+	cached := &cachedPlan{Statement: planned, snapshot: snapshot, statisticsGeneration: generation, requirements: listRequirements(planned, snapshot)}
 	if planned.Write != nil {
-		cached.target = snapshot.LookupTable(planned.Write.Table)
+		cached.target = snapshot.Lookup(planned.Write.Table.Name)
 	}
+	statement.lastPlan.Store(cached)
 	return cached, nil
+}
+
+// nameResolver implements planner.Catalog.
+type nameResolver struct {
+	ctx         context.Context
+	engine      *Engine
+	getSnapshot func() *catalog.Snapshot
+}
+
+func (e *Engine) newNameResolver(ctx context.Context, snapshot *catalog.Snapshot) planner.Catalog {
+	return &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
+}
+
+func (r *nameResolver) GetFunctions() map[string][]*expr.Function {
+	return r.engine.registry.Functions()
+}
+
+func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relation, error) {
+	if table := r.engine.registry.LookupTable(schemaName, name); table != nil {
+		return &table.Relation, nil
+	}
+	stored := r.getSnapshot().Lookup(name)
+	if stored == nil || (schemaName != "" && schemaName != system.UserSchema) {
+		return nil, nil
+	}
+	relation := &planner.Relation{Schema: system.UserSchema, Name: name, IsStored: true, Table: stored.Table}
+	switch {
+	case stored.Table != nil:
+		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)
+		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics
+	case stored.View != nil:
+		relation.ViewQuery = stored.View.Query
+		for _, column := range stored.View.Columns {
+			relation.Columns = append(relation.Columns, planner.Column{Name: column.Name, Type: column.Type})
+		}
+	default:
+		return nil, sqlerror.Unsupported("using the sequence %q as a table", name)
+	}
+	return relation, nil
+}
+
+// statementCache maps SQL text to statements. It keeps what was used during the current or the
+// previous generation, which approximates LRU without a list to update on each hit.
+type statementCache struct {
+	mu                sync.Mutex
+	current, previous map[statementKey][]*statement
+	currentBytes      int
+}
+
+type statementKey struct{ sql, declaredTypes string }
+
+// parse returns the statements of sql. Text without one yields an empty statement, whose Node is nil.
+func (c *statementCache) parse(sql string, declaredTypes []types.Type) ([]*statement, error) {
+	if len(sql) > maxTextBytes {
+		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "the query has %d bytes, above the limit of %d bytes", len(sql), maxTextBytes).
+			WithHint("Send large values as parameters, and many rows through COPY.")
+	}
+	key := statementKey{sql: sql}
+	if len(declaredTypes) > 0 {
+		key.declaredTypes = fmt.Sprint(declaredTypes)
+	}
+	if statements := c.get(key); statements != nil {
+		return statements, nil
+	}
+	parsed, err := parser.Parse(sql)
+	if err != nil {
+		return nil, err
+	}
+	if len(parsed) == 0 {
+		parsed = []parser.Statement{{}}
+	}
+	statements := make([]*statement, len(parsed))
+	for i := range parsed {
+		statements[i] = newStatement(parsed[i], declaredTypes)
+	}
+	if len(key.sql)+len(key.declaredTypes) <= maxCachedTextBytes {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.addLocked(key, statements)
+	}
+	return statements, nil
+}
+
+func (c *statementCache) get(key statementKey) []*statement {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	statements := c.current[key]
+	if statements == nil {
+		if statements = c.previous[key]; statements != nil {
+			c.addLocked(key, statements)
+		}
+	}
+	return statements
+}
+
+func (c *statementCache) addLocked(key statementKey, statements []*statement) {
+	if c.current == nil || c.currentBytes > cacheGenerationBytes {
+		c.previous, c.current, c.currentBytes = c.current, map[statementKey][]*statement{}, 0
+	}
+	c.current[key] = statements
+	c.currentBytes += len(key.sql) + len(key.declaredTypes)
 }

@@ -1,16 +1,18 @@
 package session
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
@@ -29,9 +31,8 @@ const (
 // transaction is the SQL side of the session's transaction.
 type transaction struct {
 	state transactionState
-	// startTime is the result of now(), and of statement_timestamp() until hasStatement.
-	startTime    int64
-	hasStatement bool
+	// startTime is the result of now().
+	startTime int64
 	// initialSettings is restored by a rollback. sessionSettings, which lacks SET LOCAL, remains after a commit.
 	initialSettings, sessionSettings *settings.Values
 	savepoints                       []savepoint
@@ -43,27 +44,16 @@ type transaction struct {
 	snapshot *catalog.Snapshot
 	// isProvisional is set while the snapshot may be slightly stale. See provisional.go.
 	isProvisional bool
-	freshness     catalog.Freshness
-	// isSnapshotFresh is set if the snapshot was taken during the current call of Execute, and no query has run since.
-	isSnapshotFresh bool
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
-	// tableReads has the first read under each definition of a table. tableLocks outlasts a rerun.
-	tableReads []catalog.TableRead
-	tableLocks catalog.TableLocks
 
 	// log holds every statement that has read or written, unless isRerunForbidden.
 	log              []loggedStatement
-	logBytes         int64
 	isRerunForbidden bool
-	// initialSequenceValues is what currval returned before the transaction, or nil if it has not changed that.
-	initialSequenceValues map[keys.TableID]int64
-	// sequenceRestarts has the calls of setval by sequence ID. The session's mutex guards it during a statement.
-	sequenceRestarts map[keys.TableID]sequenceRestart
-	// isPipelinePrepared is set from the first write of a call of Execute until that call returns.
-	isPipelinePrepared bool
-	// isBuildDeferred is set while the only statement of an implicit transaction leaves a constraint to an online build.
-	isBuildDeferred bool
+	// isPipelinePrefetched is set from the first write of a call of Execute until that call returns.
+	isPipelinePrefetched bool
+	// commitsEarly makes an implicit transaction commit after its first statement, without waiting for Sync.
+	commitsEarly bool
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
 }
@@ -84,12 +74,6 @@ func (s *Session) endTransaction(isCommitted bool) {
 	s.closePortals()
 	s.DiscardSpareSnapshot()
 	t.releaseSnapshot()
-	t.tableLocks.Release()
-	if !isCommitted && t.sequenceRestarts != nil {
-		if err := s.commitRestarts(t.sequenceRestarts); err != nil {
-			s.engine.config.Logger.Error("setval of a rolled back transaction was not stored", "pid", s.key.ProcessID, "error", err)
-		}
-	}
 	s.settings = t.initialSettings
 	if isCommitted && t.sessionSettings != t.initialSettings {
 		s.settings = t.sessionSettings.WithTransactionDefaults()
@@ -100,7 +84,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 
 func (t *transaction) releaseSnapshot() {
 	t.buffer.Close()
-	t.snapshot, t.writtenTables, t.tableReads, t.isProvisional = nil, nil, nil, false
+	t.snapshot, t.writtenTables, t.isProvisional = nil, nil, false
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
@@ -116,11 +100,53 @@ func (s *Session) FailTransaction() {
 		// Nothing can read again, so garbage collection need not wait for the ROLLBACK.
 		s.closePortals()
 		t.releaseSnapshot()
-		t.tableLocks.Release()
-	} else if t.snapshot != nil {
-		// Others need not wait for the ROLLBACK TO.
-		t.buffer.RollbackTo(t.savepoints[len(t.savepoints)-1].writes)
 	}
+}
+
+// acquireSnapshot fixes the time at which the transaction reads, unless an earlier statement has.
+// It also refreshes the privileges.
+func (x *execution) acquireSnapshot() error {
+	s := x.session
+	if s.transaction.snapshot == nil {
+		opened, err := x.openTransaction()
+		if err != nil {
+			return err
+		}
+		if err := s.adoptTransaction(x.ctx, opened); err != nil {
+			s.transaction.isProvisional = false
+			return err
+		}
+	}
+	x.snapshot = s.transaction.snapshot
+	s.transaction.buffer.Transaction.ReplicaRead = x.settings.ReplicaRead
+	return x.refreshPrivileges(x.settings.ReadTimestamp != 0)
+}
+
+func (x *execution) openTransaction() (*txn.Transaction, error) {
+	cluster := x.Cluster()
+	switch conflict := x.takeRetriedConflict(); {
+	case x.settings.ReadTimestamp != 0:
+		return cluster.Transactions.BeginAt(x.settings.ReadTimestamp)
+	case x.settings.MaxStaleness > 0 && x.isTransactionReadOnly():
+		// A bound beyond the retention window would yield snapshots that are too old.
+		readTS, err := cluster.Meta.GetStaleTimestamp(x.ctx, min(x.settings.MaxStaleness, cluster.Meta.Retention()/2))
+		if err != nil {
+			return nil, err
+		}
+		return cluster.Transactions.BeginAt(readTS)
+	case conflict != nil:
+		return cluster.Transactions.BeginRerun(x.ctx, conflict)
+	case x.session.spare != nil:
+		opened := x.session.spare
+		x.session.spare = nil
+		return opened, nil
+	case x.isWriteOnlyPipeline():
+		if opened := cluster.Transactions.BeginProvisional(); opened != nil {
+			x.session.transaction.isProvisional = true
+			return opened, nil
+		}
+	}
+	return cluster.Transactions.Begin(x.ctx)
 }
 
 // isTransactionReadOnly reports whether the transaction is declared read-only, or ends within the pipeline without a write.
@@ -141,20 +167,45 @@ func (x *execution) listUntilCommit() (requests []Request, isCommitted bool) {
 	return x.pipeline, x.isFinal && x.session.transaction.state == stateImplicit
 }
 
-// requirePresent fails if tessel.read_timestamp is set, which command cannot honor.
-func (x *execution) requirePresent(command string) error {
-	if x.settings.ReadTimestamp == 0 {
+// adoptTransaction makes opened the transaction's snapshot.
+func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction) error {
+	snapshot, err := s.engine.config.Catalog.GetSnapshot(ctx, opened.ReadTS())
+	if err != nil {
+		opened.Close()
+		return err
+	}
+	s.transaction.buffer = dml.Buffer{Transaction: opened, Memory: &s.engine.writeMemory}
+	s.transaction.snapshot, s.lastReadTS = snapshot, opened.ReadTS()
+	return nil
+}
+
+// checkReadTimestamp validates a value of tessel.read_timestamp, which is 0 for none.
+func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timestamp) error {
+	if readTS == 0 {
 		return nil
 	}
-	return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s while %s is set", command, settings.ReadTimestamp).
-		WithHint("Run RESET %s.", settings.ReadTimestamp)
+	meta := s.engine.config.Meta
+	now, err := meta.GetTimestamp(ctx)
+	switch {
+	case err != nil:
+		return err
+	case readTS > now:
+		// A later commit could get a lower timestamp, so the read would not be repeatable.
+		return sqlerror.New(sqlerror.InvalidParameterValue, "%s %d is in the future: the cluster's time is %d", settings.ReadTimestamp, readTS, now)
+	case meta.Retention() > 0 && readTS < now.Add(-meta.Retention()):
+		return sqlerror.New(sqlerror.SnapshotTooOld, "snapshot too old: %s %d (%s) is beyond the retention of %s",
+			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339), meta.Retention())
+	default:
+		return nil
+	}
 }
 
 // checkWritable fails if the transaction may not run command.
 func (x *execution) checkWritable(command string) error {
 	switch {
 	case x.settings.ReadTimestamp != 0:
-		return x.requirePresent(command)
+		return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s while %s is set", command, settings.ReadTimestamp).
+			WithHint("Run RESET %s.", settings.ReadTimestamp)
 	case x.settings.IsReadOnly:
 		return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	case x.settings.Isolation == settings.Serializable:

@@ -88,15 +88,12 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	case *pg.Node_ViewStmt:
 		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname, IsStored: true}
 		e.relations[view.Name] = view
-		view.ViewQuery, err = parser.NewExcerpter(parsed[0]).ExtractViewQuery(node.ViewStmt)
+		view.ViewQuery, err = parser.FormatStatement(node.ViewStmt.Query)
 		return r, err
 	}
 	planned, err := planner.Plan(e, parsed[0], nil)
 	if err != nil {
 		return r, err
-	}
-	if len(planned.LockingSubqueries) > 0 {
-		return r, sqlerror.Unsupported("a locking subquery, which only a session can run,")
 	}
 	if planned.Restricted != nil && e.random.IntN(2) == 0 {
 		planned = planned.Restricted
@@ -153,7 +150,7 @@ func (e *memoryEngine) createTable(create *pg.CreateStmt) error {
 	table := &schema.Table{ID: keys.TableID(100 + len(e.relations)), Name: create.Relation.Relname}
 	for _, element := range create.TableElts {
 		if column := element.GetColumnDef(); column != nil {
-			columnType, err := planner.BindType(nil, column.TypeName)
+			columnType, err := planner.BindType(column.TypeName)
 			if err != nil {
 				return err
 			}
@@ -181,5 +178,3 @@ func (e *memoryEngine) createIndex(create *pg.IndexStmt) {
 	}
 	table.Indexes = append(table.Indexes, index)
 }
-
-func (*memoryEngine) LookupType(_, _ string) (*schema.UserType, string) { return nil, "" }

@@ -11,8 +11,8 @@ import (
 	"tessel/internal/types"
 )
 
-// maxStringBytes is the length above which a string is abbreviated. A suffix with its checksum then follows.
-const maxStringBytes, abbreviationSuffixBytes = 64, len("...") + 8
+// maxStringBytes is the length above which a string is abbreviated.
+const maxStringBytes = 64
 
 // Table holds the statistics of one table. It is immutable.
 type Table struct {
@@ -55,16 +55,6 @@ func (c *Column) getOtherFraction() float64 {
 		fraction -= common.Fraction
 	}
 	return max(fraction, 0)
-}
-
-// ListSample returns NULL, the common values and the bounds, each with the fraction of the rows that it stands for.
-func (c *Column) ListSample() (values []types.Datum, fractions []float64) {
-	values, fractions = []types.Datum{types.Null}, []float64{c.NullFraction}
-	for _, common := range c.CommonValues {
-		values, fractions = append(values, common.Value), append(fractions, common.Fraction)
-	}
-	boundFraction := c.getOtherFraction() / float64(len(c.Bounds))
-	return append(values, c.Bounds...), append(fractions, slices.Repeat([]float64{boundFraction}, len(c.Bounds))...)
 }
 
 // EstimateEqual returns the fraction of the rows that have value, which is abbreviated and not NULL.

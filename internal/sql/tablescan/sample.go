@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -22,62 +21,44 @@ const (
 	maxReadBytes  = 128 << 20
 	maxBlockCount = 128
 	// A uniform sample that exceeds its target by maxExcessRatio is taken again with a lower probability.
-	// The target leaves memory for at least minExcessRatio times as many rows.
-	minExcessRatio, maxExcessRatio = 2, 4
+	maxExcessRatio = 4
 )
 
 var errSampleFull = errors.New("the sample has reached its size limit")
 
-// sampler takes one sample.
-type sampler struct {
-	Scanner
-	sample *statistics.Sample
-	scan   plan.Scan
-	memory *admission.BoundedAccount
-	// rowCount is the target, and maxRowCount what fits in memory.
-	rowCount, maxRowCount int
-}
-
-// Sample reads about targetRowCount rows of the columns at ordinals, or as many as fit in memory, which it
-// charges. regions holds the table's regions in key order, and estimatedRowCount may be 0. Its cost is bounded for any table size.
+// Sample reads about targetRowCount rows of the columns at ordinals. regions holds the table's
+// regions in key order, and estimatedRowCount may be 0. Its cost is bounded for any table size.
 func (s Scanner) Sample(
-	ctx context.Context, table *schema.Table, ordinals []int, regions []*protocol.RegionStatus, estimatedRowCount float64, memory *admission.BoundedAccount,
+	ctx context.Context, table *schema.Table, ordinals []int, regions []*protocol.RegionStatus, estimatedRowCount float64,
 ) (*statistics.Sample, error) {
-	maxRowCount := int(min(memory.GetLimit()/statistics.EstimateSampledRowBytes(table, ordinals), maxExcessRatio*targetRowCount))
-	taken := sampler{
-		Scanner: s, sample: &statistics.Sample{Ordinals: ordinals}, scan: plan.Scan{Table: table, Columns: ordinals}, memory: memory,
-		rowCount: min(maxRowCount/minExcessRatio, targetRowCount), maxRowCount: maxRowCount,
-	}
+	sample, scan := &statistics.Sample{Ordinals: ordinals}, plan.Scan{Table: table, Columns: ordinals}
 	var sizeBytes uint64
 	for _, region := range regions {
 		sizeBytes += region.SizeBytes
 	}
 	if sizeBytes > maxReadBytes {
-		return taken.sample, taken.sampleBlocks(ctx, chooseBlockStarts(regions, sizeBytes), estimatedRowCount)
+		return sample, s.sampleBlocks(ctx, sample, scan, chooseBlockStarts(regions, sizeBytes), estimatedRowCount)
 	}
-	for probability := min(float64(taken.rowCount)/estimatedRowCount, 1); ; probability /= maxExcessRatio {
-		if err := taken.sampleUniformly(ctx, probability); !errors.Is(err, errSampleFull) {
-			return taken.sample, err
+	for probability := min(targetRowCount/estimatedRowCount, 1); ; probability /= maxExcessRatio {
+		if err := s.sampleUniformly(ctx, sample, scan, probability); !errors.Is(err, errSampleFull) {
+			return sample, err
 		}
-		memory.Clear()
 	}
 }
 
 // sampleUniformly has the stores select each row with the given probability.
-func (s sampler) sampleUniformly(ctx context.Context, probability float64) error {
-	sample, scan := s.sample, s.scan
+func (s Scanner) sampleUniformly(ctx context.Context, sample *statistics.Sample, scan plan.Scan, probability float64) error {
 	random, err := new(expr.Resolver).Call("random")
 	if err != nil {
 		return err
 	}
 	scan.Filter = expr.NewCompare(expr.Less, random, expr.NewConstant(types.NewFloat(probability), types.Float8))
 	var rows [][]types.Datum
-	err = s.Scan(ctx, scan, keys.TableSpan(scan.Table.ID), 0, func(batch *vector.Batch) (err error) {
-		if len(rows)+batch.RowCount > s.maxRowCount {
+	err = s.Scan(ctx, scan, keys.TableSpan(scan.Table.ID), 0, func(batch *vector.Batch) error {
+		if rows, _ = appendRows(rows, scan, batch); len(rows) > maxExcessRatio*targetRowCount {
 			return errSampleFull
 		}
-		rows, _, err = s.appendRows(ctx, rows, batch)
-		return err
+		return nil
 	})
 	sample.Blocks, sample.RowCount = slices.Collect(slices.Chunk(rows, 1)), float64(len(rows))/probability
 	return err
@@ -96,8 +77,7 @@ func chooseBlockStarts(regions []*protocol.RegionStatus, sizeBytes uint64) (star
 }
 
 // sampleBlocks reads the rows after each of starts, and the last rows of the table, which often are the newest.
-func (s sampler) sampleBlocks(ctx context.Context, starts []keys.Key, estimatedRowCount float64) error {
-	sample, scan := s.sample, s.scan
+func (s Scanner) sampleBlocks(ctx context.Context, sample *statistics.Sample, scan plan.Scan, starts []keys.Key, estimatedRowCount float64) error {
 	tableSpan, blockCount, sampledCount := keys.TableSpan(scan.Table.ID), len(starts)+1, 0
 	starts = append(starts, tableSpan.End)
 	for i := range blockCount {
@@ -105,13 +85,13 @@ func (s sampler) sampleBlocks(ctx context.Context, starts []keys.Key, estimatedR
 		scan.IsOrdered, scan.IsReverse = true, i == blockCount-1
 		var block [][]types.Datum
 		remainingBytes := maxReadBytes / blockCount
-		err := s.Scan(ctx, scan, span.Intersect(tableSpan), int64(max(s.rowCount/blockCount, 1)), func(batch *vector.Batch) (err error) {
+		err := s.Scan(ctx, scan, span.Intersect(tableSpan), int64(targetRowCount/blockCount), func(batch *vector.Batch) error {
 			var sizeBytes int
-			block, sizeBytes, err = s.appendRows(ctx, block, batch)
-			if remainingBytes -= sizeBytes; remainingBytes < 0 && err == nil {
+			block, sizeBytes = appendRows(block, scan, batch)
+			if remainingBytes -= sizeBytes; remainingBytes < 0 {
 				return errSampleFull
 			}
-			return err
+			return nil
 		})
 		if err != nil && !errors.Is(err, errSampleFull) {
 			return err
@@ -124,16 +104,15 @@ func (s sampler) sampleBlocks(ctx context.Context, starts []keys.Key, estimatedR
 	return nil
 }
 
-// appendRows appends and charges abbreviated copies of the rows of batch, and returns the size of the originals.
-func (s sampler) appendRows(ctx context.Context, rows [][]types.Datum, batch *vector.Batch) (_ [][]types.Datum, sizeBytes int, err error) {
-	copiedBytes := batch.RowCount * statistics.RowOverheadBytes
+// appendRows appends abbreviated copies of the rows of batch, and returns the size of the originals.
+func appendRows(rows [][]types.Datum, scan plan.Scan, batch *vector.Batch) (_ [][]types.Datum, sizeBytes int) {
 	for index := range batch.RowCount {
-		row := batch.GetRow(index, make([]types.Datum, 0, len(s.scan.Columns)))
+		row := batch.GetRow(index, make([]types.Datum, 0, len(scan.Columns)))
 		for i, value := range row {
-			row[i] = statistics.Abbreviate(s.scan.Table.Columns[s.scan.Columns[i]].Type, value).Clone()
-			sizeBytes, copiedBytes = sizeBytes+value.MemorySize(), copiedBytes+row[i].MemorySize()
+			sizeBytes += value.MemorySize()
+			row[i] = statistics.Abbreviate(scan.Table.Columns[scan.Columns[i]].Type, value).Clone()
 		}
 		rows = append(rows, row)
 	}
-	return rows, sizeBytes, s.memory.Resize(ctx, s.memory.GetUsed()+int64(copiedBytes))
+	return rows, sizeBytes
 }

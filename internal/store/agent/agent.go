@@ -36,9 +36,8 @@ type Agent struct {
 	goroutines sync.WaitGroup
 
 	regionSizeBytes atomic.Int64
-	// reports and splits hold the regions to report, and to check for a split. sizeReports holds those
-	// whose only change is a small one of their size.
-	reports, sizeReports, splits *regionQueue
+	// reports and splits hold the regions to report, and to check for a split.
+	reports, splits *regionQueue
 	// unsplittableSizes maps a protocol.RegionID to the size at which the region had no split key.
 	unsplittableSizes sync.Map
 	// moveTimes maps a protocol.RegionID to when its replicas last changed.
@@ -55,7 +54,7 @@ type Agent struct {
 
 // Start starts the agent of a store that has joined the cluster with the response joined.
 func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
-	agent := &Agent{Config: config, reports: newRegionQueue(), sizeReports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
+	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
 	if err := agent.HandleHeartbeat(joined); err != nil {
 		return nil, err
 	}
@@ -66,8 +65,7 @@ func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	agent.cancel = cancel
 	agent.goroutines.Go(func() { agent.followChanges(ctx) })
-	agent.goroutines.Go(func() { agent.sendReports(ctx, agent.reports, reportIntervalPerStore, maxBatchSize) })
-	agent.goroutines.Go(func() { agent.sendReports(ctx, agent.sizeReports, sizeReportIntervalPerStore, maxSizeReportCount) })
+	agent.goroutines.Go(func() { agent.sendReports(ctx) })
 	agent.goroutines.Go(func() { agent.runAudits(ctx) })
 	agent.goroutines.Go(func() { agent.reportLoad(ctx) })
 	for range splitWorkerCount {
@@ -94,7 +92,6 @@ func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
 
 func (a *Agent) followChanges(ctx context.Context) {
 	descriptors := map[protocol.RegionID]*protocol.RegionDescriptor{}
-	reported := map[protocol.RegionID]reportedState{}
 	for {
 		select {
 		case <-a.Host.Changes():
@@ -112,11 +109,8 @@ func (a *Agent) followChanges(ctx context.Context) {
 			}
 			a.recordDescriptorChange(id, previous, descriptors[id])
 			if change.IsLeader {
-				reported[id] = a.queueReport(change, reported[id])
+				a.reports.add(id)
 				a.splits.add(id)
-			}
-			if !change.IsLeader || descriptors[id] == nil {
-				delete(reported, id)
 			}
 		}
 		a.replicaCount.Store(int64(len(descriptors)))

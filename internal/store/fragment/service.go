@@ -4,7 +4,7 @@
 // them on several workers. The response is one page, with exactly the spans whose rows are in it. The
 // store keeps no scan state between pages, so the gateway may ask any replica for the next one.
 //
-// In a large cluster, gateways run the service too. They coordinate the stores that they own, and take their place in an exchange.
+// A request with assignments makes the store a coordinator in the fan-out tree of a large cluster.
 //
 // In an exchange, the store retains the rows of a large page instead of returning them,
 // and stores fetch hash partitions of them from each other. Losing them only repeats their work.
@@ -28,65 +28,64 @@ import (
 	"tessel/internal/segment"
 	"tessel/internal/store"
 	"tessel/internal/transport"
-	"tessel/internal/txn"
 )
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	NodeID protocol.NodeID
-	Server *transport.Server
-	// A store has Store, Segments and Announcer, and a gateway has Transactions.
-	Store        *store.Store
-	Segments     *segment.Store
-	Announcer    *Announcer
-	Transactions *txn.Client
+	NodeID   protocol.NodeID
+	Server   *transport.Server
+	Store    *store.Store
+	Segments *segment.Store
 	// Router reaches the stores of an exchange, and those that this one coordinates.
 	Router *routing.Router
 	// Scheduler runs all but the smallest requests.
 	Scheduler *admission.Scheduler
-	// Memory is charged for all running fragments.
-	Memory *admission.MemoryPool
-	// OutputMemoryLimit bounds the bytes that the store retains for exchanges.
-	OutputMemoryLimit int64
+	// QueryMemoryLimit bounds the bytes of all running fragments, and OutputMemoryLimit
+	// those that the store retains for exchanges.
+	QueryMemoryLimit, OutputMemoryLimit int64
 	// SpillDirectory holds what exceeds those limits.
 	SpillDirectory *spill.Directory
 }
 
 // Service serves protocol.StoreRunFragment and the methods of an exchange.
 type Service struct {
-	nodeID       protocol.NodeID
-	store        *store.Store
-	segments     *segment.Store
-	announcer    *Announcer
-	router       *routing.Router
-	transactions *txn.Client
-	outputs      outputRegistry
-	memory       *admission.MemoryPool
-	scheduler    *admission.Scheduler
+	nodeID    protocol.NodeID
+	store     *store.Store
+	segments  *segment.Store
+	router    *routing.Router
+	outputs   outputRegistry
+	memory    *exec.MemoryPool
+	scheduler *admission.Scheduler
 	// rowStoreScanCount is the number of unfinished requests that found a large range without segments.
 	rowStoreScanCount atomic.Int64
 }
 
-// Register serves fragments from a store's replicas, or from a gateway's stores.
+// Register serves fragments from the store's replicas.
 func Register(config Config) {
 	service := &Service{
-		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router, transactions: config.Transactions,
-		announcer: config.Announcer,
+		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
 		scheduler: config.Scheduler,
-		memory:    config.Memory,
+		memory:    &exec.MemoryPool{Limit: config.QueryMemoryLimit},
 		outputs:   outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}},
 	}
 	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
 	protocol.StoreRunTask.Handle(config.Server, service.handleTask)
-	protocol.StoreFetchPartitions.Handle(config.Server, service.handleFetch)
+	protocol.StoreFetchPartitions.Handle(config.Server, service.outputs.handleFetch)
 	protocol.StoreRenewOutputs.Handle(config.Server, service.outputs.handleRenewal)
 	protocol.StoreReleaseOutputs.Handle(config.Server, service.outputs.handleRelease)
 }
 
+// newBudget returns the budget of one request, which must be closed.
+func (s *Service) newBudget(limit int64) *exec.Budget {
+	budget := exec.NewBudget(limit, s.memory)
+	budget.SpillDirectory = s.outputs.budget.SpillDirectory
+	return budget
+}
+
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
-	run := s.servePage
-	if s.store == nil {
+	run := s.runFragment
+	if len(request.Assignments) > 0 {
 		run = s.coordinate
 	}
 	response, err := run(ctx, request)
@@ -97,7 +96,6 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 	case err != nil:
 		return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
 	}
-	s.holdPage(ctx, response.Page)
 	return response, nil
 }
 
@@ -106,46 +104,27 @@ func newQueryError(err error) *protocol.QueryError {
 	return &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
 }
 
-// servePage runs request. A page cannot end within a column segment, so if a join or an expression
-// multiplies the size of one, the request runs again on a few rows of the row store at a time.
-func (s *Service) servePage(ctx context.Context, request *protocol.FragmentRequest) (response *protocol.FragmentResponse, err error) {
-	err = s.runAdmitted(ctx, request.MemoryLimit, request.SizeVT(), func(memory *requestMemory) (err error) {
-		response, err = s.runFragment(ctx, request, memory)
-		return err
-	})
-	if errors.Is(err, exec.ErrOutputTooLarge) && !request.HasLargeOutput {
-		request.HasLargeOutput = true
-		return s.servePage(ctx, request)
-	}
-	return response, err
-}
-
-func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory) (_ *protocol.FragmentResponse, err error) {
+func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
 	defer recoverError(&err)
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, memory.budget)
+	budget := s.newBudget(request.MemoryLimit)
+	defer budget.Close()
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err
 	}
 	defer fragment.Close()
-	if request.ExchangeId == 0 {
-		fragment.MaxOutputSize = s.getMaxPageSize(request.HasLargeOutput)
-	}
 	spans, err := keys.UnpackSpans(request.Spans)
 	if err != nil {
 		return nil, err
 	}
-	description, segments, rowCountHint := fragment.Scan(), s.segments, int(fragment.RowLimit())
+	description, segments := fragment.Scan(), s.segments
 	if request.BypassesSegments {
 		segments = nil
 	}
-	if request.HasLargeOutput {
-		segments, rowCountHint = nil, 1
-	}
-	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, memory: memory}
-	e.scan = scan.New(scan.Options{
+	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
-		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: rowCountHint, Segments: segments,
-	})
+		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()), Segments: segments,
+	})}
 	result, views, err := s.loadMorsels(ctx, request, e)
 	if err != nil {
 		return nil, err
@@ -155,9 +134,6 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 			err = errors.Join(err, result.Close())
 		}
 	}()
-	if e.scan.UsesSegments() && request.ReplicaRead != protocol.ReplicaRead_REPLICA_READ_FOLLOWER {
-		s.announcer.announceScan(request, description.Table, views)
-	}
 	var declined []keys.Span
 	if request.MayDecline {
 		declined = e.declineRowStoreMorsels()
@@ -176,7 +152,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 		return nil, err
 	}
 
-	response := &protocol.FragmentResponse{HasLargeOutput: request.HasLargeOutput, Statistics: &protocol.FragmentStatistics{
+	response := &protocol.FragmentResponse{Statistics: &protocol.FragmentStatistics{
 		LockCount: int64(result.LockCount), BarrierWaitNanoseconds: int64(result.BarrierWait),
 		SegmentRowCount: e.statistics.SegmentRowCount, RowStoreRowCount: e.statistics.RowStoreRowCount,
 	}}
@@ -207,8 +183,7 @@ func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.F
 // returns the views that the morsels cover. The caller closes the result, which is nil after an error.
 func (s *Service) loadMorsels(ctx context.Context, request *protocol.FragmentRequest, e *execution) (*store.ReadResult, []store.ReadView, error) {
 	result, err := s.store.Read(ctx, store.ReadRequest{
-		StagingIDs: request.StagingIds,
-		ReadTS:     protocol.Timestamp(request.ReadTs), Spans: e.spans, ReplicaRead: request.ReplicaRead, Hints: request.OutcomeHints,
+		ReadTS: protocol.Timestamp(request.ReadTs), Spans: e.spans, ReplicaRead: request.ReplicaRead,
 	})
 	if err != nil {
 		return nil, nil, err

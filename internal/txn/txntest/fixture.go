@@ -13,6 +13,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc/mvcctest"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 	"tessel/internal/testcluster"
 	"tessel/internal/txn"
 )
@@ -104,6 +105,15 @@ func (f *Fixture) RequireCounters(readTS protocol.Timestamp, expected ...int64) 
 		require.Equal(f.T, expected, f.ListCounters(transaction), replicaRead)
 		transaction.Close()
 	}
+}
+
+// FindRegionWithLeader returns the region of key once the routing table names its leader.
+func (f *Fixture) FindRegionWithLeader(key keys.Key) (region *routing.Region) {
+	f.WaitUntil("the region has a leader", func() bool {
+		region = f.FindRegion(key)
+		return region.Leader != 0
+	})
+	return region
 }
 
 // ListLocks returns the table's locks.

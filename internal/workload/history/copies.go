@@ -2,7 +2,6 @@ package history
 
 import (
 	"context"
-	"errors"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -38,7 +37,6 @@ func (s *session) runReplicaVerifier(ctx context.Context) {
 func (w *Workload) CheckCopy(ctx context.Context, createCopy func() (protocol.Timestamp, *pgx.Conn, error)) error {
 	running := w.recorder.beginOperation(0)
 	defer w.recorder.endOperation(running)
-	transferredAmount := w.transferredAmount.Load()
 	copyTS, conn, err := createCopy()
 	if err != nil {
 		return err
@@ -53,5 +51,5 @@ func (w *Workload) CheckCopy(ctx context.Context, createCopy func() (protocol.Ti
 		read.description, read.freshTime, read.readTS = "a copy", running.startTime, copyTS
 		w.recorder.recordRead(read)
 	}
-	return errors.Join(reader.checkItems(ctx), reader.requireBalance(ctx, transferredAmount))
+	return reader.checkItems(ctx)
 }

@@ -167,7 +167,7 @@ func (s *session) readSnapshot(ctx context.Context, mode readMode, isTransaction
 	if !isTransaction {
 		return recordQuery(first)
 	}
-	if err := s.execute(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"); err != nil {
+	if err := s.execute(ctx, "BEGIN READ ONLY"); err != nil {
 		return err
 	}
 	if err := recordQuery(first); err != nil {

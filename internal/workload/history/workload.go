@@ -36,7 +36,7 @@ type Options struct {
 	// LargeNoteSize bounds the padding of each row of a large transaction, which should exceed one prewrite request.
 	LargeNoteSize            int
 	WriterCount, ReaderCount int
-	// BurstSize is the number of further writers, which start together to form batches. It may be 0.
+	// BurstSize is the number of further writers, which start together to form commit groups. It may be 0.
 	BurstSize int
 	// BurstRowCount bounds the further rows that a writer of a burst increments, so that its group reaches many stores.
 	BurstRowCount int
@@ -94,8 +94,6 @@ type Workload struct {
 
 	sessionCount     atomic.Uint64
 	transactionCount atomic.Int64
-	// transferredAmount is the sum of the acknowledged calls of sendTransfer.
-	transferredAmount atomic.Int64
 	// Clients start no operation while suspensionCount is positive or isBacklogFull is set.
 	suspensionCount atomic.Int64
 	isBacklogFull   atomic.Bool
@@ -145,7 +143,6 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	}
 	w.clients.Go(w.newSession().monitorLocks)
 	w.startItemClients(ctx)
-	w.startMigrationClients(ctx)
 	w.startSequenceClients(ctx)
 	w.clients.Go(func() { w.runGrantClients(ctx) })
 	if options.VerifyInterval > 0 {
@@ -177,7 +174,7 @@ func (w *Workload) Finish(ctx context.Context) (*Report, error) {
 	if err = errors.Join(err, w.resolvers.Wait()); err == nil {
 		verifier := w.newSession()
 		defer verifier.close()
-		err = errors.Join(w.newSession().readAllTables(ctx), verifier.retry(ctx, verifier.checkItems), verifier.retry(ctx, verifier.checkBalance))
+		err = errors.Join(w.newSession().readAllTables(ctx), verifier.retry(ctx, verifier.checkItems))
 	}
 	// After an error some outcomes may be missing, so the events that follow them cannot be checked.
 	if w.checkEvents(); err == nil {
@@ -195,8 +192,7 @@ func (w *Workload) runChecker() {
 }
 
 func (w *Workload) checkEvents() {
-	commits, reads, refusals, limit := w.recorder.takeEvents()
-	w.checker.refusals = append(w.checker.refusals, refusals...)
+	commits, reads, limit := w.recorder.takeEvents()
 	for _, commit := range commits {
 		w.checker.addCommit(commit)
 	}

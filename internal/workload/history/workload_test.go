@@ -83,7 +83,6 @@ func TestUnknownOutcomesAreResolved(t *testing.T) {
 		require.Positive(t, report.UnknownCommittedCount)
 		require.Zero(t, report.SkippedReadCount)
 		require.Positive(t, report.CheckedIndexCount)
-		require.Positive(t, report.MigrationCount)
 		require.Positive(t, report.CheckedSequenceValueCount)
 		require.Greater(t, report.Stalls[1].Commit, time.Second)
 	})
@@ -110,14 +109,5 @@ func TestForeignWriteIsAViolation(t *testing.T) {
 		require.NoError(t, err)
 	}, func(t *testing.T, _ *history.Report, err error) {
 		require.ErrorContains(t, err, string(history.WrongResult))
-	})
-}
-
-func TestLostCreditIsAViolation(t *testing.T) {
-	runWithWorkload(t, 0, func(cluster *testcluster.Cluster, _ *clientFaults) {
-		_, err := cluster.Connect("gateway-1").Exec(context.Background(), "UPDATE history_debits SET amount = amount + 1 WHERE id = 0")
-		require.NoError(t, err)
-	}, func(t *testing.T, _ *history.Report, err error) {
-		require.ErrorContains(t, err, string(history.LostInMigration))
 	})
 }

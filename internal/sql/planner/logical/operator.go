@@ -60,20 +60,6 @@ type Scan struct {
 	RowCount      float64
 	// Statistics may be nil.
 	Statistics *statistics.Table
-	// Indexes has an element for each index of Table, or is nil if none is computed.
-	Indexes []IndexExpressions
-}
-
-// IndexExpressions holds the expressions of an index, over a table row.
-type IndexExpressions struct {
-	Keys []*expr.Expr
-	// Predicate may be nil.
-	Predicate *expr.Expr
-}
-
-// ReadsColumn reports whether an expression reads the column at ordinal.
-func (i IndexExpressions) ReadsColumn(ordinal int) bool {
-	return CollectColumns(i.Keys...).Contains(ordinal) || CollectColumns(i.Predicate).Contains(ordinal)
 }
 
 // Values defines a column for each element of a row.
@@ -90,9 +76,6 @@ type TableFunction struct {
 type WorkTable struct {
 	ID       *expr.Expr
 	RowCount float64
-	// Source is nil, or produces the rows as SourceValues. It serves only estimates.
-	Source       *Node
-	SourceValues []*expr.Expr
 }
 
 // Materialize stores Values of each row of its second input as the work table ID,
@@ -175,10 +158,7 @@ func (o TableFunction) MapExpressions(r Rewriter) Operator {
 }
 
 // MapExpressions implements Operator.
-func (o WorkTable) MapExpressions(r Rewriter) Operator {
-	o.ID = r(o.ID)
-	return o
-}
+func (o WorkTable) MapExpressions(r Rewriter) Operator { return WorkTable{r(o.ID), o.RowCount} }
 
 // MapExpressions implements Operator.
 func (o Filter) MapExpressions(r Rewriter) Operator { return Filter{r(o.Condition)} }

@@ -14,11 +14,7 @@ type decorrelator struct {
 
 // decorrelate rewrites joins so that their right input does not refer to their left input.
 func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
-	return d.decorrelateJoin(node.MapInputs(d.decorrelate))
-}
-
-// decorrelateJoin is decorrelate for node alone.
-func (d decorrelator) decorrelateJoin(node *logical.Node) *logical.Node {
+	node = node.MapInputs(d.decorrelate)
 	join, isJoin := node.Operator.(logical.Join)
 	if !isJoin {
 		return node
@@ -38,11 +34,7 @@ func (d decorrelator) decorrelateJoin(node *logical.Node) *logical.Node {
 			extended = logical.NewFilter(extended, join.Condition)
 		}
 	}
-	pulled, perRow := pullIntoJoin(node, join), pushIntoSubquery(node, join)
-	if extended == nil && pulled == nil {
-		extended = d.unnestJoins(perRow)
-	}
-	return chooseCheapest(extended, pulled, perRow)
+	return chooseCheapest(extended, pullIntoJoin(node, join), pushIntoSubquery(node, join))
 }
 
 // pushIntoSubquery keeps the right input correlated. It runs once per row, so the

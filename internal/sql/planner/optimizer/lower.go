@@ -95,9 +95,6 @@ func newProject(input *plan.Node, values []*expr.Expr) *plan.Node {
 				return definition
 			})
 		}).ApplyAll(values)
-		for i, definition := range input.Expressions {
-			canMerge = canMerge && (useCounts[i] > 0 || !mayHaveSideEffect(definition))
-		}
 		if canMerge {
 			return plan.NewProject(input.Inputs[0], merged)
 		}
@@ -261,12 +258,10 @@ func selectElements[T any](items []T, indexes []int) []T {
 	return selected
 }
 
-// mayHaveSideEffect reports whether value calls a function of the session such as setval, which runs even if its result is unused.
-func mayHaveSideEffect(value *expr.Expr) bool { return value.IsVolatile() && !value.IsSerializable() }
-
 func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r request) stream {
 	for i, value := range project.Values {
-		if mayHaveSideEffect(value) {
+		// A function of the session, such as nextval, may have a side effect.
+		if value.IsVolatile() && !value.IsSerializable() {
 			r = r.withColumns(logical.CollectColumns(node.Defined[i]))
 		}
 	}
@@ -289,12 +284,6 @@ const minParallelGroupCount = 1000
 func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregate, r request) stream {
 	indexes, defined := selectColumns(node.Defined, r.columns)
 	aggregate.Calls = selectElements(aggregate.Calls, indexes)
-	keys, dependentKeys := splitDependentKeys(aggregate.GroupBy, node.Inputs[0])
-	_, dependentKeys = selectColumns(dependentKeys, r.columns)
-	aggregate.GroupBy, defined = keys, slices.Concat(defined, dependentKeys)
-	for _, key := range dependentKeys {
-		aggregate.Calls = append(aggregate.Calls, newGroupValue(key))
-	}
 	layout := slices.Concat(aggregate.GroupBy, defined)
 	if len(layout) == 0 {
 		return l.lower(logical.NewSingleRow(), request{})

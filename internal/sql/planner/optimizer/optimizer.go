@@ -7,9 +7,8 @@
 //     constraints across join equalities, and turns outer joins into inner joins.
 //  3. decorrelate turns correlated subqueries into plain joins where that is possible
 //     and cheaper. The others run once per row. pushFilters then runs again.
-//  4. shareGroupingSets reads the input of ROLLUP once, and aggregateEarly groups before the joins that only add labels.
-//     convertToAntiJoins finds the left joins that keep only rows without a match, and
-//     reorderJoins orders inner, left, semi and anti joins by estimated cost.
+//  4. convertToAntiJoins finds the left joins that keep only rows without a match, and
+//     reorderJoins orders inner joins greedily by estimated size.
 //  5. A lowering pass prunes columns, derives key ranges, selects join methods, and
 //     keeps each operator on the stores for as long as it can run there.
 //  6. plan.Distribute moves the operators that need an exchange to the stores.
@@ -31,15 +30,8 @@ func Optimize(query logical.Query) *plan.Node {
 	for _, initPlan := range query.InitPlans {
 		l.addParameter(initPlan.Column.Index)
 	}
-	var stored []logical.InitPlan
-	for _, initPlan := range query.InitPlans {
-		if initPlan.Kind == plan.InitPlanRows {
-			initPlan.Root = l.rewrite(initPlan.Root, stored)
-			stored = append(stored, initPlan)
-		}
-	}
-	root := l.rewrite(query.Root, stored)
-	result, used, readers := l.lowerColumns(root, query.Outputs), root.Outer, []*logical.Node{root}
+	root := l.rewrite(query.Root)
+	result, used := l.lowerColumns(root, query.Outputs), root.Outer
 	for _, initPlan := range slices.Backward(query.InitPlans) {
 		if !used.Contains(initPlan.Column.Index) {
 			continue
@@ -48,8 +40,7 @@ func Optimize(query logical.Query) *plan.Node {
 		if initPlan.Kind == plan.InitPlanExists {
 			subquery = limitToOneRow(subquery)
 		}
-		subquery = l.rewrite(logical.NewFilter(subquery, listNeededConditions(initPlan, readers)...), stored)
-		readers = append(readers, subquery)
+		subquery = l.rewrite(subquery)
 		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
 		used = used.Union(subquery.Outer)
 	}
@@ -59,14 +50,10 @@ func Optimize(query logical.Query) *plan.Node {
 	return plan.Distribute(result)
 }
 
-// rewrite runs the passes before the lowering. stored has the optimized InitPlans whose rows node may read.
-func (l *lowering) rewrite(node *logical.Node, stored []logical.InitPlan) *logical.Node {
-	if len(stored) > 0 {
-		node = describeWorkTables(node, stored)
-	}
+func (l *lowering) rewrite(node *logical.Node) *logical.Node {
 	node = pushFilters(simplify(addComparisonKeys(l.columns, node)), nil)
 	if decorrelated := (decorrelator{l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}
-	return l.reorderJoins(l.convertToAntiJoins(l.aggregateEarly(l.shareGroupingSets(node))))
+	return l.reorderJoins(l.convertToAntiJoins(node))
 }

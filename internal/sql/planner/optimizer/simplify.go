@@ -75,11 +75,9 @@ func foldConstants(e *expr.Expr) *expr.Expr {
 	case isStrict(e) && slices.ContainsFunc(e.Arguments, isNullConstant):
 		return expr.NewConstant(types.Null, e.Type)
 	case isFoldable(e):
-		if value, err := e.Evaluate(expr.NewFoldingEnvironment(), nil); err == nil {
+		if value, err := e.Evaluate(&expr.Environment{}, nil); err == nil {
 			return expr.NewConstant(value, e.Type)
 		}
-	case e.Kind == expr.KindCompare:
-		return compareAsDates(e)
 	}
 	return e
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -22,7 +23,7 @@ var testOptions = []string{
 func newTestLayout(t require.TestingT, options string) *Layout {
 	statements, err := parser.Parse("COPY t FROM STDIN (" + options + ")")
 	require.NoError(t, err)
-	layout, err := NewLayout(statements[0].Node.GetCopyStmt(), []Column{{Name: "name", Type: types.Text}, {Name: "id", Type: types.Int4}}, types.InputSettings{})
+	layout, err := NewLayout(statements[0].Node.GetCopyStmt(), []Column{{Name: "name", Type: types.Text}, {Name: "id", Type: types.Int4}}, time.UTC)
 	require.NoError(t, err)
 	return layout
 }
@@ -89,13 +90,4 @@ func FuzzReader(f *testing.F) {
 			require.NotEqual(t, sqlerror.InternalError, sqlerror.GetCode(err), err)
 		}
 	})
-}
-
-func TestHeaderInAnotherOrderCausesAWarning(t *testing.T) {
-	for header, expectedCount := range map[string]int{"name,id": 0, "title,number": 0, "ID,Name": 1} {
-		reader, warningCount := NewReader(newTestLayout(t, "FORMAT csv, HEADER"), strings.NewReader(header+"\n1,2\n")), 0
-		reader.SendWarning = func(*sqlerror.Error) { warningCount++ }
-		require.NoError(t, reader.ReadRow(make([]types.Datum, 2)))
-		require.Equal(t, expectedCount, warningCount, header)
-	}
 }

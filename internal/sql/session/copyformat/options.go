@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/text/encoding"
@@ -46,7 +47,7 @@ type Layout struct {
 	Columns []Column
 
 	tableName string
-	settings  types.InputSettings
+	zone      *time.Location
 	delimiter byte
 	null      string
 	// quote and escape apply to CSV.
@@ -70,8 +71,8 @@ var charsets = map[string]encoding.Encoding{
 }
 
 // NewLayout validates the options of statement. It takes ownership of columns.
-func NewLayout(statement *pg.CopyStmt, columns []Column, settings types.InputSettings) (*Layout, error) {
-	layout := &Layout{Format: Text, Columns: columns, tableName: statement.Relation.GetRelname(), settings: settings,
+func NewLayout(statement *pg.CopyStmt, columns []Column, zone *time.Location) (*Layout, error) {
+	layout := &Layout{Format: Text, Columns: columns, tableName: statement.Relation.GetRelname(), zone: zone,
 		delimiter: '\t', null: `\N`, quote: '"'}
 	options := map[string]*pg.Node{}
 	for _, node := range statement.Options {
@@ -146,7 +147,7 @@ func (l *Layout) applyHeader(text string, isInput bool) error {
 		l.hasHeader, l.matchesHeader = true, true
 		return nil
 	}
-	value, err := types.ParseText(types.Bool, text, nil)
+	value, err := types.ParseText(types.Bool, text, l.zone)
 	if err != nil {
 		return sqlerror.New(sqlerror.SyntaxError, `COPY header requires a Boolean value, or "match" for input`)
 	}

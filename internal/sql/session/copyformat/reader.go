@@ -21,9 +21,6 @@ const (
 
 // Reader decodes the rows of a COPY FROM.
 type Reader struct {
-	// SendWarning may be nil.
-	SendWarning func(*sqlerror.Error)
-
 	layout *Layout
 	source io.Reader
 	// buffer holds the last block of input, and unread is its undecoded end.

@@ -3,7 +3,6 @@ package copyformat
 import (
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -51,7 +50,7 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 			continue
 		}
 		var err error
-		if row[i], err = r.layout.settings.ParseText(column.Type, value.text); err != nil {
+		if row[i], err = types.ParseText(column.Type, value.text, r.layout.zone); err != nil {
 			if len(r.fields) < len(columns) {
 				err = sqlerror.From(err).WithHint("%s", r.describeFieldCount())
 			}
@@ -62,9 +61,6 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 }
 
 func (r *Reader) describeFieldCount() string {
-	if len(r.fields) == 1 && strings.TrimSpace(r.fields[0].text) == "" {
-		return "The line is blank, and COPY reads each line as a row. Remove it."
-	}
 	return fmt.Sprintf("With DELIMITER %q, the line has %d fields, expected %d.", r.layout.delimiter, len(r.fields), len(r.layout.Columns))
 }
 
@@ -76,11 +72,8 @@ func (r *Reader) readTextHeader() error {
 	if !r.layout.hasHeader {
 		return nil
 	}
-	if err := r.readFields(); err != nil {
+	if err := r.readFields(); err != nil || !r.layout.matchesHeader {
 		return err
-	} else if !r.layout.matchesHeader {
-		r.checkHeaderOrder()
-		return nil
 	}
 	if len(r.fields) != len(r.layout.Columns) {
 		return newFormatError("wrong number of fields in header line: got %d, expected %d", len(r.fields), len(r.layout.Columns))
@@ -91,19 +84,6 @@ func (r *Reader) readTextHeader() error {
 		}
 	}
 	return nil
-}
-
-// checkHeaderOrder warns if the header names a column at the position of another. Equal types would hide that.
-func (r *Reader) checkHeaderOrder() {
-	columns := r.layout.Columns
-	for i, name := range r.fields[:min(len(r.fields), len(columns))] {
-		isNamed := func(column Column) bool { return strings.EqualFold(column.Name, strings.TrimSpace(name.text)) }
-		if r.SendWarning != nil && !isNamed(columns[i]) && slices.ContainsFunc(columns, isNamed) {
-			r.SendWarning(newFormatError("field %d of the header is %q, but its values go to column %q", i+1, name.text, columns[i].Name).
-				WithHint("COPY reads fields by position. List the columns in the file's order, and use HEADER MATCH to make this an error."))
-			return
-		}
-	}
 }
 
 func (r *Reader) readTextBlock() error {

@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -9,24 +8,17 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
-	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
-	"tessel/internal/types"
 )
 
 // changeTable stores the table that change builds from the named one, if that exists.
 func (e *Executor) changeTable(ctx context.Context, name *pg.RangeVar, isOptional, cascade bool, change func(*tableBuilder) error) error {
-	relation, err := e.lookupOwned(name, "table", isOptional)
+	relation, err := e.lookupOptional(name, "table", isOptional)
 	if relation == nil {
 		return err
 	}
-	return e.editTable(ctx, relation, cascade, change)
-}
-
-// editTable stores the table that change builds from relation.
-func (e *Executor) editTable(ctx context.Context, relation *catalog.Relation, cascade bool, change func(*tableBuilder) error) error {
 	builder, err := e.beginChange(ctx, relation)
 	if err != nil {
 		return err
@@ -38,61 +30,38 @@ func (e *Executor) editTable(ctx context.Context, relation *catalog.Relation, ca
 	if err := builder.finish(); err != nil {
 		return err
 	}
-	if err := e.checkDependentViews(relation.FormatName(), cascade); err != nil {
+	if err := e.checkDependentViews(relation.Name, cascade); err != nil {
 		return err
 	}
 	return e.checkSequenceDependents(ctx, ownedSequences, cascade)
 }
 
 func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt) error {
-	commands := slices.Clone(statement.Cmds)
-	slices.SortStableFunc(commands, func(a, b *pg.Node) int { return getPass(a.GetAlterTableCmd()) - getPass(b.GetAlterTableCmd()) })
-	for _, node := range commands {
+	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
+		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
+	}
+	for _, node := range statement.Cmds {
 		command := node.GetAlterTableCmd()
-		var err error
-		switch kindName := strings.ToLower(formatEnum(statement.Objtype.String(), "OBJECT_")); {
-		case command.Subtype == pg.AlterTableType_AT_ChangeOwner && slices.Contains([]string{"table", "view", "sequence"}, kindName):
-			// ALTER TABLE accepts any kind.
-			var relation *catalog.Relation
-			if relation, err = e.lookupOwned(statement.Relation, strings.TrimPrefix(kindName, "table"), statement.MissingOk); relation != nil {
-				err = e.changeOwner(relation, command.Newowner)
-			}
-		case kindName != "table":
-			err = sqlerror.Unsupported("ALTER %s", strings.ToUpper(kindName))
-		default:
-			err = e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
-				func(builder *tableBuilder) error { return builder.applyCommand(ctx, command) })
-		}
+		err := e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
+			func(builder *tableBuilder) error { return builder.applyCommand(ctx, command) })
 		if err != nil {
 			return err
 		}
 	}
+	// The existing rows are checked after the commit, and only additions can be undone then.
+	snapshot := e.Editor.Snapshot()
+	if slices.ContainsFunc(statement.Cmds, isIrreversible) && slices.ContainsFunc(ListPending(snapshot), func(pending Pending) bool {
+		return pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation)
+	}) {
+		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
+			WithHint("Send the actions as separate statements.")
+	}
 	return nil
 }
 
-// getPass orders the commands of one ALTER TABLE as PostgreSQL does: removals, changes of types, new columns, and then the others.
-func getPass(command *pg.AlterTableCmd) int {
-	switch command.Subtype {
-	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_DropConstraint, pg.AlterTableType_AT_DropNotNull:
-		return 0
-	case pg.AlterTableType_AT_AlterColumnType:
-		return 1
-	case pg.AlterTableType_AT_AddColumn:
-		return 2
-	}
-	if command.Subtype == pg.AlterTableType_AT_ColumnDefault && command.Def == nil {
-		return 0
-	}
-	return 3
-}
-
-// IsReversible reports whether all that node changes can be removed again if its online build fails.
-// A new column cannot: other transactions may have written to it.
-func IsReversible(node *pg.Node) bool {
-	return !slices.ContainsFunc(node.GetAlterTableStmt().GetCmds(), func(command *pg.Node) bool {
-		action := command.GetAlterTableCmd().Subtype
-		return action != pg.AlterTableType_AT_AddConstraint && action != pg.AlterTableType_AT_SetNotNull
-	})
+func isIrreversible(command *pg.Node) bool {
+	action := command.GetAlterTableCmd().Subtype
+	return action != pg.AlterTableType_AT_AddColumn && action != pg.AlterTableType_AT_AddConstraint && action != pg.AlterTableType_AT_SetNotNull
 }
 
 func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableCmd) error {
@@ -102,10 +71,6 @@ func (b *tableBuilder) applyCommand(ctx context.Context, command *pg.AlterTableC
 	case pg.AlterTableType_AT_AddConstraint:
 		constraint := command.Def.GetConstraint()
 		return b.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
-	case pg.AlterTableType_AT_AddIdentity:
-		return b.addIdentity(ctx, command.Name, command.Def.GetConstraint())
-	case pg.AlterTableType_AT_AlterColumnType:
-		return b.widenColumn(command.Name, command.Def.GetColumnDef())
 	case pg.AlterTableType_AT_DropConstraint:
 		return b.dropConstraint(command.Name, command.MissingOk)
 	case pg.AlterTableType_AT_DropColumn, pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_SetNotNull, pg.AlterTableType_AT_DropNotNull:
@@ -137,65 +102,12 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q is in a primary key", column.Name)
 		}
 		column.NotNull = false
-	case column.Generated != "":
-		return sqlerror.New(sqlerror.SyntaxError, "column %q of relation %q is a generated column", column.Name, b.table.Name)
 	case command.Def == nil:
 		column.Default = ""
 	default:
-		column.Default, err = b.excerpter.ExtractExpression(command.Def)
-		if column.Domain != nil {
-			column.Domain = &schema.DomainUse{Name: column.Domain.Name, InheritsNotNull: column.Domain.InheritsNotNull}
-		}
-	}
-	if err == nil && column.Domain != nil {
-		_, err = b.inheritFromDomain(column, b.findDomain(column.Domain.Name))
+		column.Default, err = parser.FormatExpression(command.Def)
 	}
 	return err
-}
-
-// widenColumn changes the type of a column to one that has all of its values, in the same stored form.
-func (b *tableBuilder) widenColumn(name string, definition *pg.ColumnDef) error {
-	ordinal, findErr := b.findColumn(name)
-	if findErr != nil {
-		return findErr
-	}
-	declared, err := planner.BindColumnType(b.Catalog, definition.TypeName)
-	if err != nil {
-		return err
-	}
-	column, target := &b.table.Columns[ordinal], declared.Type
-	if declared.IsDomain || column.Domain != nil {
-		return sqlerror.Unsupported("changing the type of a column from or to a domain")
-	}
-	if definition.RawDefault != nil || definition.CollClause != nil || !isWidening(column.Type, target) {
-		return sqlerror.Unsupported("changing a column from %s to %s, or with USING or COLLATE,", column.Type, target).
-			WithHint("A type can only be widened. Add a column, fill it, and drop the old one.")
-	}
-	if computed, err := planner.BindComputedValues(b.table); err != nil || computed.ReadsColumn(ordinal) {
-		return cmp.Or(err, error(sqlerror.Unsupported("changing the type of a column that an index expression or a generated column uses")))
-	}
-	column.Type = target
-	return nil
-}
-
-func isWidening(source, target types.Type) bool {
-	isText := func(t types.Type) bool {
-		return !t.IsArray && (t.Kind == types.KindText || t.Kind == types.KindVarchar)
-	}
-	sourcePrecision, sourceScale, hasSourcePrecision := source.PrecisionAndScale()
-	targetPrecision, targetScale, hasTargetPrecision := target.PrecisionAndScale()
-	switch {
-	case isText(source) && isText(target):
-		return target.MaxLength() <= 0 || source.MaxLength() > 0 && source.MaxLength() <= target.MaxLength()
-	case source.IsInteger() && target.IsInteger():
-		return source.Size() <= target.Size()
-	case source.IsArray || target.IsArray:
-		return source == target
-	case hasSourcePrecision && hasTargetPrecision:
-		return sourceScale == targetScale && sourcePrecision <= targetPrecision
-	default:
-		return source == target
-	}
 }
 
 // addColumnToRows adds a column whose value in the existing rows is its default, evaluated once.
@@ -208,12 +120,6 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 	}
 	ordinal := len(b.table.Columns) - 1
 	column := &b.table.Columns[ordinal]
-	// The default is read with the settings of this session. A check may refer to a column that is added later.
-	withoutChecks := *b.table
-	withoutChecks.Checks = nil
-	if err := planner.NormalizeTable(b.Catalog, b.Environment, &withoutChecks, b.previous); err != nil {
-		return err
-	}
 	defaultValue, err := planner.BindDefault(b.Catalog, b.table, ordinal)
 	if err != nil {
 		return err
@@ -225,10 +131,8 @@ func (b *tableBuilder) addColumnToRows(ctx context.Context, definition *pg.Colum
 		return err
 	}
 	if column.NotNull && column.MissingValue.IsNull() {
-		domain := column.Domain
 		column.NotNull = false
 		b.setNotNull(ordinal)
-		column.Domain = domain
 	}
 	return nil
 }
@@ -243,22 +147,9 @@ func (b *tableBuilder) dropColumn(ordinal int) error {
 	if err != nil {
 		return err
 	}
-	computed, err := planner.BindComputedValues(b.table)
-	if err != nil {
-		return err
-	}
-	if computed.IsGeneratedFrom(ordinal) {
-		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop column %q because a generated column uses it", b.table.Columns[ordinal].Name)
-	}
-	for i, index := range slices.Clone(b.table.Indexes) {
-		if index.StoresColumn(ordinal) || computed.Indexes[i].ReadsColumn(ordinal) {
-			b.removeIndex(index.Name)
-		}
-	}
-	for i, check := range slices.Backward(checks) {
+	for _, check := range checks {
 		if slices.Contains(check.Condition.Columns(), ordinal) {
-			b.removeComments(check.Name)
-			b.table.Checks = slices.Delete(b.table.Checks, i, i+1)
+			b.removeCheck(check.Name)
 		}
 	}
 	for _, owned := range b.listOwnedSequences(b.relation.ID) {
@@ -269,10 +160,10 @@ func (b *tableBuilder) dropColumn(ordinal int) error {
 		}
 	}
 	b.table.Columns = slices.Delete(b.table.Columns, ordinal, ordinal+1)
+	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return slices.Contains(index.Columns, ordinal) })
 	shiftOrdinals(b.table.PrimaryKey, ordinal)
 	for _, index := range b.table.Indexes {
 		shiftOrdinals(index.Columns, ordinal)
-		shiftOrdinals(index.Included, ordinal)
 	}
 	return nil
 }
@@ -286,8 +177,7 @@ func shiftOrdinals(ordinals []int, droppedOrdinal int) {
 }
 
 func (b *tableBuilder) removeCheck(name string) {
-	b.removeComments(name)
-	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name && !check.IsFromDomain })
+	b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name })
 }
 
 func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
@@ -306,7 +196,9 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 	switch statement.RenameType {
 	case pg.ObjectType_OBJECT_TABLE:
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
-			return builder.renameTable(statement.Newname)
+			builder.relation.Name, builder.table.Name = statement.Newname, statement.Newname
+			_, err := e.checkNewName(&pg.RangeVar{Relname: statement.Newname}, false)
+			return err
 		})
 	case pg.ObjectType_OBJECT_COLUMN:
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
@@ -315,18 +207,6 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 	default:
 		return sqlerror.Unsupported("RENAME for the object type %s", formatEnum(statement.RenameType.String(), "OBJECT_"))
 	}
-}
-
-func (b *tableBuilder) renameTable(newName string) (err error) {
-	b.relation.Name, b.table.Name = newName, newName
-	for _, text := range b.table.ListRowExpressions() {
-		if *text, err = parser.RemoveColumnQualifiers(*text); err != nil {
-			return err
-		}
-	}
-	b.previous.Checks = slices.Clone(b.table.Checks) // They remain stored SQL, which this session's settings do not affect.
-	_, err = b.checkNewName(b.relation.Schema, newName, false)
-	return err
 }
 
 func (b *tableBuilder) renameColumn(oldName, newName string) error {
@@ -338,9 +218,6 @@ func (b *tableBuilder) renameColumn(oldName, newName string) error {
 		return b.newColumnExistsError(newName)
 	}
 	b.table.Columns[ordinal].Name = newName
-	if _, err := planner.BindComputedValues(b.table); err != nil {
-		return sqlerror.Unsupported("renaming a column that an index expression or a generated column uses")
-	}
 	if _, err := planner.BindChecks(b.Catalog, b.table); err != nil {
 		return sqlerror.Unsupported("renaming a column that a CHECK constraint uses")
 	}

@@ -11,11 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tessel/internal/admission"
 	"tessel/internal/clustererror"
-	"tessel/internal/expr"
 	"tessel/internal/keys"
-	"tessel/internal/mvcc"
 	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
 	"tessel/internal/sql/catalog"
@@ -26,16 +23,15 @@ import (
 	"tessel/internal/vector"
 )
 
-// A backfill of committed rows reads the table in passes. It cuts the entries of a pass into runs with disjoint
+// An online backfill reads the table in passes. It cuts the entries of a pass into runs with disjoint
 // key ranges, and commits each run separately. A store checks and inserts adjacent keys several
 // times faster than scattered ones.
 const (
-	maxPassBytes = 384 << 20
-	// An entry is charged entryCopyCount times its key and value, and entryOverheadBytes, which bounds the runs of a pass.
-	// That covers its slices in the pass and in its run, and the write buffer of the run's transaction.
-	entryCopyCount, entryOverheadBytes = 2, 256
-	runEntryCount                      = 16 << 10
-	maxRunCount                        = maxPassBytes/entryOverheadBytes/runEntryCount + 1
+	maxPassBytes = 192 << 20
+	// entryOverheadBytes is what an entry is charged beyond its key and value, which bounds the runs of a pass.
+	entryOverheadBytes = 128
+	runEntryCount      = 16 << 10
+	maxRunCount        = maxPassBytes/entryOverheadBytes/runEntryCount + 1
 	// samplesPerRun keys for each run are sorted to find the boundaries of the runs.
 	samplesPerRun       = 64
 	backfillWorkerCount = 16
@@ -50,10 +46,10 @@ var errPassFull = errors.New("the pass has reached its memory limit")
 
 // scanRows passes the rows of span to consume, in key order. They have only the columns of index, and are reused.
 func (b *Builder) scanRows(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *catalog.Index, span keys.Span,
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *rowcodec.IndexCodec, span keys.Span,
 	consume func(rows [][]types.Datum) error,
 ) error {
-	scan := plan.Scan{Table: relation.Table, Columns: relation.ListReadColumns(index), IsOrdered: true}
+	scan := plan.Scan{Table: relation.Table, Columns: index.Entries.SourceOrdinals, IsOrdered: true}
 	var rows [][]types.Datum
 	return tablescan.Scanner{Reader: b.newReader(transaction)}.Scan(ctx, scan, span, 0, func(batch *vector.Batch) error {
 		if len(rows) < batch.RowCount {
@@ -68,17 +64,11 @@ func (b *Builder) scanRows(
 	})
 }
 
-func (b *Builder) backfillInTransaction(ctx context.Context, buffer *dml.Buffer, relation *catalog.Relation, indexID keys.TableID) error {
-	writer, index := dml.Writer{Buffer: buffer, Table: relation, Environment: &expr.Environment{}}, relation.FindIndex(indexID)
-	writer.StagingThreshold = b.StagingThreshold
-	defer writer.Close()
-	err := b.scanRows(ctx, buffer.Transaction, relation, index, keys.TableSpan(relation.Table.ID), func(rows [][]types.Datum) error {
+func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
+	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}, relation.FindIndex(indexID)
+	return b.scanRows(ctx, transaction, relation, index, keys.TableSpan(relation.Table.ID), func(rows [][]types.Datum) error {
 		return writer.Backfill(ctx, index, rows)
 	})
-	if err != nil {
-		return err
-	}
-	return writer.FinishStaging()
 }
 
 func (b *Builder) backfillOnline(ctx context.Context, pending Pending, indexID keys.TableID) (err error) {
@@ -110,127 +100,54 @@ func (b *Builder) runPass(ctx context.Context, pending Pending, indexID keys.Tab
 	if err := starts.Wait(); err != nil {
 		return nil, err
 	}
-	memory := b.Memory.NewBoundedAccount(maxPassBytes)
-	defer memory.Clear()
-	var entries []rowcodec.Entry
-	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
-		entries, resumeKey, err = b.readEntries(ctx, transaction, pending.findTable(snapshot), indexID, span, memory)
-		return err
-	})
+	entries, resumeKey, err := b.readEntries(ctx, pending, indexID, span)
 	if err != nil {
 		return nil, err
 	}
-	return resumeKey, b.writeRuns(ctx, span, entries, func(ctx context.Context, runIndex int, run []rowcodec.Entry) error {
-		err := commitRun(ctx, transactions[runIndex], run)
-		if isRepeatable(err) || clustererror.HasType[*txn.DuplicateKeyError](err) {
-			return b.repeatRun(ctx, pending, indexID, run)
-		}
-		return err
-	})
-}
-
-// backfillLocked commits the entries of the rows that owner sees, except those that owner has written itself.
-func (b *Builder) backfillLocked(ctx context.Context, owner *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
-	memory := b.Memory.NewBoundedAccount(maxPassBytes)
-	defer memory.Clear()
-	frozen := owner.Freeze()
-	buffered, err := owner.GetPatches(ctx, keys.TableSpan(indexID))
-	for span := keys.TableSpan(relation.Table.ID); err == nil && !span.IsEmpty(); {
-		var entries []rowcodec.Entry
-		var resumeKey keys.Key
-		if entries, resumeKey, err = b.readEntries(ctx, owner, relation, indexID, span, memory); err != nil {
-			break
-		}
-		entries = slices.DeleteFunc(entries, func(entry rowcodec.Entry) bool {
-			return len(buffered) > 0 && len(mvcc.SelectPatches(buffered, keys.PointSpan(entry.Key))) > 0
-		})
-		err = b.writeRuns(ctx, span, entries, func(ctx context.Context, _ int, run []rowcodec.Entry) error {
-			run, err := removeStagedEntries(ctx, frozen, run)
-			if err != nil {
-				return err
-			}
-			transaction, err := b.Transactions.Begin(ctx)
-			if err != nil {
-				return err
-			}
-			defer transaction.Close()
-			return commitRun(ctx, transaction, run)
-		})
-		span.Start = resumeKey
-		memory.Clear()
-	}
-	if duplicate, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
-		return dml.NewUniqueViolation(relation, duplicate.Key)
-	}
-	return clustererror.HideUnknownOutcome(err)
-}
-
-// removeStagedEntries returns run without the entries that owner has staged since it defined their index.
-func removeStagedEntries(ctx context.Context, owner *txn.Transaction, run []rowcodec.Entry) (kept []rowcodec.Entry, err error) {
-	if len(owner.ListStagingIDs()) == 0 {
-		return run, nil
-	}
-	entryKeys := make([]keys.Key, len(run))
-	for i, entry := range run {
-		entryKeys[i] = entry.Key
-	}
-	values, err := owner.BatchGet(ctx, entryKeys)
-	for i, value := range values {
-		if value == nil || !bytes.Equal(value, run[i].Value) {
-			kept = append(kept, run[i])
-		}
-	}
-	return kept, err
-}
-
-// readEntries returns the entries of as many of the first rows of span as fit in memory, and the key at which the rest starts.
-func (b *Builder) readEntries(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, span keys.Span, memory *admission.BoundedAccount,
-) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
-	resumeKey, sizeBytes, index, environment := span.End, int64(0), relation.FindIndex(indexID), &expr.Environment{}
-	err = b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
-		for _, row := range rows {
-			entry, err := index.ComputeEntry(environment, row)
-			if err != nil {
-				return err
-			}
-			if entry.Key == nil {
-				continue
-			}
-			entries = append(entries, entry)
-			sizeBytes += int64(entryCopyCount*(len(entry.Key)+len(entry.Value)) + entryOverheadBytes)
-			// A refusal by the pool ends the pass early, unless that would leave it too small to be worth its transactions.
-			if err := memory.Resize(ctx, sizeBytes); err != nil && (ctx.Err() != nil || sizeBytes < admission.MaxUnadmittedSize) {
-				return err
-			} else if err != nil || sizeBytes > memory.GetLimit() {
-				resumeKey = keys.Next(relation.Codec().AppendKey(nil, row))
-				return errPassFull
-			}
-		}
-		return nil
-	})
-	if errors.Is(err, errPassFull) {
-		err = nil
-	}
-	return entries, resumeKey, err
-}
-
-// writeRuns cuts the entries of the pass over tableSpan into runs, and passes them to write concurrently.
-func (b *Builder) writeRuns(
-	ctx context.Context, tableSpan keys.Span, entries []rowcodec.Entry, write func(ctx context.Context, runIndex int, run []rowcodec.Entry) error,
-) error {
 	runs, boundaries := cutRuns(entries)
-	if isFirstPass := len(tableSpan.Start) == keys.TablePrefixLength; isFirstPass {
+	if bytes.Equal(span.Start, keys.TablePrefix(pending.Relation.Table.ID)) {
 		b.splitIndex(ctx, boundaries)
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(backfillWorkerCount)
 	for offset := range runsPerRegion {
 		for i := offset; i < len(runs); i += runsPerRegion {
-			workers.Go(func() error { return write(ctx, i, runs[i]) })
+			workers.Go(func() error {
+				err := commitRun(ctx, transactions[i], runs[i])
+				if isRepeatable(err) || clustererror.HasType[*txn.DuplicateKeyError](err) {
+					return b.repeatRun(ctx, pending, indexID, runs[i])
+				}
+				return err
+			})
 		}
 	}
-	return workers.Wait()
+	return resumeKey, workers.Wait()
+}
+
+// readEntries returns the entries of the first rows of span in a new snapshot, and the key at which the rest starts.
+func (b *Builder) readEntries(
+	ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span,
+) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
+	resumeKey, sizeBytes := span.End, 0
+	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
+		relation := pending.findTable(snapshot)
+		index := relation.FindIndex(indexID)
+		return b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
+			for _, row := range rows {
+				entry := index.EncodeEntry(row)
+				entries = append(entries, entry)
+				if sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes; sizeBytes > maxPassBytes {
+					resumeKey = keys.Next(relation.Codec().AppendKey(nil, row))
+					return errPassFull
+				}
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, errPassFull) {
+		err = nil
+	}
+	return entries, resumeKey, err
 }
 
 // cutRuns distributes entries over runs of about runEntryCount. Run i+1 has the keys from boundaries[i] on.
@@ -345,6 +262,6 @@ func backfillRowsOfEntries(
 		}
 		rows = append(rows, row)
 	}
-	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation, Environment: &expr.Environment{}}
+	writer := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}
 	return writer.Backfill(ctx, index, rows)
 }

@@ -4,76 +4,52 @@ import (
 	"context"
 	"time"
 
-	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 	"tessel/internal/vector"
 )
 
-// discardTimeout bounds the removal of what a failed or canceled build leaves.
-const discardTimeout = 5 * time.Second
+const (
+	lockPollInterval = 20 * time.Millisecond
+	// discardTimeout bounds the removal of what a failed or canceled build leaves.
+	discardTimeout = 5 * time.Second
+)
 
 // Builder checks existing rows against pending constraints and adds them to pending indexes.
 //
-// An online build blocks no writer. Every write without the pending definition has committed before
-// that did, so any later snapshot has all such rows. A writer that changes an entry conflicts with
-// the backfill on that entry's key, so neither can leave a stale one.
+// It blocks no writer. Once the pending definition has committed, every commit that began to check
+// the catalog later enforces it. A commit that checked earlier already holds its locks, so the
+// builder waits for those locks to go. Any later snapshot then has every row that was written
+// without the definition. A writer that changes an entry conflicts with the backfill on that
+// entry's key, so neither can leave a stale one.
 type Builder struct {
 	Meta         *metaclient.Client
 	Router       *routing.Router
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
-	// Memory is charged for the scans and the passes of a build.
-	Memory *admission.MemoryPool
-	// NewNames returns the planner's view of a snapshot, with the search path of stored SQL.
+	// NewNames returns the planner's view of a snapshot.
 	NewNames    func(context.Context, *catalog.Snapshot) planner.Catalog
 	NewExecutor func(context.Context, *catalog.Editor) *Executor
 	Environment *expr.Environment
-	// StagingThreshold is that of BuildInTransaction's dml.Writer.
-	StagingThreshold int64
 }
 
-// BuildInTransaction builds pending in buffer, from the rows that its transaction sees.
-func (b *Builder) BuildInTransaction(ctx context.Context, buffer *dml.Buffer, editor *catalog.Editor, pending Pending) error {
-	if err := b.validateChecks(ctx, buffer.Transaction, editor.Snapshot(), pending); err != nil {
-		return err
-	}
-	for _, index := range pending.Indexes {
-		if err := b.backfillInTransaction(ctx, buffer, pending.Relation, index.ID); err != nil {
-			return err
-		}
-	}
-	return pending.publish(ctx, editor)
-}
-
-// BuildLocked is BuildInTransaction for a table of any size, which transaction has locked. Other transactions
-// write the entries, so it needs advanceSnapshot to see them. Nothing else refers to them before it commits.
-func (b *Builder) BuildLocked(
-	ctx context.Context, transaction *txn.Transaction, editor *catalog.Editor, pending Pending, advanceSnapshot func() error,
-) error {
+// BuildInTransaction builds pending, whose table only transaction can have written.
+func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Transaction, editor *catalog.Editor, pending Pending) error {
 	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending); err != nil {
 		return err
 	}
 	for _, index := range pending.Indexes {
-		if err := editor.ReserveStorage(ctx, index.ID); err != nil {
-			return err
-		}
-		if err := b.backfillLocked(ctx, transaction, pending.Relation, index.ID); err != nil {
-			return err
-		}
-		if err := advanceSnapshot(); err != nil {
-			return err
-		}
-		if err := editor.ClaimStorage(ctx, index.ID); err != nil {
+		if err := b.backfillInTransaction(ctx, transaction, pending.Relation, index.ID); err != nil {
 			return err
 		}
 	}
@@ -99,6 +75,10 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 }
 
 func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
+	span := keys.TableSpan(pending.Relation.Table.ID)
+	if err := b.waitForLocks(ctx, span); err != nil {
+		return err
+	}
 	err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
 		return b.validateChecks(ctx, transaction, snapshot, pending)
 	})
@@ -111,6 +91,21 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
 		}
 	}
 	return b.Catalog.RunChange(ctx, pending.publish)
+}
+
+// waitForLocks returns once the transactions that have started have no lock in span.
+func (b *Builder) waitForLocks(ctx context.Context, span keys.Span) error {
+	now, err := b.Meta.GetTimestamp(ctx)
+	for err == nil {
+		var locks []txn.Lock
+		if locks, err = b.Transactions.ListLocks(ctx, span, now); len(locks) == 0 {
+			break
+		}
+		if !timeutil.Sleep(ctx, lockPollInterval) {
+			return ctx.Err()
+		}
+	}
+	return err
 }
 
 // runTransaction commits what body writes, in one attempt.
@@ -135,14 +130,13 @@ func (b *Builder) runTransaction(ctx context.Context, pending Pending, body func
 }
 
 func (b *Builder) newReader(transaction *txn.Transaction) *distributor.Reader {
-	return &distributor.Reader{Router: b.Router, Transaction: transaction.Freeze(), MemoryPool: b.Memory}
+	return &distributor.Reader{Router: b.Router, Transaction: transaction.Freeze()}
 }
 
 func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending) error {
-	relation := pending.findTable(snapshot)
-	name := relation.Name
+	name := pending.findTable(snapshot).Name
 	for _, check := range pending.Checks {
-		statements, err := parser.Parse("SELECT FROM " + expr.QuoteIdentifier(relation.Schema) + "." + expr.QuoteIdentifier(name) + " WHERE NOT (" + check.Expression + ") LIMIT 1")
+		statements, err := parser.Parse("SELECT FROM public." + expr.QuoteIdentifier(name) + " WHERE NOT (" + check.Expression + ") LIMIT 1")
 		if err != nil {
 			return err
 		}
@@ -150,7 +144,7 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 		if err != nil {
 			return err
 		}
-		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: b.newReader(transaction), MemoryPool: b.Memory}, func(*vector.Batch) error {
+		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: b.newReader(transaction)}, func(*vector.Batch) error {
 			if check.NotNullColumnID != 0 {
 				return sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
 			}

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -31,29 +32,14 @@ type tableBuilder struct {
 	// relation.Table is table.
 	relation catalog.Relation
 	table    *schema.Table
-	// previous is the definition before the change, and has no columns in CREATE TABLE.
-	previous *schema.Table
 	// mayHaveRows is false in CREATE TABLE.
 	mayHaveRows bool
 }
 
-// beginTable returns nil if the table is not to be created.
-func (e *Executor) beginTable(ctx context.Context, name *pg.RangeVar, ifNotExists bool, onCommit pg.OnCommitAction) (*tableBuilder, error) {
-	relation, err := e.beginRelation(ctx, name, ifNotExists)
-	switch {
-	case relation == nil:
-		return nil, err
-	case onCommit != pg.OnCommitAction_ONCOMMIT_NOOP && !relation.IsTemporary():
-		return nil, sqlerror.New(sqlerror.InvalidTableDefinition, "ON COMMIT can only be used on temporary tables")
-	case onCommit == pg.OnCommitAction_ONCOMMIT_DELETE_ROWS:
-		return nil, sqlerror.Unsupported("ON COMMIT DELETE ROWS")
-	}
-	if relation.ID, err = e.Editor.AllocateID(ctx); err != nil {
-		return nil, err
-	}
-	relation.Table = &schema.Table{ID: relation.ID, Schema: relation.Schema, Name: relation.Name, Version: schema.Version(relation.ID)}
-	relation.IsDroppedAtCommit = onCommit == pg.OnCommitAction_ONCOMMIT_DROP
-	return &tableBuilder{Executor: e, relation: *relation, table: relation.Table, previous: &schema.Table{}}, nil
+func (e *Executor) beginTable(ctx context.Context, name string) (*tableBuilder, error) {
+	id, err := e.Editor.AllocateID(ctx)
+	table := &schema.Table{ID: id, Name: name, Version: schema.Version(id)}
+	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: id, Name: name, Table: table}, table: table}, err
 }
 
 // beginChange starts the next version of a table. Versions come from the ID counter, because
@@ -62,15 +48,7 @@ func (e *Executor) beginChange(ctx context.Context, relation *catalog.Relation) 
 	id, err := e.Editor.AllocateID(ctx)
 	table := relation.Table.Clone()
 	table.Version = schema.Version(id)
-	if err == nil && e.Environment.DateOrder != types.MonthFirst {
-		// An ambiguous date that release 0.1.0 has stored must not take the order of this session.
-		monthFirst := *e.Environment
-		monthFirst.DateOrder = types.MonthFirst
-		err = planner.NormalizeTable(e.Catalog, &monthFirst, table, relation.Table)
-	}
-	builder := &tableBuilder{Executor: e, relation: *relation, table: table, previous: table.Clone(), mayHaveRows: true}
-	builder.relation.Table = table
-	return builder, err
+	return &tableBuilder{Executor: e, relation: catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table}, table: table, mayHaveRows: true}, err
 }
 
 // finish validates the table and stores it.
@@ -78,7 +56,7 @@ func (b *tableBuilder) finish() error {
 	if len(b.table.PrimaryKey) == 0 {
 		name := RowIDFunction
 		if b.hasColumn(name) {
-			name = chooseName(name, nil, "hidden", b.hasColumn)
+			name = chooseName(name, "hidden", b.hasColumn)
 		}
 		b.table.PrimaryKey = []int{b.table.AddColumn(schema.Column{
 			Name: name, Type: types.Int8, NotNull: true, IsHidden: true, Default: RowIDFunction + "()",
@@ -90,10 +68,7 @@ func (b *tableBuilder) finish() error {
 	if len(b.table.Checks) > MaxCheckCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d CHECK constraints", MaxCheckCount)
 	}
-	if err := planner.NormalizeTable(b.Catalog, b.Environment, b.table, b.previous); err != nil {
-		return err
-	}
-	if err := b.checkComputedValues(); err != nil {
+	if err := planner.NormalizeTableLiterals(b.Catalog, b.Environment, b.table); err != nil {
 		return err
 	}
 	return b.Editor.Put(b.relation)
@@ -128,17 +103,22 @@ func checkStorageOptions(options []*pg.Node, tablespace, accessMethod string) er
 func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) error {
 	switch {
 	case statement.Partspec != nil || statement.Partbound != nil:
-		return sqlerror.Unsupported("PARTITION").WithHint("Use one table. It is split by its primary key.")
+		return sqlerror.Unsupported("PARTITION")
 	case len(statement.InhRelations) > 0:
 		return sqlerror.Unsupported("INHERITS")
 	case statement.OfTypename != nil:
 		return sqlerror.Unsupported("CREATE TABLE OF")
+	case statement.Oncommit != pg.OnCommitAction_ONCOMMIT_NOOP:
+		return sqlerror.Unsupported("ON COMMIT")
 	}
 	if err := checkStorageOptions(statement.Options, statement.Tablespacename, statement.AccessMethod); err != nil {
 		return err
 	}
-	builder, err := e.beginTable(ctx, statement.Relation, statement.IfNotExists, statement.Oncommit)
-	if builder == nil {
+	if isFree, err := e.checkNewName(statement.Relation, statement.IfNotExists); !isFree {
+		return err
+	}
+	builder, err := e.beginTable(ctx, statement.Relation.Relname)
+	if err != nil {
 		return err
 	}
 	for _, element := range statement.TableElts {
@@ -158,62 +138,33 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 			}
 		}
 	}
-	builder.removeRepeatedKeys(statement)
 	return builder.finish()
 }
 
-// removeRepeatedKeys removes each unique constraint of a new table that has a generated name and repeats another key, as PostgreSQL does.
-func (b *tableBuilder) removeRepeatedKeys(statement *pg.CreateStmt) {
-	var writtenNames []string
-	for _, element := range statement.TableElts {
-		for _, node := range append([]*pg.Node{element}, element.GetColumnDef().GetConstraints()...) {
-			writtenNames = append(writtenNames, node.GetConstraint().GetConname())
-		}
-	}
-	kept := []schema.Index{{Columns: b.table.PrimaryKey}}
-	for _, index := range b.table.Indexes {
-		if slices.Contains(writtenNames, index.Name) || !slices.ContainsFunc(kept, func(other schema.Index) bool {
-			return slices.Equal(other.Columns, index.Columns) && slices.Equal(other.Included, index.Included)
-		}) {
-			kept = append(kept, index)
-		}
-	}
-	b.table.Indexes = kept[1:]
-}
-
-// CreateTableAs creates the empty table of a CREATE TABLE AS, and returns its qualified name if it did.
-func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableAsStmt, columns []planner.Column) (*pg.RangeVar, error) {
+// CreateTableAs creates the empty table of a CREATE TABLE AS, and reports whether it did.
+func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableAsStmt, columns []planner.Column) (bool, error) {
 	into := statement.Into
 	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
-		return nil, sqlerror.Unsupported("CREATE MATERIALIZED VIEW")
+		return false, sqlerror.Unsupported("CREATE MATERIALIZED VIEW")
 	}
-	if err := checkStorageOptions(slices.DeleteFunc(slices.Clone(into.Options), parser.IsSnapshotOption), into.TableSpaceName, into.AccessMethod); err != nil {
-		return nil, err
+	if err := checkStorageOptions(into.Options, into.TableSpaceName, into.AccessMethod); err != nil {
+		return false, err
+	}
+	if isFree, err := e.checkNewName(into.Rel, statement.IfNotExists); !isFree {
+		return false, err
 	}
 	names, err := nameColumns(columns, into.ColNames)
 	if err != nil {
-		return nil, err
+		return false, err
 	}
-	builder, err := e.beginTable(ctx, into.Rel, statement.IfNotExists, into.OnCommit)
-	if builder == nil {
-		return nil, err
+	builder, err := e.beginTable(ctx, into.Rel.Relname)
+	if err != nil {
+		return false, err
 	}
 	for i, column := range columns {
-		if err := checkColumnType(names[i], column.Type); err != nil {
-			return nil, err
-		}
-		if !e.isCurrentType(column.Type) {
-			return nil, sqlerror.New(sqlerror.UndefinedObject, "type %s of column %q has been dropped since the snapshot", column.Type, names[i]).
-				WithHint("Create the type again with the same labels, or cast the column to text.")
-		}
-		ordinal := builder.table.AddColumn(schema.Column{Name: names[i], Type: column.Type})
-		if domain := e.findDomain(column.Domain); domain != nil && domain.Type == column.Type {
-			if err := builder.applyDomain(&builder.table.Columns[ordinal], domain); err != nil {
-				return nil, err
-			}
-		}
+		builder.table.AddColumn(schema.Column{Name: names[i], Type: column.Type})
 	}
-	return &pg.RangeVar{Schemaname: builder.relation.Schema, Relname: builder.relation.Name}, builder.finish()
+	return true, builder.finish()
 }
 
 // nameColumns returns the names of a query's columns, of which aliases overrides the first.
@@ -251,18 +202,13 @@ func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) 
 	}
 	typeNames := parser.ListNames(definition.TypeName.Names)
 	columnType, isSerial := serialTypes[typeNames[0]]
-	domain := &schema.UserType{}
 	if isSerial = isSerial && len(typeNames) == 1 && definition.TypeName.ArrayBounds == nil; !isSerial {
-		if domain, err = planner.BindColumnType(b.Catalog, definition.TypeName); err != nil {
+		if columnType, err = planner.BindType(definition.TypeName); err != nil {
 			return err
 		}
-		columnType = domain.Type
 	}
 	if columnType.Kind == types.KindUnknown || columnType.Kind == types.KindVoid || columnType == types.Int2Vector {
 		return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q has pseudo-type %s", definition.Colname, columnType)
-	}
-	if err := checkColumnType(definition.Colname, columnType); err != nil {
-		return err
 	}
 	ordinal := b.table.AddColumn(schema.Column{Name: definition.Colname, Type: columnType})
 	column := &b.table.Columns[ordinal]
@@ -276,10 +222,7 @@ func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) 
 			return err
 		}
 	}
-	if !domain.IsDomain {
-		return nil
-	}
-	return b.applyDomain(column, domain)
+	return nil
 }
 
 func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.Column, constraint *pg.Constraint) (err error) {
@@ -290,22 +233,19 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 		}
 	case pg.ConstrType_CONSTR_NOTNULL:
 		column.NotNull = true
-	case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY, pg.ConstrType_CONSTR_GENERATED:
-		if column.Default != "" || column.Generated != "" {
+	case pg.ConstrType_CONSTR_DEFAULT, pg.ConstrType_CONSTR_IDENTITY:
+		if column.Default != "" {
 			return sqlerror.New(sqlerror.SyntaxError, "multiple default values specified for column %q", column.Name)
 		}
-		if constraint.Contype == pg.ConstrType_CONSTR_GENERATED {
-			if b.mayHaveRows {
-				return sqlerror.Unsupported("adding a generated column to an existing table")
-			}
-			column.Generated, err = b.excerpter.ExtractExpression(constraint.RawExpr)
-			return err
-		}
 		if constraint.Contype == pg.ConstrType_CONSTR_DEFAULT {
-			column.Default, err = b.excerpter.ExtractExpression(constraint.RawExpr)
+			column.Default, err = parser.FormatExpression(constraint.RawExpr)
 			return err
 		}
-		return b.makeIdentity(ctx, column, constraint)
+		column.Identity = schema.IdentityByDefault
+		if constraint.GeneratedWhen == "a" {
+			column.Identity = schema.IdentityAlways
+		}
+		return b.attachSequence(ctx, column, constraint.Options)
 	default:
 		return b.addConstraint(ctx, constraint, []string{column.Name})
 	}
@@ -314,7 +254,7 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 
 // addConstraint adds a table constraint, or that of the column in columnNames.
 func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constraint, columnNames []string) error {
-	if constraint.Deferrable || len(constraint.Including) > 0 && constraint.Contype != pg.ConstrType_CONSTR_UNIQUE || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
+	if constraint.Deferrable || len(constraint.Including) > 0 || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
 		return sqlerror.Unsupported("DEFERRABLE, INCLUDE, NULLS NOT DISTINCT, NOT VALID or USING INDEX in a constraint")
 	}
 	if err := checkStorageOptions(constraint.Options, constraint.Indexspace, ""); err != nil {
@@ -324,14 +264,13 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 	case pg.ConstrType_CONSTR_PRIMARY:
 		return b.addPrimaryKey(ctx, constraint.Conname, columnNames)
 	case pg.ConstrType_CONSTR_UNIQUE:
-		return b.addIndex(ctx, schema.Index{Name: constraint.Conname, IsUnique: true, Origin: schema.OriginUniqueConstraint},
-			columnNames, parser.ListNames(constraint.Including)...)
+		return b.addIndex(ctx, schema.Index{Name: constraint.Conname, IsUnique: true, Origin: schema.OriginUniqueConstraint}, columnNames)
 	case pg.ConstrType_CONSTR_CHECK:
-		return b.addCheck(constraint, parser.ListColumnNames(constraint.RawExpr))
+		return b.addCheck(constraint, columnNames)
 	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		return nil
 	case pg.ConstrType_CONSTR_FOREIGN:
-		return sqlerror.Unsupported("FOREIGN KEY").WithHint("Check the reference in the transaction that writes it, with SELECT ... FOR KEY SHARE.")
+		return sqlerror.Unsupported("FOREIGN KEY")
 	default:
 		return sqlerror.Unsupported("the constraint %s", strings.TrimPrefix(formatEnum(constraint.Contype.String(), "CONSTR_"), "ATTR "))
 	}
@@ -339,27 +278,17 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 
 // hasConstraint reports whether the table has a constraint or index called name.
 func (b *tableBuilder) hasConstraint(name string) bool {
-	return name == b.table.PrimaryKeyName || hasCheck(b.table, name) ||
+	return name == b.table.PrimaryKeyName ||
+		slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name }) ||
 		slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Name == name })
 }
 
-func hasCheck(table *schema.Table, name string) bool {
-	return slices.ContainsFunc(table.Checks, func(check schema.Check) bool { return check.Name == name && !check.IsFromDomain })
-}
-
-// addCheck takes the columns that the check reads. A single one is a part of the generated name.
 func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string) error {
 	if constraint.Conname != "" && b.hasConstraint(constraint.Conname) {
 		return sqlerror.New(sqlerror.DuplicateObject, "constraint %q for relation %q already exists", constraint.Conname, b.table.Name)
 	}
-	text, err := b.excerpter.ExtractExpression(constraint.RawExpr)
-	if len(columnNames) > 1 {
-		columnNames = nil
-	}
-	name := constraint.Conname
-	if name == "" {
-		name = chooseName(b.table.Name, columnNames, "check", b.hasConstraintInSchema)
-	}
+	text, err := parser.FormatExpression(constraint.RawExpr)
+	name := cmp.Or(constraint.Conname, chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), "check", b.hasConstraint))
 	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text, IsValidating: b.mayHaveRows})
 	return err
 }
@@ -367,26 +296,12 @@ func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string)
 // setNotNull uses a pending CHECK if rows may violate the constraint.
 func (b *tableBuilder) setNotNull(ordinal int) {
 	column := &b.table.Columns[ordinal]
-	if column.Domain != nil {
-		column.Domain = &schema.DomainUse{Name: column.Domain.Name, InheritsDefault: column.Domain.InheritsDefault}
-	}
 	if column.NotNull || !b.mayHaveRows {
 		column.NotNull = true
 		return
 	}
 	b.table.Checks = append(b.table.Checks, schema.Check{
-		Name:       chooseName(b.table.Name, []string{column.Name}, "not_null", b.hasConstraint),
+		Name:       chooseName(b.table.Name+"_"+column.Name, "not_null", b.hasConstraint),
 		Expression: expr.QuoteIdentifier(column.Name) + " IS NOT NULL", IsValidating: true, NotNullColumnID: column.ID,
 	})
-}
-
-// checkColumnType refuses an array of an enum, and bpchar without a length: a row stores no trailing spaces, and only the length can restore them.
-func checkColumnType(name string, columnType types.Type) error {
-	if columnType.Kind == types.KindEnum && columnType.IsArray {
-		return sqlerror.Unsupported("the column %q with an array of an enum", name).WithHint("Use text[].")
-	}
-	if columnType.WithoutPadding().Kind == types.KindChar && columnType.Modifier == 0 {
-		return sqlerror.Unsupported("the column %q of type bpchar without a length", name).WithHint("Use char(n) or text.")
-	}
-	return nil
 }

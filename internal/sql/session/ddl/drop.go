@@ -9,58 +9,45 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 )
 
-func (e *Executor) dropObjects(ctx context.Context, statement *pg.DropStmt) error {
+func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) error {
 	kindName := strings.ToLower(formatEnum(statement.RemoveType.String(), "OBJECT_"))
-	if kindName == "schema" {
-		return e.dropSchemas(ctx, statement)
-	}
-	if kindName == "domain" {
-		kindName = "type"
-	}
-	if !slices.Contains([]string{"table", "view", "sequence", "index", "type"}, kindName) {
+	if !slices.Contains([]string{"table", "view", "sequence", "index"}, kindName) {
 		return sqlerror.Unsupported("DROP %s", strings.ToUpper(kindName))
 	}
 	var dropped []*catalog.Relation
 	for _, object := range statement.Objects {
-		name := convertNames(listObjectNames(object))
+		names := append([]string{"", ""}, parser.ListNames(object.GetList().GetItems())...)
+		names = names[len(names)-3:]
+		name := &pg.RangeVar{Catalogname: names[0], Schemaname: names[1], Relname: names[2]}
 		if kindName == "index" {
 			if err := e.dropIndex(ctx, name, statement.MissingOk); err != nil {
 				return err
 			}
 			continue
 		}
-		relation, err := e.lookupOwned(name, kindName, statement.MissingOk)
+		relation, err := e.lookupOptional(name, kindName, statement.MissingOk)
 		if err != nil {
 			return err
 		}
-		if relation != nil {
-			dropped = append(dropped, relation)
+		if relation == nil {
+			continue
 		}
-	}
-	return e.DropRelations(ctx, dropped, statement.Behavior == pg.DropBehavior_DROP_CASCADE)
-}
-
-// DropRelations drops relations with their sequences. It fails if anything else depends on them, or with cascade drops that.
-func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relation, cascade bool) error {
-	dropped := slices.Clone(relations)
-	for _, relation := range relations {
-		dropped = append(dropped, e.listOwnedSequences(relation.ID)...)
+		dropped = append(append(dropped, relation), e.listOwnedSequences(relation.ID)...)
 	}
 	for _, relation := range dropped {
 		if err := e.Editor.Drop(relation); err != nil {
 			return err
 		}
 	}
+	cascade := statement.Behavior == pg.DropBehavior_DROP_CASCADE
 	for _, relation := range dropped {
-		if err := e.checkDependentViews(relation.FormatName(), cascade); err != nil {
+		if err := e.checkDependentViews(relation.Name, cascade); err != nil {
 			return err
 		}
-	}
-	if err := e.checkTypeDependents(dropped); err != nil {
-		return err
 	}
 	return e.checkSequenceDependents(ctx, dropped, cascade)
 }
@@ -68,10 +55,7 @@ func (e *Executor) DropRelations(ctx context.Context, relations []*catalog.Relat
 // truncateTables moves each table to a new key prefix. Older snapshots keep reading the old one.
 func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStmt) error {
 	for _, node := range statement.Relations {
-		relation, err := LookupRelation(e.Editor.Snapshot(), e.Path, node.GetRangeVar(), "table")
-		if err == nil && statement.RestartSeqs {
-			err = e.requireOwner(relation)
-		}
+		relation, err := LookupRelation(e.Editor.Snapshot(), node.GetRangeVar(), "table")
 		if err != nil {
 			return err
 		}
@@ -95,7 +79,7 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 			continue
 		}
 		for _, owned := range e.listOwnedSequences(relation.ID) {
-			if err := e.Editor.RestartSequence(ctx, *owned, owned.Sequence.Start); err != nil {
+			if err := e.Editor.RestartSequence(ctx, *owned, owned.Sequence.Start, false); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,8 @@ package ddl
 
 import (
 	"context"
+	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -24,17 +26,12 @@ const maxIdentifierBytes = 63
 // Executor runs one statement.
 type Executor struct {
 	Editor *catalog.Editor
-	// RoleID is the role of the session. The caller has authorized the statement, unless ChecksPrivileges.
+	// RoleID is the role of the session, which the caller has authorized.
 	RoleID catalog.RoleID
-	Path   catalog.SearchPath
-	// ClaimTemporarySchema is called before Path.TemporarySchema is created, and returns its definition.
-	ClaimTemporarySchema func() catalog.Namespace
 	// Catalog resolves names in the current snapshot of Editor.
 	Catalog     planner.Catalog
 	Environment *expr.Environment
 	SendNotice  func(*sqlerror.Error)
-	// excerpter belongs to the statement that Execute runs.
-	excerpter *parser.Excerpter
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.
@@ -50,27 +47,11 @@ func GetCommand(node *pg.Node) string {
 		return "CREATE INDEX"
 	case *pg.Node_TruncateStmt:
 		return "TRUNCATE TABLE"
-	case *pg.Node_CreateSchemaStmt:
-		return "CREATE SCHEMA"
-	case *pg.Node_CreateEnumStmt:
-		return "CREATE TYPE"
-	case *pg.Node_CreateDomainStmt:
-		return "CREATE DOMAIN"
-	case *pg.Node_AlterOwnerStmt:
-		return "ALTER " + formatEnum(statement.AlterOwnerStmt.ObjectType.String(), "OBJECT_")
-	case *pg.Node_ReassignOwnedStmt:
-		return "REASSIGN OWNED"
-	case *pg.Node_AlterSeqStmt:
-		return "ALTER SEQUENCE"
-	case *pg.Node_CommentStmt:
-		return "COMMENT"
-	case *pg.Node_AlterTableStmt:
-		return "ALTER " + formatEnum(statement.AlterTableStmt.Objtype.String(), "OBJECT_")
-	case *pg.Node_RenameStmt:
+	case *pg.Node_AlterTableStmt, *pg.Node_RenameStmt:
 		return "ALTER TABLE"
 	case *pg.Node_CreateRoleStmt:
 		return "CREATE ROLE"
-	case *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt:
+	case *pg.Node_AlterRoleStmt:
 		return "ALTER ROLE"
 	case *pg.Node_DropRoleStmt:
 		return "DROP ROLE"
@@ -85,18 +66,6 @@ func GetCommand(node *pg.Node) string {
 	}
 }
 
-// ChecksPrivileges reports whether an Executor refuses node to a role that may not run it.
-func ChecksPrivileges(node *pg.Node) bool {
-	switch node.Node.(type) {
-	case *pg.Node_CreateStmt, *pg.Node_CreateTableAsStmt, *pg.Node_ViewStmt, *pg.Node_CreateSeqStmt, *pg.Node_IndexStmt, *pg.Node_AlterOwnerStmt,
-		*pg.Node_AlterSeqStmt, *pg.Node_CommentStmt, *pg.Node_AlterTableStmt, *pg.Node_RenameStmt, *pg.Node_GrantStmt, *pg.Node_DropStmt,
-		*pg.Node_CreateEnumStmt, *pg.Node_CreateDomainStmt:
-		return true
-	default:
-		return false
-	}
-}
-
 // formatEnum turns the name of a syntax tree constant into SQL words.
 func formatEnum(name, prefix string) string {
 	return strings.ReplaceAll(strings.TrimPrefix(name, prefix), "_", " ")
@@ -104,7 +73,6 @@ func formatEnum(name, prefix string) string {
 
 // Execute runs parsed, for which GetCommand is not "".
 func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
-	e.excerpter = parser.NewExcerpter(parsed)
 	switch statement := parsed.Node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return e.createTable(ctx, statement.CreateStmt)
@@ -118,28 +86,12 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 		return e.truncateTables(ctx, statement.TruncateStmt)
 	case *pg.Node_AlterTableStmt:
 		return e.alterTable(ctx, statement.AlterTableStmt)
-	case *pg.Node_CreateSchemaStmt:
-		return e.createSchema(ctx, statement.CreateSchemaStmt)
-	case *pg.Node_CreateEnumStmt:
-		return e.createEnum(ctx, statement.CreateEnumStmt)
-	case *pg.Node_CreateDomainStmt:
-		return e.createDomain(ctx, statement.CreateDomainStmt)
-	case *pg.Node_AlterOwnerStmt:
-		return e.alterOwner(statement.AlterOwnerStmt)
-	case *pg.Node_ReassignOwnedStmt:
-		return e.reassignOwned(statement.ReassignOwnedStmt)
-	case *pg.Node_AlterSeqStmt:
-		return e.alterSequence(ctx, statement.AlterSeqStmt)
-	case *pg.Node_CommentStmt:
-		return e.setComment(statement.CommentStmt)
 	case *pg.Node_RenameStmt:
 		return e.rename(ctx, statement.RenameStmt)
 	case *pg.Node_CreateRoleStmt:
 		return e.createRole(ctx, statement.CreateRoleStmt)
 	case *pg.Node_AlterRoleStmt:
 		return e.alterRole(statement.AlterRoleStmt)
-	case *pg.Node_AlterRoleSetStmt:
-		return e.alterRoleSetting(statement.AlterRoleSetStmt)
 	case *pg.Node_DropRoleStmt:
 		return e.dropRoles(statement.DropRoleStmt)
 	case *pg.Node_GrantRoleStmt:
@@ -147,8 +99,49 @@ func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
 	case *pg.Node_GrantStmt:
 		return e.grantPrivileges(statement.GrantStmt)
 	default:
-		return e.dropObjects(ctx, parsed.Node.GetDropStmt())
+		return e.dropRelations(ctx, parsed.Node.GetDropStmt())
 	}
+}
+
+// LookupRelation returns the relation of kindName ("table", "view" or "sequence") that name denotes.
+func LookupRelation(snapshot *catalog.Snapshot, name *pg.RangeVar, kindName string) (*catalog.Relation, error) {
+	if err := checkSchema(name); err != nil {
+		return nil, err
+	}
+	relation := snapshot.Lookup(name.Relname)
+	if relation == nil {
+		return nil, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", name.Relname)
+	}
+	if relation.GetKindName() != kindName {
+		return nil, sqlerror.New(sqlerror.WrongObjectType, "%q is not a %s", name.Relname, kindName)
+	}
+	return relation, nil
+}
+
+func checkSchema(name *pg.RangeVar) error {
+	switch {
+	case name.Catalogname != "":
+		return sqlerror.Unsupported("a relation name qualified by a database")
+	case name.Relpersistence == "t" || name.Schemaname == "pg_temp":
+		return sqlerror.Unsupported("TEMPORARY")
+	case name.Relpersistence == "u":
+		return sqlerror.Unsupported("UNLOGGED")
+	case name.Schemaname == "" || name.Schemaname == "public":
+		return nil
+	case slices.Contains([]string{"pg_catalog", "information_schema", "tessel"}, name.Schemaname):
+		return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: schema %q is read-only", name.Schemaname)
+	default:
+		return sqlerror.New(sqlerror.InvalidSchemaName, "schema %q does not exist", name.Schemaname)
+	}
+}
+
+// lookupOptional is LookupRelation, except that with isOptional a missing relation yields a notice and nil.
+func (e *Executor) lookupOptional(name *pg.RangeVar, kindName string, isOptional bool) (*catalog.Relation, error) {
+	relation, err := LookupRelation(e.Editor.Snapshot(), name, kindName)
+	if code := sqlerror.GetCode(err); code == sqlerror.UndefinedTable || code == sqlerror.InvalidSchemaName {
+		return nil, e.skipOrFail(isOptional, sqlerror.From(err))
+	}
+	return relation, err
 }
 
 // skipOrFail returns err, or turns it into a notice after IF EXISTS or IF NOT EXISTS.
@@ -158,4 +151,29 @@ func (e *Executor) skipOrFail(isSkipped bool, err *sqlerror.Error) error {
 	}
 	e.SendNotice(sqlerror.New(err.Code, "%s, skipping", err.Message))
 	return nil
+}
+
+// checkNewName reports whether a relation called name is to be created.
+func (e *Executor) checkNewName(name *pg.RangeVar, ifNotExists bool) (isFree bool, err error) {
+	if err := checkSchema(name); err != nil {
+		return false, err
+	}
+	if !e.Editor.Snapshot().HasName(name.Relname) {
+		return true, nil
+	}
+	return false, e.skipOrFail(ifNotExists, sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name.Relname))
+}
+
+// chooseName returns base_suffix, shortened to an identifier and numbered until isTaken is false.
+func chooseName(base, suffix string, isTaken func(string) bool) string {
+	for number := 0; ; number++ {
+		ending := "_" + suffix
+		if number > 0 {
+			ending += strconv.Itoa(number)
+		}
+		name := strings.ToValidUTF8(base[:min(len(base), maxIdentifierBytes-len(ending))], "") + ending
+		if !isTaken(name) {
+			return name
+		}
+	}
 }

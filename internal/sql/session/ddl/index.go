@@ -3,12 +3,11 @@ package ddl
 import (
 	"context"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
-	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -21,72 +20,41 @@ const (
 	maxKeyColumnCount = 32
 )
 
-func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) (err error) {
+func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) error {
 	switch {
 	case statement.AccessMethod != "btree":
-		return sqlerror.Unsupported("the index method %s", statement.AccessMethod).WithHint("Index the expressions that queries compare, with btree.")
-	case statement.NullsNotDistinct:
-		return sqlerror.Unsupported("NULLS NOT DISTINCT in an index")
+		return sqlerror.Unsupported("the index method %s", statement.AccessMethod)
+	case statement.WhereClause != nil:
+		return sqlerror.Unsupported("a partial index")
+	case len(statement.IndexIncludingParams) > 0 || statement.NullsNotDistinct:
+		return sqlerror.Unsupported("INCLUDE or NULLS NOT DISTINCT in an index")
 	}
 	if err := checkStorageOptions(statement.Options, statement.TableSpace, ""); err != nil {
 		return err
 	}
-	index := schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}
-	// nameParts has a name for each of columnNames and includedNames.
-	var columnNames, includedNames, nameParts []string
-	for i, node := range slices.Concat(statement.IndexParams, statement.IndexIncludingParams) {
+	var columnNames []string
+	for _, node := range statement.IndexParams {
 		// ASC, DESC and NULLS FIRST are accepted: they only tell which sorts the index could save.
 		element := node.GetIndexElem()
-		nameParts = append(nameParts, element.Name)
-		switch isIncluded := i >= len(statement.IndexParams); {
-		case len(element.Collation) > 0 || len(element.Opclass) > 0:
-			return sqlerror.Unsupported("an index with a collation or operator class")
-		case isIncluded && element.Expr != nil:
-			return sqlerror.Unsupported("an expression in INCLUDE")
-		case isIncluded:
-			includedNames = append(includedNames, element.Name)
-			continue
-		case element.Expr != nil:
-			text, err := e.excerpter.ExtractExpression(element.Expr)
-			if err != nil {
-				return err
-			}
-			nameParts[i] = planner.NameExpression(element.Expr)
-			index.Expressions = append(index.Expressions, schema.IndexExpression{Text: text})
+		if element.Expr != nil || len(element.Collation) > 0 || len(element.Opclass) > 0 {
+			return sqlerror.Unsupported("an index on an expression, or with a collation or operator class")
 		}
 		columnNames = append(columnNames, element.Name)
 	}
-	if statement.WhereClause != nil {
-		if index.Predicate, err = e.excerpter.ExtractExpression(statement.WhereClause); err != nil {
-			return err
-		}
-	}
-	relation, err := e.lookupOwned(statement.Relation, "table", false)
-	if err != nil {
+	if isFree, err := e.checkNewName(&pg.RangeVar{Relname: statement.Idxname}, statement.IfNotExists); !isFree {
 		return err
 	}
-	if isFree, err := e.checkNewName(relation.Schema, statement.Idxname, statement.IfNotExists); !isFree {
-		return err
-	}
-	return e.editTable(ctx, relation, false, func(builder *tableBuilder) error {
-		if index.Name, err = builder.nameIndex(index.Name, "idx", nameParts); err != nil {
-			return err
-		}
-		return builder.addIndex(ctx, index, columnNames, includedNames...)
+	return e.changeTable(ctx, statement.Relation, false, false, func(builder *tableBuilder) error {
+		return builder.addIndex(ctx, schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}, columnNames)
 	})
 }
 
-// resolveKeyColumns returns the ordinals of the columns of a primary key or index. An empty name stands for the next expression.
+// resolveKeyColumns returns the ordinals of the columns of a primary key or index.
 func (b *tableBuilder) resolveKeyColumns(columnNames []string) (ordinals []int, err error) {
 	if len(columnNames) > maxKeyColumnCount {
 		return nil, sqlerror.New(sqlerror.TooManyColumns, "cannot use more than %d columns in an index", maxKeyColumnCount)
 	}
-	expressionCount := 0
 	for _, name := range columnNames {
-		if name == "" {
-			ordinals, expressionCount = append(ordinals, schema.ToExpressionOrdinal(expressionCount)), expressionCount+1
-			continue
-		}
 		ordinal, err := b.findColumn(name)
 		if err != nil {
 			return nil, err
@@ -94,48 +62,19 @@ func (b *tableBuilder) resolveKeyColumns(columnNames []string) (ordinals []int, 
 		if slices.Contains(ordinals, ordinal) {
 			return nil, sqlerror.New(sqlerror.DuplicateColumn, "column %q appears twice in the key", name)
 		}
-		if err := checkKeyType(b.table.Columns[ordinal].Type); err != nil {
-			return nil, err
+		if columnType := b.table.Columns[ordinal].Type; columnType.Kind == types.KindJSON || columnType.Kind == types.KindJSONB {
+			return nil, sqlerror.Unsupported("a key column of type %s", columnType)
 		}
 		ordinals = append(ordinals, ordinal)
 	}
 	return ordinals, nil
 }
 
-func checkKeyType(keyType types.Type) error {
-	if slices.Contains([]types.Kind{types.KindJSON, types.KindJSONB, types.KindPaddedChar, types.KindVoid}, keyType.Kind) {
-		return sqlerror.Unsupported("a key column of type %s", keyType)
-	}
-	return nil
-}
-
-// checkComputedValues validates the normalized expressions of the table, and sets the types of those of its indexes.
-func (b *tableBuilder) checkComputedValues() error {
-	computed, err := planner.BindComputedValues(b.table)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(computed.GeneratedOrdinals, b.table.IsKeyColumn) {
-		return sqlerror.Unsupported("a generated column in the primary key")
-	}
-	for i, index := range computed.Indexes {
-		for j, key := range index.Keys {
-			if err := checkKeyType(key.Type); err != nil {
-				return err
-			}
-			b.table.Indexes[i].Expressions[j].Type = key.Type
-		}
-	}
-	return nil
-}
-
 // nameIndex returns name if it is free, or a generated name if it is empty.
 func (b *tableBuilder) nameIndex(name, suffix string, columnNames []string) (string, error) {
-	isTaken := func(name string) bool {
-		return b.hasConstraint(name) || b.Editor.Snapshot().HasName(b.relation.Schema, name)
-	}
+	isTaken := func(name string) bool { return b.hasConstraint(name) || b.Editor.Snapshot().HasName(name) }
 	if name == "" {
-		return chooseName(b.table.Name, columnNames, suffix, isTaken), nil
+		return chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), suffix, isTaken), nil
 	}
 	if isTaken(name) {
 		return "", sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name)
@@ -143,22 +82,19 @@ func (b *tableBuilder) nameIndex(name, suffix string, columnNames []string) (str
 	return name, nil
 }
 
-// addIndex completes index and adds it. Without a name, it gets that of a unique constraint.
-func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnNames []string, includedNames ...string) (err error) {
+// addIndex completes index and adds it.
+func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnNames []string) (err error) {
 	if len(b.table.Indexes) == MaxIndexCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d indexes", MaxIndexCount)
 	}
 	if index.Columns, err = b.resolveKeyColumns(columnNames); err != nil {
 		return err
 	}
-	for _, name := range includedNames {
-		ordinal, err := b.findColumn(name)
-		if err != nil {
-			return err
-		}
-		index.Included = append(index.Included, ordinal)
+	suffix := "idx"
+	if index.Origin == schema.OriginUniqueConstraint {
+		suffix = "key"
 	}
-	if index.Name, err = b.nameIndex(index.Name, "key", slices.Concat(columnNames, includedNames)); err != nil {
+	if index.Name, err = b.nameIndex(index.Name, suffix, columnNames); err != nil {
 		return err
 	}
 	index.IsBuilding = b.mayHaveRows
@@ -190,27 +126,16 @@ func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNam
 }
 
 func (b *tableBuilder) removeIndex(name string) {
-	b.removeComments(name)
 	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return index.Name == name })
 }
 
-// lookupIndexOwner is lookupOwned for the table of the index called name.
-func (e *Executor) lookupIndexOwner(name *pg.RangeVar, isOptional bool) (*catalog.Relation, error) {
-	snapshot := e.Editor.Snapshot()
-	if err := checkQualifier(snapshot, e.Path, name); err != nil {
-		return e.checkOwned(nil, err, isOptional)
-	}
-	owner := snapshot.FindIndexOwner(e.Path.FindSchema(snapshot, name.Schemaname, name.Relname), name.Relname)
-	if owner == nil {
-		return nil, e.skipOrFail(isOptional, sqlerror.New(sqlerror.UndefinedObject, "index %q does not exist", name.Relname))
-	}
-	return e.checkOwned(owner, nil, false)
-}
-
 func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bool) error {
-	owner, err := e.lookupIndexOwner(name, ifExists)
-	if owner == nil {
+	if err := checkSchema(name); err != nil {
 		return err
+	}
+	owner := e.Editor.Snapshot().FindIndexOwner(name.Relname)
+	if owner == nil {
+		return e.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "index %q does not exist", name.Relname))
 	}
 	if !slices.ContainsFunc(owner.Table.Indexes, func(index schema.Index) bool {
 		return index.Name == name.Relname && index.Origin == schema.OriginCreateIndex
@@ -218,7 +143,7 @@ func (e *Executor) dropIndex(ctx context.Context, name *pg.RangeVar, ifExists bo
 		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop index %s because a constraint on table %s requires it", name.Relname, owner.Name).
 			WithHint("Drop the constraint instead.")
 	}
-	return e.editTable(ctx, owner, false, func(builder *tableBuilder) error {
+	return e.changeTable(ctx, &pg.RangeVar{Relname: owner.Name}, false, false, func(builder *tableBuilder) error {
 		builder.removeIndex(name.Relname)
 		return nil
 	})

@@ -4,7 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"tessel/internal/expr"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
@@ -16,6 +17,8 @@ type Pending struct {
 	Relation *catalog.Relation
 	Indexes  []schema.Index
 	Checks   []schema.Check
+	// addedColumns holds the new columns of a statement that existing rows can make fail.
+	addedColumns []schema.Column
 }
 
 // ListPending returns what the uncommitted changes of snapshot leave to a Builder.
@@ -40,6 +43,11 @@ func ListPending(snapshot *catalog.Snapshot) (all []Pending) {
 			if check.IsValidating && !slices.Contains(previousTable.Checks, check) {
 				pending.Checks = append(pending.Checks, check)
 			}
+		}
+		if pending.CanBeViolated() {
+			pending.addedColumns = slices.DeleteFunc(slices.Clone(relation.Table.Columns), func(column schema.Column) bool {
+				return column.ID <= previousTable.LastColumnID
+			})
 		}
 		if len(pending.Indexes)+len(pending.Checks) > 0 {
 			all = append(all, pending)
@@ -75,7 +83,7 @@ func (p Pending) publish(ctx context.Context, editor *catalog.Editor) error {
 	if relation == nil {
 		return errChangedDuringBuild
 	}
-	builder, err := (&Executor{Editor: editor, Environment: &expr.Environment{}}).beginChange(ctx, relation)
+	builder, err := (&Executor{Editor: editor}).beginChange(ctx, relation)
 	if err != nil {
 		return err
 	}
@@ -94,16 +102,23 @@ func (p Pending) publish(ctx context.Context, editor *catalog.Editor) error {
 	return editor.Put(builder.relation)
 }
 
-// discard removes what is left of the pending indexes and constraints.
+// discard removes what is left of the pending indexes and constraints, and the columns that came with them.
 func (p Pending) discard(ctx context.Context, executor *Executor) error {
 	relation := executor.Editor.Snapshot().LookupID(p.Relation.ID)
 	if relation == nil {
 		return nil
 	}
-	return executor.editTable(ctx, relation, false, func(builder *tableBuilder) error {
+	return executor.changeTable(ctx, &pg.RangeVar{Relname: relation.Name}, false, false, func(builder *tableBuilder) error {
 		table := builder.table
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding && p.hasIndex(index) })
 		table.Checks = slices.DeleteFunc(table.Checks, p.hasCheck)
+		for _, added := range p.addedColumns {
+			if ordinal := slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.ID == added.ID }); ordinal >= 0 {
+				if err := builder.dropColumn(ordinal); err != nil {
+					return err
+				}
+			}
+		}
 		return nil
 	})
 }

@@ -14,16 +14,16 @@ import (
 // that is a sequence and has been dropped. With cascade, it drops those objects instead.
 func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*catalog.Relation, cascade bool) error {
 	for _, sequence := range candidates {
-		if sequence.Sequence == nil || e.Editor.Snapshot().HasName(sequence.Schema, sequence.Name) {
+		if sequence.Sequence == nil || e.Editor.Snapshot().HasName(sequence.Name) {
 			continue
 		}
-		dropped := droppedSequence{Executor: e, name: planner.QualifiedName{Schema: sequence.Schema, Name: sequence.Name}, cascade: cascade}
+		dropped := droppedSequence{Executor: e, name: sequence.Name, cascade: cascade}
 		for _, relation := range e.Editor.Snapshot().ListRelations() {
 			var err error
 			switch {
 			case relation.Table != nil:
 				err = dropped.checkTable(ctx, relation)
-			case relation.View != nil && e.Editor.Snapshot().LookupID(relation.ID) != nil:
+			case relation.View != nil && e.Editor.Snapshot().HasName(relation.Name):
 				err = dropped.checkView(relation)
 			}
 			if err != nil {
@@ -36,14 +36,14 @@ func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*ca
 
 type droppedSequence struct {
 	*Executor
-	name    planner.QualifiedName
+	name    string
 	cascade bool
 }
 
 // reportDependent returns nil if the described object is to be dropped with the sequence.
 func (s droppedSequence) reportDependent(description string) error {
 	if !s.cascade {
-		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because %s depends on it", s.name.Name, description).
+		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because %s depends on it", s.name, description).
 			WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
 	}
 	s.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to %s", description))
@@ -61,7 +61,7 @@ func (s droppedSequence) checkView(view *catalog.Relation) error {
 	if err := s.Editor.Drop(view); err != nil {
 		return err
 	}
-	return s.checkDependentViews(view.FormatName(), true)
+	return s.checkDependentViews(view.Name, true)
 }
 
 func (s droppedSequence) checkTable(ctx context.Context, relation *catalog.Relation) error {
@@ -92,7 +92,7 @@ func (s droppedSequence) findDependentDefaults(table *schema.Table) (ordinals []
 		switch {
 		case err != nil || !slices.Contains(names, s.name):
 		case column.Identity != schema.IdentityNone:
-			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because column %s of table %s requires it", s.name.Name, column.Name, table.Name)
+			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because column %s of table %s requires it", s.name, column.Name, table.Name)
 		default:
 			ordinals, err = append(ordinals, ordinal), s.reportDependent("default value for column "+column.Name+" of table "+table.Name)
 		}

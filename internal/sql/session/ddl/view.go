@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
@@ -20,65 +19,33 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 	if len(statement.Options) > 0 || statement.WithCheckOption != pg.ViewCheckOption_NO_CHECK_OPTION {
 		return sqlerror.Unsupported("a view with options or WITH CHECK OPTION")
 	}
-	planned, err := planner.Plan(e.Catalog, parser.Statement{Node: statement.Query, Source: source}, nil)
-	if err != nil {
-		return err
-	}
-	if len(planned.ParameterTypes) > 0 || len(planned.ListLocks()) > 0 {
-		return sqlerror.Unsupported("a view with parameters or FOR UPDATE")
-	}
-	viewName := proto.CloneOf(statement.View)
-	if slices.ContainsFunc(planned.Dependencies, func(used *planner.Relation) bool { return catalog.IsTemporarySchema(used.Schema) }) {
-		viewName.Relpersistence = "t"
-	}
-	schemaName, err := e.chooseSchema(ctx, viewName)
-	if err != nil {
-		return err
-	}
-	if err := e.requireReadable(planned.Accesses); err != nil {
-		return err
-	}
+	name := statement.View.Relname
 	var replaced *catalog.Relation
-	if statement.Replace && e.Editor.Snapshot().Lookup(schemaName, viewName.Relname) != nil {
-		replaced, err = e.lookupOwned(&pg.RangeVar{Schemaname: schemaName, Relname: viewName.Relname}, "view", false)
+	if statement.Replace && e.Editor.Snapshot().Lookup(name) != nil {
+		replaced, err = LookupRelation(e.Editor.Snapshot(), statement.View, "view")
 	} else {
-		_, err = e.checkNewName(schemaName, viewName.Relname, false)
+		_, err = e.checkNewName(statement.View, false)
 	}
 	if err != nil {
 		return err
 	}
-	query, err := e.excerpter.ExtractViewQuery(statement)
+	view, err := e.buildView(parser.Statement{Node: statement.Query, Source: source}, statement.Aliases)
 	if err != nil {
 		return err
 	}
-	if query, err = planner.NormalizeView(e.Catalog, e.Environment, query); err != nil {
+	if view.Query, err = parser.FormatStatement(statement.Query); err != nil {
 		return err
 	}
-	view, err := e.buildView(query, statement.Aliases)
-	switch {
-	case err != nil:
+	if view.Query, err = planner.NormalizeViewLiterals(e.Catalog, e.Environment, view.Query); err != nil {
 		return err
-	case replaced == nil:
-		return e.putNew(ctx, catalog.Relation{Schema: schemaName, Name: viewName.Relname, Owner: e.chooseOwner(schemaName), View: view})
-	default:
-		return e.replaceView(*replaced, view)
 	}
-}
-
-// requireReadable keeps a role from blocking the changes of a relation by a view that it could not use.
-func (e *Executor) requireReadable(accesses []planner.Access) error {
-	privileges := e.getPrivileges()
-	for _, access := range accesses {
-		used := e.Editor.Snapshot().Lookup(access.Relation.Schema, access.Relation.Name)
-		if used != nil && access.View == nil && !privileges.Get(used.ID).Contains(access.Privileges) {
-			return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied for %s %s", used.GetKindName(), used.Name)
+	if replaced == nil {
+		id, err := e.Editor.AllocateID(ctx)
+		if err != nil {
+			return err
 		}
+		return e.Editor.Put(catalog.Relation{ID: id, Name: name, View: view})
 	}
-	return nil
-}
-
-func (e *Executor) replaceView(replaced catalog.Relation, view *catalog.View) error {
-	name := replaced.FormatName()
 	if slices.Contains(view.Dependencies, name) {
 		return sqlerror.New(sqlerror.InvalidObjectDefinition, "view %q would depend on itself", name)
 	}
@@ -94,8 +61,7 @@ func (e *Executor) replaceView(replaced catalog.Relation, view *catalog.View) er
 		narrow.Query = selectLeadingColumns(view.Query, len(narrow.Columns))
 	}
 	for _, version := range []*catalog.View{&narrow, view} {
-		replaced.View = version
-		if err := e.Editor.Put(replaced); err != nil {
+		if err := e.Editor.Put(catalog.Relation{ID: replaced.ID, Name: name, View: version}); err != nil {
 			return err
 		}
 		if err := e.rebuildDependentViews(name, false, version == view); err != nil {
@@ -115,21 +81,20 @@ func selectLeadingColumns(query string, columnCount int) string {
 	return fmt.Sprintf("SELECT q.%s FROM (%s) q (%s)", strings.Join(names, ", q."), query, list)
 }
 
-// buildView returns the view with the normalized query text.
-func (e *Executor) buildView(text string, aliases []*pg.Node) (*catalog.View, error) {
-	query, err := parser.ParseQuery(text)
+// buildView plans query and returns its columns and dependencies.
+func (e *Executor) buildView(query parser.Statement, aliases []*pg.Node) (*catalog.View, error) {
+	planned, err := planner.Plan(e.Catalog, query, nil)
 	if err != nil {
 		return nil, err
 	}
-	planned, err := planner.DescribeView(e.Catalog, query)
-	if err != nil {
-		return nil, err
+	if len(planned.ParameterTypes) > 0 || len(planned.Locks) > 0 {
+		return nil, sqlerror.Unsupported("a view with parameters or FOR UPDATE")
 	}
 	names, err := nameColumns(planned.Columns, aliases)
 	if err != nil {
 		return nil, err
 	}
-	view := &catalog.View{Query: text}
+	view := &catalog.View{}
 	if view.UsedColumns, err = planner.ListUsedColumns(e.Catalog, query); err != nil {
 		return nil, err
 	}
@@ -137,8 +102,8 @@ func (e *Executor) buildView(text string, aliases []*pg.Node) (*catalog.View, er
 		view.Columns = append(view.Columns, catalog.ViewColumn{Name: names[i], QueryName: column.Name, Type: column.Type})
 	}
 	for _, dependency := range planned.Dependencies {
-		if dependency.IsStored {
-			view.Dependencies = append(view.Dependencies, catalog.FormatName(dependency.Schema, dependency.Name))
+		if dependency.Schema == "public" {
+			view.Dependencies = append(view.Dependencies, dependency.Name)
 		}
 	}
 	return view, nil
@@ -155,18 +120,21 @@ func (e *Executor) rebuildDependentViews(changedName string, cascade, needsSameU
 		if relation.View == nil || !slices.Contains(relation.View.Dependencies, changedName) {
 			continue
 		}
-		rebuilt, err := e.buildView(relation.View.Query, listAliases(relation.View))
+		statements, err := parser.Parse(relation.View.Query)
+		if err != nil {
+			return err
+		}
+		rebuilt, err := e.buildView(statements[0], listAliases(relation.View))
 		switch {
 		case err == nil && slices.Equal(rebuilt.Columns, relation.View.Columns) &&
 			(!needsSameUsedColumns || slices.Equal(rebuilt.UsedColumns, relation.View.UsedColumns)):
-			changed := *relation
-			changed.View = rebuilt
-			err = e.Editor.Put(changed)
+			rebuilt.Query = relation.View.Query
+			err = e.Editor.Put(catalog.Relation{ID: relation.ID, Name: relation.Name, View: rebuilt})
 		case cascade:
-			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to view %s", relation.FormatName()))
+			e.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to view %s", relation.Name))
 			err = e.Editor.Drop(relation)
 		default:
-			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop or change %s because view %s depends on it", changedName, relation.FormatName()).
+			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop or change %s because view %s depends on it", changedName, relation.Name).
 				WithHint("Drop the view first, or use DROP ... CASCADE.")
 		}
 		if err != nil {

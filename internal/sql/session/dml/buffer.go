@@ -1,44 +1,32 @@
 // Package dml runs INSERT, UPDATE and DELETE plans into a transaction's write buffer,
 // and enforces NOT NULL, CHECK and uniqueness. It maintains secondary indexes.
 //
-// A statement locks each row that it changes and each unique key that it inserts or removes, and
-// computes its writes from the newest versions, which the locks return.
-//
 // A failed statement may leave some of its writes in the buffer. The session then
 // fails the transaction, which can only roll back, entirely or to a savepoint.
 package dml
 
 import (
-	"bytes"
 	"context"
-	"maps"
 	"slices"
 
 	"tessel/internal/keys"
-	"tessel/internal/protocol"
 	"tessel/internal/txn"
 )
 
-// Buffer is a transaction with the rows that were locked ahead for its next writes.
+// Buffer is a transaction with the rows that were read ahead for its next statements.
 type Buffer struct {
 	Transaction *txn.Transaction
-	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their locks.
+	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their reads.
 	// The session sets it when the client cannot see a statement's result before the commit.
 	DefersChecks bool
-	// DefersConditions leaves guards to the commit, and with DefersChecks also ON CONFLICT DO NOTHING. The session
-	// sets it when the client cannot see any result of the transaction before the commit, so that a rerun is exact.
-	DefersConditions bool
-	// HasDeferredConditions is set once a statement's result assumes a condition that only the commit verifies.
-	HasDeferredConditions bool
-	// RefusedKeys has the keys at which the commit of an earlier attempt has found a duplicate or a false guard. A statement
-	// checks them on its snapshot first, so that it can fail without a lock for which the key's other writers would wait.
-	RefusedKeys []keys.Key
-	// IsRepeatableRead makes a row that has changed since the snapshot a conflict, and forbids increments.
-	IsRepeatableRead bool
-	// resources is nil if nothing is charged.
-	resources *Resources
-	// lockedAhead holds rows under exclusive locks by key. A write removes its key.
-	lockedAhead map[string]txn.LockedRow
+	// Memory is nil if the writes are not charged to a budget.
+	Memory *MemoryBudget
+	// chargedBytes is the part of Memory that Close returns.
+	chargedBytes int64
+	// prefetched holds values by key, nil for an absent row. A write removes its key.
+	prefetched map[string][]byte
+	// presumedAbsent holds keys that may be inserted, because the commit checks them again. A write removes its key.
+	presumedAbsent map[string]bool
 }
 
 // Close discards the transaction, if there is one, and returns its memory.
@@ -46,133 +34,96 @@ func (b *Buffer) Close() {
 	if b.Transaction != nil {
 		b.Transaction.Close()
 	}
-	if b.resources != nil {
-		b.resources.writes.Clear()
-		b.resources.reads.Clear()
+	if b.chargedBytes > 0 {
+		b.Memory.usedBytes.Add(-b.chargedBytes)
 	}
 	*b = Buffer{}
 }
 
-// IsRefused reports whether key is one of RefusedKeys.
-func (b *Buffer) IsRefused(key keys.Key) bool {
-	return slices.ContainsFunc(b.RefusedKeys, func(refused keys.Key) bool { return bytes.Equal(refused, key) })
-}
-
-// newLockOptions returns the options of an exclusive lock that waits.
-func (b *Buffer) newLockOptions() txn.LockOptions {
-	return txn.LockOptions{Mode: protocol.RowLockExclusive, SnapshotTS: b.Transaction.StatementTS(), FailsOnChange: b.IsRepeatableRead}
-}
-
-// LockAhead locks rowKeys in their order, with one request per store if they are free. It takes ownership of rowKeys.
-func (b *Buffer) LockAhead(ctx context.Context, rowKeys []keys.Key) error {
-	return b.lockAhead(ctx, rowKeys, false)
-}
-
-func (b *Buffer) lockAhead(ctx context.Context, rowKeys []keys.Key, expectsAbsence bool) error {
+// Prefetch reads those of rowKeys that are not prefetched yet, with one request per store.
+// It takes ownership of rowKeys.
+func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
 	rowKeys = slices.DeleteFunc(rowKeys, func(key keys.Key) bool {
-		_, isLocked := b.lockedAhead[string(key)]
-		return isLocked
+		_, isPrefetched := b.prefetched[string(key)]
+		return isPrefetched
 	})
 	if len(rowKeys) == 0 {
 		return nil
 	}
-	options := b.newLockOptions()
-	// A changed row may turn out not to match, or to be a duplicate.
-	options.ExpectsAbsence, options.FailsOnChange = expectsAbsence, false
-	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
-	if b.lockedAhead == nil {
-		b.lockedAhead = make(map[string]txn.LockedRow, len(rows))
-	}
-	for i, row := range rows {
-		if !row.IsSkipped {
-			b.lockedAhead[string(rowKeys[i])] = row
-		}
-	}
-	return err
-}
-
-// keepRow makes lockRow return row for key.
-func (b *Buffer) keepRow(key keys.Key, row txn.LockedRow) {
-	if b.lockedAhead == nil {
-		b.lockedAhead = map[string]txn.LockedRow{}
-	}
-	b.lockedAhead[string(key)] = row
-}
-
-// lockRow returns the row of key under an exclusive lock.
-func (b *Buffer) lockRow(ctx context.Context, key keys.Key, policy txn.WaitPolicy) (txn.LockedRow, error) {
-	if row, isLocked := b.lockedAhead[string(key)]; isLocked {
-		return row, nil
-	}
-	options := b.newLockOptions()
-	options.Policy = policy
-	rows, err := b.Transaction.LockRows(ctx, []keys.Key{key}, options)
+	values, err := b.Transaction.Peek(ctx, rowKeys)
 	if err != nil {
-		return txn.LockedRow{}, err
+		return err
 	}
-	return rows[0], nil
-}
-
-// checkUnchanged fails if the isolation level forbids the use of row, the newest version of key.
-func (b *Buffer) checkUnchanged(key keys.Key, row txn.LockedRow) error {
-	if row.IsChanged && b.IsRepeatableRead {
-		return b.Transaction.NewConflictError(key)
+	if b.prefetched == nil {
+		b.prefetched = make(map[string][]byte, len(rowKeys))
+	}
+	for i, key := range rowKeys {
+		b.prefetched[string(key)] = values[i]
 	}
 	return nil
 }
 
-// checkQueriedRow is checkUnchanged for a row that a query has found. It cannot be followed to a new primary key.
-func (b *Buffer) checkQueriedRow(key keys.Key, row txn.LockedRow) error {
-	if row.IsChanged && row.IsMoved {
-		return b.Transaction.NewConflictError(key)
+// prefetchInserted is Prefetch for keys that are about to be inserted. It is cheaper if none has a row.
+func (b *Buffer) prefetchInserted(ctx context.Context, rowKeys []keys.Key) error {
+	if len(rowKeys) == 0 || len(b.prefetched) > 0 {
+		return b.Prefetch(ctx, rowKeys)
 	}
-	return b.checkUnchanged(key, row)
+	areAbsent, err := b.Transaction.ExpectRows(ctx, rowKeys, false)
+	if err != nil {
+		return err
+	}
+	if !areAbsent {
+		return b.Prefetch(ctx, rowKeys)
+	}
+	b.presumedAbsent = make(map[string]bool, len(rowKeys))
+	for _, key := range rowKeys {
+		b.presumedAbsent[string(key)] = true
+	}
+	return nil
 }
 
-// releaseUnwritten is the transaction's ReleaseUnwrittenLocks.
-func (b *Buffer) releaseUnwritten(mark txn.LockMark, onlyKeys ...keys.Key) {
-	b.Transaction.ReleaseUnwrittenLocks(mark, onlyKeys...)
-	for _, key := range onlyKeys {
-		delete(b.lockedAhead, string(key))
-	}
-	if onlyKeys == nil {
-		maps.DeleteFunc(b.lockedAhead, func(key string, _ txn.LockedRow) bool {
-			return !b.Transaction.HoldsLock(keys.Key(key), protocol.RowLockExclusive)
-		})
-	}
-}
-
-// AbandonLocks is that of the transaction.
-func (b *Buffer) AbandonLocks() error {
-	b.lockedAhead = nil
-	return b.Transaction.AbandonLocks()
-}
-
-// RollbackTo undoes the writes and releases the locks since savepoint.
+// RollbackTo undoes the writes since savepoint.
 func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
-	b.lockedAhead = nil
+	b.prefetched, b.presumedAbsent = nil, nil
 	b.Transaction.RollbackTo(savepoint)
+}
+
+// get returns the value of key, or nil if it has no row.
+func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
+	b.Transaction.MarkRead()
+	if value, isPrefetched := b.prefetched[string(key)]; isPrefetched {
+		return value, nil
+	}
+	return b.Transaction.Get(ctx, key)
+}
+
+// checkPresence reports whether key has a row. The commit verifies the expected answer again, so
+// only the other one makes the transaction depend on its snapshot.
+func (b *Buffer) checkPresence(ctx context.Context, key keys.Key, isExpected bool) (isPresent bool, err error) {
+	value, isPrefetched := b.prefetched[string(key)]
+	switch {
+	case isPrefetched:
+		isPresent = value != nil
+	case isExpected:
+		return b.Transaction.ExpectRows(ctx, []keys.Key{key}, true)
+	case b.presumedAbsent[string(key)]:
+		return false, nil
+	default:
+		values, err := b.Transaction.Peek(ctx, []keys.Key{key})
+		if err != nil {
+			return false, err
+		}
+		isPresent = values[0] != nil
+	}
+	if isPresent != isExpected {
+		b.Transaction.MarkRead()
+	}
+	return isPresent, nil
 }
 
 // beginWrite returns the transaction, in which the caller writes key.
 func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
-	delete(b.lockedAhead, string(key))
+	delete(b.prefetched, string(key))
+	delete(b.presumedAbsent, string(key))
 	return b.Transaction
-}
-
-// LockRows locks the rows of a SELECT ... FOR UPDATE or FOR SHARE. It writes each one under an exclusive lock back
-// unchanged, so that the loss of the lock fails the commit of either this transaction or the next holder.
-func (b *Buffer) LockRows(ctx context.Context, rowKeys []keys.Key, options txn.LockOptions) ([]txn.LockedRow, error) {
-	defer b.releaseReads()
-	options.FailsOnChange = b.IsRepeatableRead
-	rows, err := b.Transaction.LockRows(ctx, rowKeys, options)
-	for i := 0; i < len(rows) && err == nil; i++ {
-		if err = b.checkQueriedRow(rowKeys[i], rows[i]); err == nil && rows[i].Value != nil && options.Mode == protocol.RowLockExclusive {
-			err = b.beginWrite(rowKeys[i]).Put(rowKeys[i], rows[i].Value)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	return rows, b.chargeMemory(0)
 }

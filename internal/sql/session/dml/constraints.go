@@ -49,18 +49,18 @@ func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) err
 			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatText(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
 		}
 	}
-	violation.SchemaName, violation.TableName = w.Write.Table.Schema, w.Write.Table.Name
+	violation.TableName = w.Write.Table.Name
 	return violation.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
 }
 
 // NewUniqueViolation returns the error for inserting key, which exists in the table or in one of its indexes.
 func NewUniqueViolation(relation *catalog.Relation, key keys.Key) *sqlerror.Error {
 	table := relation.Table
-	name, columnNames := table.PrimaryKeyName, table.ListColumnNames(table.PrimaryKey)
-	if index := relation.FindIndex(keys.DecodeTableID(key)); index != nil {
-		name, columnNames = index.Index.Name, index.Entries.ListColumnNames(index.Entries.PrimaryKey[:len(index.Index.Columns)])
+	name, ordinals := table.PrimaryKeyName, table.PrimaryKey
+	if codec := relation.FindIndex(keys.DecodeTableID(key)); codec != nil {
+		name, ordinals = codec.Index.Name, codec.Index.Columns
 	}
 	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", name)
-	violation.SchemaName, violation.TableName, violation.ConstraintName = table.Schema, table.Name, name
-	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(columnNames, ", "), relation.FormatKey(key))
+	violation.TableName, violation.ConstraintName = table.Name, name
+	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(table.ListColumnNames(ordinals), ", "), relation.FormatKey(key))
 }

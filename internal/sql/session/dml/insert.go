@@ -1,15 +1,14 @@
 package dml
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"unsafe"
 
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
+	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -19,87 +18,48 @@ import (
 func (w *Writer) needsCheck(id keys.TableID) bool {
 	table := w.Table.Table
 	isKeyGenerated := id == table.ID && table.Columns[table.PrimaryKey[0]].IsHidden
-	return !isKeyGenerated && (w.resolvesConflicts() || (!w.Buffer.DefersChecks && !w.IsNewTable))
+	return !isKeyGenerated && (w.Write.OnConflict != nil || (!w.Buffer.DefersChecks && !w.IsNewTable))
 }
 
 // AppendUniqueKeys appends the keys of a table row that no other row may have.
 func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []keys.Key {
 	uniqueKeys = append(uniqueKeys, w.Table.Codec().AppendKey(make([]byte, 0, typicalKeyBytes), row))
-	for _, index := range w.Table.Indexes() {
+	for _, index := range w.Table.IndexCodecs() {
 		if !index.Index.IsUnique {
 			continue
 		}
-		// insertEntries reports an expression that fails.
-		if entry, _ := index.ComputeEntry(w.Environment, row); entry.IsUnique {
+		if entry := index.EncodeEntry(row); entry.IsUnique {
 			uniqueKeys = append(uniqueKeys, entry.Key)
 		}
 	}
 	return uniqueKeys
 }
 
-func (w *Writer) lockCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
-	return w.Buffer.lockAhead(ctx, slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) }), true)
+func (w *Writer) prefetchCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
+	uniqueKeys = slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) })
+	if w.Write.OnConflict != nil {
+		return w.Buffer.Prefetch(ctx, uniqueKeys)
+	}
+	return w.Buffer.prefetchInserted(ctx, uniqueKeys)
 }
 
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
 func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIndex int, err error) {
-	defer w.Buffer.releaseReads()
-	w.lockMark = w.Buffer.Transaction.MarkLocks()
-	for i, row := range rows {
-		if err := w.Table.GenerateColumns(w.Environment, row); err != nil {
-			return i, err
-		}
-	}
-	isRefused := func(row []types.Datum) bool {
-		return slices.ContainsFunc(w.AppendUniqueKeys(nil, row), w.Buffer.IsRefused)
-	}
-	if len(w.Buffer.RefusedKeys) > 0 && slices.ContainsFunc(rows, isRefused) {
-		w.Buffer.DefersChecks = false
-	}
-	if w.mayDeferConflict() && !slices.ContainsFunc(w.AppendUniqueKeys(nil, rows[0]), w.Buffer.Transaction.HasWritten) {
-		w.defersConflict = true
-	}
-	if w.staging == nil && w.checksAnyKey() {
+	if w.checksAnyKey() {
 		var uniqueKeys []keys.Key
 		for _, row := range rows {
 			uniqueKeys = w.AppendUniqueKeys(uniqueKeys, row)
 		}
-		if uniqueKeys, err = w.cutAtRefusedDuplicate(ctx, uniqueKeys); err != nil {
-			return 0, err
-		}
-		if err := w.lockCheckedKeys(ctx, uniqueKeys); err != nil {
+		if err := w.prefetchCheckedKeys(ctx, uniqueKeys); err != nil {
 			return 0, err
 		}
 	}
 	for i, row := range rows {
-		if w.Lines != nil {
-			w.position = int64(w.Lines.Numbers[i])
-		}
 		if err := w.insertRow(ctx, row); err != nil {
 			return i, err
 		}
 	}
-	if w.defersConflict {
-		w.Buffer.HasDeferredConditions = true
-	} else if clause := w.Write.OnConflict; clause != nil && len(clause.AssignedColumns) == 0 {
-		w.Buffer.releaseUnwritten(w.lockMark)
-	}
 	return 0, nil
-}
-
-// cutAtRefusedDuplicate reads the first of Buffer.RefusedKeys among uniqueKeys. If it has a row, the insert fails or skips
-// it without a lock, and the result is the keys before it. The later ones are locked if the statement gets to them.
-func (w *Writer) cutAtRefusedDuplicate(ctx context.Context, uniqueKeys []keys.Key) ([]keys.Key, error) {
-	index, clause := slices.IndexFunc(uniqueKeys, w.Buffer.IsRefused), w.Write.OnConflict
-	if index < 0 || clause != nil && len(clause.AssignedColumns) > 0 || w.Buffer.Transaction.HasWritten(uniqueKeys[index]) {
-		return uniqueKeys, nil
-	}
-	value, err := w.Buffer.Transaction.Get(ctx, uniqueKeys[index])
-	if value == nil {
-		return uniqueKeys, err
-	}
-	w.Buffer.keepRow(uniqueKeys[index], txn.LockedRow{Value: value}) // InsertRows removes it, unless it fails.
-	return uniqueKeys[:index], nil
 }
 
 func (w *Writer) checksAnyKey() bool {
@@ -111,13 +71,14 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 	if err := w.checkRow(row); err != nil {
 		return err
 	}
-	if err := w.stageIfLarge(ctx); err != nil {
-		return err
-	}
 	w.encodeRow(row)
-	if w.resolvesConflicts() {
-		if isResolved, err := w.resolveConflict(ctx, row); isResolved || err != nil {
+	if w.Write.OnConflict != nil {
+		key, value, err := w.findConflictingRow(ctx, row)
+		if err != nil {
 			return err
+		}
+		if value != nil {
+			return w.resolveConflict(ctx, key, value, row)
 		}
 		w.markUpserted(w.key)
 	}
@@ -132,20 +93,18 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 
 // insertUnique writes a row or an index entry whose key must be unused.
 func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) error {
-	if w.staging != nil {
-		return w.stageInsert(key, value)
-	}
 	if w.needsCheck(keys.DecodeTableID(key)) {
-		locked, err := w.Buffer.lockRow(ctx, key, txn.Wait)
+		isPresent, err := w.Buffer.checkPresence(ctx, key, false)
 		if err != nil {
 			return err
 		}
-		if locked.Value != nil {
-			return cmp.Or(w.Buffer.Transaction.CheckRowLocks(ctx), error(NewUniqueViolation(w.Table, key)))
+		if isPresent {
+			return NewUniqueViolation(w.Table, key)
 		}
-		if err := w.Buffer.checkUnchanged(key, locked); err != nil {
-			return err
-		}
+	}
+	if w.Write.OnConflict != nil {
+		// With Put, a concurrent insert is a conflict and not a unique violation.
+		return w.Buffer.beginWrite(key).Put(key, value)
 	}
 	err := w.Buffer.beginWrite(key).Insert(key, value)
 	if _, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
@@ -154,9 +113,77 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 	return err
 }
 
+// findConflictingRow returns the stored row that ON CONFLICT applies to, or a nil value. The key of proposed is w.key.
+func (w *Writer) findConflictingRow(ctx context.Context, proposed []types.Datum) (key keys.Key, value []byte, err error) {
+	isArbiter := func(ordinals []int) bool {
+		return w.Write.OnConflict.KeyColumns == nil || slices.Equal(w.Write.OnConflict.KeyColumns, ordinals)
+	}
+	if table := w.Table.Table; isArbiter(table.PrimaryKey) && w.needsCheck(table.ID) {
+		if value, err = w.Buffer.get(ctx, w.key); value != nil || err != nil {
+			return w.key, value, err
+		}
+	}
+	for _, index := range w.Table.IndexCodecs() {
+		if !index.Index.IsUnique || !isArbiter(index.Index.Columns) {
+			continue
+		}
+		entry := index.EncodeEntry(proposed)
+		if !entry.IsUnique {
+			continue
+		}
+		if key, err = w.findEntryOwner(ctx, index, entry.Key); err != nil {
+			return nil, nil, err
+		} else if key != nil {
+			value, err = w.Buffer.get(ctx, key)
+			return key, value, err
+		}
+	}
+	return nil, nil, nil
+}
+
+// resolveConflict applies DO NOTHING or DO UPDATE to the stored row with key and value.
+func (w *Writer) resolveConflict(ctx context.Context, key keys.Key, value []byte, proposed []types.Datum) error {
+	clause := w.Write.OnConflict
+	if len(clause.AssignedColumns) == 0 {
+		return nil
+	}
+	if w.upsertedKeys[string(key)] {
+		return sqlerror.New(sqlerror.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	}
+	existing, err := w.Table.Codec().DecodeRow(key, value)
+	if err != nil {
+		return err
+	}
+	input := slices.Concat(existing, proposed)
+	if passes, err := w.passesFilter(clause.Filter, input); !passes {
+		return err
+	}
+	updated, err := w.assignColumns(input, clause.AssignedColumns, clause.Values)
+	if err != nil {
+		return err
+	}
+	if err := w.updateRow(ctx, existing, updated); err != nil {
+		return err
+	}
+	w.markUpserted(w.key)
+	// The next proposed row may conflict with the new keys.
+	return w.insertDeferred(ctx)
+}
+
+func (w *Writer) markUpserted(key keys.Key) {
+	if len(w.Write.OnConflict.AssignedColumns) == 0 {
+		return
+	}
+	if w.upsertedKeys == nil {
+		w.upsertedKeys = map[string]bool{}
+	}
+	w.upsertedKeys[string(key)] = true
+}
+
 // deferInsert keeps a changed row key or index entry for insertDeferred.
 func (w *Writer) deferInsert(entry rowcodec.Entry) error {
-	if w.deferredBytes += len(entry.Key) + len(entry.Value) + int(unsafe.Sizeof(entry)); w.deferredBytes > txn.MaxTransactionBytes {
+	if w.deferredBytes += len(entry.Key) + len(entry.Value); w.deferredBytes > txn.MaxTransactionBytes {
 		return &txn.TooLargeError{Subject: "transaction", SizeBytes: w.deferredBytes, LimitBytes: txn.MaxTransactionBytes}
 	}
 	w.deferred = append(w.deferred, entry)
@@ -164,9 +191,6 @@ func (w *Writer) deferInsert(entry rowcodec.Entry) error {
 }
 
 func (w *Writer) insertDeferred(ctx context.Context) error {
-	if err := w.deleteRemoved(ctx); err != nil {
-		return err
-	}
 	for entries := range slices.Chunk(w.deferred, vector.BatchSize) {
 		var uniqueKeys []keys.Key
 		for _, entry := range entries {
@@ -174,7 +198,7 @@ func (w *Writer) insertDeferred(ctx context.Context) error {
 				uniqueKeys = append(uniqueKeys, entry.Key)
 			}
 		}
-		if err := w.lockCheckedKeys(ctx, uniqueKeys); err != nil {
+		if err := w.prefetchCheckedKeys(ctx, uniqueKeys); err != nil {
 			return err
 		}
 		for _, entry := range entries {

@@ -11,7 +11,6 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
-	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -25,67 +24,36 @@ type Writer struct {
 	Environment *expr.Environment
 	// IsNewTable is set if only this transaction can have written the table.
 	IsNewTable bool
-	// IsRerunnable is set if a conflict at the commit is certain to run the statement again, with IsRerunnable unset.
-	IsRerunnable bool
-	// StagingThreshold, unless 0, is the memory of the transaction's writes from which plain inserts are staged on the stores.
-	StagingThreshold int64
-	// Lines is nil unless the rows come from a file.
-	Lines *Lines
 	// Emit receives the rows of RETURNING.
 	Emit func(*vector.Batch) error
 	// RowCount is the number of rows written so far.
 	RowCount int64
-	// ChangedRows holds the newest versions of the query's rows that have changed since the snapshot. The caller
-	// passes the result of their recheck to WriteUnchecked.
-	ChangedRows [][]types.Datum
 
-	returned      *vector.Batch
-	returnedBytes int
+	returned *vector.Batch
 	// deferred holds the rows and index entries whose keys an UPDATE has changed. They are inserted after
 	// every old key is deleted, so that SET id = id + 1 succeeds in any row order.
 	deferred      []rowcodec.Entry
 	deferredBytes int
-	// removed holds the unique entries that are deleted before that, once they are locked.
-	removed []removedEntry
-	// lockMark precedes the locks of the rows that InsertRows is inserting.
-	lockMark txn.LockMark
-	// defersConflict is set if ON CONFLICT DO NOTHING is left to the commit.
-	defersConflict bool
 	// upsertedKeys holds the keys that ON CONFLICT DO UPDATE has written.
 	upsertedKeys map[string]bool
-	// staging is nil until the transaction's writes, which took initialBytes before the statement, have reached StagingThreshold.
-	staging         *txn.Staging
-	initialBytes    int64
-	hasInitialBytes bool
-	// position is the line of the row that is being inserted, or 0.
-	position int64
 	// key and value are scratch space.
 	key, value []byte
 }
 
-// Lines names the input lines of rows in errors.
-type Lines struct {
-	// Numbers has one element for each row of the next InsertRows.
-	Numbers       []int
-	AnnotateError func(err error, lineNumber int) error
-}
-
-// AppendLockedKeys appends the keys that WriteDirect will lock, as far as they are known in advance.
+// AppendReadKeys appends the keys that WriteDirect will read, as far as they are known in advance.
 // An expression that fails is left for WriteDirect to report.
-func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) []keys.Key {
+func (w *Writer) AppendReadKeys(rowKeys []keys.Key) []keys.Key {
 	appendKey := func(keyExpressions []*expr.Expr) {
 		if slices.ContainsFunc(keyExpressions, (*expr.Expr).IsVolatile) {
 			return
 		}
-		if key, _ := EvaluateKey(w.Table, keyExpressions, w.Environment); key != nil {
+		if key, _ := w.evaluateKey(keyExpressions); key != nil {
 			rowKeys = append(rowKeys, key)
 		}
 	}
 	if w.Write.Point != nil {
-		if w.Write.Point.Increments == nil || w.Buffer.IsRepeatableRead || (!w.Buffer.DefersConditions && expectsGuard(w.Write.Point.Increments)) {
-			appendKey(w.Write.Point.Key)
-		}
-	} else if w.needsCheck(w.Write.Table.ID) && !w.mayDeferConflict() {
+		appendKey(w.Write.Point.Key)
+	} else if w.needsCheck(w.Write.Table.ID) {
 		keyExpressions := make([]*expr.Expr, len(w.Write.Table.PrimaryKey))
 		for _, row := range w.Write.Rows {
 			for i, ordinal := range w.Write.Table.PrimaryKey {
@@ -97,13 +65,13 @@ func (w *Writer) AppendLockedKeys(rowKeys []keys.Key) []keys.Key {
 	return rowKeys
 }
 
-// EvaluateKey returns a key of table, or nil if a key column is NULL.
-func EvaluateKey(table *catalog.Relation, keyExpressions []*expr.Expr, environment *expr.Environment) (keys.Key, error) {
-	values, err := evaluateAll(environment, keyExpressions, nil)
+// evaluateKey returns nil if a key column is NULL.
+func (w *Writer) evaluateKey(keyExpressions []*expr.Expr) (keys.Key, error) {
+	values, err := w.evaluateAll(keyExpressions, nil)
 	if err != nil || slices.ContainsFunc(values, types.Datum.IsNull) {
 		return nil, err
 	}
-	return table.Codec().AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
+	return w.Table.Codec().AppendKeyPrefix(make([]byte, 0, typicalKeyBytes), values), nil
 }
 
 // Initial capacities that most keys and values fit in.
@@ -112,10 +80,10 @@ const (
 	typicalValueBytes = 208
 )
 
-func evaluateAll(environment *expr.Environment, expressions []*expr.Expr, input []types.Datum) (values []types.Datum, err error) {
+func (w *Writer) evaluateAll(expressions []*expr.Expr, input []types.Datum) (values []types.Datum, err error) {
 	values = make([]types.Datum, len(expressions))
 	for i, expression := range expressions {
-		if values[i], err = expression.Evaluate(environment, input); err != nil {
+		if values[i], err = expression.Evaluate(w.Environment, input); err != nil {
 			return nil, err
 		}
 	}
@@ -138,12 +106,41 @@ func (w *Writer) WriteDirect(ctx context.Context) (err error) {
 	}
 	rows := make([][]types.Datum, len(w.Write.Rows))
 	for i, expressions := range w.Write.Rows {
-		if rows[i], err = evaluateAll(w.Environment, expressions, nil); err != nil {
+		if rows[i], err = w.evaluateAll(expressions, nil); err != nil {
 			return err
 		}
 	}
 	_, err = w.InsertRows(ctx, rows)
 	return err
+}
+
+func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) error {
+	key, err := w.evaluateKey(point.Key)
+	if key == nil {
+		return err
+	}
+	if deltas := w.encodeDeltas(); deltas != nil {
+		return w.incrementRow(ctx, key, deltas)
+	}
+	value, err := w.Buffer.get(ctx, key)
+	if value == nil {
+		return err
+	}
+	oldRow, err := w.Table.Codec().DecodeRow(key, value)
+	if err != nil {
+		return err
+	}
+	if passes, err := w.passesFilter(point.Filter, oldRow); !passes {
+		return err
+	}
+	if w.Write.Kind == planner.Delete {
+		return w.deleteRow(ctx, oldRow)
+	}
+	newRow, err := w.assignColumns(oldRow, w.Write.AssignedColumns, point.Values)
+	if err != nil {
+		return err
+	}
+	return w.updateRow(ctx, oldRow, newRow)
 }
 
 // assignColumns returns the table row at the start of input, with the values of expressions at ordinals.
@@ -157,16 +154,25 @@ func (w *Writer) assignColumns(input []types.Datum, ordinals []int, expressions 
 	return row, nil
 }
 
-// WriteBatch writes rows of the statement's query, except those that it adds to ChangedRows.
-func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) error {
-	if w.Write.Kind != planner.Insert {
-		return w.modifyBatch(ctx, batch)
+// WriteBatch writes rows of the statement's query.
+func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) (err error) {
+	if w.Write.Kind == planner.Insert {
+		rows := NewRows(batch.RowCount, len(batch.Columns))
+		for i := range rows {
+			rows[i] = batch.GetRow(i, rows[i])
+		}
+		_, err = w.InsertRows(ctx, rows)
+		return err
 	}
-	rows := NewRows(batch.RowCount, len(batch.Columns))
-	for i := range rows {
-		rows[i] = batch.GetRow(i, rows[i])
+	columnCount := len(w.Write.Table.Columns)
+	var row []types.Datum
+	for i := 0; err == nil && i < batch.RowCount; i++ {
+		if row = batch.GetRow(i, row); w.Write.Kind == planner.Delete {
+			err = w.deleteRow(ctx, row)
+		} else {
+			err = w.updateRow(ctx, row[:columnCount], row[columnCount:])
+		}
 	}
-	_, err := w.InsertRows(ctx, rows)
 	return err
 }
 
@@ -184,27 +190,20 @@ func (w *Writer) encodeRow(row []types.Datum) {
 	w.key, w.value = w.Table.Codec().AppendKey(w.key[:0], row), w.Table.Codec().AppendValue(w.value[:0], row)
 }
 
-func (w *Writer) deleteRow(row []types.Datum) error {
+func (w *Writer) deleteRow(ctx context.Context, row []types.Datum) error {
 	w.key = w.Table.Codec().AppendKey(w.key[:0], row)
 	if err := w.Buffer.beginWrite(w.key).Delete(w.key); err != nil {
 		return err
 	}
-	for _, index := range w.Table.Indexes() {
-		entry, err := index.ComputeEntry(w.Environment, row)
-		if err == nil {
-			err = w.deleteEntry(index, entry, row)
-		}
-		if err != nil {
+	for _, index := range w.Table.IndexCodecs() {
+		if err := w.deleteEntry(ctx, index, index.EncodeEntry(row), row); err != nil {
 			return err
 		}
 	}
 	return w.countRow(row)
 }
 
-func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
-	if err := w.Table.GenerateColumns(w.Environment, newRow); err != nil {
-		return err
-	}
+func (w *Writer) updateRow(ctx context.Context, oldRow, newRow []types.Datum) (err error) {
 	if err := w.checkRow(newRow); err != nil {
 		return err
 	}
@@ -218,7 +217,7 @@ func (w *Writer) updateRow(oldRow, newRow []types.Datum) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := w.updateEntries(oldRow, newRow); err != nil {
+	if err := w.updateEntries(ctx, oldRow, newRow); err != nil {
 		return err
 	}
 	return w.countRow(newRow)
@@ -229,39 +228,31 @@ func (w *Writer) moveRow(oldKey keys.Key) error {
 	if err := w.deferInsert(rowcodec.Entry{Key: bytes.Clone(w.key), Value: bytes.Clone(w.value), IsUnique: true}); err != nil {
 		return err
 	}
-	return w.Buffer.beginWrite(oldKey).MoveAway(oldKey)
+	return w.Buffer.beginWrite(oldKey).Delete(oldKey)
 }
 
 // countRow counts a written row and adds it to the result of RETURNING.
 func (w *Writer) countRow(row []types.Datum) error {
 	w.RowCount++
-	if err := w.Buffer.chargeMemory(w.deferredBytes + w.staging.EstimateMemory()); err != nil || w.Write.Returning == nil {
+	if err := w.Buffer.chargeMemory(); err != nil || w.Write.Returning == nil {
 		return err
 	}
-	values, err := evaluateAll(w.Environment, w.Write.Returning, row)
+	values, err := w.evaluateAll(w.Write.Returning, row)
 	if err != nil {
 		return err
 	}
 	if w.returned == nil {
 		w.returned = vector.NewBatch(plan.ListTypes(w.Write.Returning))
 	}
-	for _, value := range values {
-		w.returnedBytes += value.MemorySize()
-	}
-	if w.returned.AppendRow(values); w.returned.RowCount < vector.BatchSize && w.returnedBytes < vector.MaxBatchBytes {
+	if w.returned.AppendRow(values); w.returned.RowCount < vector.BatchSize {
 		return nil
 	}
-	w.returnedBytes = 0
 	defer w.returned.Reset()
 	return w.Emit(w.returned)
 }
 
 // Finish completes the statement.
 func (w *Writer) Finish(ctx context.Context) error {
-	defer w.Buffer.releaseReads()
-	if err := w.FinishStaging(); err != nil {
-		return err
-	}
 	if err := w.insertDeferred(ctx); err != nil {
 		return err
 	}
@@ -269,4 +260,23 @@ func (w *Writer) Finish(ctx context.Context) error {
 		return nil
 	}
 	return w.Emit(w.returned)
+}
+
+// LockRows makes the rows that lock names in batch conflict like written ones.
+func LockRows(ctx context.Context, buffer *Buffer, codec *rowcodec.Codec, lock planner.Lock, batch *vector.Batch) error {
+	var rowKeys []keys.Key
+	keyValues := make([]types.Datum, len(lock.KeyColumns))
+	for row := range batch.RowCount {
+		for i, column := range lock.KeyColumns {
+			keyValues[i] = batch.Columns[column].Get(row)
+		}
+		// The key is NULL on the unmatched side of an outer join.
+		if !keyValues[0].IsNull() {
+			rowKeys = append(rowKeys, codec.AppendKeyPrefix(nil, keyValues))
+		}
+	}
+	if err := buffer.Transaction.Lock(ctx, rowKeys); err != nil {
+		return err
+	}
+	return buffer.chargeMemory()
 }

@@ -1,9 +1,9 @@
 package settings
 
 import (
+	"cmp"
 	"errors"
 	"math"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,19 +19,9 @@ import (
 const (
 	transactionIsolation = "transaction_isolation"
 	transactionReadOnly  = "transaction_read_only"
-	SourceSnapshot       = "tessel.source_snapshot"
 	ReadTimestamp        = "tessel.read_timestamp"
 	queryMemoryLimitName = "tessel.query_memory_limit"
-	idleTimeoutName      = "idle_in_transaction_session_timeout"
-	statementTimeoutName = "statement_timeout"
-
-	maxIdleTimeoutName      = "tessel.max_idle_in_transaction_session_timeout"
-	maxQueryMemoryLimitName = "tessel.max_query_memory_limit"
-	maxStatementTimeoutName = "tessel.max_statement_timeout"
 )
-
-// SnapshotPrefix precedes the name of a snapshot in a value of tessel.read_timestamp.
-const SnapshotPrefix = "snapshot:"
 
 // ServerVersion is the PostgreSQL version whose behavior clients should expect.
 const ServerVersion = "15.0"
@@ -60,14 +50,14 @@ var definitions = []definition{
 	{"client_min_messages", "notice", applyEnum(func(v *Values, text string) { v.ClientMinMessages = text },
 		"debug5", "debug4", "debug3", "debug2", "debug1", "debug", "log", "notice", "warning", "error"),
 		"Lowest severity of the messages sent to the client.", false},
-	{"DateStyle", "ISO, MDY", applyDateStyle, "Format of dates, and the order of their fields in input.", true},
+	{"DateStyle", "ISO, MDY", acceptList("ISO, MDY", "iso", "mdy", "us"), "Format of dates.", true},
 	{"default_table_access_method", "heap", acceptOnly("heap"), "Has no effect.", false},
 	{"default_tablespace", "", acceptOnly(""), "Has no effect.", false},
 	{"default_transaction_deferrable", "off", applyBool(nil), "Has no effect.", false},
 	{"default_transaction_isolation", string(ReadCommitted), applyEnum(nil, isolationNames...), "Isolation level of new transactions.", false},
 	{"default_transaction_read_only", "off", applyBool(nil), "Whether new transactions are read-only.", true},
 	{"extra_float_digits", "1", acceptOnly("1", "2", "3"), "Floats are always printed in their shortest exact form.", false},
-	{idleTimeoutName, "1h", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
+	{"idle_in_transaction_session_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
 		"Closes a connection that is idle in a transaction for this long. 0 disables it.", false},
 	{"in_hot_standby", "off", nil, "Always off.", true},
 	{"integer_datetimes", "on", nil, "Times are integers.", true},
@@ -76,21 +66,19 @@ var definitions = []definition{
 	{"jit", "off", applyBool(nil), "Has no effect.", false},
 	{"lc_collate", "C", nil, "Text sorts by byte.", false},
 	{"lc_ctype", "C", nil, "Character classification.", false},
-	{"lock_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.LockTimeout }),
-		"Cancels a statement that waits for one lock for this long. 0 disables it.", false},
+	{"lock_timeout", "0", acceptOnly("0"), "Only COMMIT waits for locks; statement_timeout limits it.", false},
 	{"max_identifier_length", "63", nil, "Maximum length of an identifier in bytes.", false},
 	{"max_index_keys", "32", nil, "Maximum number of key columns.", false},
 	{"password_encryption", "scram-sha-256", acceptOnly("scram-sha-256"), "Form in which passwords are stored.", false},
 	{"row_security", "on", applyBool(nil), "Has no effect.", false},
-	{"search_path", `"$user", public`, applySearchPath, "Schemas in which unqualified names resolve, after pg_catalog and the temporary one.", false},
+	{"search_path", "public", acceptList("", "$user", "public", "pg_catalog", ""), "Unqualified names resolve in pg_catalog and public.", false},
 	{"server_encoding", "UTF8", nil, "Character set of the database.", true},
 	{"server_version", ServerVersion, nil, "PostgreSQL version whose dialect the server speaks.", true},
 	{"server_version_num", "150000", nil, "server_version as an integer.", false},
 	{"session_authorization", "", nil, "User name of the session.", true},
 	{"standard_conforming_strings", "on", acceptOnly("on", "true"), "Backslashes in string literals are ordinary characters.", true},
-	{statementTimeoutName, "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
+	{"statement_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.StatementTimeout }),
 		"Cancels a statement that runs for this long. 0 disables it.", false},
-	{"synchronize_seqscans", "on", applyBool(nil), "Has no effect.", false},
 	{"synchronous_commit", "on", applyEnum(nil, "on", "off", "local", "remote_write", "remote_apply"), "Has no effect: every commit is durable.", false},
 	{"tessel.commit_fault", "none", applyEnum(setAbandonment, abandonmentNames...),
 		"For tests: the point at which commits stop as if the gateway had died.", false},
@@ -98,18 +86,12 @@ var definitions = []definition{
 		"For tests: how long commits hold their locks.", false},
 	{"tessel.exchange_threshold", "256kB", applySize(1, func(v *Values) *int64 { return &v.ExchangeThreshold }),
 		"Size of an intermediate result from which it stays on the stores. The answer is the same.", false},
-	{maxIdleTimeoutName, "0", nil, "Ceiling of idle_in_transaction_session_timeout, from ALTER ROLE. 0 is none.", false},
-	{maxQueryMemoryLimitName, "0", nil, "Ceiling of tessel.query_memory_limit, from ALTER ROLE. 0 is none.", false},
 	{"tessel.max_staleness", "0", applyDuration(func(v *Values) *time.Duration { return &v.MaxStaleness }),
 		"How old the snapshot of a read-only transaction may be. 0 reads fresh.", false},
-	{maxStatementTimeoutName, "0", nil, "Ceiling of statement_timeout, from ALTER ROLE. 0 is none.", false},
 	{queryMemoryLimitName, "1GB", applySize(64<<10, func(v *Values) *int64 { return &v.QueryMemoryLimit }),
 		"Memory budget of one query on each node.", false},
 	{ReadTimestamp, "", applyReadTimestamp, "Fixed time at which the session reads.", false},
 	{"tessel.replica_read", "any", applyEnum(setReplicaRead, "any", "leader", "follower"), "Replicas that serve reads.", false},
-	{SourceSnapshot, "", applySourceSnapshot, "Named snapshot that the queries of INSERT and CREATE TABLE AS read.", false},
-	{"tessel.staging_threshold", "32MB", applySize(1, func(v *Values) *int64 { return &v.StagingThreshold }),
-		"Memory of a transaction's writes from which an import stages its rows on the stores.", false},
 	{"tessel.use_segments", "on", applyBool(func(v *Values, isOn bool) { v.UsesSegments = isOn }),
 		"Whether scans may read column segments. The answer is the same.", false},
 	{"TimeZone", "UTC", applyTimeZone, "Time zone in which timestamps are read and shown.", true},
@@ -133,22 +115,16 @@ func acceptOnly(canonical string, synonyms ...string) applyFunc {
 	}
 }
 
-var pathElementPattern = regexp.MustCompile(`^\s*("(?:[^"]|"")*"|[^\s",]+)\s*(?:,|$)`)
-
-func applySearchPath(values *Values, text string) (string, error) {
-	values.SearchPath = nil
-	for rest := strings.TrimSpace(text); rest != ""; {
-		match := pathElementPattern.FindStringSubmatch(rest)
-		if match == nil {
-			return "", errors.New("expected a comma-separated list of schemas")
+// acceptList accepts a comma-separated list of elements. An empty canonical keeps the text.
+func acceptList(canonical string, elements ...string) applyFunc {
+	return func(_ *Values, text string) (string, error) {
+		for element := range strings.SplitSeq(strings.ToLower(text), ",") {
+			if !slices.Contains(elements, strings.Trim(element, ` "`)) {
+				return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported elements are %q.", elements)
+			}
 		}
-		name := strings.ToLower(match[1])
-		if match[1][0] == '"' {
-			name = strings.ReplaceAll(match[1][1:len(match[1])-1], `""`, `"`)
-		}
-		values.SearchPath, rest = append(values.SearchPath, name), rest[len(match[0]):]
+		return cmp.Or(canonical, text), nil
 	}
-	return text, nil
 }
 
 func applyEnum(store func(*Values, string), names ...string) applyFunc {
@@ -212,7 +188,7 @@ func setAbandonment(values *Values, text string) {
 }
 
 func applyTimeZone(values *Values, text string) (string, error) {
-	zone, err := types.LoadSessionZone(text)
+	zone, err := types.LoadTimeZone(text)
 	if err != nil {
 		return "", err
 	}
@@ -220,49 +196,17 @@ func applyTimeZone(values *Values, text string) (string, error) {
 	return zone.String(), nil
 }
 
-var dateOrders = map[string]types.DateOrder{
-	"mdy": types.MonthFirst, "us": types.MonthFirst, "noneuro": types.MonthFirst, "noneuropean": types.MonthFirst,
-	"dmy": types.DayFirst, "euro": types.DayFirst, "european": types.DayFirst, "ymd": types.YearFirst,
-}
-
-// applyDateStyle keeps the date order unless text names one.
-func applyDateStyle(values *Values, text string) (string, error) {
-	hasOrder := false
-	for element := range strings.SplitSeq(strings.ToLower(text), ",") {
-		element = strings.Trim(element, ` "`)
-		switch order, isOrder := dateOrders[element]; {
-		case isOrder && hasOrder && order != values.DateOrder:
-			return "", errors.New("expected one date order")
-		case isOrder:
-			values.DateOrder, hasOrder = order, true
-		case element != "iso":
-			return "", sqlerror.New(sqlerror.FeatureNotSupported, "The supported elements are ISO, and MDY, DMY or YMD.")
-		}
-	}
-	return "ISO, " + [...]string{types.MonthFirst: "MDY", types.DayFirst: "DMY", types.YearFirst: "YMD"}[values.DateOrder], nil
-}
-
-func applySourceSnapshot(values *Values, text string) (string, error) {
-	values.SourceSnapshot = text
-	return text, nil
-}
-
 // applyReadTimestamp accepts an oracle timestamp in decimal, a timestamptz, or the empty string for none.
-// It also accepts a named snapshot, which is too old until the session has replaced it with its timestamp.
 func applyReadTimestamp(values *Values, text string) (string, error) {
 	values.ReadTimestamp = 0
 	if text == "" {
 		return "", nil
 	}
-	if strings.HasPrefix(text, SnapshotPrefix) {
-		values.ReadTimestamp = 1
-		return text, nil
-	}
 	timestamp, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		instant, err := values.GetInputSettings().ParseText(types.TimestampTZ, text)
+		instant, err := types.ParseText(types.TimestampTZ, text, values.TimeZone)
 		if err != nil {
-			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp, a timestamptz or snapshot:NAME")
+			return "", errors.New("expected a value of SHOW tessel.last_read_timestamp or a timestamptz")
 		}
 		timestamp = uint64(protocol.NewTimestamp(types.TimestampToTime(instant.Int())))
 	}

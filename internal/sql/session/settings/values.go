@@ -15,7 +15,6 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
-	"tessel/internal/types"
 )
 
 // Isolation is a transaction isolation level, by its SQL name.
@@ -32,12 +31,8 @@ const (
 // Values holds the value of every setting.
 type Values struct {
 	User, Database string
-	// SearchPath holds the elements of search_path.
-	SearchPath []string
-	TimeZone   *time.Location
-	DateOrder  types.DateOrder
-	// The timeouts are 0 for none.
-	LockTimeout              time.Duration
+	TimeZone       *time.Location
+	// StatementTimeout and IdleInTransactionTimeout are 0 for no timeout.
 	StatementTimeout         time.Duration
 	IdleInTransactionTimeout time.Duration
 	// MaxStaleness lets reads share a timestamp, which saves the round trips to the oracle and of most barriers. It is
@@ -49,11 +44,8 @@ type Values struct {
 	ReplicaRead       protocol.ReplicaRead
 	QueryMemoryLimit  int64
 	ExchangeThreshold int64
-	// SourceSnapshot is empty, or names the snapshot that the queries of INSERT and CREATE TABLE AS read.
-	SourceSnapshot   string
-	StagingThreshold int64
-	UsesSegments     bool
-	CommitFault      txn.CommitFault
+	UsesSegments      bool
+	CommitFault       txn.CommitFault
 	// Isolation and IsReadOnly describe the current transaction.
 	Isolation  Isolation
 	IsReadOnly bool
@@ -85,11 +77,6 @@ func NewDefaults(queryMemoryLimit int64) *Values {
 	values.QueryMemoryLimit = queryMemoryLimit
 	values.texts[findDefinition(queryMemoryLimitName)] = formatQuantity(queryMemoryLimit, byteUnits)
 	return values
-}
-
-// GetInputSettings returns the settings with which the session reads text.
-func (v *Values) GetInputSettings() types.InputSettings {
-	return types.InputSettings{Zone: v.TimeZone, DateOrder: v.DateOrder}
 }
 
 func findDefinition(name string) int {
@@ -180,9 +167,6 @@ func (v *Values) With(name, text string) (*Values, error) {
 			WithHint("%s", err.Error())
 	}
 	changed.texts[index] = canonical
-	if slices.ContainsFunc(ceilings, func(c ceiling) bool { return c.boundedName == definition.name }) {
-		changed.applyCeilings()
-	}
 	return changed, nil
 }
 

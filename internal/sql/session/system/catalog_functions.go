@@ -1,13 +1,12 @@
 package system
 
 import (
+	"math"
 	"slices"
 	"strconv"
-	"strings"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
-	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -35,22 +34,20 @@ func defineCatalogFunctions() []*expr.Function {
 			func(state State, arguments []types.Datum) (any, error) {
 				return formatRelationName(state, arguments[0].Int()), nil
 			}),
-		defineFunctions("acldefault(char, oid) _text", formatDefaultAccessList),
+		defineFunctions("regnamespace(text) regnamespace", resolveSchemaName),
+		defineFunctions("text(regnamespace) text", formatSchemaName),
 		defineFunctions("to_regtype(text) regtype", resolveTypeName),
 		defineFunctions("pg_table_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
 			if found, ok := findClass(state, arguments[0].Int()); ok {
-				return found.isVisible(state), nil
+				return found.isVisible(), nil
 			}
 			return nil, nil
 		}),
-		defineFunctions("pg_type_is_visible(oid) bool", func(state State, arguments []types.Datum) (any, error) {
-			relation := findUserType(state, arguments[0].Int())
-			return relation == nil || isTypeVisible(state, relation), nil
-		}),
-		defineFunctions(`pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
+		defineFunctions(`pg_type_is_visible(oid) bool; pg_function_is_visible(oid) bool; pg_collation_is_visible(oid) bool;
 			pg_relation_is_publishable(oid) bool`, returnConstant(true)),
 		// These describe objects that cannot exist.
-		defineFunctions(`shobj_description(oid, name) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
+		defineFunctions(`obj_description(oid) text; obj_description(oid, name) text; shobj_description(oid, name) text;
+			col_description(oid, int4) text; pg_get_partkeydef(oid) text; pg_get_statisticsobjdef_columns(oid) text;
 			pg_get_triggerdef(oid) text; pg_get_triggerdef(oid, bool) text; pg_get_ruledef(oid, bool) text;
 			pg_get_function_result(oid) text; pg_get_function_arguments(oid) text; pg_tablespace_location(oid) text`, returnConstant(nil)),
 		// The catalog stores expressions as text.
@@ -60,8 +57,7 @@ func defineCatalogFunctions() []*expr.Function {
 		defineFunctions("pg_get_constraintdef(oid) text; pg_get_constraintdef(oid, bool) text", getConstraintDefinition),
 		defineFunctions("pg_get_viewdef(oid) text; pg_get_viewdef(oid, bool) text", func(state State, arguments []types.Datum) (any, error) {
 			if relation := findRelation(state, arguments[0].Int()); relation != nil && relation.View != nil {
-				query, err := formatViewQuery(state, relation)
-				return " " + query + ";", err
+				return " " + relation.View.Query + ";", nil
 			}
 			return nil, nil
 		}),
@@ -73,46 +69,37 @@ func defineCatalogFunctions() []*expr.Function {
 	)
 }
 
-// needsQualifiedNames reports whether the session may resolve the names in stored SQL otherwise than the catalog does.
-func needsQualifiedNames(state State) bool {
-	return state.SearchPath().FindCurrentSchema(state.Snapshot()) != catalog.PublicSchema
-}
-
-// formatViewQuery returns a query whose columns have the names of the view's.
-func formatViewQuery(state State, relation *catalog.Relation) (query string, err error) {
-	if query = relation.View.Query; needsQualifiedNames(state) {
-		query, err = planner.QualifyView(state.Names(), query)
-	}
-	if !slices.ContainsFunc(relation.View.Columns, func(column catalog.ViewColumn) bool { return column.Name != column.QueryName }) {
-		return query, err
-	}
-	var names []string
-	for _, column := range relation.View.Columns {
-		names = append(names, expr.QuoteIdentifier(column.Name))
-	}
-	return "SELECT * FROM (" + query + ") renamed (" + strings.Join(names, ", ") + ")", err
-}
-
 func formatRelationName(state State, oid int64) string {
 	found, ok := findClass(state, oid)
 	switch {
-	case oid == 0:
-		return "-"
 	case !ok:
 		return strconv.FormatInt(oid, 10)
-	case found.isVisible(state):
+	case found.isVisible():
 		return expr.QuoteIdentifier(found.name)
 	default:
-		return formatQualifiedName(found.schemaName, found.name)
+		return found.schemaName + "." + expr.QuoteIdentifier(found.name)
 	}
 }
 
-func formatType(state State, arguments []types.Datum) (any, error) {
+func resolveSchemaName(_ State, arguments []types.Datum) (any, error) {
+	if oid, isFound := schemaOIDs[arguments[0].Text()]; isFound {
+		return oid, nil
+	}
+	return nil, sqlerror.New(sqlerror.InvalidSchemaName, "schema %q does not exist", arguments[0].Text())
+}
+
+func formatSchemaName(_ State, arguments []types.Datum) (any, error) {
+	for name, oid := range schemaOIDs {
+		if oid == arguments[0].Int() {
+			return name, nil
+		}
+	}
+	return strconv.FormatInt(arguments[0].Int(), 10), nil
+}
+
+func formatType(_ State, arguments []types.Datum) (any, error) {
 	if arguments[0].IsNull() {
 		return nil, nil
-	}
-	if relation := findUserType(state, arguments[0].Int()); relation != nil {
-		return formatUserType(state, relation), nil
 	}
 	found, ok := types.LookupOID(uint32(arguments[0].Int()))
 	if !ok {
@@ -120,29 +107,19 @@ func formatType(state State, arguments []types.Datum) (any, error) {
 	}
 	if typmod := arguments[1]; !typmod.IsNull() && typmod.Int() >= 0 {
 		found.Modifier = int32(typmod.Int()) + 1
-	} else if !typmod.IsNull() && found.Element() == types.Char {
-		// The name character would imply the length 1.
-		return strings.Replace(found.String(), "character", "bpchar", 1), nil
 	}
 	return found.String(), nil
 }
 
-func resolveTypeName(state State, arguments []types.Datum) (any, error) {
+func resolveTypeName(_ State, arguments []types.Datum) (any, error) {
 	node, err := parser.ParseExpression("NULL::" + arguments[0].Text())
 	if err != nil || node.GetTypeCast() == nil {
 		return nil, err
 	}
-	found, err := planner.BindColumnType(state.Names(), node.GetTypeCast().TypeName)
-	switch {
-	case sqlerror.GetCode(err) == sqlerror.UndefinedObject:
-		return nil, nil
-	case err != nil:
-		return nil, err
-	case found.IsDomain:
-		return getOID(state.Snapshot().Lookup(found.Name.Schema, found.Name.Name)), nil
-	default:
-		return getTypeOID(state, found.Type), nil
+	if found, err := planner.BindType(node.GetTypeCast().TypeName); err == nil {
+		return int64(found.OID()), nil
 	}
+	return nil, nil
 }
 
 func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
@@ -151,25 +128,20 @@ func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
 	case !ok || index.kind != "i":
 		return nil, nil
 	case len(arguments) == 1 || arguments[1].Int() == 0:
-		classes := describeRelation(qualifyTable(state, index.relation))
-		return formatIndexDefinition(classes[slices.IndexFunc(classes, func(candidate class) bool { return candidate.oid == index.oid })]), nil
+		return formatIndexDefinition(index), nil
 	case arguments[1].Int() < 0 || arguments[1].Int() > int64(len(index.columns)):
 		return "", nil
 	default:
-		return formatIndexColumn(index, int(arguments[1].Int()-1)), nil
+		return expr.QuoteIdentifier(index.columns[arguments[1].Int()-1].Name), nil
 	}
 }
 
 func getConstraintDefinition(state State, arguments []types.Datum) (any, error) {
-	var candidates []constraint
 	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
-		candidates = listConstraints(describeRelation(qualifyTable(state, relation))[0])
-	} else if relation != nil && relation.UserType != nil {
-		candidates = listDomainConstraints(state, relation)
-	}
-	for _, candidate := range candidates {
-		if candidate.oid == arguments[0].Int() {
-			return candidate.keywords + " " + candidate.argument, nil
+		for _, candidate := range listConstraints(describeRelation(relation)[0]) {
+			if candidate.oid == arguments[0].Int() {
+				return candidate.keywords + " " + candidate.argument, nil
+			}
 		}
 	}
 	return nil, nil
@@ -184,7 +156,7 @@ func getSerialSequence(state State, arguments []types.Datum) (any, error) {
 	for _, relation := range state.Snapshot().ListRelations() {
 		sequence := relation.Sequence
 		if isFound && sequence != nil && sequence.OwnerID == owner.ID && sequence.OwnerColumnID == owner.Table.Columns[ordinal].ID {
-			return formatQualifiedName(relation.Schema, relation.Name), nil
+			return UserSchema + "." + expr.QuoteIdentifier(relation.Name), nil
 		}
 	}
 	return nil, nil
@@ -209,11 +181,9 @@ func sumRegionSizes(state State, span keys.Span) (size int64, err error) {
 
 // formatSize uses the smallest unit in which the size is below 10240.
 func formatSize(_ State, arguments []types.Datum) (any, error) {
-	size, units := arguments[0].Int(), []string{"bytes", "kB", "MB", "GB", "TB", "PB"}
-	rounded := size
-	for divisor := int64(1 << 10); max(rounded, -rounded) >= 10<<10 && len(units) > 1; divisor <<= 10 {
-		halves := size / (divisor / 2)
-		rounded, units = halves/2+halves%2, units[1:]
+	size, units := float64(arguments[0].Int()), []string{"bytes", "kB", "MB", "GB", "TB", "PB"}
+	for math.Abs(math.Round(size)) >= 10<<10 && len(units) > 1 {
+		size, units = size/(1<<10), units[1:]
 	}
-	return strconv.FormatInt(rounded, 10) + " " + units[0], nil
+	return strconv.FormatFloat(math.Round(size), 'f', 0, 64) + " " + units[0], nil
 }

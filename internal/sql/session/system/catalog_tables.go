@@ -1,8 +1,6 @@
 package system
 
 import (
-	"cmp"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -10,16 +8,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
-	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/parser"
 	"tessel/internal/types"
 )
 
-const (
-	defaultCollationOID = 100
-	// keywordsTableName is that of a function, whose result the planner reads as a table.
-	keywordsTableName = "pg_get_keywords"
-)
+const defaultCollationOID = 100
 
 // identityCodes holds pg_attribute.attidentity.
 var identityCodes = map[schema.Identity]string{schema.IdentityByDefault: "d", schema.IdentityAlways: "a"}
@@ -43,8 +35,8 @@ func defineCatalogTables() []*Table {
 		return defineTable(catalogSchema, name, columnList, listRows)
 	}
 	return []*Table{
-		define("pg_namespace", `oid oid, nspname name, nspowner oid, nspacl _text`, listNamespaces),
-		define("pg_class", `oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid, relam oid=0,
+		define("pg_namespace", `oid oid, nspname name, nspowner oid=10, nspacl _text`, listNamespaces),
+		define("pg_class", `oid oid, relname name, relnamespace oid, reltype oid=0, reloftype oid=0, relowner oid=10, relam oid=0,
 			relfilenode oid=0, reltablespace oid=0, relpages int4=0, reltuples float4=-1, relallvisible int4=0, reltoastrelid oid=0,
 			relhasindex bool=f, relisshared bool=f, relpersistence char=p, relkind char, relnatts int2, relchecks int2=0,
 			relhasrules bool=f, relhastriggers bool=f, relhassubclass bool=f, relrowsecurity bool=f, relforcerowsecurity bool=f,
@@ -60,12 +52,11 @@ func defineCatalogTables() []*Table {
 			indisprimary bool, indisexclusion bool=f, indimmediate bool=t, indisclustered bool=f, indisvalid bool, indcheckxmin bool=f,
 			indisready bool=t, indislive bool=t, indisreplident bool=f, indkey int2vector, indcollation _oid, indclass _oid, indoption int2vector,
 			indexprs text, indpred text`, listForClasses(listTables, describeIndexes)),
-		define("pg_constraint", `oid oid, conname name, connamespace oid, contype char, condeferrable bool=f, condeferred bool=f,
+		define("pg_constraint", `oid oid, conname name, connamespace oid=2200, contype char, condeferrable bool=f, condeferred bool=f,
 			convalidated bool, conrelid oid, contypid oid=0, conindid oid=0, conparentid oid=0, confrelid oid=0, confupdtype char=,
 			confdeltype char=, confmatchtype char=, conislocal bool=t, coninhcount int4=0, connoinherit bool=f, conkey _int2, confkey _int2,
 			conpfeqop _oid, conppeqop _oid, conffeqop _oid, confdelsetcols _int2, conexclop _oid, conbin text`,
-			listAllConstraints),
-		define("pg_enum", `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`, listEnumLabels),
+			listForClasses(listTables, describeConstraints)),
 		define("pg_type", `oid oid, typname name, typnamespace oid=11, typowner oid=10, typlen int2, typbyval bool=f, typtype char=b,
 			typcategory char, typispreferred bool=f, typisdefined bool=t, typdelim char, typrelid oid=0, typelem oid=0, typarray oid=0,
 			typinput regproc, typoutput text, typreceive text, typsend text, typalign char=i, typstorage char, typnotnull bool=f,
@@ -85,18 +76,18 @@ func defineCatalogTables() []*Table {
 		}),
 		define("pg_settings", `name text, setting text, unit text, category text, short_desc text, extra_desc text, context text=user,
 			vartype text=string, source text=default`, listSettings),
-		define(keywordsTableName, `word text, catcode char`, listKeywords),
-		define("pg_tables", `schemaname name, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
-			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(state State, table class) []row {
-			return []row{{"schemaname": table.schemaName, "tablename": table.name, "tableowner": getRoleName(state, table.getOwnerID()), "hasindexes": len(listIndexes(table)) > 0}}
+		define("pg_get_keywords", `word text, catcode char`, listKeywords),
+		define("pg_tables", `schemaname name=public, tablename name, tableowner name, tablespace name, hasindexes bool, hasrules bool=f,
+			hastriggers bool=f, rowsecurity bool=f`, listForClasses(listTables, func(_ State, table class) []row {
+			return []row{{"tablename": table.name, "tableowner": ownerName, "hasindexes": len(listIndexes(table)) > 0}}
 		})),
-		define("pg_indexes", `schemaname name, tablename name, indexname name, tablespace name, indexdef text`,
+		define("pg_indexes", `schemaname name=public, tablename name, indexname name, tablespace name, indexdef text`,
 			listForClasses(listTables, describeIndexes)),
-		define("pg_views", `schemaname name, viewname name, viewowner name, definition text`, listViews),
-		define("pg_stat_user_tables", `relid oid, schemaname name, relname name, n_live_tup int8`,
+		define("pg_views", `schemaname name=public, viewname name, viewowner name, definition text`, listViews),
+		define("pg_stat_user_tables", `relid oid, schemaname name=public, relname name, n_live_tup int8`,
 			listForClasses(listTables, func(state State, table class) []row {
 				rowCount := state.Cluster().Catalog.GetEstimate(state.Context(), table.table).RowCount
-				return []row{{"relid": table.oid, "schemaname": table.schemaName, "relname": table.name, "n_live_tup": int64(rowCount)}}
+				return []row{{"relid": table.oid, "relname": table.name, "n_live_tup": int64(rowCount)}}
 			})),
 	}
 }
@@ -104,30 +95,14 @@ func defineCatalogTables() []*Table {
 // defineEmptyTables covers features that do not exist, but that clients ask about.
 func defineEmptyTables() []*Table {
 	columnLists := map[string]string{
-		"pg_amop":                 `oid oid, amopfamily oid`,
-		"pg_amproc":               `oid oid, amprocfamily oid`,
-		"pg_cast":                 `oid oid, castsource oid, casttarget oid, castfunc oid, castcontext char, castmethod char`,
-		"pg_conversion":           `oid oid, conname name, connamespace oid, conowner oid`,
-		"pg_default_acl":          `oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl _text`,
-		"pg_event_trigger":        `oid oid, evtname name, evtevent name, evtowner oid, evtfoid oid, evtenabled char, evttags _text`,
-		"pg_foreign_data_wrapper": `oid oid, fdwname name, fdwowner oid, fdwhandler oid, fdwvalidator oid, fdwacl _text, fdwoptions _text`,
-		"pg_foreign_server":       `oid oid, srvname name, srvowner oid, srvfdw oid, srvtype text, srvversion text, srvacl _text, srvoptions _text`,
-		"pg_init_privs":           `objoid oid, classoid oid, objsubid int4, privtype char, initprivs _text`,
-		"pg_largeobject_metadata": `oid oid, lomowner oid, lomacl _text`,
-		"pg_operator":             `oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind char, oprleft oid, oprright oid, oprcode oid`,
-		"pg_opfamily":             `oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid`,
-		"pg_seclabels":            `objoid oid, classoid oid, objsubid int4, provider text, label text`,
-		"pg_shseclabel":           `objoid oid, classoid oid, provider text, label text`,
-		"pg_subscription": `oid oid, subdbid oid, subname name, subowner oid, subbinary bool, substream bool, subtwophasestate char,
-			subdisableonerr bool, subconninfo text, subslotname name, subsynccommit text, subpublications _text`,
-		"pg_transform":         `oid oid, trftype oid, trflang oid, trffromsql oid, trftosql oid`,
-		"pg_ts_config":         `oid oid, cfgname name, cfgnamespace oid, cfgowner oid, cfgparser oid`,
-		"pg_ts_dict":           `oid oid, dictname name, dictnamespace oid, dictowner oid, dicttemplate oid, dictinitoption text`,
-		"pg_ts_parser":         `oid oid, prsname name, prsnamespace oid, prsstart oid, prstoken oid, prsend oid, prsheadline oid, prslextype oid`,
-		"pg_ts_template":       `oid oid, tmplname name, tmplnamespace oid, tmplinit oid, tmpllexize oid`,
+		"pg_depend":      `classid oid, objid oid, objsubid int4, refclassid oid, refobjid oid, refobjsubid int4, deptype char`,
+		"pg_description": `objoid oid, classoid oid, objsubid int4, description text`,
+		"pg_enum":        `oid oid, enumtypid oid, enumsortorder float4, enumlabel name`,
+		"pg_extension": `oid oid, extname name, extowner oid, extnamespace oid, extrelocatable bool, extversion text, extconfig _oid,
+			extcondition _text`,
 		"pg_foreign_table":     `ftrelid oid, ftserver oid, ftoptions _text`,
 		"pg_inherits":          `inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool`,
-		"pg_language":          `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool, lanplcallfoid oid, laninline oid, lanvalidator oid, lanacl _text`,
+		"pg_language":          `oid oid, lanname name, lanowner oid, lanispl bool, lanpltrusted bool`,
 		"pg_matviews":          `schemaname name, matviewname name, matviewowner name, tablespace name, hasindexes bool, ispopulated bool, definition text`,
 		"pg_opclass":           `oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcfamily oid, opcintype oid, opcdefault bool, opckeytype oid`,
 		"pg_partitioned_table": `partrelid oid, partstrat char, partnatts int2, partdefid oid, partattrs _int2, partclass _oid, partcollation _oid, partexprs text`,
@@ -153,16 +128,19 @@ func defineEmptyTables() []*Table {
 	return tables
 }
 
-func describeClass(state State, described class) []row {
-	values := row{"oid": described.oid, "relname": described.name, "relnamespace": getSchemaOID(state, described.schemaName), "relowner": int64(described.getOwnerID()),
-		"relkind": described.kind, "relnatts": countAttributes(described), "relacl": formatAccessList(state, findRelation(state, described.oid))}
-	if catalog.IsTemporarySchema(described.schemaName) {
-		values["relpersistence"] = "t"
+func listNamespaces(State) (rows []row, err error) {
+	for _, name := range slices.Sorted(maps.Keys(schemaOIDs)) {
+		rows = append(rows, row{"oid": schemaOIDs[name], "nspname": name})
 	}
+	return rows, nil
+}
+
+func describeClass(state State, described class) []row {
+	values := row{"oid": described.oid, "relname": described.name, "relnamespace": schemaOIDs[described.schemaName],
+		"relkind": described.kind, "relnatts": len(described.columns), "relacl": formatAccessList(state, described.oid)}
 	switch described.kind {
 	case "r":
-		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0,
-			len(slices.DeleteFunc(slices.Clone(described.table.Checks), func(check schema.Check) bool { return check.IsFromDomain }))
+		values["relam"], values["relhasindex"], values["relchecks"] = heapOID, len(listIndexes(described)) > 0, len(described.table.Checks)
 	case "i":
 		values["relam"] = btreeOID
 	}
@@ -183,75 +161,39 @@ func getStorageCode(valueType types.Type) string {
 	return "p"
 }
 
-// getVisibleDefault hides the default that implements an identity column, and that of a domain.
+// getVisibleDefault hides the default that implements an identity column.
 func getVisibleDefault(column schema.Column) string {
-	if column.Identity != schema.IdentityNone || column.Domain != nil && column.Domain.InheritsDefault {
+	if column.Identity != schema.IdentityNone {
 		return ""
 	}
-	return cmp.Or(column.Generated, column.Default)
+	return column.Default
 }
 
-// countAttributes includes the dropped columns before the last one.
-func countAttributes(described class) int {
-	if len(described.columns) == 0 {
-		return 0
-	}
-	return int(described.columns[len(described.columns)-1].ID)
-}
-
-func describeAttributes(state State, described class) (rows []row) {
+func describeAttributes(_ State, described class) (rows []row) {
 	for _, column := range described.columns {
-		// The numbers have no gaps, on which pg_dump relies. The hidden key also appears as a dropped column.
-		for number := len(rows) + 1; number < int(column.ID); number++ {
-			rows = append(rows, row{
-				"attrelid": described.oid, "attname": fmt.Sprintf("........pg.dropped.%d........", number), "attnum": number, "attisdropped": true,
-				"atttypid": 0, "attlen": 0, "atttypmod": -1, "attstorage": "p", "attnotnull": false, "atthasdef": false, "atthasmissing": false,
-				"attidentity": "", "attgenerated": "", "attcollation": 0,
-			})
-		}
 		rows = append(rows, row{
-			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": getTypeOID(state, column.Type),
+			"attrelid": described.oid, "attname": column.Name, "attnum": int(column.ID), "atttypid": int64(column.Type.OID()),
 			"attlen": int(column.Type.Size()), "atttypmod": int(column.Type.Typmod()), "attstorage": getStorageCode(column.Type),
 			"attnotnull": column.NotNull, "atthasdef": getVisibleDefault(column) != "", "atthasmissing": !column.MissingValue.IsNull(),
-			"attidentity": identityCodes[column.Identity], "attgenerated": "s"[:min(len(column.Generated), 1)], "attcollation": getCollationOID(column.Type),
+			"attidentity": identityCodes[column.Identity], "attcollation": getCollationOID(column.Type),
 		})
-		if values, use := rows[len(rows)-1], column.Domain; use != nil {
-			values["atttypid"], values["atttypmod"] = getOID(state.Snapshot().Lookup(use.Name.Schema, use.Name.Name)), -1
-			values["attnotnull"] = column.NotNull && !use.InheritsNotNull
-		}
 	}
 	return rows
-}
-
-// getDefaultOID takes the index of a default among the visible ones of table. The result is unique only within pg_attrdef.
-func getDefaultOID(table class, index int) int64 { return table.oid + int64(index)%(1<<partBits) }
-
-// parenthesizeDefault returns a form of text that may follow DEFAULT in a column definition.
-func parenthesizeDefault(text string) string {
-	node, _ := parser.ParseExpression(text)
-	if node.GetAConst() != nil || node.GetTypeCast() != nil || node.GetSqlvalueFunction() != nil ||
-		node.GetFuncCall().GetFuncformat() == pg.CoercionForm_COERCE_EXPLICIT_CALL {
-		return text
-	}
-	return "(" + text + ")"
 }
 
 func describeDefaults(_ State, table class) (rows []row) {
 	for _, column := range table.columns {
 		if text := getVisibleDefault(column); text != "" {
-			rows = append(rows, row{"oid": getDefaultOID(table, len(rows)), "adrelid": table.oid, "adnum": int(column.ID), "adbin": parenthesizeDefault(text)})
+			rows = append(rows, row{"oid": table.oid + defaultPart, "adrelid": table.oid, "adnum": int(column.ID), "adbin": text})
 		}
 	}
 	return rows
 }
 
-// listAttributeNumbers has 0 for an expression.
-func listAttributeNumbers(table *schema.Table, ordinals []int) types.Datum {
-	numbers := slices.Repeat([]types.Datum{types.NewInt(0)}, len(ordinals))
-	for i, ordinal := range ordinals {
-		if ordinal >= 0 {
-			numbers[i] = types.NewInt(int64(table.Columns[ordinal].ID))
-		}
+func listKeyAttributes(index class) types.Datum {
+	numbers := make([]types.Datum, len(index.columns))
+	for i, ordinal := range index.index.Columns {
+		numbers[i] = types.NewInt(int64(index.table.Columns[ordinal].ID))
 	}
 	return types.NewArray(numbers)
 }
@@ -260,31 +202,23 @@ func listAttributeNumbers(table *schema.Table, ordinals []int) types.Datum {
 func describeIndexes(_ State, table class) (rows []row) {
 	for _, described := range listIndexes(table) {
 		index := described.index
-		var expressions []string
-		for _, expression := range index.Expressions {
-			expressions = append(expressions, expression.Text)
-		}
 		zeros := types.NewArray(slices.Repeat([]types.Datum{types.NewInt(0)}, len(index.Columns)))
 		rows = append(rows, row{
-			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(described.columns), "indnkeyatts": len(index.Columns),
+			"indexrelid": described.oid, "indrelid": table.oid, "indnatts": len(index.Columns), "indnkeyatts": len(index.Columns),
 			"indisunique": index.IsUnique, "indisprimary": index.Origin == schema.OriginPrimaryKey, "indisvalid": !index.IsBuilding,
-			"indkey":   listAttributeNumbers(table.table, slices.Concat(index.Columns, index.Included)),
-			"indexprs": nullIfEmpty(strings.Join(expressions, ", ")), "indpred": nullIfEmpty(index.Predicate), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
-			"schemaname": table.schemaName, "tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
+			"indkey": listKeyAttributes(described), "indcollation": zeros, "indclass": zeros, "indoption": zeros,
+			"tablename": table.name, "indexname": index.Name, "indexdef": formatIndexDefinition(described),
 		})
 	}
 	return rows
 }
 
-func describeConstraints(state State, table class) (rows []row) {
+func describeConstraints(_ State, table class) (rows []row) {
 	for _, described := range listConstraints(table) {
 		values := row{"oid": described.oid, "conname": described.name, "contype": strings.ToLower(described.keywords[:1]),
-			"connamespace": getSchemaOID(state, table.schemaName), "conrelid": table.oid, "convalidated": described.isValid}
-		if ordinals := described.listOrdinals(table.table); len(ordinals) > 0 {
-			values["conkey"] = listAttributeNumbers(table.table, ordinals)
-		}
+			"conrelid": table.oid, "convalidated": described.isValid}
 		if described.index != nil {
-			values["conindid"] = described.index.oid
+			values["conindid"], values["conkey"] = described.index.oid, listKeyAttributes(*described.index)
 		} else {
 			values["conbin"] = described.argument
 		}
@@ -293,10 +227,7 @@ func describeConstraints(state State, table class) (rows []row) {
 	return rows
 }
 
-func listTypes(state State) (rows []row, err error) {
-	for _, relation := range listUserTypes(state) {
-		rows = append(rows, describeUserType(state, relation))
-	}
+func listTypes(State) (rows []row, err error) {
 	for _, listed := range types.ListTypes() {
 		values := row{"oid": int64(listed.OID()), "typname": listed.CatalogName(), "typlen": int(listed.Size()), "typdelim": ",",
 			"typcategory": string(rune(listed.Category())), "typstorage": getStorageCode(listed), "typcollation": getCollationOID(listed)}
@@ -323,9 +254,8 @@ func listSequences(state State) (rows []row, err error) {
 // listViews serves both pg_views and information_schema.views.
 func listViews(state State) (rows []row, err error) {
 	for _, relation := range state.Snapshot().ListRelations() {
-		if view := relation.View; view != nil && state.SearchPath().CanSee(relation.Schema) {
-			rows = append(rows, row{"schemaname": relation.Schema, "table_schema": relation.Schema,
-				"viewname": relation.Name, "viewowner": getRoleName(state, relation.Owner), "definition": view.Query,
+		if view := relation.View; view != nil {
+			rows = append(rows, row{"viewname": relation.Name, "viewowner": ownerName, "definition": view.Query,
 				"table_catalog": state.Settings().Database, "table_name": relation.Name, "view_definition": view.Query})
 		}
 	}

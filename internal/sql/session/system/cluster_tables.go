@@ -16,9 +16,8 @@ func defineClusterTables() []*Table {
 			leader_node text, replica_nodes _text, size_bytes int8`, listRegions),
 		defineTable(clusterSchema, "nodes", `name text, role text, zone text, is_live bool, region_count int8, leader_count int8,
 			cpu_seconds float8, memory_bytes int8, node_id int8, address text, state text, disk_free_bytes int8`, listNodes),
-		defineLockTable(),
+		defineTable(clusterSchema, "locks", `table_name text, key text, start_ts int8, age interval, primary_key text`, listLocks),
 		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
-		defineTable(clusterSchema, "snapshots", `name text, read_time timestamptz, read_timestamp int8`, listSnapshots),
 	}
 }
 
@@ -81,4 +80,24 @@ func listRegionChanges(state State) ([]row, error) {
 		{"kind": "merge", "completed_count": int64(counts.GetMergeCount())},
 		{"kind": "move", "completed_count": int64(counts.GetMoveCount())},
 	}, err
+}
+
+func listLocks(state State) (rows []row, err error) {
+	if err := state.RequireSuperuser("read tessel.locks"); err != nil {
+		return nil, err
+	}
+	now, err := state.Cluster().Meta.GetTimestamp(state.Context())
+	if err != nil {
+		return nil, err
+	}
+	locks, err := state.Cluster().Transactions.ListLocks(state.Context(), keys.FullSpan(), now)
+	formatter := catalog.KeyFormatter(state.Snapshot().MapKeyPrefixes())
+	for _, lock := range locks {
+		age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
+		rows = append(rows, row{
+			"table_name": nullIfEmpty(formatter.GetTableName(lock.Key)), "key": formatter.FormatKey(lock.Key), "start_ts": int64(lock.StartTS),
+			"age": types.NewInterval(age), "primary_key": formatter.FormatKey(lock.PrimaryKey),
+		})
+	}
+	return rows, err
 }

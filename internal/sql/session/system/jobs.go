@@ -57,21 +57,16 @@ func runJob(state State, run func(context.Context, *jobReporter) (summary string
 }
 
 // defineBackupProcedure returns a procedure whose arguments are the fields of a protocol.BackupLocation.
-func defineBackupProcedure(run func(backup.Job, context.Context) (string, error), writesRows bool) *Procedure {
-	argumentTypes := slices.Repeat([]types.Type{types.Text}, 4)
-	return &Procedure{ArgumentTypes: argumentTypes, HonorsReadTimestamp: !writesRows, WritesRows: writesRows, Run: func(state State, arguments []types.Datum) error {
+func defineBackupProcedure(run func(backup.Job, context.Context) (string, error)) *Procedure {
+	return &Procedure{ArgumentTypes: slices.Repeat([]types.Type{types.Text}, 4), Run: func(state State, arguments []types.Datum) error {
 		cluster := state.Cluster()
 		location := &protocol.BackupLocation{
 			Url: arguments[0].Text(), AccessKeyId: arguments[1].Text(), SecretAccessKey: arguments[2].Text(), SessionToken: arguments[3].Text(),
 		}
-		readTS, err := getReadTimestamp(state.Context(), state)
-		if err != nil {
-			return err
-		}
 		return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
 			return run(backup.Job{
 				Meta: cluster.Meta, Router: cluster.Router, Transactions: cluster.Transactions, Catalog: cluster.Catalog,
-				FS: cluster.FS, Location: location, ReadTS: readTS, ReportProgress: reporter.reportProgress,
+				FS: cluster.FS, Location: location, ReportProgress: reporter.reportProgress,
 			}, ctx)
 		})
 	}}

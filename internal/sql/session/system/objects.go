@@ -9,7 +9,6 @@ import (
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
-	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sqlerror"
 )
@@ -19,6 +18,8 @@ const (
 	catalogSchema     = "pg_catalog"
 	informationSchema = "information_schema"
 	clusterSchema     = "tessel"
+	// UserSchema holds every stored relation.
+	UserSchema = "public"
 )
 
 // Object IDs. Those that PostgreSQL fixes have its values.
@@ -29,10 +30,7 @@ const (
 	firstSystemTableOID = 12_000
 )
 
-// fixedTableOIDs holds the tables of pg_catalog whose object IDs pg_dump has as constants.
-var fixedTableOIDs = map[string]int64{
-	"pg_type": 1247, "pg_class": 1259, "pg_attrdef": 2604, "pg_constraint": 2606, "pg_namespace": 2615, "pg_extension": 3079, "pg_collation": 3456,
-}
+var schemaOIDs = map[string]int64{catalogSchema: 11, UserSchema: 2200, informationSchema: 11_000, clusterSchema: 11_001}
 
 // The object ID of a stored relation is its ID shifted left. The low bits number its parts.
 const (
@@ -45,10 +43,6 @@ const (
 
 func getOID(relation *catalog.Relation) int64 { return int64(relation.ID) << partBits }
 
-func isClass(relation *catalog.Relation) bool {
-	return relation.Namespace == nil && relation.UserType == nil
-}
-
 // findOwner returns the stored relation that the object with the ID oid is or belongs to, or nil.
 func findOwner(state State, oid int64) *catalog.Relation {
 	return state.Snapshot().LookupID(keys.TableID(oid >> partBits))
@@ -56,7 +50,7 @@ func findOwner(state State, oid int64) *catalog.Relation {
 
 // findRelation returns the stored relation with the object ID oid, or nil.
 func findRelation(state State, oid int64) *catalog.Relation {
-	if relation := findOwner(state, oid); relation != nil && getOID(relation) == oid && isClass(relation) {
+	if relation := findOwner(state, oid); relation != nil && getOID(relation) == oid {
 		return relation
 	}
 	return nil
@@ -73,8 +67,6 @@ type class struct {
 	// table is set for a stored table and for an index, which also has index.
 	table *schema.Table
 	index *schema.Index
-	// relation is the stored relation that the class is or belongs to, or nil.
-	relation *catalog.Relation
 }
 
 func listClasses(state State) []class {
@@ -83,19 +75,17 @@ func listClasses(state State) []class {
 		classes = append(classes, describeVirtualTable(table))
 	}
 	for _, relation := range state.Snapshot().ListRelations() {
-		if state.SearchPath().CanSee(relation.Schema) {
-			classes = append(classes, describeRelation(relation)...)
-		}
+		classes = append(classes, describeRelation(relation)...)
 	}
 	return classes
 }
 
 // findClass returns the class with the object ID oid.
 func findClass(state State, oid int64) (class, bool) {
-	if index := slices.IndexFunc(state.Registry().tables, func(table *Table) bool { return table.oid == oid }); index >= 0 {
+	if index := oid - firstSystemTableOID; index >= 0 && index < int64(len(state.Registry().tables)) {
 		return describeVirtualTable(state.Registry().tables[index]), true
 	}
-	if relation := findOwner(state, oid); relation != nil && isClass(relation) {
+	if relation := findOwner(state, oid); relation != nil {
 		for _, candidate := range describeRelation(relation) {
 			if candidate.oid == oid {
 				return candidate, true
@@ -110,35 +100,19 @@ func (c *class) addColumn(column schema.Column) {
 	c.columns = append(c.columns, column)
 }
 
-// isVisible reports whether the name of c denotes it without a schema.
-func (c *class) isVisible(state State) bool {
-	return c.schemaName == catalogSchema || c.relation != nil && state.SearchPath().FindSchema(state.Snapshot(), "", c.name) == c.schemaName
-}
-
-func (c *class) getOwnerID() catalog.RoleID {
-	if c.relation == nil {
-		return catalog.AdministratorID
-	}
-	return c.relation.Owner
-}
-
-func formatQualifiedName(schemaName, name string) string {
-	return expr.QuoteIdentifier(schemaName) + "." + expr.QuoteIdentifier(name)
-}
+func (c *class) isVisible() bool { return c.schemaName == UserSchema || c.schemaName == catalogSchema }
 
 func describeVirtualTable(table *Table) class {
 	described := class{oid: table.oid, schemaName: table.Schema, name: table.Name, kind: "v"}
 	for _, column := range table.Columns {
-		if column.Name != planner.TableOIDColumn {
-			described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
-		}
+		described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
 	}
 	return described
 }
 
 // describeRelation returns the class of relation, followed by those of its indexes.
 func describeRelation(relation *catalog.Relation) []class {
-	described := class{oid: getOID(relation), relation: relation, schemaName: relation.Schema, name: relation.Name, kind: "S", table: relation.Table}
+	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: relation.Table}
 	if relation.View != nil {
 		described.kind = "v"
 		for _, column := range relation.View.Columns {
@@ -162,9 +136,9 @@ func listIndexes(owner class) (classes []class) {
 		indexes = append([]schema.Index{primaryKey}, indexes...)
 	}
 	for i, index := range indexes {
-		described := class{oid: owner.oid + firstIndexPart + 2*int64(i), relation: owner.relation, schemaName: owner.schemaName, name: index.Name, kind: "i", table: table, index: &index}
-		for _, ordinal := range slices.Concat(index.Columns, index.Included) {
-			described.addColumn(table.GetIndexColumn(&index, ordinal))
+		described := class{oid: owner.oid + firstIndexPart + 2*int64(i), schemaName: UserSchema, name: index.Name, kind: "i", table: table, index: &index}
+		for _, ordinal := range index.Columns {
+			described.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
 		}
 		classes = append(classes, described)
 	}
@@ -173,46 +147,23 @@ func listIndexes(owner class) (classes []class) {
 
 // listTables returns the classes of the stored tables.
 func listTables(state State) []class {
-	tables := slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
-	for i, table := range tables {
-		tables[i] = describeRelation(qualifyTable(state, table.relation))[0]
-	}
-	return tables
-}
-
-// qualifyTable returns a table with expressions that the session can resolve. One that no longer binds stays as it is stored.
-func qualifyTable(state State, relation *catalog.Relation) *catalog.Relation {
-	if needsQualifiedNames(state) {
-		if table, err := planner.QualifyTable(state.Names(), relation.Table); err == nil {
-			qualified := *relation
-			qualified.Table = table
-			return &qualified
-		}
-	}
-	return relation
+	return slices.DeleteFunc(listClasses(state), func(candidate class) bool { return candidate.kind != "r" })
 }
 
 // resolveRelationName returns the object ID of a relation whose name is written as in SQL.
-func resolveRelationName(state State, text string) (oid int64, err error) {
-	// nextval takes this path for every row.
-	names := strings.Split(text, ".")
-	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyz0123456789_.") != "" || slices.Contains(names, "") {
-		if names, err = parser.ParseQualifiedName(text); err != nil {
-			return 0, err
-		}
+func resolveRelationName(state State, text string) (int64, error) {
+	if relation := state.Snapshot().Lookup(text); relation != nil && text == strings.ToLower(text) {
+		// nextval takes this path for every row.
+		return getOID(relation), nil
 	}
-	if schemaName, name := strings.Join(names[:len(names)-1], "."), names[len(names)-1]; len(names) <= 2 {
-		if table := state.Registry().LookupTable(schemaName, name); table != nil {
-			return table.oid, nil
-		}
-		snapshot := state.Snapshot()
-		schemaName = state.SearchPath().FindSchema(snapshot, schemaName, name)
-		if relation := snapshot.Lookup(schemaName, name); relation != nil && isClass(relation) {
-			return getOID(relation), nil
-		}
-		if owner := snapshot.FindIndexOwner(schemaName, name); owner != nil {
-			classes := describeRelation(owner)
-			return classes[slices.IndexFunc(classes, func(candidate class) bool { return candidate.name == name })].oid, nil
+	names, err := parser.ParseQualifiedName(text)
+	if err != nil {
+		return 0, err
+	}
+	name := names[len(names)-1]
+	for _, candidate := range listClasses(state) {
+		if candidate.name == name && ((len(names) == 1 && candidate.isVisible()) || (len(names) == 2 && candidate.schemaName == names[0])) {
+			return candidate.oid, nil
 		}
 	}
 	return 0, sqlerror.New(sqlerror.UndefinedTable, "relation %q does not exist", strings.Join(names, "."))
@@ -220,22 +171,10 @@ func resolveRelationName(state State, text string) (oid int64, err error) {
 
 func formatKeyColumns(index class) string {
 	names := make([]string, len(index.columns))
-	for i := range names {
-		names[i] = formatIndexColumn(index, i)
+	for i, column := range index.columns {
+		names[i] = expr.QuoteIdentifier(column.Name)
 	}
-	keyCount := len(index.index.Columns)
-	text := "(" + strings.Join(names[:keyCount], ", ") + ")"
-	if keyCount < len(names) {
-		text += " INCLUDE (" + strings.Join(names[keyCount:], ", ") + ")"
-	}
-	return text
-}
-
-func formatIndexColumn(index class, position int) string {
-	if position < len(index.index.Columns) && index.index.Columns[position] < 0 {
-		return "(" + index.columns[position].Name + ")"
-	}
-	return expr.QuoteIdentifier(index.columns[position].Name)
+	return "(" + strings.Join(names, ", ") + ")"
 }
 
 func formatIndexDefinition(index class) string {
@@ -243,11 +182,7 @@ func formatIndexDefinition(index class) string {
 	if index.index.IsUnique {
 		command = "CREATE UNIQUE INDEX "
 	}
-	command += expr.QuoteIdentifier(index.name) + " ON " + formatQualifiedName(index.schemaName, index.table.Name) + " USING btree " + formatKeyColumns(index)
-	if index.index.Predicate != "" {
-		command += " WHERE (" + index.index.Predicate + ")"
-	}
-	return command
+	return command + expr.QuoteIdentifier(index.name) + " ON public." + expr.QuoteIdentifier(index.table.Name) + " USING btree " + formatKeyColumns(index)
 }
 
 // constraint is a primary key, a unique constraint or a CHECK.
@@ -269,27 +204,7 @@ func listConstraints(table class) (constraints []constraint) {
 		}
 	}
 	for i, check := range table.table.Checks {
-		if check.IsFromDomain {
-			continue
-		}
 		constraints = append(constraints, constraint{table.oid + firstCheckPart + int64(i), check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil})
 	}
 	return constraints
-}
-
-// listOrdinals returns the columns of table that c constrains.
-func (c constraint) listOrdinals(table *schema.Table) (ordinals []int) {
-	if c.index != nil {
-		return c.index.index.Columns
-	}
-	node, err := parser.ParseExpression(c.argument)
-	if err != nil {
-		return nil
-	}
-	for _, name := range parser.ListColumnNames(node) {
-		if ordinal, isFound := table.FindColumn(name); isFound {
-			ordinals = append(ordinals, ordinal)
-		}
-	}
-	return ordinals
 }

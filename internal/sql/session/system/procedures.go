@@ -20,10 +20,6 @@ type Procedure struct {
 	ArgumentTypes []types.Type
 	// KeyValueType, if it is set, is the type of one or more further arguments, which hold primary key values.
 	KeyValueType *types.Type
-	// HonorsReadTimestamp is false if the procedure works only on the present state.
-	HonorsReadTimestamp bool
-	// WritesRows is set if a read-only transaction may not call the procedure.
-	WritesRows bool
 	// Run is never called with a NULL.
 	Run func(state State, arguments []types.Datum) error
 }
@@ -56,11 +52,9 @@ func defineProcedures() map[string]*Procedure {
 	return map[string]*Procedure{
 		"tessel.start_drain":        setStoreMode(protocol.StoreMode_STORE_MODE_DRAIN),
 		"tessel.start_decommission": setStoreMode(protocol.StoreMode_STORE_MODE_DECOMMISSION),
-		"tessel.create_backup":      defineBackupProcedure(backup.Job.Create, false),
-		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check, false),
-		"tessel.restore_backup":     defineBackupProcedure(backup.Job.Restore, true),
-		"tessel.create_snapshot":    {ArgumentTypes: []types.Type{types.Text}, HonorsReadTimestamp: true, Run: createSnapshot},
-		"tessel.drop_snapshot":      {ArgumentTypes: []types.Type{types.Text}, Run: dropSnapshot},
+		"tessel.create_backup":      defineBackupProcedure(backup.Job.Create),
+		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check),
+		"tessel.restore_backup":     defineBackupProcedure(backup.Job.Restore),
 		"tessel.verify_replicas":    {ArgumentTypes: []types.Type{types.Bool}, Run: verifyReplicas},
 		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
 		"tessel.split_region":       changeRegion((*metaclient.Client).SplitRegion),

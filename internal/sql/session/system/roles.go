@@ -1,14 +1,13 @@
 package system
 
 import (
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"unicode"
 
+	"tessel/internal/credentials"
 	"tessel/internal/expr"
-	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/ddl"
@@ -16,12 +15,8 @@ import (
 	"tessel/internal/types"
 )
 
-func getRoleName(state State, id catalog.RoleID) string {
-	if role := state.Snapshot().LookupRoleID(id); role != nil {
-		return role.Name
-	}
-	return "unknown (OID=" + strconv.Itoa(int(id)) + ")"
-}
+// ownerName is the role that owns every object.
+const ownerName = credentials.Administrator
 
 func defineRoleTables() []*Table {
 	return []*Table{
@@ -30,7 +25,6 @@ func defineRoleTables() []*Table {
 			rolbypassrls bool=f, rolconfig _text, oid oid`, listRoles),
 		defineTable(catalogSchema, "pg_user", `usename name, usesysid oid, usecreatedb bool=f, usesuper bool, userepl bool=f,
 			usebypassrls bool=f, passwd text=********, valuntil timestamptz, useconfig _text`, listUsers),
-		defineTable(catalogSchema, "pg_db_role_setting", `setdatabase oid=0, setrole oid, setconfig _text`, listRoleSettings),
 		defineTable(catalogSchema, "pg_auth_members", `roleid oid, member oid, grantor oid=10, admin_option bool=f`, listMemberships),
 	}
 }
@@ -38,32 +32,7 @@ func defineRoleTables() []*Table {
 func listRoles(state State) (rows []row, err error) {
 	for _, role := range state.Snapshot().ListRoles() {
 		if role.ID != catalog.PublicID {
-			described := row{"oid": int64(role.ID), "rolname": role.Name, "rolcanlogin": role.CanLogin, "rolsuper": role.IsSuperuser, "rolconfig": formatSettings(role)}
-			if role.ConnectionLimit != nil {
-				described["rolconnlimit"] = int64(*role.ConnectionLimit)
-			}
-			rows = append(rows, described)
-		}
-	}
-	return rows, nil
-}
-
-// formatSettings returns an array of name=value, or NULL if role has no settings.
-func formatSettings(role *catalog.Role) types.Datum {
-	if len(role.Settings) == 0 {
-		return types.Null
-	}
-	var assignments []types.Datum
-	for _, name := range slices.Sorted(maps.Keys(role.Settings)) {
-		assignments = append(assignments, types.NewString(name+"="+role.Settings[name]))
-	}
-	return types.NewArray(assignments)
-}
-
-func listRoleSettings(state State) (rows []row, err error) {
-	for _, role := range state.Snapshot().ListRoles() {
-		if len(role.Settings) > 0 {
-			rows = append(rows, row{"setrole": int64(role.ID), "setconfig": formatSettings(role)})
+			rows = append(rows, row{"oid": int64(role.ID), "rolname": role.Name, "rolcanlogin": role.CanLogin, "rolsuper": role.IsSuperuser})
 		}
 	}
 	return rows, nil
@@ -72,7 +41,7 @@ func listRoleSettings(state State) (rows []row, err error) {
 func listUsers(state State) (rows []row, err error) {
 	for _, role := range state.Snapshot().ListRoles() {
 		if role.CanLogin {
-			rows = append(rows, row{"usesysid": int64(role.ID), "usename": role.Name, "usesuper": role.IsSuperuser, "useconfig": formatSettings(role)})
+			rows = append(rows, row{"usesysid": int64(role.ID), "usename": role.Name, "usesuper": role.IsSuperuser})
 		}
 	}
 	return rows, nil
@@ -89,59 +58,60 @@ func listMemberships(state State) (rows []row, err error) {
 	return rows, nil
 }
 
-// formatAccessList returns the access control list of relation, which may be nil. It is NULL without grants.
-func formatAccessList(state State, relation *catalog.Relation) types.Datum {
+// formatAccessList returns pg_class.relacl of the class with the object ID oid, which is NULL without grants.
+func formatAccessList(state State, oid int64) types.Datum {
+	relation := findRelation(state, oid)
 	if relation == nil {
 		return types.Null
 	}
-	var entries []types.Datum
-	for _, role := range state.Snapshot().ListRoles() {
-		granted := role.Grants[relation.ID]
-		if role.ID == catalog.PublicID && relation.Namespace != nil && relation.Name == catalog.PublicSchema {
-			granted |= privilege.Usage
+	formatEntry := func(grantee string, granted privilege.Set) types.Datum {
+		if strings.ContainsFunc(grantee, func(character rune) bool {
+			return !unicode.In(character, unicode.Letter, unicode.Digit) && character != '_'
+		}) {
+			grantee = expr.QuoteIdentifier(grantee)
 		}
-		if granted != 0 && role.ID != relation.Owner {
-			entries = append(entries, formatAccessEntry(state, role.ID, granted, relation.Owner))
+		return types.NewString(grantee + "=" + granted.FormatLetters() + "/" + ownerName)
+	}
+	entries := []types.Datum{formatEntry(ownerName, ddl.GetAllPrivileges(relation))}
+	for _, role := range state.Snapshot().ListRoles() {
+		switch granted := role.Grants[relation.ID]; {
+		case granted == 0 || role.ID == catalog.AdministratorID:
+		case role.ID == catalog.PublicID:
+			entries = append(entries, formatEntry("", granted))
+		default:
+			entries = append(entries, formatEntry(role.Name, granted))
 		}
 	}
-	if len(entries) == 0 {
+	if len(entries) == 1 {
 		return types.Null
 	}
-	return types.NewArray(slices.Insert(entries, 0, formatAccessEntry(state, relation.Owner, ddl.GetAllPrivileges(relation), relation.Owner)))
-}
-
-func formatAccessEntry(state State, grantee catalog.RoleID, granted privilege.Set, grantor catalog.RoleID) types.Datum {
-	formatRole := func(id catalog.RoleID) string {
-		switch name := getRoleName(state, id); {
-		case id == catalog.PublicID:
-			return ""
-		case strings.ContainsFunc(name, func(character rune) bool {
-			return !unicode.In(character, unicode.Letter, unicode.Digit) && character != '_'
-		}):
-			return expr.QuoteIdentifier(name)
-		default:
-			return name
-		}
-	}
-	return types.NewString(formatRole(grantee) + "=" + granted.FormatLetters() + "/" + formatRole(grantor))
+	return types.NewArray(entries)
 }
 
 // privilegeTest reports whether role has the privilege called name, in lower case, on object.
 type privilegeTest func(state State, role *catalog.Role, object types.Datum, name string) (bool, error)
 
 func defineRoleFunctions() []*expr.Function {
+	isSuperuserUnless := func(commonName string) privilegeTest {
+		return func(_ State, role *catalog.Role, _ types.Datum, name string) (bool, error) {
+			return name == commonName || role.IsSuperuser, nil
+		}
+	}
 	var functions []*expr.Function
 	for _, name := range []string{"has_table_privilege", "has_sequence_privilege", "has_any_column_privilege"} {
 		functions = slices.Concat(functions,
 			definePrivilegeFunctions(name, "text", hasNamedRelationPrivilege), definePrivilegeFunctions(name, "oid", hasRelationPrivilege))
 	}
 	return slices.Concat(functions,
-		definePrivilegeFunctions("has_database_privilege", "text", func(state State, role *catalog.Role, _ types.Datum, name string) (bool, error) {
-			return name == "connect" || role.IsSuperuser || strings.HasPrefix(name, "temp") && state.Snapshot().ResolvePrivileges(role.ID).CanCreateTemporary, nil
-		}),
+		definePrivilegeFunctions("has_schema_privilege", "text", isSuperuserUnless("usage")),
+		definePrivilegeFunctions("has_schema_privilege", "oid", isSuperuserUnless("usage")),
+		definePrivilegeFunctions("has_database_privilege", "text", isSuperuserUnless("connect")),
 		definePrivilegeFunctions("pg_has_role", "name", hasMembership),
 		defineFunctions("pg_get_userbyid(oid) name", func(state State, arguments []types.Datum) (any, error) {
-			return getRoleName(state, catalog.RoleID(arguments[0].Int())), nil
+			if role := state.Snapshot().LookupRoleID(catalog.RoleID(arguments[0].Int())); role != nil {
+				return role.Name, nil
+			}
+			return "unknown (OID=" + strconv.FormatInt(arguments[0].Int(), 10) + ")", nil
 		}))
 }
 
@@ -203,16 +173,4 @@ func hasMembership(state State, role *catalog.Role, groupName types.Datum, name 
 		return false, err
 	}
 	return role.IsSuperuser || ((name == "member" || name == "usage") && state.Snapshot().ListInheritedRoles(role.ID)[group.ID] != nil), nil
-}
-
-// formatDefaultAccessList implements acldefault for tables, sequences and schemas. Other objects have no privileges.
-func formatDefaultAccessList(state State, arguments []types.Datum) (any, error) {
-	example, isKnown := map[string]*catalog.Relation{
-		"r": {Table: &schema.Table{}}, "s": {Sequence: &catalog.Sequence{}}, "n": {Namespace: &catalog.Namespace{}},
-	}[arguments[0].Text()]
-	if !isKnown {
-		return types.NewArray(nil), nil
-	}
-	owner := catalog.RoleID(arguments[1].Int())
-	return types.NewArray([]types.Datum{formatAccessEntry(state, owner, ddl.GetAllPrivileges(example), owner)}), nil
 }

@@ -51,14 +51,18 @@ func defineSessionFunctions() []*expr.Function {
 	return slices.Concat(
 		defineFunctions("version() text",
 			returnConstant("PostgreSQL "+settings.ServerVersion+" (Tessel) on "+runtime.GOARCH+"-"+runtime.GOOS+", 64-bit")),
-		// No session can hold an advisory lock, but connection pools release them.
-		defineFunctions("pg_advisory_unlock_all() void!", returnConstant(types.NewString(""))),
+		defineFunctions("current_schema() name", returnConstant(UserSchema)),
+		defineFunctions("current_schemas(bool) _name", func(_ State, arguments []types.Datum) (any, error) {
+			if arguments[0].Bool() {
+				return "{pg_catalog,public}", nil
+			}
+			return "{public}", nil
+		}),
 		defineFunctions("current_database() name; current_catalog() name",
 			func(state State, _ []types.Datum) (any, error) { return state.Settings().Database, nil }),
 		defineFunctions("current_user() name; session_user() name; current_role() name; user() name",
 			func(state State, _ []types.Datum) (any, error) { return state.Settings().User, nil }),
 		defineFunctions("pg_backend_pid() int4", func(state State, _ []types.Datum) (any, error) { return int64(state.ProcessID()), nil }),
-		defineFunctions("tessel_decode_row(bytea, bytea) jsonb", decodeRow),
 		defineFunctions("pg_is_in_recovery() bool", returnConstant(false)),
 		defineFunctions("pg_encoding_to_char(int4) name; pg_client_encoding() name; getdatabaseencoding() name", returnConstant("UTF8")),
 		defineFunctions("current_setting(text) text; current_setting(text, bool) text", getCurrentSetting),

@@ -47,7 +47,7 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 	for keyIndex := range splitKeys {
 		for i, array := range arrays {
 			columnType := table.Columns[table.PrimaryKey[i]].Type
-			if keyValues[i], err = state.Settings().GetInputSettings().ParseText(columnType, array[keyIndex].Text()); err != nil {
+			if keyValues[i], err = types.ParseText(columnType, array[keyIndex].Text(), state.Settings().TimeZone); err != nil {
 				return err
 			}
 		}
@@ -74,7 +74,7 @@ func presplitTable(state State, arguments []types.Datum) error {
 	}
 	var bounds [2]uint64
 	for i, argument := range arguments[2:] {
-		value, err := state.Settings().GetInputSettings().ParseText(column.Type, argument.Text())
+		value, err := types.ParseText(column.Type, argument.Text(), state.Settings().TimeZone)
 		if err != nil {
 			return err
 		}

@@ -7,7 +7,6 @@
 package system
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,10 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
-	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
@@ -46,8 +43,6 @@ type State interface {
 	Cluster() *Cluster
 	Registry() *Registry
 	Snapshot() *catalog.Snapshot
-	SearchPath() catalog.SearchPath
-	Names() planner.Catalog
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
@@ -58,8 +53,6 @@ type State interface {
 	RequireSuperuser(action string) error
 	// SendProgress sends a notice at once.
 	SendProgress(text string)
-	// ListAwaitedRowLocks asks the stores once for each statement.
-	ListAwaitedRowLocks() ([]*protocol.RowLockInfo, error)
 	// NextValue and GetLastValue implement nextval and currval.
 	NextValue(sequence *catalog.Relation) (int64, error)
 	GetLastValue(sequence *catalog.Relation) (int64, error)
@@ -77,16 +70,12 @@ type Registry struct {
 // NewRegistry returns all definitions.
 func NewRegistry() *Registry {
 	registry := &Registry{functions: map[string][]*expr.Function{}, procedures: defineProcedures()}
-	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineCommentTables(), defineDependencyTables(), defineInformationSchema(),
-		defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable(), defineCopyProgressTable()})
+	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
+		defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
 	for i, table := range registry.tables {
-		if table.oid = cmp.Or(fixedTableOIDs[table.Name], firstSystemTableOID+int64(i)); table.Schema == catalogSchema && table.Name != keywordsTableName {
-			table.Columns = append(table.Columns, planner.Column{Name: planner.TableOIDColumn, Type: types.OID})
-			table.defaults = append(table.defaults, types.NewInt(table.oid))
-		}
+		table.oid = firstSystemTableOID + int64(i)
 	}
-	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineCommentFunctions(), defineSchemaFunctions(),
-		defineRoleFunctions(), defineSignalFunctions(), defineLockFunctions()) {
+	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
 	}
 	return registry
@@ -105,9 +94,6 @@ func (r *Registry) LookupTable(schemaName, name string) *Table {
 	return nil
 }
 
-// SequenceColumns describes the one row of a sequence.
-var SequenceColumns = []planner.Column{{Name: "last_value", Type: types.Int8}, {Name: "log_cnt", Type: types.Int8}, {Name: "is_called", Type: types.Bool}}
-
 // row holds values by column name. A value is nil, a bool, an int, an int64, a float64,
 // a types.Datum, or a string in the text format of the column's type.
 type row map[string]any
@@ -118,22 +104,13 @@ type Table struct {
 	oid int64
 	// defaults holds the value of each column in a row that lacks it.
 	defaults []types.Datum
-	// visitRows is nil for a table that is always empty.
-	visitRows func(state State, visit func(row) error) error
+	// listRows is nil for a table that is always empty.
+	listRows func(State) ([]row, error)
 }
 
 // defineTable parses columnList, in which a column is "name type" or "name type=default".
 func defineTable(schemaName, name, columnList string, listRows func(State) ([]row, error)) *Table {
-	table := &Table{Relation: planner.Relation{Schema: schemaName, Name: name}}
-	if listRows != nil {
-		table.visitRows = func(state State, visit func(row) error) error {
-			rows, err := listRows(state)
-			if err != nil {
-				return err
-			}
-			return exec.VisitRows(rows, visit)
-		}
-	}
+	table := &Table{Relation: planner.Relation{Schema: schemaName, Name: name}, listRows: listRows}
 	for definition := range strings.SplitSeq(columnList, ",") {
 		definition, defaultText, hasDefault := strings.Cut(strings.TrimSpace(definition), "=")
 		columnName, typeName, _ := strings.Cut(definition, " ")
@@ -178,20 +155,22 @@ func newDatum(valueType types.Type, value any) types.Datum {
 	panic(fmt.Sprintf("cannot convert a %T to %s", value, valueType))
 }
 
-// Read passes all rows of the table to visit, and returns its first error.
-func (t *Table) Read(state State, visit func([]types.Datum) error) error {
-	if t.visitRows == nil {
-		return nil
+// Read returns all rows of the table.
+func (t *Table) Read(state State) ([][]types.Datum, error) {
+	if t.listRows == nil {
+		return nil, nil
 	}
-	return t.visitRows(state, func(values row) error {
-		converted := slices.Clone(t.defaults)
+	rows, err := t.listRows(state)
+	converted := make([][]types.Datum, len(rows))
+	for index, values := range rows {
+		converted[index] = slices.Clone(t.defaults)
 		for i, column := range t.Columns {
 			if value, isSet := values[column.Name]; isSet {
-				converted[i] = newDatum(column.Type, value)
+				converted[index][i] = newDatum(column.Type, value)
 			}
 		}
-		return visit(converted)
-	})
+	}
+	return converted, err
 }
 
 // nullIfEmpty returns text as a row value.

@@ -33,5 +33,3 @@ SELECT percentile_disc(0.2) WITHIN GROUP (ORDER BY body) FROM documents;
 SELECT i % 3, stddev(i * 1000000007::bigint), var_pop(i * 0.25), variance(4611686018427387904 + i), min(i), max(-i) FROM generate_series(-50, 250) i GROUP BY 1;
 SELECT min(i * 7 % 31), max(i * 7 % 31) FROM generate_series(-50, 250) i;
 SELECT f, percentile_disc(0.5) WITHIN GROUP (ORDER BY n), percentile_disc(0.9) WITHIN GROUP (ORDER BY n), percentile_cont(0.3) WITHIN GROUP (ORDER BY n), percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FILTER (WHERE k > 2) FROM b GROUP BY f;
-SELECT sum(0.1::real)::text, avg(0.1::real)::text, (sum(0.1::real) FILTER (WHERE i > 3))::text FROM generate_series(1, 10) i;
-SELECT max(n)::text, min(n)::text, max(f)::text, min(f)::text, max(i)::text FROM (VALUES (1.0, 0::float8, interval '1 day'), (1.000, '-0', '24 hours')) v(n, f, i);

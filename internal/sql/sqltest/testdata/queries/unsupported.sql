@@ -7,7 +7,7 @@ SELECT * FROM ts_debug('x');
 -- unsupported
 SELECT B'01';
 -- unsupported
-SELECT '1.2.3.4'::cidr;
+SELECT '1.2.3.4'::inet;
 -- unsupported
 SELECT t COLLATE "en_US" FROM a;
 -- unsupported
@@ -19,7 +19,9 @@ SELECT xmlelement(name x);
 -- unsupported
 SELECT * FROM a ORDER BY id USING <;
 -- unsupported
-SELECT * FROM a WHERE EXISTS (SELECT FROM b WHERE b.id = a.id FOR UPDATE);
+SELECT * FROM a FOR UPDATE SKIP LOCKED;
+-- unsupported
+SELECT * FROM (SELECT * FROM a FOR UPDATE) x;
 -- unsupported
 SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3));
 -- unsupported
@@ -30,13 +32,3 @@ UPDATE a SET k = b.k FROM b WHERE a.id = b.id RETURNING b.s;
 DELETE FROM totals;
 -- unsupported
 MERGE INTO a USING b ON a.id = b.id WHEN MATCHED THEN DELETE;
--- unsupported
-SELECT ARRAY[1, 2]::int2vector;
--- unsupported
-SELECT v::int[] FROM (VALUES ('1 2'::int2vector), ('3')) t(v);
--- unsupported
-SELECT cardinality(array_append(v, 3::int2)) FROM (VALUES ('1 2'::int2vector), ('3')) t(v);
--- unsupported
-SELECT array_positions(ARRAY['1.0'::jsonb], '1');
--- unsupported
-SELECT width_bucket('10'::jsonb, ARRAY['9'::jsonb]);

@@ -1,6 +1,0 @@
-//go:build invariants || race
-
-package invariants
-
-// Enabled is true with the build tag invariants or race.
-const Enabled = true

@@ -1,0 +1,234 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// campaignStaggerTicks separates the first campaigns of a region's voters, so that one usually suffices.
+	campaignStaggerTicks = 1
+	// preVoteTicks is the time that a round of pre-votes gets. Unlike an election, it waits for no sync.
+	preVoteTicks = 2
+	// electionTicks is the time that an election gets before the next one starts.
+	electionTicks = 5
+	// electionSyncCount is the number of syncs that it gets at least. The candidate and then a voter each
+	// wait for the sync in progress and for their own.
+	electionSyncCount = 4
+	// campaignBackoffTicks is added to these times for each campaign after the first.
+	campaignBackoffTicks = 3
+	// maxCampaignBackoffTicks bounds the interval between the campaigns of one replica.
+	maxCampaignBackoffTicks = 7 * campaignBackoffTicks
+	// leaderSilenceTicks is how long a follower that is not idle trusts a silent leader on a live node.
+	leaderSilenceTicks = 50
+)
+
+// election is a replica's state for choosing a leader. Followers are not ticked in Raft; they campaign
+// when the leader's node is suspected.
+type election struct {
+	// campaignTick is the earliest tick of the next campaign, or 0 if none is planned.
+	campaignTick tick
+	attemptCount int
+	// preVoteDeadline is the tick at which the pre-votes of the last campaign are overdue.
+	preVoteDeadline tick
+	// voteTick is when the term or the vote last changed.
+	voteTick tick
+	// isUrgent exempts the next campaign from pacing, because a request is waiting for a leader.
+	isUrgent bool
+	// isDesignated is true from a split until the replica that the split names has become the leader.
+	isDesignated       bool
+	deferredTimeoutNow *raftpb.Message
+}
+
+// reset is called while the replica has a leader.
+func (e *election) reset() {
+	e.campaignTick, e.attemptCount, e.isUrgent, e.isDesignated = 0, 0, false, false
+}
+
+func (r *Replica) hasLiveLeaderLocked() bool {
+	if r.isLeader() {
+		return r.hasLiveQuorumLocked()
+	}
+	return r.leader != nil && r.leader.peer.isLive() && !r.isDiskStragglerLocked(r.leader.peer) &&
+		(r.timers.isIdle || r.host.getTick()-r.timers.lastContact < leaderSilenceTicks)
+}
+
+// isDiskStragglerLocked reports whether the disk of p, or the local one if p is nil, is slow while those of
+// a live quorum are not. If most disks are slow, a change of leader would not help.
+func (r *Replica) isDiskStragglerLocked(p *peer) bool {
+	if !r.host.isDiskSlow(p) {
+		return false
+	}
+	var responsive memberSet
+	for _, m := range r.members {
+		if r.host.isResponsive(m.peer) {
+			responsive |= m.bit
+		}
+	}
+	return r.voters.isQuorum(responsive)
+}
+
+func (r *Replica) forgetLeaderLocked() {
+	if !r.isLeader() {
+		_ = r.raft.ForgetLeader() // It fails only with leader leases.
+		r.leader = nil
+		r.schedule()
+	}
+}
+
+// getCampaignDelayLocked orders the responsive voters, starting at a different one in each region.
+func (r *Replica) getCampaignDelayLocked() (delay tick) {
+	for i := range r.members {
+		m := r.members[(uint64(i)+uint64(r.regionID))%uint64(len(r.members))]
+		if m.peer == nil {
+			break
+		} else if m.isVoter() && r.host.isResponsive(m.peer) {
+			delay += campaignStaggerTicks
+		}
+	}
+	return delay
+}
+
+func (r *Replica) postponeCampaignLocked(ticks tick) {
+	backoff := min(tick(max(r.election.attemptCount-1, 0))*campaignBackoffTicks, maxCampaignBackoffTicks)
+	r.election.campaignTick = max(r.election.campaignTick, r.host.getTick()+ticks+backoff+r.getCampaignDelayLocked())
+}
+
+// mayVotesBeSyncingLocked reports whether slow disks explain why the current term has no leader yet. A campaign
+// would then discard its votes. The local disk stands for those of the other voters.
+func (r *Replica) mayVotesBeSyncingLocked(now tick) bool {
+	return now < r.election.voteTick+electionSyncCount*r.host.logWriter.estimateSyncTicks(now)
+}
+
+func (r *Replica) tickFollowerLocked(round *tickRound) {
+	e := &r.election
+	if r.host.isDiskSlow(nil) {
+		// This replica will learn late what became of the entries of its leadership. Their callers can ask the new leader.
+		r.proposals.abandonAppended(neverTick)
+	}
+	if r.hasLiveLeaderLocked() {
+		e.reset()
+		return
+	} else if !r.isFitToLeadLocked() {
+		return
+	}
+	if e.campaignTick == 0 {
+		r.postponeCampaignLocked(0)
+	}
+	if round.now >= e.campaignTick && !r.mayVotesBeSyncingLocked(round.now) && (e.isUrgent || round.takeBudget()) {
+		r.campaignLocked(&round.output)
+	}
+}
+
+func (r *Replica) isFitToLeadLocked() bool {
+	return r.hasLiveQuorumLocked() && !r.isDiskStragglerLocked(nil) && !r.host.logWriter.isStalled(r.host.getTick())
+}
+
+func (r *Replica) mayCampaignLocked() bool {
+	return r.findMemberOnPeer(nil).isVoter() && r.isLogElectableLocked(r.log.getLastPosition())
+}
+
+// campaignLocked asks for pre-votes if the replica may lead, and otherwise only tells the others that it has no leader.
+func (r *Replica) campaignLocked(output *dispatcher) {
+	e := &r.election
+	e.attemptCount, e.isUrgent, e.isDesignated = e.attemptCount+1, false, false
+	r.postponeCampaignLocked(preVoteTicks)
+	mayCampaign := r.mayCampaignLocked()
+	if mayCampaign {
+		r.host.metrics.elections.Inc()
+		e.preVoteDeadline = r.host.getTick() + preVoteTicks
+		_ = r.raft.Campaign() // It never fails for a voter.
+		output.schedule(r)
+	}
+	for _, m := range r.members {
+		if m.peer != nil && (!mayCampaign || e.attemptCount > 1 || isMoving(r.state.Region)) {
+			r.sendNoticeLocked(leaderInquiry, m, output)
+		}
+	}
+}
+
+// sendPreVoteGrantLocked delivers a grant that Raft would defer until the log writer is done, even the replica's own.
+// A pre-vote changes no durable state, and behind a slow sync it would arrive after its round has timed out.
+func (r *Replica) sendPreVoteGrantLocked(grant *raftpb.Message, output *dispatcher) {
+	if grant.GetTo() == uint64(r.replicaID) {
+		r.inbox.pushEnvelope(envelope{message: grant})
+		output.schedule(r)
+	} else if e := r.newEnvelope(grant); e.peer != nil {
+		output.send(&e)
+	}
+}
+
+// notifyFollowersLocked replaces the heartbeats of a leader that needs a successor, each of which would end a campaign.
+func (r *Replica) notifyFollowersLocked(kind envelopeKind, output *dispatcher) {
+	for _, m := range r.members {
+		if m.peer != nil {
+			r.sendNoticeLocked(kind, m, output)
+		}
+	}
+}
+
+// handleInquiryLocked adopts the commit position of a replica without a leader.
+//
+// Membership changes take effect when they are applied. If the leader fails before all replicas know
+// that one is committed, a replica with the older configuration may need the vote of one that has a
+// longer log and has become a learner. Neither could ever win, unless the first learns of the commit.
+func (r *Replica) handleInquiryLocked(inquiry *raftpb.Message, sender *member) {
+	if r.requestHeartbeatLocked(sender); sender == r.leader && inquiry.GetTerm() >= r.term {
+		r.forgetLeaderLocked()
+	}
+	committed := logPosition{inquiry.GetLogTerm(), inquiry.GetIndex()}
+	if r.isLeader() || r.hasLiveLeaderLocked() || committed.index <= r.commitIndex || committed.index > r.log.lastIndex ||
+		r.log.getPosition(committed.index) != committed {
+		return
+	}
+	// r.log is as of the last Ready, so the sender must repeat the inquiry if Raft has a newer state.
+	// The sender's term keeps out the leaders from before the commit.
+	if !r.raft.HasReady() {
+		heartbeat := r.newLocalMessage(raftpb.MsgHeartbeat, 0, max(r.term, inquiry.GetTerm()))
+		*heartbeat.Commit = committed.index
+		r.stepLocalLocked(heartbeat)
+	}
+}
+
+// acceptVoteRequestLocked reports whether Raft should get a request for a vote or a pre-vote.
+func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *member, output *dispatcher) bool {
+	r.requestHeartbeatLocked(candidate)
+	// A pre-vote names the term after the candidate's. If that one is above this replica's, its leader is deposed.
+	if candidate == r.leader && request.GetTerm() > r.term || request.GetTerm() > r.term+1 {
+		r.forgetLeaderLocked()
+	}
+	position := logPosition{request.GetLogTerm(), request.GetIndex()}
+	if request.GetType() == raftpb.MsgPreVote {
+		// One node's connectivity problem must not cause an election. But a replica that lags may follow a node
+		// that shares no region with its own, and whose failure it would not detect.
+		if r.hasLiveLeaderLocked() && (r.isLeader() || r.leader.peer == nil || r.leader.peer.regionCount.Load() > 0) {
+			return false
+		} else if request.GetTerm() <= r.term {
+			return true // Raft rejects it, and so tells the candidate the current term.
+		} else if !r.yieldToCandidateLocked(candidate, position, request.GetTerm(), output) {
+			return false
+		}
+	}
+	return (r.voteLimits == nil || request.GetTerm() > r.voteLimits.term) && r.isLogElectableLocked(position)
+}
+
+// yieldToCandidateLocked decides which of two replicas without a leader goes ahead. candidate asks for a
+// pre-vote in term, with a log that ends at position. The result is false if it must get no answer.
+func (r *Replica) yieldToCandidateLocked(candidate *member, position logPosition, term uint64, output *dispatcher) bool {
+	e, now, last := &r.election, r.host.getTick(), r.log.getLastPosition()
+	if position.isBefore(last) {
+		// The candidate cannot get this vote, so waiting for this replica's turn would only lose time.
+		if now >= e.preVoteDeadline && r.role != raft.StateCandidate && r.isFitToLeadLocked() {
+			r.campaignLocked(output)
+		}
+		return true
+	}
+	// If two candidates granted each other's pre-votes, both would vote for themselves. The parity of the
+	// region ID spreads the wins over the nodes.
+	isTie := position == last && term == r.term+1 && now < e.preVoteDeadline && r.raft.BasicStatus().RaftState == raft.StatePreCandidate
+	if isTie && uint64(r.replicaID) < candidate.replicaID == (r.regionID%2 == 0) {
+		return false
+	}
+	e.campaignTick = max(e.campaignTick, now+preVoteTicks)
+	return true
+}

@@ -1,0 +1,220 @@
+package replication
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+const (
+	peerHeartbeatTicks = 2
+	// suspicionTicks is the silence after which a peer is suspected, on a node that is not overloaded.
+	suspicionTicks = 6
+	// maxGraceTicks bounds the time that is added to suspicionTicks on an overloaded node.
+	maxGraceTicks = 24
+	// diskProbeTicks is the interval of the synced write that detects a stalled disk.
+	diskProbeTicks = 5
+	// slowSyncTicks is the duration of a sync after which busy regions replace this node as their leader.
+	slowSyncTicks = 5
+	// successorTicks is the time that this takes, or in which the peers report that their disks are slow too.
+	successorTicks = 3
+	// diskStallTicks is the duration of a sync after which the node tells its peers to replace it.
+	diskStallTicks = 20
+	// replyTicks is how long a node sends heartbeats to a peer that asked for them.
+	replyTicks = 50
+)
+
+// liveness is the failure detector of one peer. A peer is live if heartbeats flow in both directions
+// and its disk completes syncs. Liveness affects only progress, never safety.
+type liveness struct {
+	// isSuspected is written by the ticker.
+	isSuspected atomic.Bool
+	// isDiskSlow and isLinkSlow are as of the peer's last heartbeat.
+	isDiskSlow, isLinkSlow atomic.Bool
+	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
+	scope atomic.Pointer[callScope]
+
+	// reportDeadline is the tick until which the peer is monitored for a recovery.
+	reportDeadline atomic.Int64
+
+	mutex sync.Mutex
+	// silentTicks counts the ticks in which a heartbeat was expected, since the last one.
+	silentTicks tick
+	// replyDeadline is the tick until which the peer expects heartbeats.
+	replyDeadline tick
+	incarnation   uint64
+	hasRestarted  bool
+	isUnusable    bool
+	link          linkLatency
+}
+
+// callScope is the lifetime of the calls that start between two suspicions of a peer.
+type callScope struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+// renewCallScope cancels the calls to the peer that are in flight.
+func (p *peer) renewCallScope() {
+	ctx, cancel := context.WithCancel(p.host.ctx)
+	if previous := p.liveness.scope.Swap(&callScope{ctx, cancel}); previous != nil {
+		previous.cancel()
+	}
+}
+
+// newCallContext returns a context that ends after timeout, or when the peer becomes suspected.
+func (p *peer) newCallContext(timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(p.liveness.scope.Load().ctx, timeout)
+}
+
+// isDiskSlow reports whether a sync of p, or of this node if p is nil, is overdue.
+func (h *Host) isDiskSlow(p *peer) bool {
+	if p == nil {
+		return h.hasSlowSync.Load()
+	}
+	return p.liveness.isDiskSlow.Load()
+}
+
+// isResponsive reports whether p, or this node if p is nil, can be expected to acknowledge an entry soon.
+func (h *Host) isResponsive(p *peer) bool { return p.isLive() && !h.isDiskSlow(p) && !h.isLinkSlow(p) }
+
+func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
+	if protocol.NodeID(heartbeat.ToNodeId) != h.config.NodeID {
+		return
+	}
+	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
+	p.learnedAddress.Store(&heartbeat.FromAddress)
+	h.receiveEnvelopes(p, heartbeat.Envelopes)
+	l := &p.liveness
+	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
+	l.isLinkSlow.Store(heartbeat.IsLinkSlow)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.link.recordHeartbeat(heartbeat, time.Since(h.startTime))
+	l.hasRestarted = l.hasRestarted || l.incarnation != 0 && l.incarnation != heartbeat.Incarnation
+	l.silentTicks, l.incarnation, l.isUnusable = 0, heartbeat.Incarnation, !heartbeat.IsUsable
+	if heartbeat.ExpectsHeartbeats {
+		l.replyDeadline = h.getTick() + replyTicks
+	}
+}
+
+// failureDetector is the ticker's state for liveness.
+type failureDetector struct {
+	host *Host
+	// recentDelay is a decaying maximum of how late this node's ticks ran. When the machine is saturated,
+	// heartbeats are late by similar amounts, and suspecting their senders would only add elections.
+	recentDelay, previousDelay time.Duration
+	lastHeartbeat              tick
+	latencyDetector
+}
+
+// updateTimeout returns the silence after which a peer is suspected, given how late this tick ran.
+// One late tick is a pause of the process, and extends nothing.
+func (d *failureDetector) updateTimeout(delay time.Duration) tick {
+	d.recentDelay = max(min(delay, d.previousDelay, time.Second), d.recentDelay-d.recentDelay/32)
+	d.previousDelay = delay
+	return suspicionTicks + min(tick(8*d.recentDelay/tickInterval), maxGraceTicks)
+}
+
+func (d *failureDetector) checkPeers(now tick, due time.Time) {
+	h, delay := d.host, time.Since(due)
+	timeout := d.updateTimeout(delay)
+	hasSlowSync := h.logWriter.getSyncTicks(now) > slowSyncTicks+timeout-suspicionTicks
+	if !h.hasSlowSync.Load() {
+		h.slowSyncStart.Store(int64(now))
+	}
+	hasDiskChanged := h.hasSlowSync.Swap(hasSlowSync) != hasSlowSync
+	if hasDiskChanged || due.UnixNano()/int64(tickInterval)%peerHeartbeatTicks == 0 || now-d.lastHeartbeat >= peerHeartbeatTicks {
+		d.lastHeartbeat = now
+	} else {
+		h.logWriter.nonEmpty.Notify() // The next heartbeats carry the acknowledgements of background entries.
+	}
+	d.checkLatency(h, now)
+	for _, p := range h.peers.listPeers() {
+		d.checkPeer(p, now, timeout)
+	}
+}
+
+func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
+	h, l := d.host, &p.liveness
+	sharesRegion, wasSuspected := p.regionCount.Load() > 0 || now < tick(l.reportDeadline.Load()), !p.isLive()
+	l.mutex.Lock()
+	isMonitored := sharesRegion || now < l.replyDeadline
+	if isMonitored {
+		l.silentTicks++
+	} else {
+		l.silentTicks, l.isUnusable = 0, false
+		l.isDiskSlow.Store(false)
+		l.isLinkSlow.Store(false)
+		l.link = linkLatency{}
+	}
+	// A longer timeout does not clear a suspicion; only a heartbeat does.
+	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks
+	isSuspected, hasRestarted := isSilent || l.isUnusable, l.hasRestarted
+	l.hasRestarted = false
+	clockOffset := l.link.clockOffset
+	l.mutex.Unlock()
+
+	l.isSuspected.Store(isSuspected)
+	hasChanged := isSuspected != wasSuspected
+	if sharesRegion && (hasChanged || hasRestarted) {
+		h.config.Logger.Info("peer changed", "peer_node_id", p.nodeID, "is_live", !isSuspected, "has_restarted", hasRestarted)
+		if hasChanged && isSuspected {
+			h.metrics.suspicions.Inc()
+			p.renewCallScope()
+		}
+		h.peerChanges.push(peerChange{p, hasRestarted})
+	}
+	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat) {
+		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
+			FromNodeId:        uint64(h.config.NodeID),
+			ToNodeId:          uint64(p.nodeID),
+			FromAddress:       h.config.Address,
+			Incarnation:       h.incarnation,
+			IsUsable:          !isSilent && !h.isStalled(now),
+			ExpectsHeartbeats: sharesRegion,
+			Envelopes:         p.takeBackgroundEnvelopes(),
+			IsDiskSlow:        h.isDiskSlow(nil),
+			SendTime:          int64(time.Since(h.startTime)),
+			ClockOffset:       int64(clockOffset),
+			Latency:           int64(d.latency),
+			IsLinkSlow:        h.isLinkSlow(nil),
+		})
+	}
+}
+
+// isStalled reports whether the node's syncs or the ticks of its replicas have stopped.
+func (h *Host) isStalled(now tick) bool {
+	return h.logWriter.isStalled(now) || now-tick(h.lastReplicaTick.Load()) > diskStallTicks+maxGraceTicks
+}
+
+// peerChange means that a peer has become live or suspected, or has restarted.
+type peerChange struct {
+	peer         *peer
+	hasRestarted bool
+}
+
+// handlePeerChange wakes the replica if it has to react to a change of the peer's liveness.
+func (r *Replica) handlePeerChange(p *peer, hasRestarted bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return
+	}
+	if hasRestarted && r.voteLimits != nil {
+		r.voteLimits.markRestarted(p)
+	}
+	if r.isLeader() {
+		if m := r.findMemberOnPeer(p); m != nil && p.isLive() {
+			r.requestHeartbeatLocked(m)
+		}
+	} else if r.leader != nil && r.leader.peer == p {
+		r.wakeLocked()
+		if hasRestarted {
+			r.forgetLeaderLocked()
+		}
+	}
+}

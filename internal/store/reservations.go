@@ -1,0 +1,140 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// reservationTimeout is how long a rerun may take from its turn to its prewrite before the next one starts.
+const reservationTimeout = 100 * time.Millisecond
+
+// reservationTable orders the reruns on contended keys.
+//
+// Under snapshot isolation, waiting for a lock does not help a transaction that has already read the
+// key: it fails if the holder commits. Reruns that all start at once fail again, all but a random one.
+// So a rerun waits for its turn before it takes its snapshot, and younger prewrites of the key fail
+// until it has written. The table is in one leader's memory and affects only progress.
+type reservationTable struct {
+	mutex sync.Mutex
+	// queues has, for each key, the reservation whose turn it is and then the others, oldest first.
+	queues map[string][]*reservation
+	// byPriority holds the same reservations. A rerun has at most one.
+	byPriority map[protocol.Timestamp]*reservation
+}
+
+type reservation struct {
+	key      string
+	priority protocol.Timestamp
+	// turn is closed when the reservation becomes the first of its queue.
+	turn chan struct{}
+	// expiry is set when the rerun is told to start.
+	expiry *time.Timer
+}
+
+func (s *Store) handleReserve(ctx context.Context, request *protocol.ReserveRequest) (*protocol.ReserveResponse, error) {
+	replica := s.host.FindReplica(request.GetKey())
+	if replica == nil || !replica.Status().IsLeader {
+		return &protocol.ReserveResponse{}, nil
+	}
+	reserved := s.reservations.add(request.GetKey(), protocol.Timestamp(request.GetPriority()))
+	defer s.reservations.startExpiry(reserved)
+	waitCtx, cancel := context.WithTimeout(ctx, maxLockWait)
+	defer cancel()
+	select {
+	case <-reserved.turn:
+	case <-waitCtx.Done():
+	}
+	// A snapshot taken before the current holder commits would conflict with it.
+	for waiter := s.newLockWaiter(replica.Region().ID()); ; {
+		blockers, released := s.rows.WatchKey(waiter.regionID, request.GetKey())
+		if len(blockers) == 0 || !s.isLeader(waiter.regionID) || !waiter.waitForRelease(waitCtx, blockers, released) {
+			return &protocol.ReserveResponse{}, ctx.Err()
+		}
+	}
+}
+
+func (t *reservationTable) add(key keys.Key, priority protocol.Timestamp) *reservation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.queues == nil {
+		t.queues, t.byPriority = map[string][]*reservation{}, map[protocol.Timestamp]*reservation{}
+	}
+	t.removeLocked(t.byPriority[priority])
+	added := &reservation{key: string(key), priority: priority, turn: make(chan struct{})}
+	queue, index := t.queues[added.key], 0
+	if len(queue) == 0 {
+		close(added.turn)
+	} else {
+		index, _ = slices.BinarySearchFunc(queue[1:], priority, func(other *reservation, priority protocol.Timestamp) int {
+			return cmp.Compare(other.priority, priority)
+		})
+		index++
+	}
+	t.queues[added.key], t.byPriority[priority] = slices.Insert(queue, index, added), added
+	return added
+}
+
+// startExpiry ends the reservation after reservationTimeout, or at once if its turn has not come.
+func (t *reservationTable) startExpiry(reserved *reservation) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if queue := t.queues[reserved.key]; len(queue) == 0 || queue[0] != reserved {
+		t.removeLocked(reserved)
+		return
+	}
+	reserved.expiry = time.AfterFunc(reservationTimeout, func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.removeLocked(reserved)
+	})
+}
+
+// release ends the reservation of the rerun with the priority, if it was told to start.
+func (t *reservationTable) release(priority protocol.Timestamp) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if reserved := t.byPriority[priority]; reserved != nil && reserved.expiry != nil {
+		reserved.expiry.Stop()
+		t.removeLocked(reserved)
+	}
+}
+
+func (t *reservationTable) removeLocked(reserved *reservation) {
+	if reserved == nil || t.byPriority[reserved.priority] != reserved {
+		return
+	}
+	delete(t.byPriority, reserved.priority)
+	index := slices.Index(t.queues[reserved.key], reserved)
+	queue := slices.Delete(t.queues[reserved.key], index, index+1)
+	if len(queue) == 0 {
+		delete(t.queues, reserved.key)
+		return
+	}
+	if t.queues[reserved.key] = queue; index == 0 {
+		close(queue[0].turn)
+	}
+}
+
+// findOlder returns a key of the prewrite on which it is the turn of an older transaction, or nil.
+func (t *reservationTable) findOlder(prewrite *protocol.Prewrite) keys.Key {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.queues) == 0 {
+		return nil
+	}
+	mutations, _ := mvcc.ParseMutationList(prewrite.GetMutations()) // CheckPrewrite reports a malformed list.
+	for i := range mutations.Len() {
+		key := mutations.Get(i).Key
+		if queue := t.queues[string(key)]; len(queue) > 0 && queue[0].priority < protocol.Timestamp(prewrite.GetPriority()) {
+			return key
+		}
+	}
+	return nil
+}
