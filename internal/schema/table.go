@@ -91,9 +91,9 @@ func (t *Table) AddColumn(column Column) int {
 	return len(t.Columns) - 1
 }
 
-// FindColumn returns the ordinal of the column called name.
+// FindColumn returns the ordinal of the column called name. It never returns a hidden column, which no statement may name.
 func (t *Table) FindColumn(name string) (ordinal int, found bool) {
-	ordinal = slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
+	ordinal = slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name && !column.IsHidden })
 	return ordinal, ordinal >= 0
 }
 

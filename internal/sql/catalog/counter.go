@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/bits"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	maxBlockSize    = 1 << 16
 	blockGrowth     = 4
 	blockGrowthTime = time.Second
+	// A gateway never returns unused values, so a block has at most 1/minBlockCount of those that remain.
+	minBlockCount = 1024
 )
 
 // counter is a gateway's reserved block [next, end) of one stored counter.
@@ -37,8 +40,13 @@ type counter struct {
 	reservedTime time.Time
 }
 
-// reserveValues advances a stored counter by count, in a transaction of its own, and returns its old value.
+// reserveValues advances a stored counter by count, and returns its old value.
 func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint64) (first uint64, err error) {
+	return c.advanceCounter(ctx, id, func(uint64) uint64 { return count })
+}
+
+// advanceCounter adds getCount(first) to a stored counter, in a transaction of its own, and returns its old value first.
+func (c *Catalog) advanceCounter(ctx context.Context, id keys.TableID, getCount func(first uint64) uint64) (first uint64, err error) {
 	key := newSystemKey(countersTableID, id)
 	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
 		encoded, err := transaction.Get(ctx, key)
@@ -48,7 +56,11 @@ func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint
 		if err := decodeValue(encoded, &first); err != nil {
 			return err
 		}
-		if encoded, err = encodeValue(first + count); err != nil {
+		end, carry := bits.Add64(first, getCount(first), 0)
+		if carry != 0 {
+			return sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "counter %d has reached its limit at %d", id, first)
+		}
+		if encoded, err = encodeValue(end); err != nil {
 			return err
 		}
 		return transaction.Put(key, encoded)
@@ -60,8 +72,8 @@ func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint
 	return first, err
 }
 
-// takeValue returns a value of the counter that no gateway has returned before.
-func (c *Catalog) takeValue(ctx context.Context, id keys.TableID) (uint64, error) {
+// takeValue returns a value of the counter that no gateway has returned before. Values above lastValue are of no use to the caller.
+func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, lastValue uint64) (uint64, error) {
 	entry, isFound := c.counters.Load(id)
 	if !isFound {
 		entry, _ = c.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1)})
@@ -72,14 +84,16 @@ func (c *Catalog) takeValue(ctx context.Context, id keys.TableID) (uint64, error
 	}
 	defer block.permit.Release()
 	if block.next == block.end {
-		size := uint64(minBlockSize)
+		maxSize := uint64(minBlockSize)
 		if time.Since(block.reservedTime) < blockGrowthTime {
-			size = min(block.blockSize*blockGrowth, maxBlockSize)
+			maxSize = min(block.blockSize*blockGrowth, maxBlockSize)
 		}
-		first, err := c.reserveValues(ctx, id, size)
+		getSize := func(first uint64) uint64 { return min(maxSize, 1+(lastValue-min(first, lastValue))/minBlockCount) }
+		first, err := c.advanceCounter(ctx, id, getSize)
 		if err != nil {
 			return 0, err
 		}
+		size := getSize(first)
 		block.next, block.end, block.blockSize, block.reservedTime = first, first+size, size, time.Now()
 	}
 	block.next++
@@ -88,26 +102,27 @@ func (c *Catalog) takeValue(ctx context.Context, id keys.TableID) (uint64, error
 
 // NextRowID returns a unique hidden key. The keys of one gateway increase.
 func (c *Catalog) NextRowID(ctx context.Context) (int64, error) {
-	value, err := c.takeValue(ctx, rowIDCounter)
+	value, err := c.takeValue(ctx, rowIDCounter, math.MaxUint64)
 	return int64(value), err
 }
 
 // NextValue returns an unused value of a sequence. Values are in order on each gateway, and may have gaps.
 func (c *Catalog) NextValue(ctx context.Context, relation *Relation) (int64, error) {
 	sequence := relation.Sequence
-	index, err := c.takeValue(ctx, sequence.CounterID)
+	// Unsigned arithmetic holds any distance between two int64 values.
+	step, distance := uint64(sequence.Increment), uint64(sequence.Maximum-sequence.Origin)
+	if sequence.Increment < 0 {
+		step, distance = -step, uint64(sequence.Origin-sequence.Minimum)
+	}
+	lastIndex := distance / step
+	index, err := c.takeValue(ctx, sequence.CounterID, lastIndex)
 	if err != nil {
 		return 0, err
 	}
 	if sequence.IsOriginUsed {
 		index++
 	}
-	// Unsigned arithmetic holds any distance between two int64 values.
-	step, distance := uint64(sequence.Increment), uint64(sequence.Maximum-sequence.Origin)
-	if sequence.Increment < 0 {
-		step, distance = -step, uint64(sequence.Origin-sequence.Minimum)
-	}
-	if overflow, offset := bits.Mul64(index, step); overflow != 0 || offset > distance {
+	if index > lastIndex {
 		return 0, sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "nextval: reached the limit of sequence %q", relation.Name)
 	}
 	return sequence.Origin + int64(index)*sequence.Increment, nil

@@ -99,7 +99,8 @@ func (r *Restoration) AppendNewKey(buffer []byte, key keys.Key) keys.Key {
 // Publish makes the relations and roles visible.
 func (r *Restoration) Publish(ctx context.Context) error {
 	// New hidden keys must exceed the restored ones. Gateways discard their blocks when they load the new catalog.
-	if _, err := r.catalog.reserveValues(ctx, rowIDCounter, r.image.Counters[rowIDCounter]); err != nil {
+	restoredEnd := r.image.Counters[rowIDCounter]
+	if _, err := r.catalog.advanceCounter(ctx, rowIDCounter, func(first uint64) uint64 { return restoredEnd - min(first, restoredEnd) }); err != nil {
 		return err
 	}
 	return r.catalog.RunChange(ctx, func(ctx context.Context, editor *Editor) error {

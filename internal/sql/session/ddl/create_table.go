@@ -74,9 +74,9 @@ func (b *tableBuilder) finish() error {
 	return b.Editor.Put(b.relation)
 }
 
+// hasColumn reports whether name is in use, also by the hidden key.
 func (b *tableBuilder) hasColumn(name string) bool {
-	_, isFound := b.table.FindColumn(name)
-	return isFound
+	return slices.ContainsFunc(b.table.Columns, func(column schema.Column) bool { return column.Name == name })
 }
 
 func (b *tableBuilder) findColumn(name string) (int, *sqlerror.Error) {

@@ -101,10 +101,10 @@ func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) e
 		if isPresent {
 			return NewUniqueViolation(w.Table, key)
 		}
-	}
-	if w.Write.OnConflict != nil {
-		// With Put, a concurrent insert is a conflict and not a unique violation.
-		return w.Buffer.beginWrite(key).Put(key, value)
+		if w.Write.OnConflict != nil {
+			// With Put, a concurrent insert is a conflict and not a unique violation.
+			return w.Buffer.beginWrite(key).Put(key, value)
+		}
 	}
 	err := w.Buffer.beginWrite(key).Insert(key, value)
 	if _, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {
