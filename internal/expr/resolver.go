@@ -23,6 +23,8 @@ type Resolver struct {
 	Functions map[string][]*Function
 	// DeferredLiteralCasts receives the casts of literals that depend on the Environment.
 	DeferredLiteralCasts []*Expr
+	// VisitLiteralCast, unless nil, receives every cast of a literal of unknown type.
+	VisitLiteralCast func(cast *Expr)
 	// RelationLiterals receives the text of each literal that is read as a regclass.
 	RelationLiterals []string
 }
@@ -98,6 +100,9 @@ func (r *Resolver) foldCast(cast *Expr) (*Expr, error) {
 	source := cast.Arguments[0]
 	if source.Kind != KindConstant {
 		return cast, nil
+	}
+	if r.VisitLiteralCast != nil && isUnknown(source.Type) {
+		r.VisitLiteralCast(cast)
 	}
 	value, err := cast.Evaluate(&Environment{}, nil)
 	if err != nil {

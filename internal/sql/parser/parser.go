@@ -24,7 +24,16 @@ type Statement struct {
 	Text string
 	// Source is the whole input of Parse. Locations in Node are byte offsets into it.
 	Source string
+	// location is the byte offset of Text in Source.
+	location int32
 }
+
+const (
+	// whitespace lists the characters that the scanner skips.
+	whitespace = " \t\n\r\f\v"
+	// expressionPrefix precedes the text that ParseExpression and ParseQuery parse, and so shifts their locations.
+	expressionPrefix = "SELECT ("
+)
 
 // Parse parses a string of semicolon-separated statements. Input with only
 // whitespace and comments has none.
@@ -45,7 +54,11 @@ func Parse(sql string) ([]Statement, error) {
 		if raw.StmtLen > 0 {
 			text = text[:raw.StmtLen]
 		}
-		statements[i] = Statement{Node: convertSelectInto(raw.Stmt), Text: strings.TrimSpace(text), Source: sql}
+		trimmed := strings.TrimLeft(text, whitespace)
+		statements[i] = Statement{
+			Node: convertSelectInto(raw.Stmt), Text: strings.TrimRight(trimmed, whitespace), Source: sql,
+			location: raw.StmtLocation + int32(len(text)-len(trimmed)),
+		}
 	}
 	return statements, nil
 }
@@ -66,7 +79,7 @@ func convertSelectInto(node *pg.Node) *pg.Node {
 
 // ParseExpression parses one scalar expression, such as a stored DEFAULT or CHECK.
 func ParseExpression(sql string) (*pg.Node, error) {
-	statements, err := Parse("SELECT (" + sql + "\n)")
+	statements, err := Parse(expressionPrefix + sql + "\n)")
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +90,15 @@ func ParseExpression(sql string) (*pg.Node, error) {
 	return targets[0].GetResTarget().GetVal(), nil
 }
 
+// ParseQuery parses one query, such as that of a stored view.
+func ParseQuery(sql string) (*pg.Node, error) {
+	node, err := ParseExpression(sql)
+	if err == nil && node.GetSubLink().GetSubLinkType() != pg.SubLinkType_EXPR_SUBLINK {
+		err = sqlerror.New(sqlerror.SyntaxError, "expected one query, got %q", sql)
+	}
+	return node.GetSubLink().GetSubselect(), err
+}
+
 // ParseQualifiedName returns the parts of a dotted name. The prefix makes the parser accept keywords as parts.
 func ParseQualifiedName(text string) ([]string, error) {
 	node, err := ParseExpression("prefix." + text)
@@ -84,30 +106,6 @@ func ParseQualifiedName(text string) ([]string, error) {
 		return nil, sqlerror.New(sqlerror.InvalidName, "invalid name syntax: %q", text)
 	}
 	return ListNames(node.GetColumnRef().Fields[1:]), nil
-}
-
-// FormatStatement returns SQL text that parses to the statement node.
-func FormatStatement(node *pg.Node) (string, error) {
-	// Deparse requires the tree version of the library, which only Parse reports.
-	tree, err := pg.Parse("")
-	if err != nil {
-		return "", convertError(err)
-	}
-	tree.Stmts = []*pg.RawStmt{{Stmt: node}}
-	text, err := pg.Deparse(tree)
-	if err != nil {
-		return "", convertError(err)
-	}
-	return text, nil
-}
-
-// FormatExpression returns SQL text that ParseExpression parses to node.
-func FormatExpression(node *pg.Node) (string, error) {
-	text, err := FormatStatement(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
-		TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(node, 0)},
-		Op:         pg.SetOperation_SETOP_NONE,
-	}}})
-	return strings.TrimPrefix(text, "SELECT "), err
 }
 
 // ListNames returns the values of a list of String nodes, such as a qualified name.

@@ -74,15 +74,8 @@ func TestLongFlatStatementsAreAccepted(t *testing.T) {
 	}
 }
 
-func TestExpressionRoundTrip(t *testing.T) {
-	const text = "amount >= 0 AND lower(name) <> 'x'"
-	node, err := ParseExpression(text)
-	require.NoError(t, err)
-	formatted, err := FormatExpression(node)
-	require.NoError(t, err)
-	require.Equal(t, text, formatted)
-
-	_, err = ParseExpression("1), (2")
+func TestParseExpressionRejectsList(t *testing.T) {
+	_, err := ParseExpression("1), (2")
 	require.Error(t, err)
 }
 

@@ -154,10 +154,16 @@ func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *e
 	b.chargeExpansion(proto.Size(call))
 	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
 	return must(b.resolver.CallInternal(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {
-		collect := proto.CloneOf(call)
-		collect.Funcname, collect.Args = []*pg.Node{pg.MakeStrNode(string(plan.ArrayAgg))}, []*pg.Node{argument}
-		return b.bindFunction(s, collect)
+		return b.bindFunction(s, replaceFunction(call, plan.ArrayAgg, argument))
 	})...))
+}
+
+// replaceFunction returns a call of function with the DISTINCT, ORDER BY, FILTER and OVER clauses of call.
+func replaceFunction(call *pg.FuncCall, function plan.AggregateFunction, arguments ...*pg.Node) *pg.FuncCall {
+	return &pg.FuncCall{
+		Funcname: []*pg.Node{pg.MakeStrNode(string(function))}, Args: arguments, Location: call.Location,
+		AggDistinct: call.AggDistinct, AggOrder: call.AggOrder, AggWithinGroup: call.AggWithinGroup, AggFilter: call.AggFilter, Over: call.Over,
+	}
 }
 
 // isSetFunction reports whether name is a set-returning function, of the executor or with an array form.

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -8,6 +10,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -17,9 +20,7 @@ import (
 // NormalizeViewLiterals returns the text of query with such literals evaluated in environment.
 func NormalizeViewLiterals(catalog Catalog, environment *expr.Environment, query string) (string, error) {
 	return runBinder(catalog, "", nil, func(b *binder) string {
-		node := must(parser.Parse(query))[0].Node
-		b.normalizeLiterals(environment, func() { b.bindStatement(node) })
-		return must(parser.FormatStatement(node))
+		return b.normalizeLiterals(environment, parser.ParseQuery, query, func(node *pg.Node) { b.bindStatement(node) })
 	})
 }
 
@@ -27,10 +28,7 @@ func NormalizeViewLiterals(catalog Catalog, environment *expr.Environment, query
 func NormalizeTableLiterals(catalog Catalog, environment *expr.Environment, table *schema.Table) error {
 	_, err := runBinder(catalog, "", nil, func(b *binder) struct{} {
 		normalize := func(text *string, bind func(*pg.Node)) {
-			node := must(parser.ParseExpression(*text))
-			if b.normalizeLiterals(environment, func() { bind(node) }) {
-				*text = must(parser.FormatExpression(node))
-			}
+			*text = b.normalizeLiterals(environment, parser.ParseExpression, *text, bind)
 		}
 		for i, column := range table.Columns {
 			if column.Default != "" {
@@ -45,14 +43,42 @@ func NormalizeTableLiterals(catalog Catalog, environment *expr.Environment, tabl
 	return err
 }
 
-// normalizeLiterals modifies the syntax tree that bind binds, and reports whether it has changed.
-func (b *binder) normalizeLiterals(environment *expr.Environment, bind func()) bool {
-	b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
-	bind()
-	for _, cast := range b.resolver.DeferredLiteralCasts {
-		if text := b.literals[cast.Arguments[0]].GetSval(); text != nil {
-			text.Sval = types.FormatText(cast.Type, must(cast.Evaluate(environment, nil)), time.UTC)
+// normalizeLiterals parses and binds text, and returns it with such literals evaluated.
+func (b *binder) normalizeLiterals(environment *expr.Environment, parse func(string) (*pg.Node, error), text string, bind func(*pg.Node)) string {
+	return must(parser.ReplaceLiterals(parse, text, func(node *pg.Node) map[*pg.A_Const]string {
+		casts, values := map[*pg.A_Const][]*expr.Expr{}, map[*pg.A_Const]string{}
+		b.literals, b.resolver.DeferredLiteralCasts = map[*expr.Expr]*pg.A_Const{}, nil
+		b.resolver.VisitLiteralCast = func(cast *expr.Expr) {
+			literal := b.literals[cast.Arguments[0]]
+			casts[literal] = append(casts[literal], cast)
+		}
+		bind(node)
+		for _, cast := range b.resolver.DeferredLiteralCasts {
+			if literal := b.literals[cast.Arguments[0]]; literal.GetSval() != nil && values[literal] == "" {
+				values[literal] = formatLiteral(environment, casts[literal])
+			}
+		}
+		return values
+	}))
+}
+
+// formatLiteral returns a text that gives each of casts, in every session, the value that it has in environment.
+// BETWEEN and IN cast one literal to the type of each value that they compare it with.
+func formatLiteral(environment *expr.Environment, casts []*expr.Expr) string {
+	values := mapSlice(casts, func(cast *expr.Expr) types.Datum { return must(cast.Evaluate(environment, nil)) })
+	isValid := func(text string) bool {
+		return slices.EqualFunc(casts, values, func(cast *expr.Expr, value types.Datum) bool {
+			folded, err := new(expr.Resolver).Coerce(expr.NewConstant(types.NewString(text), types.Unknown), cast.Type, expr.Explicit)
+			return err == nil && folded.Kind == expr.KindConstant && types.Compare(folded.Value, value) == 0
+		})
+	}
+	for _, location := range []*time.Location{time.UTC, cmp.Or(environment.TimeZone.Location, time.UTC)} {
+		for i, cast := range casts {
+			if text := types.FormatText(cast.Type, values[i], location); len(casts) == 1 || isValid(text) {
+				return text
+			}
 		}
 	}
-	return len(b.resolver.DeferredLiteralCasts) > 0
+	panic(bindFailure{sqlerror.Unsupported("storing the literal %q with several types", casts[0].Arguments[0].Value.Text()).
+		WithHint("Write each comparison separately, or cast the literal.")})
 }

@@ -88,7 +88,7 @@ func (e *memoryEngine) run(ctx context.Context, s statement) (r result, err erro
 	case *pg.Node_ViewStmt:
 		view := &planner.Relation{Schema: "public", Name: node.ViewStmt.View.Relname, IsStored: true}
 		e.relations[view.Name] = view
-		view.ViewQuery, err = parser.FormatStatement(node.ViewStmt.Query)
+		view.ViewQuery, err = parser.NewExcerpter(parsed[0]).ExtractViewQuery(node.ViewStmt)
 		return r, err
 	}
 	planned, err := planner.Plan(e, parsed[0], nil)

@@ -105,7 +105,7 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 	case command.Def == nil:
 		column.Default = ""
 	default:
-		column.Default, err = parser.FormatExpression(command.Def)
+		column.Default, err = b.excerpter.ExtractExpression(command.Def)
 	}
 	return err
 }

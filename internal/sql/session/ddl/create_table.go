@@ -238,7 +238,7 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 			return sqlerror.New(sqlerror.SyntaxError, "multiple default values specified for column %q", column.Name)
 		}
 		if constraint.Contype == pg.ConstrType_CONSTR_DEFAULT {
-			column.Default, err = parser.FormatExpression(constraint.RawExpr)
+			column.Default, err = b.excerpter.ExtractExpression(constraint.RawExpr)
 			return err
 		}
 		column.Identity = schema.IdentityByDefault
@@ -287,7 +287,7 @@ func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string)
 	if constraint.Conname != "" && b.hasConstraint(constraint.Conname) {
 		return sqlerror.New(sqlerror.DuplicateObject, "constraint %q for relation %q already exists", constraint.Conname, b.table.Name)
 	}
-	text, err := parser.FormatExpression(constraint.RawExpr)
+	text, err := b.excerpter.ExtractExpression(constraint.RawExpr)
 	name := cmp.Or(constraint.Conname, chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), "check", b.hasConstraint))
 	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text, IsValidating: b.mayHaveRows})
 	return err

@@ -32,6 +32,8 @@ type Executor struct {
 	Catalog     planner.Catalog
 	Environment *expr.Environment
 	SendNotice  func(*sqlerror.Error)
+	// excerpter has the statement that Execute runs.
+	excerpter *parser.Excerpter
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.
@@ -73,6 +75,7 @@ func formatEnum(name, prefix string) string {
 
 // Execute runs parsed, for which GetCommand is not "".
 func (e *Executor) Execute(ctx context.Context, parsed parser.Statement) error {
+	e.excerpter = parser.NewExcerpter(parsed)
 	switch statement := parsed.Node.Node.(type) {
 	case *pg.Node_CreateStmt:
 		return e.createTable(ctx, statement.CreateStmt)

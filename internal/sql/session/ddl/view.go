@@ -33,7 +33,7 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 	if err != nil {
 		return err
 	}
-	if view.Query, err = parser.FormatStatement(statement.Query); err != nil {
+	if view.Query, err = e.excerpter.ExtractViewQuery(statement); err != nil {
 		return err
 	}
 	if view.Query, err = planner.NormalizeViewLiterals(e.Catalog, e.Environment, view.Query); err != nil {

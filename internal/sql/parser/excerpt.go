@@ -1,0 +1,196 @@
+package parser
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"tessel/internal/sqlerror"
+)
+
+// Excerpter returns the text that the client wrote for a part of a statement, so that the catalog can store it.
+// It returns a text only after parsing it to the same tree. libpg_query's deparser is no alternative: it omits
+// required parentheses, as in (a OR b) IS NULL.
+type Excerpter struct {
+	statement Statement
+	// tokens excludes comments, and has offsets into statement.Source. It is nil until the first use.
+	tokens []*pg.ScanToken
+}
+
+// NewExcerpter returns an Excerpter for the nodes of statement.
+func NewExcerpter(statement Statement) *Excerpter { return &Excerpter{statement: statement} }
+
+// scanTokens returns the tokens of text other than comments, with offset added to their positions.
+func scanTokens(text string, offset int32) ([]*pg.ScanToken, error) {
+	scanned, err := pg.Scan(text)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	for i, token := range scanned.Tokens {
+		// The scanner reports a wrong end for some quoted tokens, such as U&"a".
+		end := len(text)
+		if i+1 < len(scanned.Tokens) {
+			end = int(scanned.Tokens[i+1].Start)
+		}
+		token.Start, token.End = offset+token.Start, offset+int32(len(strings.TrimRight(text[:end], whitespace)))
+	}
+	return slices.DeleteFunc(scanned.Tokens, isComment), nil
+}
+
+func isComment(token *pg.ScanToken) bool {
+	return token.Token == pg.Token_SQL_COMMENT || token.Token == pg.Token_C_COMMENT
+}
+
+// findToken returns the index of the first token that starts at or after location.
+func findToken(tokens []*pg.ScanToken, location int32) int {
+	index, _ := slices.BinarySearchFunc(tokens, location, func(token *pg.ScanToken, location int32) int { return int(token.Start - location) })
+	return index
+}
+
+func (e *Excerpter) loadTokens() (err error) {
+	if e.tokens == nil {
+		e.tokens, err = scanTokens(e.statement.Text, e.statement.location)
+	}
+	return err
+}
+
+func (e *Excerpter) getText(firstIndex, lastIndex int) string {
+	return e.statement.Source[e.tokens[firstIndex].Start:e.tokens[lastIndex].End]
+}
+
+// ExtractExpression returns the text of an expression, which ParseExpression parses to node.
+func (e *Excerpter) ExtractExpression(node *pg.Node) (string, error) {
+	if err := e.loadTokens(); err != nil {
+		return "", err
+	}
+	firstLocation, lastLocation := int32(math.MaxInt32), int32(0)
+	visitLocations(node, func(message protoreflect.Message, field protoreflect.FieldDescriptor) {
+		if location := int32(message.Get(field).Int()); location > 0 {
+			firstLocation, lastLocation = min(firstLocation, location), max(lastLocation, location)
+		}
+	})
+	// Only opening parentheses and ROW precede the first location. Any token can follow the last one, as in IS NOT NULL.
+	first, depth := findToken(e.tokens, firstLocation), 0
+	for last := first; last < len(e.tokens); last++ {
+		switch token := e.tokens[last].Token; {
+		case token == pg.Token_ASCII_40:
+			depth++
+		case token == pg.Token_ASCII_41 && depth > 0:
+			depth--
+		case token == pg.Token_ASCII_41:
+			for first = max(first-1, 0); first > 0 && e.tokens[first].Token != pg.Token_ASCII_40; {
+				first--
+			}
+		}
+		if depth == 0 && e.tokens[last].Start >= lastLocation {
+			if parsed, err := ParseExpression(e.getText(first, last)); err == nil && IsSameTree(parsed, node) {
+				return e.getText(first, last), nil
+			}
+		}
+	}
+	return "", newUnstorableError(e.statement.Text)
+}
+
+// ExtractViewQuery returns the text of the query of a CREATE VIEW without WITH CHECK OPTION.
+func (e *Excerpter) ExtractViewQuery(view *pg.ViewStmt) (string, error) {
+	if err := e.loadTokens(); err != nil {
+		return "", err
+	}
+	name := findToken(e.tokens, view.View.Location)
+	keyword := name + 1
+	for e.tokens[keyword].Token != pg.Token_AS || e.tokens[keyword-1].Token == pg.Token_ASCII_46 {
+		keyword++
+	}
+	text := e.getText(keyword+1, len(e.tokens)-1)
+	if e.tokens[name-2].Token == pg.Token_RECURSIVE {
+		table, columns := quoteNames(view.View.Relname), quoteNames(ListNames(view.Aliases)...)
+		text = "WITH RECURSIVE " + table + " (" + columns + ") AS (" + text + ") SELECT " + columns + " FROM " + table
+	}
+	return text, checkText(ParseQuery, text, view.Query)
+}
+
+func quoteNames(names ...string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
+	}
+	return strings.Join(quoted, ", ")
+}
+
+// ReplaceLiterals returns text with the string literals that findValues returns for its tree, and ignores
+// those of other trees. parse is ParseExpression or ParseQuery.
+func ReplaceLiterals(parse func(string) (*pg.Node, error), text string, findValues func(*pg.Node) map[*pg.A_Const]string) (string, error) {
+	node, err := parse(text)
+	if err != nil {
+		return "", err
+	}
+	values, replacements := findValues(node), map[int32]string{}
+	if len(values) == 0 {
+		return text, nil
+	}
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		literal, _ := message.Interface().(*pg.A_Const)
+		if value, isReplaced := values[literal]; isReplaced {
+			literal.GetSval().Sval, replacements[literal.Location] = value, "'"+strings.ReplaceAll(value, "'", "''")+"'"
+		}
+	})
+	tokens, err := scanTokens(text, 0)
+	if err != nil {
+		return "", err
+	}
+	var replaced strings.Builder
+	var copiedEnd int32
+	for _, location := range slices.Sorted(maps.Keys(replacements)) {
+		index := findToken(tokens, location-int32(len(expressionPrefix)))
+		replaced.WriteString(text[copiedEnd:tokens[index].Start] + replacements[location])
+		if index+2 < len(tokens) && tokens[index+1].Token == pg.Token_UESCAPE {
+			index += 2
+		}
+		copiedEnd = tokens[index].End
+	}
+	text = replaced.String() + text[copiedEnd:]
+	return text, checkText(parse, text, node)
+}
+
+// checkText fails unless text parses to expected.
+func checkText(parse func(string) (*pg.Node, error), text string, expected *pg.Node) error {
+	if parsed, err := parse(text); err != nil || !IsSameTree(parsed, expected) {
+		return newUnstorableError(text)
+	}
+	return nil
+}
+
+func newUnstorableError(text string) error {
+	return sqlerror.New(sqlerror.InternalError, "cannot store the definition in %q: its text parses to a different syntax tree", text)
+}
+
+// IsSameTree reports whether a and b differ only in their locations.
+func IsSameTree(a, b *pg.Node) bool {
+	a, b = proto.CloneOf(a), proto.CloneOf(b)
+	visitLocations(a, protoreflect.Message.Clear)
+	visitLocations(b, protoreflect.Message.Clear)
+	return proto.Equal(a, b)
+}
+
+// visitLocations calls visit for each location field of the tree at root.
+func visitLocations(root proto.Message, visit func(protoreflect.Message, protoreflect.FieldDescriptor)) {
+	message := root.ProtoReflect()
+	message.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		switch {
+		case strings.HasSuffix(string(field.Name()), "location"):
+			visit(message, field)
+		case field.Message() != nil && field.IsList():
+			for i := range value.List().Len() {
+				visitLocations(value.List().Get(i).Message().Interface(), visit)
+			}
+		case field.Message() != nil:
+			visitLocations(value.Message().Interface(), visit)
+		}
+		return true
+	})
+}
