@@ -55,7 +55,7 @@ func (s *snapshotReceiver) initialize(host *Host) error {
 	s.host, s.directory, s.sessions = host, fs.PathJoin(engine.Directory, "snapshots"), make(map[uint64]*snapshotSession)
 	s.lastSessionID = host.incarnation << 32
 	pending := &protocol.PendingIngestion{}
-	if err := errors.Join(fs.MkdirAll(s.directory, 0o755), syncDirectory(fs, engine.Directory)); err != nil {
+	if err := errors.Join(fs.MkdirAll(s.directory, 0o755), storage.SyncDirectory(fs, engine.Directory)); err != nil {
 		return err
 	} else if _, err := storage.ReadRecord(engine, []byte{hostPrefix, ingestionTag}, pending); err != nil {
 		return err
@@ -71,14 +71,6 @@ func (s *snapshotReceiver) initialize(host *Host) error {
 	}
 	s.removeFiles(names)
 	return nil
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (s *snapshotReceiver) getPath(name string) string {
@@ -132,7 +124,7 @@ func (s *snapshotReceiver) handleChunk(ctx context.Context, chunk *protocol.Snap
 		session.deadline, s.sessions[session.id] = h.getTick()+snapshotSessionTicks, session
 		return &protocol.SnapshotChunkResponse{SessionId: session.id}, nil
 	}
-	if err = errors.Join(err, session.closeFile(), syncDirectory(h.config.Engine.Options.FS, s.directory)); err == nil {
+	if err = errors.Join(err, session.closeFile(), storage.SyncDirectory(h.config.Engine.Options.FS, s.directory)); err == nil {
 		err = h.installSnapshot(ctx, session.header, nil, session.fileNames)
 	}
 	s.removeFiles(session.fileNames)

@@ -33,6 +33,7 @@ const (
 	// pebbleFormatVersion is fixed, because with FormatNewest a newer library would convert every data
 	// directory, and the previous release could not open it again.
 	pebbleFormatVersion = pebble.FormatValueSeparation
+	damageRemedy        = "delete the data directory and start the node again"
 )
 
 // Config configures Open.
@@ -86,16 +87,16 @@ func newEventListener(logger *slog.Logger) *pebble.EventListener {
 // exitOnCorruption ends the process, so that the other replicas answer. It panics on a goroutine of
 // its own, because a query would recover from the panic and then fail on every attempt.
 func exitOnCorruption(info pebble.DataCorruptionInfo) {
-	go func() { panic(fmt.Sprintf("%s; delete the data directory and start the node again", info)) }()
+	go func() { panic(fmt.Sprintf("%s; %s", info, damageRemedy)) }()
 	select {}
 }
 
-// Open opens or creates the database in config.Directory.
+// Open opens or creates the database in config.Directory. It fails if the manifest or a write-ahead log is damaged or missing.
 func Open(config Config) (*Engine, error) {
 	cacheSize := cmp.Or(config.CacheSize, defaultCacheSize)
 	memTableSize := min(max(cacheSize/8, minMemTableSize), maxMemTableSize)
 	options := &pebble.Options{
-		FS:                          config.FS,
+		FS:                          &checksumFS{FS: config.FS, directory: config.Directory},
 		Comparer:                    config.Comparer,
 		Logger:                      Logger{config.Logger},
 		EventListener:               newEventListener(config.Logger),
