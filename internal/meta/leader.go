@@ -10,6 +10,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/timeutil"
+	"tessel/internal/transport"
 )
 
 // proposalRetryDelay separates attempts that the replica has rejected while this node leads.
@@ -74,6 +75,13 @@ func (l *leader) prepare() error {
 		if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_SetClusterId{SetClusterId: membership.GenerateID()}}); err != nil {
 			return err
 		}
+	}
+	var clusterID uint64
+	l.state.inspect(func() { clusterID = l.state.cluster.ClusterId })
+	// A node that has crashed before its first heartbeat has taken the ID of a peer, which may be of another cluster.
+	identity := l.config.Client.Identity
+	if identity.SetClusterID(clusterID); identity.GetClusterID() != clusterID {
+		return &transport.ForeignClusterError{ClusterID: clusterID, PeerClusterID: identity.GetClusterID()}
 	}
 	return l.reserveTimestamps()
 }

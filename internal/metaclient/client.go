@@ -34,6 +34,7 @@ type Client struct {
 
 	leader       atomic.Pointer[leadership]
 	hasSuspicion syncutil.Signal
+	refusals     refusalTracker
 	timestamps   timestampBatcher
 	holds        holdRegistry
 	directory    atomic.Pointer[Directory]
@@ -45,6 +46,7 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	client := &Client{transport: transportClient, hasSuspicion: syncutil.NewSignal()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.replaceLeadership(nil, leadership{})
+	client.refusals = refusalTracker{addressCount: len(addresses), hasRefusal: syncutil.NewSignal(), refusals: map[string]refusal{}}
 	client.timestamps.hasPending = make(chan struct{}, 1)
 	client.holds.counts = map[protocol.Timestamp]int{}
 	client.directory.Store(&Directory{})

@@ -56,6 +56,7 @@ func (c *Client) watchLeadership(address string) {
 		if response, err := protocol.AwaitLeadership.Call(known.ctx, c.transport, address, request); err == nil {
 			c.replaceLeadership(known, leadership{address: address, term: response.Term})
 		} else {
+			c.refusals.recordFailure(address, err)
 			timeutil.Sleep(known.ctx, retryDelay)
 		}
 	}

@@ -81,7 +81,7 @@ func (s *Store) ping(ctx context.Context) {
 	defer s.isPinging.Store(false)
 	address, isAnswered := s.router.meta.ResolveStore(s.ID)
 	if isAnswered {
-		response, err := protocol.PingStore.Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
+		response, err := protocol.PingStore.ToNode(uint64(s.ID)).Call(ctx, s.router.transport, address, &protocol.PingStoreRequest{})
 		isAnswered = err == nil && !response.IsDiskStalled
 	}
 	if s.hasFailed.Store(!isAnswered); isAnswered {

@@ -112,7 +112,7 @@ func callDirectly[Request, Response any](
 	store.callCount.Add(1)
 	defer store.callCount.Add(-1)
 
-	response, err := method.Call(callCtx, store.router.transport, address, request)
+	response, err := method.ToNode(uint64(store.ID)).Call(callCtx, store.router.transport, address, request)
 	if _, isRemote := errors.AsType[*transport.RemoteError](err); err == nil || isRemote {
 		store.hasResponded.Store(true)
 		return response, err
@@ -133,7 +133,7 @@ func callDirectly[Request, Response any](
 // Send queues a one-way message for store. It may be lost.
 func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
 	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
-		stream.Send(store.router.transport, address, message)
+		stream.ToNode(uint64(store.ID)).Send(store.router.transport, address, message)
 	}
 }
 

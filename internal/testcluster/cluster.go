@@ -125,11 +125,9 @@ func StartMetaGroup(t testing.TB, options Options) *Cluster {
 		logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: level})),
 	}
 	t.Cleanup(cluster.stopAll)
-	for i := range options.MetaCount {
-		cluster.metaAddresses = append(cluster.metaAddresses, fmt.Sprintf("meta-%d%s", i+1, nodePort))
-	}
+	cluster.metaAddresses = ListMetaAddresses(options.MetaCount)
 	for range options.MetaCount {
-		cluster.addNode("meta", server.RunMeta)
+		cluster.AddMeta()
 	}
 	cluster.Client = cluster.NewClient("client")
 	return cluster

@@ -29,6 +29,8 @@ type connectionKey struct {
 type Client struct {
 	// Pacer paces the writes of all connections.
 	Pacer *Pacer
+	// Identity takes the cluster ID of the first response that has one, unless it is set before.
+	Identity *Identity
 
 	network    Network
 	ctx        context.Context
@@ -43,7 +45,7 @@ type Client struct {
 
 // NewClient returns a client that dials through network.
 func NewClient(network Network) *Client {
-	client := &Client{Pacer: new(Pacer), network: network, connections: map[connectionKey]*clientConnection{}}
+	client := &Client{Pacer: new(Pacer), Identity: new(Identity), network: network, connections: map[connectionKey]*clientConnection{}}
 	client.ctx, client.cancel = context.WithCancelCause(context.Background())
 	client.goroutines.Go(client.monitorConnections)
 	return client
@@ -65,7 +67,7 @@ func (c *Client) call(ctx context.Context, address string, target endpoint, requ
 		}
 		var payload []byte
 		if err == nil {
-			payload, err = connection.call(ctx, target.id, request)
+			payload, err = connection.call(ctx, target, request)
 		}
 		// The monitor has removed an idle connection, so the second attempt gets a new one.
 		if !errors.Is(err, errIdle) || !errors.Is(err, ErrNotSent) {
@@ -85,7 +87,7 @@ func (c *Client) send(address string, target endpoint, value message) bool {
 	connection, err := c.getConnection(connectionKey{address: address, class: target.class})
 	if err == nil {
 		connection.activity.isUsed.Store(true)
-		_, err = connection.queue.tryPush(frameHeader{kind: frameStream, method: target.id}, value)
+		_, err = connection.queue.tryPush(frameHeader{kind: frameStream, method: target.id, nodeID: target.nodeID}, value)
 	}
 	return err == nil
 }

@@ -13,6 +13,8 @@ type callResult struct {
 	kind    frameKind
 	method  methodID
 	payload []byte
+	// err is set if the frame comes from another cluster.
+	err error
 }
 
 // clientConnection multiplexes calls and streams over one connection.
@@ -35,12 +37,12 @@ type clientConnection struct {
 }
 
 func newClientConnection(client *Client, class Class) *clientConnection {
-	connection := &clientConnection{client: client, class: class, queue: newSendQueue(), calls: map[uint64]chan callResult{}}
+	connection := &clientConnection{client: client, class: class, queue: newSendQueue(client.Identity), calls: map[uint64]chan callResult{}}
 	connection.ctx, connection.fail = context.WithCancelCause(client.ctx)
 	return connection
 }
 
-func (c *clientConnection) call(ctx context.Context, method methodID, request message) ([]byte, error) {
+func (c *clientConnection) call(ctx context.Context, target endpoint, request message) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
@@ -61,14 +63,20 @@ func (c *clientConnection) call(ctx context.Context, method methodID, request me
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, cause)
 	}
 
-	if err := c.queue.push(ctx, c.ctx, frameHeader{kind: kind, method: method, callID: callID}, request); err != nil {
+	if err := c.queue.push(ctx, c.ctx, frameHeader{kind: kind, method: target.id, callID: callID, nodeID: target.nodeID}, request); err != nil {
 		c.removeCall(callID)
 		return nil, fmt.Errorf("%w: %w", ErrNotSent, err)
 	}
 	for {
 		select {
 		case result := <-results:
+			if result.err != nil {
+				// Whatever that node has done, no node of this cluster has received the request.
+				return nil, c.cancelCall(callID, fmt.Errorf("%w: %w", ErrNotSent, result.err))
+			}
 			switch result.kind {
+			case frameRefused:
+				return nil, fmt.Errorf("%w: another node has this address", ErrNotSent)
 			case frameResponse:
 				c.spacing.recordResponse(start)
 				return result.payload, nil
@@ -138,12 +146,16 @@ func (c *clientConnection) readResponses(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
-		if header.kind == frameStream {
+		if header.kind == frameResponse {
+			c.client.Identity.SetClusterID(header.clusterID)
+		}
+		identityErr := c.client.Identity.checkFrame(header)
+		if header.kind == frameStream && identityErr == nil {
 			if err := c.client.replyServer.Load().handleStreamFrame(c.ctx, header.method, payload); err != nil {
 				return err
 			}
 		} else if results := c.removeCall(header.callID); results != nil {
-			results <- callResult{kind: header.kind, method: header.method, payload: payload}
+			results <- callResult{kind: header.kind, method: header.method, payload: payload, err: identityErr}
 		}
 	}
 }

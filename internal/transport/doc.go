@@ -15,6 +15,9 @@
 // A Callback lets a handler ask its caller something over the same connection, and a ReplyPath lets
 // two nodes stream to each other over one.
 //
+// Each frame names its sender's cluster, and can name the node that it is for. Both ends check each
+// frame against their Identity, because a node may learn its cluster while its connections are open.
+//
 // A failed call may or may not have run, unless the error wraps ErrNotSent. Errors that callers
 // act on belong in the response message: a handler's error crosses the network as text.
 package transport

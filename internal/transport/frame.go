@@ -14,14 +14,15 @@ import (
 const MaxMessageSize = 256 << 20
 
 // handshake opens every connection. Its last byte is the version of the wire format.
-const handshake = "tessel\x00\x01"
+const handshake = "tessel\x00\x02"
 
 var errWireVersion = errors.New("incompatible wire format")
 
 const (
 	frameKindOffset, frameMethodOffset, frameCallIDOffset = 4, 5, 9
+	frameClusterIDOffset, frameNodeIDOffset               = 17, 25
 
-	frameHeaderSize = 17
+	frameHeaderSize = 33
 	// Most responses are small, and a gateway has connections to thousands of stores.
 	requestBufferSize, responseBufferSize = 32 << 10, 4 << 10
 )
@@ -40,6 +41,7 @@ const (
 	frameRequestWithCallback // A request whose caller serves a callback.
 	frameCallback            // From the handler of a call to its caller.
 	frameCallbackResponse
+	frameRefused // The request was for another cluster or node.
 )
 
 func (k frameKind) isRequest() bool { return k == frameRequest || k == frameRequestWithCallback }
@@ -49,6 +51,8 @@ type frameHeader struct {
 	kind   frameKind
 	method methodID
 	callID uint64
+	// clusterID is the sender's, and nodeID the intended receiver's. Either may be 0.
+	clusterID, nodeID uint64
 }
 
 // textPayload is a payload of plain text. The empty value is a frame without a payload.
@@ -69,6 +73,8 @@ func appendFrame(buffer []byte, header frameHeader, payload encoder, payloadSize
 	frame = append(frame, byte(header.kind))
 	frame = binary.LittleEndian.AppendUint32(frame, uint32(header.method))
 	frame = binary.LittleEndian.AppendUint64(frame, header.callID)
+	frame = binary.LittleEndian.AppendUint64(frame, header.clusterID)
+	frame = binary.LittleEndian.AppendUint64(frame, header.nodeID)
 	end := len(frame) + payloadSize
 	if _, err := payload.MarshalToSizedBufferVT(frame[len(frame):end]); err != nil {
 		return buffer, err
@@ -108,9 +114,11 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	}
 	size := int(binary.LittleEndian.Uint32(encoded))
 	header := frameHeader{
-		kind:   frameKind(encoded[frameKindOffset]),
-		method: methodID(binary.LittleEndian.Uint32(encoded[frameMethodOffset:])),
-		callID: binary.LittleEndian.Uint64(encoded[frameCallIDOffset:]),
+		kind:      frameKind(encoded[frameKindOffset]),
+		method:    methodID(binary.LittleEndian.Uint32(encoded[frameMethodOffset:])),
+		callID:    binary.LittleEndian.Uint64(encoded[frameCallIDOffset:]),
+		clusterID: binary.LittleEndian.Uint64(encoded[frameClusterIDOffset:]),
+		nodeID:    binary.LittleEndian.Uint64(encoded[frameNodeIDOffset:]),
 	}
 	if size > MaxMessageSize {
 		return header, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, MaxMessageSize)

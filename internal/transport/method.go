@@ -47,6 +47,8 @@ type endpoint struct {
 	name  string
 	id    methodID
 	class Class
+	// nodeID is the only node that may receive the messages, or 0.
+	nodeID uint64
 }
 
 func newEndpoint(name string, class Class) endpoint {

@@ -21,6 +21,7 @@ var errQueueFull = errors.New("send queue is full")
 
 // sendQueue collects the frames of one connection, so that one system call writes many of them.
 type sendQueue struct {
+	identity   *Identity
 	wakeWriter syncutil.Signal
 
 	mutex  sync.Mutex
@@ -29,7 +30,9 @@ type sendQueue struct {
 	drained chan struct{}
 }
 
-func newSendQueue() *sendQueue { return &sendQueue{wakeWriter: syncutil.NewSignal()} }
+func newSendQueue(identity *Identity) *sendQueue {
+	return &sendQueue{identity: identity, wakeWriter: syncutil.NewSignal()}
+}
 
 // tryPush queues a frame. With errQueueFull, it returns a channel that closes when there is room.
 func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan struct{}, err error) {
@@ -49,6 +52,7 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 	if len(q.frames) == 0 {
 		q.wakeWriter.Notify()
 	}
+	header.clusterID = q.identity.GetClusterID()
 	q.frames, err = appendFrame(q.frames, header, payload, size)
 	return nil, err
 }

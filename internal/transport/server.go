@@ -23,6 +23,8 @@ type handler func(ctx context.Context, payload []byte) (message, error)
 type Server struct {
 	// Pacer paces the writes of all connections. It may be replaced before Serve, to share a client's.
 	Pacer *Pacer
+	// Identity selects the frames to accept. It may be replaced in the same way.
+	Identity *Identity
 
 	logger     *slog.Logger
 	handlers   sync.Map // methodID to handler
@@ -31,13 +33,13 @@ type Server struct {
 	goroutines sync.WaitGroup
 	// idleWorkers hands a call to a goroutine whose stack has already grown.
 	idleWorkers chan func()
-	// refusalLog limits the messages about peers with another wire format, which keep dialing.
+	// refusalLog limits the messages about peers with another wire format or cluster, which keep trying.
 	refusalLog rate.Sometimes
 }
 
 // NewServer returns a server without handlers or listeners.
 func NewServer(logger *slog.Logger) *Server {
-	server := &Server{Pacer: new(Pacer), logger: logger, idleWorkers: make(chan func())}
+	server := &Server{Pacer: new(Pacer), Identity: new(Identity), logger: logger, idleWorkers: make(chan func())}
 	server.refusalLog.Interval = refusalLogInterval
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	return server

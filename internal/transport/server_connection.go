@@ -27,7 +27,7 @@ type serverConnection struct {
 
 func newServerConnection(server *Server) *serverConnection {
 	connection := &serverConnection{
-		server: server, queue: newSendQueue(), calls: map[uint64]context.CancelFunc{}, callbacks: map[uint64]chan []byte{},
+		server: server, queue: newSendQueue(server.Identity), calls: map[uint64]context.CancelFunc{}, callbacks: map[uint64]chan []byte{},
 	}
 	connection.ctx, connection.fail = context.WithCancelCause(context.WithValue(server.ctx, replyPathKey{}, (*ReplyPath)(connection)))
 	return connection
@@ -61,6 +61,10 @@ func (c *serverConnection) readRequests(conn net.Conn) error {
 		if err != nil {
 			return err
 		}
+		if err := c.server.Identity.checkFrame(header); err != nil && (header.kind.isRequest() || header.kind == frameStream) {
+			c.refuseFrame(header, conn, err)
+			continue
+		}
 		switch header.kind {
 		case frameRequest, frameRequestWithCallback:
 			c.startCall(header, payload)
@@ -79,6 +83,16 @@ func (c *serverConnection) readRequests(conn net.Conn) error {
 		default:
 			return fmt.Errorf("unexpected frame kind %d", header.kind)
 		}
+	}
+}
+
+func (c *serverConnection) refuseFrame(header frameHeader, conn net.Conn, cause error) {
+	// Messages for a node's predecessor at its address are normal after the loss of a disk.
+	if _, isForeign := errors.AsType[*ForeignClusterError](cause); isForeign {
+		c.server.refusalLog.Do(func() { c.server.logger.Error("refused a message", "peer", conn.RemoteAddr(), "error", cause) })
+	}
+	if header.kind.isRequest() {
+		c.queue.pushEmpty(frameRefused, header.callID)
 	}
 }
 
