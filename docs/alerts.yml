@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} regions have no live majority. Restart their stores, and keep their disks."
+      - alert: TesselRegionsWaiting
+        expr: tessel_replication_waiting_replicas > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a node that its log names. Start that node, or run tessel node abandon."
       - alert: TesselRegionsUnderReplicated
         expr: max(tessel_cluster_regions{state="under_replicated"}) > 0
         for: 15m

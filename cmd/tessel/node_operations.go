@@ -29,6 +29,7 @@ func newNodeOperationsCommand() *cobra.Command {
 		newAdminCommand("drain STORE", "Move all leaders off a store, so that it can stop", 1, changeStoreMode("start_drain", "draining", "drained")),
 		newAdminCommand("decommission STORE", "Move all replicas off a store, so that it can be removed", 1,
 			changeStoreMode("start_decommission", "decommissioning", "decommissioned")),
+		newAbandonCommand(),
 		newAdminCommand("resume STORE", "End a drain or a decommissioning", 1, func(command *cobra.Command, conn *pgx.Conn, arguments []string) error {
 			_, err := conn.Exec(command.Context(), "CALL tessel.resume_store($1)", arguments[0])
 			return err

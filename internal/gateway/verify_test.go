@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -44,6 +45,20 @@ func (f fixture) damageRows(storeName, replacement string) {
 	time.Sleep(5 * time.Second)
 }
 
+// loadSavedRows copies all rows that a store has saved into the new table saved.
+func (f fixture) loadSavedRows(storeName string) {
+	t, disk := f.first.t, f.GetDisk(storeName)
+	f.first.run("CREATE TABLE saved (key bytea, value bytea, lock_start_ts numeric)")
+	names, err := disk.List("/data/replaced")
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := disk.Open("/data/replaced/" + name)
+		require.NoError(t, err)
+		_, err = f.first.PgConn().CopyFrom(context.Background(), file, "COPY saved FROM STDIN (FORMAT csv, HEADER)")
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+}
+
 func runVerifyTest(t *testing.T, storeCount int, test func(*testing.T, fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -82,14 +97,26 @@ func TestVerifyRepairsDivergentLeaderFromTheMajority(t *testing.T) {
 			return f.first.run("SELECT note FROM accounts WHERE id = 7")
 		}
 		require.Equal(t, "diverged", readOn("store-2"))
-		require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "region "+regionID+": the replica on store-2 differs from the majority")
-		require.Equal(t, "diverged", readOn("store-2"))
+		notices := f.verifyReplicas(false, sqlerror.DataCorrupted)
+		require.Contains(t, notices, "region "+regionID+": the replica on store-2 differs from the majority")
+		require.Contains(t, notices, "its rows are saved there in /data/replaced/region-"+regionID)
+		f.Crash("store-2")
+		f.Restart("store-2")
+		time.Sleep(5 * time.Second)
+		for _, replicaRead := range []string{"leader", "follower", "any"} {
+			f.second.run("SET tessel.replica_read = '" + replicaRead + "'")
+			f.second.requireResult("SELECT note FROM accounts WHERE id = 7", "original")
+		}
+		f.first.run("CALL tessel.split_at('accounts', '50')")
+		require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "the replica on store-2 is quarantined")
 
 		defer f.keepRunning(formatTransfer)()
 		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "all copies agree after the repair")
 		for _, name := range f.ListNames("store") {
 			require.Equal(t, "original", readOn(name))
 		}
+		f.loadSavedRows("store-2")
+		f.first.requireResult(`SELECT r->'row'->>'note' FROM (SELECT tessel_decode_row(key, value) r FROM saved) s WHERE r->'row'->>'id' = '7'`, "diverged")
 	})
 }
 

@@ -5,4 +5,6 @@
 // detect it, a node syncs a counter before each heartbeat, and meta records that durably. A node
 // first presents the counter that it found: if that is below the recorded one, Join returns
 // ErrOldDisk. The counter rises only after that check, so restarts cannot raise it past the record.
+//
+// A copy from after the last recorded counter passes that check. Package replication deals with it.
 package membership

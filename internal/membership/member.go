@@ -14,6 +14,7 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
 
@@ -48,7 +49,7 @@ type Conditions struct {
 	Activity atomic.Pointer[protocol.StoreActivity]
 }
 
-// Member is a node's membership. Only IsDiskStalled and MeasureSilence may be called concurrently with Join and Run.
+// Member is a node's membership. Join must not run concurrently with Run or RecordCounter.
 type Member struct {
 	Conditions Conditions
 
@@ -57,8 +58,11 @@ type Member struct {
 	meta   *metaclient.Client
 	logger *slog.Logger
 
-	identity  *protocol.NodeIdentity
-	hasJoined bool
+	// renewal is held from an increment of the counter until meta has answered. It guards identity and renewalErr.
+	renewal  syncutil.Semaphore
+	identity *protocol.NodeIdentity
+	// renewalErr ends all increments, because meta takes a skipped counter for a loss of its own state.
+	renewalErr error
 	// syncStart is when the sync in progress began, or nil.
 	syncStart atomic.Pointer[time.Time]
 	// lastAcceptance is when meta last accepted a heartbeat, or nil.
@@ -68,7 +72,7 @@ type Member struct {
 // Open reads the identity in engine, or creates one, and sets node's ID. A gateway passes a nil engine,
 // and is a new node at each start.
 func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, logger *slog.Logger) (*Member, error) {
-	member := &Member{node: node, engine: engine, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}}
+	member := &Member{node: node, engine: engine, meta: meta, logger: logger, identity: &protocol.NodeIdentity{}, renewal: syncutil.NewSemaphore(1)}
 	var exists bool
 	var err error
 	if engine != nil {
@@ -102,21 +106,25 @@ func (m *Member) MeasureSilence() time.Duration { return time.Since(*m.lastAccep
 // Join waits until meta has accepted the node, and has recorded a counter that no earlier copy of
 // its disk has. Only then may a store use its replicas.
 func (m *Member) Join(ctx context.Context) (*protocol.HeartbeatResponse, error) {
-	response, err := m.sendHeartbeat(ctx)
+	response, err := m.sendHeartbeat(ctx, true)
 	if err != nil {
 		return nil, err
 	}
 	m.identity.ClusterId, m.node.GatewayIndex = response.ClusterId, response.GatewayIndex
-	response, err = m.renew(ctx)
-	m.hasJoined = err == nil
-	return response, err
+	return m.renew(ctx, true)
+}
+
+// RecordCounter returns once meta refuses every copy of the disk from before the call. Join must have succeeded.
+func (m *Member) RecordCounter(ctx context.Context) error {
+	_, err := m.renew(ctx, true)
+	return err
 }
 
 // Run sends heartbeats after Join, and passes their responses to handle. It returns when ctx ends,
 // the disk fails, meta refuses the node or handle fails.
 func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatResponse) error) error {
 	for timeutil.Sleep(ctx, GetHeartbeatInterval(len(*m.meta.GetDirectory()))) {
-		response, err := m.renew(ctx)
+		response, err := m.renew(ctx, false)
 		if err == nil && handle != nil {
 			err = handle(response)
 		}
@@ -127,12 +135,20 @@ func (m *Member) Run(ctx context.Context, handle func(*protocol.HeartbeatRespons
 	return ctx.Err()
 }
 
-func (m *Member) renew(ctx context.Context) (*protocol.HeartbeatResponse, error) {
-	m.identity.DiskCounter++
-	if err := m.syncIdentity(); err != nil {
+func (m *Member) renew(ctx context.Context, isJoining bool) (response *protocol.HeartbeatResponse, err error) {
+	if err := m.renewal.Acquire(ctx); err != nil {
 		return nil, err
 	}
-	return m.sendHeartbeat(ctx)
+	defer m.renewal.Release()
+	if m.renewalErr != nil {
+		return nil, m.renewalErr
+	}
+	m.identity.DiskCounter++
+	if err = m.syncIdentity(); err == nil {
+		response, err = m.sendHeartbeat(ctx, isJoining)
+	}
+	m.renewalErr = err
+	return response, err
 }
 
 func (m *Member) syncIdentity() error {
@@ -153,13 +169,13 @@ func (m *Member) syncIdentity() error {
 }
 
 // sendHeartbeat waits for meta as long as ctx lasts.
-func (m *Member) sendHeartbeat(ctx context.Context) (*protocol.HeartbeatResponse, error) {
+func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.HeartbeatResponse, error) {
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
 		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
 		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
-			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: !m.hasJoined,
+			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
 			Activity: m.Conditions.Activity.Swap(nil),
 		})
 		switch {

@@ -11,6 +11,7 @@ import (
 
 	"tessel/internal/membership"
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/timeutil"
 )
@@ -55,10 +56,11 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	hasState, stateErr := storage.ReadRecord(db, encodeRecordKey(clusterRecord, 0), &protocol.ClusterRecord{})
 	_, senderErr := storage.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
 	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
-	if hasGroup {
+	_, witnessed, witnessErr := replication.ReadIncarnations(s.config.Engine, request.Sender.ID())
+	if response.WitnessedIncarnation = witnessed; hasGroup {
 		response.InitialGroup = group
 	}
-	return response, errors.Join(groupErr, stateErr, senderErr)
+	return response, errors.Join(groupErr, stateErr, senderErr, witnessErr)
 }
 
 // pollPeers returns the status of the meta nodes that answer, this one included, and the addresses of the others.
@@ -87,13 +89,17 @@ func (s *Service) pollPeers(ctx context.Context) (statuses []*protocol.GetMetaPe
 // joinGroup waits until this node may start its replica. It returns the group's first descriptor if
 // the node is in it.
 func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, error) {
+	incarnation, _, err := replication.ReadIncarnations(s.config.Engine, s.config.Node.ID())
+	if err != nil {
+		return nil, err
+	}
 	for lastLogTime := time.Now(); ; {
 		statuses, silent := s.pollPeers(ctx)
 		var nodeIDs []protocol.NodeID
 		var initialGroup *protocol.RegionDescriptor
 		groupExists := false
 		for _, status := range statuses {
-			if status.RecordedDiskCounter > s.config.DiskCounter {
+			if status.RecordedDiskCounter > s.config.DiskCounter || status.WitnessedIncarnation > incarnation {
 				return nil, membership.ErrOldDisk
 			}
 			if status.InitialGroup.FindReplica(s.config.Node.ID()) != nil {

@@ -41,6 +41,7 @@ type Config struct {
 	GetClockOffset func() time.Duration
 
 	Engine *storage.Engine
+	Mirror replication.MirrorDirectory
 	Server *transport.Server
 	Client *transport.Client
 	// Meta is this node's own client of the group.
@@ -98,6 +99,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		Address:        config.Node.Address,
 		Engine:         config.Engine,
 		StateMachine:   stateMachine{engine: config.Engine, regionSizeBytes: config.RegionSizeBytes, peerAddresses: &service.peerAddresses},
+		Mirror:         config.Mirror,
 		Server:         config.Server,
 		Client:         config.Client,
 		IsReplaced:     service.isPeerReplaced,
@@ -164,13 +166,31 @@ func handleAsLeader[Request, Response any](
 			if replica == nil {
 				return nil, errNoReplica
 			}
-			return metaclient.Relay(ctx, service.config.Meta, service.config.Node.Address, replica.Status().Term, method, request)
+			status := replica.Status()
+			if status.WaitReason != "" {
+				return nil, metaclient.NewWaitError(status.WaitReason)
+			}
+			return metaclient.Relay(ctx, service.config.Meta, service.config.Node.Address, status.Term, method, request)
 		}
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		defer context.AfterFunc(serving.ctx, cancel)()
-		return handle(serving, ctx, request)
+		response, err := handle(serving, ctx, request)
+		if err != nil {
+			return nil, service.explainFailure(err)
+		}
+		return response, nil
 	})
+}
+
+// explainFailure returns err unless this node leads without a quorum because a voter waits for an unreachable node.
+func (s *Service) explainFailure(err error) error {
+	if replica := s.host.GetReplica(firstRegionID); replica != nil {
+		if reason := replica.DescribeWait(); reason != "" {
+			return metaclient.NewWaitError(reason)
+		}
+	}
+	return err
 }
 
 func (s *Service) awaitLeadership(ctx context.Context, request *protocol.AwaitLeadershipRequest) (*protocol.AwaitLeadershipResponse, error) {

@@ -39,6 +39,8 @@ type Client struct {
 	holds        holdRegistry
 	directory    atomic.Pointer[Directory]
 	regionSize   atomic.Uint64
+	// lastWait is nil until a meta node has answered with NewWaitError.
+	lastWait atomic.Pointer[waitReport]
 }
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
@@ -95,7 +97,7 @@ func Call[Request, Response any](
 		}
 		if client.ctx.Err() != nil || time.Since(firstFailure) >= UnavailableTimeout {
 			// The attempt's error may be a cancellation, which callers must not mistake for their own.
-			return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+			return nil, fmt.Errorf("%w: %s", ErrUnavailable, client.describeOutage(firstFailure, err))
 		}
 	}
 }
@@ -109,5 +111,9 @@ func callLeader[Request, Response any](
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(leader.ctx, cancel)()
-	return method.Call(ctx, client.transport, leader.address, request)
+	response, err := method.Call(ctx, client.transport, leader.address, request)
+	if err != nil {
+		client.recordWait(err)
+	}
+	return response, err
 }

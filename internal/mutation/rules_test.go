@@ -27,7 +27,7 @@ var mutations = []mutation{
 	},
 	{
 		"comparison of logs trusts an old disk", "replication/barrier_comparison.go",
-		"r.voteLimits != nil && !r.reads.hasRegainedLog {", "false {", "replication",
+		"r.recovery != nil && !r.recovery.hasRegained(r.log.getLastPosition()) {", "false {", "replication",
 	},
 	{
 		"comparison of logs serves outcome look-ups", "replication/barrier.go",
@@ -144,20 +144,20 @@ var mutations = []mutation{
 		"request.DiskCounter < known.GetDiskCounter()", "false", "testcluster",
 	},
 	{
-		"restarted replica skips an unreachable voter", "replication/recovery.go",
-		"(p.isLive() || mayReturn) &&", "(p.isLive() || mayReturn && false) &&", "replication",
+		"restarted replica skips an unreachable voter", "replication/recovery_rule.go",
+		"report == nil && !isGone", "report == nil && state == peerLive", "replication",
 	},
 	{
 		"snapshot ends a recovery", "replication/snapshot_install.go",
-		"= predecessor.recovery, predecessor.voteLimits", "= nil, predecessor.voteLimits", "replication",
+		"replica.recovery = predecessor.recovery", "replica.recovery = nil", "replication",
 	},
 	{
 		"a stopped replica's successor uses a prefetched report", "replication/report_prefetch.go",
-		"p.isLive() || r.recovery.hasPredecessor", "p.isLive()", "replication",
+		"!p.isLive() && !r.recovery.hasPredecessor", "!p.isLive()", "replication",
 	},
 	{
-		"every region counts as newer than the process", "replication/recovery.go",
-		"return h.config.FirstNewRegionID == 0 || regionID < h.config.FirstNewRegionID", "return false", "replication",
+		"every region counts as newer than the process", "replication/disk_proof.go",
+		"return uint64(regionID) < d.state.LostRegionIdLimit", "return false", "replication",
 	},
 	{
 		"duplicate prewrite of an increment locks again", "mvcc/version_check.go",

@@ -391,7 +391,9 @@ type RegionRoute struct {
 	// 0 if the leader is unknown.
 	LeaderNodeId uint64 `protobuf:"varint,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
 	// The Raft term in which leader_node_id leads. Of two hints, the one with the higher term is newer.
-	LeaderTerm    uint64 `protobuf:"varint,3,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	LeaderTerm uint64 `protobuf:"varint,3,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	// Empty unless the replica that sent the route cannot vote before an unreachable node returns.
+	WaitReason    string `protobuf:"bytes,4,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -445,6 +447,13 @@ func (x *RegionRoute) GetLeaderTerm() uint64 {
 		return x.LeaderTerm
 	}
 	return 0
+}
+
+func (x *RegionRoute) GetWaitReason() string {
+	if x != nil {
+		return x.WaitReason
+	}
+	return ""
 }
 
 // RegionError rejects a request that had no effect and may be sent again.
@@ -520,12 +529,14 @@ const file_common_proto_rawDesc = "" +
 	"\aend_key\x18\x03 \x01(\fR\x06endKey\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12+\n" +
 	"\breplicas\x18\x05 \x03(\v2\x0f.tessel.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\x86\x01\n" +
+	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\"\xa7\x01\n" +
 	"\vRegionRoute\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x1f\n" +
 	"\vleader_term\x18\x03 \x01(\x04R\n" +
-	"leaderTerm\"g\n" +
+	"leaderTerm\x12\x1f\n" +
+	"\vwait_reason\x18\x04 \x01(\tR\n" +
+	"waitReason\"g\n" +
 	"\vRegionError\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.tessel.RegionErrorCodeR\x04code\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes*\x81\x01\n" +

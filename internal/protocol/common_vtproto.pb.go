@@ -108,6 +108,7 @@ func (m *RegionRoute) CloneVT() *RegionRoute {
 	r.Region = m.Region.CloneVT()
 	r.LeaderNodeId = m.LeaderNodeId
 	r.LeaderTerm = m.LeaderTerm
+	r.WaitReason = m.WaitReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -342,6 +343,13 @@ func (m *RegionRoute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WaitReason) > 0 {
+		i -= len(m.WaitReason)
+		copy(dAtA[i:], m.WaitReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WaitReason)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.LeaderTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderTerm))
 		i--
@@ -500,6 +508,10 @@ func (m *RegionRoute) SizeVT() (n int) {
 	}
 	if m.LeaderTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderTerm))
+	}
+	l = len(m.WaitReason)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1064,6 +1076,38 @@ func (m *RegionRoute) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WaitReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

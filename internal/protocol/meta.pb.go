@@ -2458,8 +2458,10 @@ type GetMetaPeerStatusResponse struct {
 	HasState bool `protobuf:"varint,3,opt,name=has_state,json=hasState,proto3" json:"has_state,omitempty"`
 	// The sender's last recorded disk counter.
 	RecordedDiskCounter uint64 `protobuf:"varint,4,opt,name=recorded_disk_counter,json=recordedDiskCounter,proto3" json:"recorded_disk_counter,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The highest number of starts with which the sender has asked this node for reports.
+	WitnessedIncarnation uint64 `protobuf:"varint,10,opt,name=witnessed_incarnation,json=witnessedIncarnation,proto3" json:"witnessed_incarnation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetMetaPeerStatusResponse) Reset() {
@@ -2516,6 +2518,13 @@ func (x *GetMetaPeerStatusResponse) GetHasState() bool {
 func (x *GetMetaPeerStatusResponse) GetRecordedDiskCounter() uint64 {
 	if x != nil {
 		return x.RecordedDiskCounter
+	}
+	return 0
+}
+
+func (x *GetMetaPeerStatusResponse) GetWitnessedIncarnation() uint64 {
+	if x != nil {
+		return x.WitnessedIncarnation
 	}
 	return 0
 }
@@ -2809,12 +2818,14 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
 	"\x18GetMetaPeerStatusRequest\x12$\n" +
-	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xc4\x01\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xf9\x01\n" +
 	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x122\n" +
-	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\"\x98\x01\n" +
+	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\x123\n" +
+	"\x15witnessed_incarnation\x18\n" +
+	" \x01(\x04R\x14witnessedIncarnation\"\x98\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +

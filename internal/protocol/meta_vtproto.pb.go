@@ -788,6 +788,7 @@ func (m *GetMetaPeerStatusResponse) CloneVT() *GetMetaPeerStatusResponse {
 	r.InitialGroup = m.InitialGroup.CloneVT()
 	r.HasState = m.HasState
 	r.RecordedDiskCounter = m.RecordedDiskCounter
+	r.WitnessedIncarnation = m.WitnessedIncarnation
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2779,6 +2780,11 @@ func (m *GetMetaPeerStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WitnessedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedIncarnation))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.RecordedDiskCounter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecordedDiskCounter))
 		i--
@@ -3650,6 +3656,9 @@ func (m *GetMetaPeerStatusResponse) SizeVT() (n int) {
 	}
 	if m.RecordedDiskCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordedDiskCounter))
+	}
+	if m.WitnessedIncarnation != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessedIncarnation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8024,6 +8033,25 @@ func (m *GetMetaPeerStatusResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RecordedDiskCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WitnessedIncarnation", wireType)
+			}
+			m.WitnessedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WitnessedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -337,8 +337,10 @@ type ChecksumResponse struct {
 	// The segments that were compared with the rows, and those of them that differ.
 	SegmentCount    int64 `protobuf:"varint,4,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
 	BadSegmentCount int64 `protobuf:"varint,5,opt,name=bad_segment_count,json=badSegmentCount,proto3" json:"bad_segment_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// An earlier verification has stopped the replica, so the other fields are empty.
+	IsQuarantined bool `protobuf:"varint,6,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChecksumResponse) Reset() {
@@ -406,6 +408,112 @@ func (x *ChecksumResponse) GetBadSegmentCount() int64 {
 	return 0
 }
 
+func (x *ChecksumResponse) GetIsQuarantined() bool {
+	if x != nil {
+		return x.IsQuarantined
+	}
+	return false
+}
+
+// QuarantineRequest has a store stop its replica of a region until that is removed.
+type QuarantineRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The replica must have this descriptor.
+	Region        *RegionDescriptor `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantineRequest) Reset() {
+	*x = QuarantineRequest{}
+	mi := &file_operations_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantineRequest) ProtoMessage() {}
+
+func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_operations_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantineRequest.ProtoReflect.Descriptor instead.
+func (*QuarantineRequest) Descriptor() ([]byte, []int) {
+	return file_operations_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *QuarantineRequest) GetRegion() *RegionDescriptor {
+	if x != nil {
+		return x.Region
+	}
+	return nil
+}
+
+// QuarantineResponse names the file on the store that has the replica's rows, or the reason of a failure.
+type QuarantineResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Failure       string                 `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantineResponse) Reset() {
+	*x = QuarantineResponse{}
+	mi := &file_operations_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantineResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantineResponse) ProtoMessage() {}
+
+func (x *QuarantineResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_operations_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantineResponse.ProtoReflect.Descriptor instead.
+func (*QuarantineResponse) Descriptor() ([]byte, []int) {
+	return file_operations_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *QuarantineResponse) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *QuarantineResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_operations_proto protoreflect.FileDescriptor
 
 const file_operations_proto_rawDesc = "" +
@@ -434,13 +542,19 @@ const file_operations_proto_rawDesc = "" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
 	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12,\n" +
-	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\"\xd1\x01\n" +
+	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\"\xf8\x01\n" +
 	"\x10ChecksumResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\x12#\n" +
 	"\rsegment_count\x18\x04 \x01(\x03R\fsegmentCount\x12*\n" +
-	"\x11bad_segment_count\x18\x05 \x01(\x03R\x0fbadSegmentCountB\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x11bad_segment_count\x18\x05 \x01(\x03R\x0fbadSegmentCount\x12%\n" +
+	"\x0eis_quarantined\x18\x06 \x01(\bR\risQuarantined\"E\n" +
+	"\x11QuarantineRequest\x120\n" +
+	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\"B\n" +
+	"\x12QuarantineResponse\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
+	"\afailure\x18\x02 \x01(\tR\afailureB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_operations_proto_rawDescOnce sync.Once
@@ -454,30 +568,33 @@ func file_operations_proto_rawDescGZIP() []byte {
 	return file_operations_proto_rawDescData
 }
 
-var file_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_operations_proto_goTypes = []any{
-	(*BackupLocation)(nil),   // 0: tessel.BackupLocation
-	(*ExportRequest)(nil),    // 1: tessel.ExportRequest
-	(*ExportResponse)(nil),   // 2: tessel.ExportResponse
-	(*ChecksumRequest)(nil),  // 3: tessel.ChecksumRequest
-	(*ChecksumResponse)(nil), // 4: tessel.ChecksumResponse
-	(*Span)(nil),             // 5: tessel.Span
-	(*ReadRejection)(nil),    // 6: tessel.ReadRejection
-	(*RegionDescriptor)(nil), // 7: tessel.RegionDescriptor
+	(*BackupLocation)(nil),     // 0: tessel.BackupLocation
+	(*ExportRequest)(nil),      // 1: tessel.ExportRequest
+	(*ExportResponse)(nil),     // 2: tessel.ExportResponse
+	(*ChecksumRequest)(nil),    // 3: tessel.ChecksumRequest
+	(*ChecksumResponse)(nil),   // 4: tessel.ChecksumResponse
+	(*QuarantineRequest)(nil),  // 5: tessel.QuarantineRequest
+	(*QuarantineResponse)(nil), // 6: tessel.QuarantineResponse
+	(*Span)(nil),               // 7: tessel.Span
+	(*ReadRejection)(nil),      // 8: tessel.ReadRejection
+	(*RegionDescriptor)(nil),   // 9: tessel.RegionDescriptor
 }
 var file_operations_proto_depIdxs = []int32{
 	0, // 0: tessel.ExportRequest.location:type_name -> tessel.BackupLocation
-	5, // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
-	6, // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
-	5, // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
-	5, // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
-	7, // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
-	6, // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
+	8, // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
+	7, // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
+	7, // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
+	9, // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
+	8, // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
+	9, // 7: tessel.QuarantineRequest.region:type_name -> tessel.RegionDescriptor
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_operations_proto_init() }
@@ -493,7 +610,7 @@ func file_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operations_proto_rawDesc), len(file_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -444,11 +444,17 @@ func (x *BarrierResponse) GetTermStamps() []uint64 {
 
 // LogPositionsRequest is sent for restarted replicas, to the other voters.
 type LogPositionsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ToNodeId      uint64                 `protobuf:"varint,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	RegionIds     []uint64               `protobuf:"varint,2,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ToNodeId   uint64                 `protobuf:"varint,1,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	RegionIds  []uint64               `protobuf:"varint,2,rep,packed,name=region_ids,json=regionIds,proto3" json:"region_ids,omitempty"`
+	FromNodeId uint64                 `protobuf:"varint,3,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	// That of the sender's HostState.
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The region IDs from prefetch_start_id to before prefetch_end_id are reported too.
+	PrefetchStartId uint64 `protobuf:"varint,5,opt,name=prefetch_start_id,json=prefetchStartId,proto3" json:"prefetch_start_id,omitempty"`
+	PrefetchEndId   uint64 `protobuf:"varint,6,opt,name=prefetch_end_id,json=prefetchEndId,proto3" json:"prefetch_end_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogPositionsRequest) Reset() {
@@ -495,10 +501,40 @@ func (x *LogPositionsRequest) GetRegionIds() []uint64 {
 	return nil
 }
 
-// LogPositionsResponse has one report for each region of the request.
+func (x *LogPositionsRequest) GetFromNodeId() uint64 {
+	if x != nil {
+		return x.FromNodeId
+	}
+	return 0
+}
+
+func (x *LogPositionsRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *LogPositionsRequest) GetPrefetchStartId() uint64 {
+	if x != nil {
+		return x.PrefetchStartId
+	}
+	return 0
+}
+
+func (x *LogPositionsRequest) GetPrefetchEndId() uint64 {
+	if x != nil {
+		return x.PrefetchEndId
+	}
+	return 0
+}
+
+// LogPositionsResponse has one report for each of the request's region_ids.
 type LogPositionsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reports       []*LogPositionReport   `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Reports []*LogPositionReport   `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	// The reports of the regions in the prefetched range that have a replica or a tombstone on the node, by region ID.
+	Prefetched    map[uint64]*LogPositionReport `protobuf:"bytes,2,rep,name=prefetched,proto3" json:"prefetched,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -540,6 +576,114 @@ func (x *LogPositionsResponse) GetReports() []*LogPositionReport {
 	return nil
 }
 
+func (x *LogPositionsResponse) GetPrefetched() map[uint64]*LogPositionReport {
+	if x != nil {
+		return x.Prefetched
+	}
+	return nil
+}
+
+// AbandonPeerRequest makes a node's replicas stop waiting for the report of a peer.
+type AbandonPeerRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The peer's address, or its node ID in decimal.
+	Peer          string `protobuf:"bytes,1,opt,name=peer,proto3" json:"peer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonPeerRequest) Reset() {
+	*x = AbandonPeerRequest{}
+	mi := &file_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonPeerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonPeerRequest) ProtoMessage() {}
+
+func (x *AbandonPeerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonPeerRequest.ProtoReflect.Descriptor instead.
+func (*AbandonPeerRequest) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AbandonPeerRequest) GetPeer() string {
+	if x != nil {
+		return x.Peer
+	}
+	return ""
+}
+
+// AbandonPeerResponse is empty if the node knows no such peer.
+type AbandonPeerResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The peer sends heartbeats, so it was not abandoned.
+	IsLive bool `protobuf:"varint,1,opt,name=is_live,json=isLive,proto3" json:"is_live,omitempty"`
+	// The replicas that were waiting for the peer.
+	ReplicaCount  uint64 `protobuf:"varint,2,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbandonPeerResponse) Reset() {
+	*x = AbandonPeerResponse{}
+	mi := &file_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbandonPeerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbandonPeerResponse) ProtoMessage() {}
+
+func (x *AbandonPeerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbandonPeerResponse.ProtoReflect.Descriptor instead.
+func (*AbandonPeerResponse) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *AbandonPeerResponse) GetIsLive() bool {
+	if x != nil {
+		return x.IsLive
+	}
+	return false
+}
+
+func (x *AbandonPeerResponse) GetReplicaCount() uint64 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 // LogPositionReport has only min_replica_id if the node has no replica of the region.
 type LogPositionReport struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -551,14 +695,16 @@ type LogPositionReport struct {
 	CommitIndex uint64                 `protobuf:"varint,6,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	Region      *RegionDescriptor      `protobuf:"bytes,7,opt,name=region,proto3" json:"region,omitempty"`
 	// Replicas of the region with lower IDs were removed from the node.
-	MinReplicaId  uint64 `protobuf:"varint,8,opt,name=min_replica_id,json=minReplicaId,proto3" json:"min_replica_id,omitempty"`
+	MinReplicaId uint64 `protobuf:"varint,8,opt,name=min_replica_id,json=minReplicaId,proto3" json:"min_replica_id,omitempty"`
+	// A committed change of the replicas is not applied yet, so region may lack a voter.
+	IsProvisional bool `protobuf:"varint,9,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogPositionReport) Reset() {
 	*x = LogPositionReport{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -570,7 +716,7 @@ func (x *LogPositionReport) String() string {
 func (*LogPositionReport) ProtoMessage() {}
 
 func (x *LogPositionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -583,7 +729,7 @@ func (x *LogPositionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPositionReport.ProtoReflect.Descriptor instead.
 func (*LogPositionReport) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogPositionReport) GetTerm() uint64 {
@@ -642,6 +788,13 @@ func (x *LogPositionReport) GetMinReplicaId() uint64 {
 	return 0
 }
 
+func (x *LogPositionReport) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
 // PendingMerge is the left region's record of a merge attempt. It blocks other changes of that region.
 type PendingMerge struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -655,7 +808,7 @@ type PendingMerge struct {
 
 func (x *PendingMerge) Reset() {
 	*x = PendingMerge{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +820,7 @@ func (x *PendingMerge) String() string {
 func (*PendingMerge) ProtoMessage() {}
 
 func (x *PendingMerge) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +833,7 @@ func (x *PendingMerge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingMerge.ProtoReflect.Descriptor instead.
 func (*PendingMerge) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingMerge) GetRightRegionId() uint64 {
@@ -716,7 +869,7 @@ type RegionState struct {
 
 func (x *RegionState) Reset() {
 	*x = RegionState{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +881,7 @@ func (x *RegionState) String() string {
 func (*RegionState) ProtoMessage() {}
 
 func (x *RegionState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +894,7 @@ func (x *RegionState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionState.ProtoReflect.Descriptor instead.
 func (*RegionState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RegionState) GetRegion() *RegionDescriptor {
@@ -780,7 +933,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +945,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +958,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AppliedState) GetAppliedIndex() uint64 {
@@ -859,14 +1012,18 @@ type VoteState struct {
 	// A lower bound of the commit index.
 	CommitIndex uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// The sequence of the first journal record that may belong to this replica rather than to one that it replaced.
-	JournalStart  uint64 `protobuf:"varint,5,opt,name=journal_start,json=journalStart,proto3" json:"journal_start,omitempty"`
+	JournalStart uint64 `protobuf:"varint,5,opt,name=journal_start,json=journalStart,proto3" json:"journal_start,omitempty"`
+	// Absent unless the replica may lack entries or votes that it has promised.
+	Recovery *RecoveryState `protobuf:"bytes,6,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// The replica's data differs from that of the others, so it stays stopped.
+	IsQuarantined bool `protobuf:"varint,7,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoteState) Reset() {
 	*x = VoteState{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1035,7 @@ func (x *VoteState) String() string {
 func (*VoteState) ProtoMessage() {}
 
 func (x *VoteState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1048,7 @@ func (x *VoteState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoteState.ProtoReflect.Descriptor instead.
 func (*VoteState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{10}
+	return file_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VoteState) GetReplicaId() uint64 {
@@ -929,19 +1086,45 @@ func (x *VoteState) GetJournalStart() uint64 {
 	return 0
 }
 
+func (x *VoteState) GetRecovery() *RecoveryState {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+func (x *VoteState) GetIsQuarantined() bool {
+	if x != nil {
+		return x.IsQuarantined
+	}
+	return false
+}
+
 // HostState is the durable state of a node's replication host.
 type HostState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FormatVersion uint64                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Random for each start.
+	RunId uint64 `protobuf:"fixed64,4,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The number of group commits in this run.
+	SyncCount uint64 `protobuf:"varint,5,opt,name=sync_count,json=syncCount,proto3" json:"sync_count,omitempty"`
+	// The host has closed, and so has promised nothing after this record.
+	IsSealed bool `protobuf:"varint,6,opt,name=is_sealed,json=isSealed,proto3" json:"is_sealed,omitempty"`
+	// The nodes from which the host takes no Raft message after this record.
+	FencedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
+	// The disk may have lost whole replicas of the regions with lower IDs.
+	LostRegionIdLimit uint64 `protobuf:"varint,8,opt,name=lost_region_id_limit,json=lostRegionIdLimit,proto3" json:"lost_region_id_limit,omitempty"`
+	// The mirror has shown that the disk is old, and the recoveries from that may be unfinished.
+	IsKnownOld    bool `protobuf:"varint,9,opt,name=is_known_old,json=isKnownOld,proto3" json:"is_known_old,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
 	*x = HostState{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1136,7 @@ func (x *HostState) String() string {
 func (*HostState) ProtoMessage() {}
 
 func (x *HostState) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1149,7 @@ func (x *HostState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostState.ProtoReflect.Descriptor instead.
 func (*HostState) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{11}
+	return file_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostState) GetFormatVersion() uint64 {
@@ -990,6 +1173,94 @@ func (x *HostState) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *HostState) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *HostState) GetSyncCount() uint64 {
+	if x != nil {
+		return x.SyncCount
+	}
+	return 0
+}
+
+func (x *HostState) GetIsSealed() bool {
+	if x != nil {
+		return x.IsSealed
+	}
+	return false
+}
+
+func (x *HostState) GetFencedNodeIds() []uint64 {
+	if x != nil {
+		return x.FencedNodeIds
+	}
+	return nil
+}
+
+func (x *HostState) GetLostRegionIdLimit() uint64 {
+	if x != nil {
+		return x.LostRegionIdLimit
+	}
+	return 0
+}
+
+func (x *HostState) GetIsKnownOld() bool {
+	if x != nil {
+		return x.IsKnownOld
+	}
+	return false
+}
+
+// RecoveryState marks a replica that may lack entries or votes which it has promised.
+type RecoveryState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The nodes that it had fenced before the lost writes.
+	ExemptNodeIds []uint64 `protobuf:"varint,1,rep,packed,name=exempt_node_ids,json=exemptNodeIds,proto3" json:"exempt_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryState) Reset() {
+	*x = RecoveryState{}
+	mi := &file_replication_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryState) ProtoMessage() {}
+
+func (x *RecoveryState) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryState.ProtoReflect.Descriptor instead.
+func (*RecoveryState) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RecoveryState) GetExemptNodeIds() []uint64 {
+	if x != nil {
+		return x.ExemptNodeIds
+	}
+	return nil
+}
+
 // PendingIngestion lists the files of a snapshot whose installation was decided.
 type PendingIngestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1000,7 +1271,7 @@ type PendingIngestion struct {
 
 func (x *PendingIngestion) Reset() {
 	*x = PendingIngestion{}
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1012,7 +1283,7 @@ func (x *PendingIngestion) String() string {
 func (*PendingIngestion) ProtoMessage() {}
 
 func (x *PendingIngestion) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[12]
+	mi := &file_replication_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1025,7 +1296,7 @@ func (x *PendingIngestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingIngestion.ProtoReflect.Descriptor instead.
 func (*PendingIngestion) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{12}
+	return file_replication_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PendingIngestion) GetFileNames() []string {
@@ -1055,7 +1326,7 @@ type AdminCommand struct {
 
 func (x *AdminCommand) Reset() {
 	*x = AdminCommand{}
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1338,7 @@ func (x *AdminCommand) String() string {
 func (*AdminCommand) ProtoMessage() {}
 
 func (x *AdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[13]
+	mi := &file_replication_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1351,7 @@ func (x *AdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminCommand.ProtoReflect.Descriptor instead.
 func (*AdminCommand) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{13}
+	return file_replication_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdminCommand) GetKind() AdminCommandKind {
@@ -1146,7 +1417,7 @@ type MergeCheckRequest struct {
 
 func (x *MergeCheckRequest) Reset() {
 	*x = MergeCheckRequest{}
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1429,7 @@ func (x *MergeCheckRequest) String() string {
 func (*MergeCheckRequest) ProtoMessage() {}
 
 func (x *MergeCheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[14]
+	mi := &file_replication_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1442,7 @@ func (x *MergeCheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCheckRequest.ProtoReflect.Descriptor instead.
 func (*MergeCheckRequest) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{14}
+	return file_replication_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MergeCheckRequest) GetToNodeId() uint64 {
@@ -1211,7 +1482,7 @@ type MergeCheckResponse struct {
 
 func (x *MergeCheckResponse) Reset() {
 	*x = MergeCheckResponse{}
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1494,7 @@ func (x *MergeCheckResponse) String() string {
 func (*MergeCheckResponse) ProtoMessage() {}
 
 func (x *MergeCheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[15]
+	mi := &file_replication_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1507,7 @@ func (x *MergeCheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeCheckResponse.ProtoReflect.Descriptor instead.
 func (*MergeCheckResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{15}
+	return file_replication_proto_rawDescGZIP(), []int{18}
 }
 
 // SnapshotHeader describes a snapshot.
@@ -1252,7 +1523,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1535,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[16]
+	mi := &file_replication_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1548,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{16}
+	return file_replication_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotHeader) GetToReplicaId() uint64 {
@@ -1323,7 +1594,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1606,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[17]
+	mi := &file_replication_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1619,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{17}
+	return file_replication_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetToNodeId() uint64 {
@@ -1398,7 +1669,7 @@ type SnapshotChunkResponse struct {
 
 func (x *SnapshotChunkResponse) Reset() {
 	*x = SnapshotChunkResponse{}
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1681,7 @@ func (x *SnapshotChunkResponse) String() string {
 func (*SnapshotChunkResponse) ProtoMessage() {}
 
 func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[18]
+	mi := &file_replication_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1694,7 @@ func (x *SnapshotChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkResponse) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{18}
+	return file_replication_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunkResponse) GetSessionId() uint64 {
@@ -1483,14 +1754,30 @@ const file_replication_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\x04R\aanswers\x12!\n" +
 	"\flast_indexes\x18\x02 \x03(\x04R\vlastIndexes\x12\x1f\n" +
 	"\vterm_stamps\x18\x03 \x03(\x06R\n" +
-	"termStamps\"R\n" +
+	"termStamps\"\xea\x01\n" +
 	"\x13LogPositionsRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
 	"\n" +
-	"region_ids\x18\x02 \x03(\x04R\tregionIds\"K\n" +
+	"region_ids\x18\x02 \x03(\x04R\tregionIds\x12 \n" +
+	"\ffrom_node_id\x18\x03 \x01(\x04R\n" +
+	"fromNodeId\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12*\n" +
+	"\x11prefetch_start_id\x18\x05 \x01(\x04R\x0fprefetchStartId\x12&\n" +
+	"\x0fprefetch_end_id\x18\x06 \x01(\x04R\rprefetchEndId\"\xf3\x01\n" +
 	"\x14LogPositionsResponse\x123\n" +
-	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\"\x9c\x02\n" +
+	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\x12L\n" +
+	"\n" +
+	"prefetched\x18\x02 \x03(\v2,.tessel.LogPositionsResponse.PrefetchedEntryR\n" +
+	"prefetched\x1aX\n" +
+	"\x0fPrefetchedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.tessel.LogPositionReportR\x05value:\x028\x01\"(\n" +
+	"\x12AbandonPeerRequest\x12\x12\n" +
+	"\x04peer\x18\x01 \x01(\tR\x04peer\"S\n" +
+	"\x13AbandonPeerResponse\x12\x17\n" +
+	"\ais_live\x18\x01 \x01(\bR\x06isLive\x12#\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount\"\xc3\x02\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
@@ -1501,7 +1788,8 @@ const file_replication_proto_rawDesc = "" +
 	"commitTerm\x12!\n" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x120\n" +
 	"\x06region\x18\a \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
-	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\"v\n" +
+	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\x12%\n" +
+	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +
@@ -1519,18 +1807,30 @@ const file_replication_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x04 \x01(\x04R\x0eoutcomeHorizon\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\x05 \x01(\x12R\tsizeBytes\x12#\n" +
-	"\rmachine_state\x18\x06 \x01(\fR\fmachineState\"\x9a\x01\n" +
+	"\rmachine_state\x18\x06 \x01(\fR\fmachineState\"\xf4\x01\n" +
 	"\tVoteState\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x03 \x01(\x04R\x04vote\x12!\n" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
-	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\"m\n" +
+	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
+	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xbb\x02\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\"1\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x15\n" +
+	"\x06run_id\x18\x04 \x01(\x06R\x05runId\x12\x1d\n" +
+	"\n" +
+	"sync_count\x18\x05 \x01(\x04R\tsyncCount\x12\x1b\n" +
+	"\tis_sealed\x18\x06 \x01(\bR\bisSealed\x12&\n" +
+	"\x0ffenced_node_ids\x18\a \x03(\x04R\rfencedNodeIds\x12/\n" +
+	"\x14lost_region_id_limit\x18\b \x01(\x04R\x11lostRegionIdLimit\x12 \n" +
+	"\fis_known_old\x18\t \x01(\bR\n" +
+	"isKnownOld\"7\n" +
+	"\rRecoveryState\x12&\n" +
+	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"1\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
 	"file_names\x18\x01 \x03(\tR\tfileNames\"\x99\x02\n" +
@@ -1592,7 +1892,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_replication_proto_goTypes = []any{
 	(AdminCommandKind)(0),         // 0: tessel.AdminCommandKind
 	(*RaftBatch)(nil),             // 1: tessel.RaftBatch
@@ -1601,38 +1901,45 @@ var file_replication_proto_goTypes = []any{
 	(*BarrierResponse)(nil),       // 4: tessel.BarrierResponse
 	(*LogPositionsRequest)(nil),   // 5: tessel.LogPositionsRequest
 	(*LogPositionsResponse)(nil),  // 6: tessel.LogPositionsResponse
-	(*LogPositionReport)(nil),     // 7: tessel.LogPositionReport
-	(*PendingMerge)(nil),          // 8: tessel.PendingMerge
-	(*RegionState)(nil),           // 9: tessel.RegionState
-	(*AppliedState)(nil),          // 10: tessel.AppliedState
-	(*VoteState)(nil),             // 11: tessel.VoteState
-	(*HostState)(nil),             // 12: tessel.HostState
-	(*PendingIngestion)(nil),      // 13: tessel.PendingIngestion
-	(*AdminCommand)(nil),          // 14: tessel.AdminCommand
-	(*MergeCheckRequest)(nil),     // 15: tessel.MergeCheckRequest
-	(*MergeCheckResponse)(nil),    // 16: tessel.MergeCheckResponse
-	(*SnapshotHeader)(nil),        // 17: tessel.SnapshotHeader
-	(*SnapshotChunk)(nil),         // 18: tessel.SnapshotChunk
-	(*SnapshotChunkResponse)(nil), // 19: tessel.SnapshotChunkResponse
-	(*RegionDescriptor)(nil),      // 20: tessel.RegionDescriptor
+	(*AbandonPeerRequest)(nil),    // 7: tessel.AbandonPeerRequest
+	(*AbandonPeerResponse)(nil),   // 8: tessel.AbandonPeerResponse
+	(*LogPositionReport)(nil),     // 9: tessel.LogPositionReport
+	(*PendingMerge)(nil),          // 10: tessel.PendingMerge
+	(*RegionState)(nil),           // 11: tessel.RegionState
+	(*AppliedState)(nil),          // 12: tessel.AppliedState
+	(*VoteState)(nil),             // 13: tessel.VoteState
+	(*HostState)(nil),             // 14: tessel.HostState
+	(*RecoveryState)(nil),         // 15: tessel.RecoveryState
+	(*PendingIngestion)(nil),      // 16: tessel.PendingIngestion
+	(*AdminCommand)(nil),          // 17: tessel.AdminCommand
+	(*MergeCheckRequest)(nil),     // 18: tessel.MergeCheckRequest
+	(*MergeCheckResponse)(nil),    // 19: tessel.MergeCheckResponse
+	(*SnapshotHeader)(nil),        // 20: tessel.SnapshotHeader
+	(*SnapshotChunk)(nil),         // 21: tessel.SnapshotChunk
+	(*SnapshotChunkResponse)(nil), // 22: tessel.SnapshotChunkResponse
+	nil,                           // 23: tessel.LogPositionsResponse.PrefetchedEntry
+	(*RegionDescriptor)(nil),      // 24: tessel.RegionDescriptor
 }
 var file_replication_proto_depIdxs = []int32{
-	7,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
-	20, // 1: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
-	20, // 2: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
-	8,  // 3: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
-	0,  // 4: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
-	20, // 5: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
-	8,  // 6: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	8,  // 7: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	9,  // 8: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	10, // 9: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	17, // 10: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
+	23, // 1: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
+	24, // 2: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
+	24, // 3: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
+	10, // 4: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
+	15, // 5: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
+	0,  // 6: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
+	24, // 7: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
+	10, // 8: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
+	10, // 9: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	11, // 10: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	12, // 11: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	20, // 12: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	9,  // 13: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1647,7 +1954,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

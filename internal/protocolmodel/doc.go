@@ -1,4 +1,4 @@
-// Package protocolmodel checks two explicit-state models of the protocol, by visiting every reachable state.
+// Package protocolmodel checks three explicit-state models of the protocol, by visiting every reachable state.
 //
 //	go test ./internal/protocolmodel -v  # the state counts, and the shortest counterexample of each removed rule
 //
@@ -11,8 +11,12 @@
 // sweeper and garbage collection. It shows that each read equals the committed transactions in timestamp
 // order, that no update is lost, that the row never overflows, and that a failed member has no effect.
 //
+// The old disk model is one region on three replicas, one of which crashes, reboots, stops cleanly, fences a
+// peer, and returns with any earlier copy of its disk. It shows that the rule of a recovery keeps one
+// leader a term and every committed entry, with no timeout.
+//
 // A model that passes may only be too weak. So each rule is also removed in turn, which must produce a
 // violation, and each scenario must reach the rare states that it is meant for.
 //
-// Splits, merges, moves, restarts and liveness are not modeled. Package simulation covers them.
+// Splits, merges, moves and liveness are not modeled. Package simulation covers them.
 package protocolmodel

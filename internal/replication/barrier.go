@@ -57,8 +57,6 @@ type readState struct {
 	// dataSafeTS is the highest T that has passed by a comparison of logs at the current epoch.
 	dataSafeTS   protocol.Timestamp
 	confirmation stampedConfirmation
-	// hasRegainedLog is set once hasRegainedLogLocked has returned true.
-	hasRegainedLog bool
 	// waits are confirmed barriers whose index is not applied yet.
 	waits []*barrierWait
 }
@@ -269,9 +267,9 @@ func (r *Replica) startWaitLocked(w *barrierWait, kind barrierKind) {
 		return
 	}
 	if kind == dataBarrier {
-		r.compareLogLocked(w, r.self, r.reportLastIndexLocked())
+		r.compareLogLocked(w, r.self, r.reportLastIndexLocked(r.term))
 	}
-	if r.recovery != nil || r.findBarrierLeaderLocked() == nil {
+	if r.recovery.isWaiting() || r.findBarrierLeaderLocked() == nil {
 		if r.election.isUrgent = true; !r.mayPassByComparison(w) {
 			w.finish(waitFailed)
 			return
@@ -305,7 +303,7 @@ func (r *Replica) raiseMaxReadTimestampLocked(readTS protocol.Timestamp) uint64 
 func (r *Replica) advanceWaitLocked(w *barrierWait) {
 	hasQuorum := w.index != 0 && r.voters.isQuorum(w.confirmations)
 	switch {
-	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen:
+	case w.term != r.term || w.epoch != r.epoch || r.isStopped || r.isFrozen || r.mayHaveDivergedLocked():
 		w.finish(waitFailed)
 	case hasQuorum && w.index <= r.appliedIndex:
 		r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)

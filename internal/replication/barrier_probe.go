@@ -190,7 +190,7 @@ func (h *Host) handleConfirmTerms(_ context.Context, request *protocol.BarrierRe
 		if r != nil && uint64(r.replicaID) == request.ReplicaIds[i] {
 			r.mutex.Lock()
 			response.Answers[i] = r.answerProbeLocked(request.Terms[i], protocol.Timestamp(request.ReadTimestamps[i]), &output)
-			response.LastIndexes[i] = r.reportLastIndexLocked()
+			response.LastIndexes[i] = r.reportLastIndexLocked(request.Terms[i])
 			r.mutex.Unlock()
 		}
 	}
@@ -208,7 +208,7 @@ func (r *Replica) ConfirmsTerm(term uint64) bool {
 
 func (r *Replica) answerProbeLocked(term uint64, readTS protocol.Timestamp, output *dispatcher) uint64 {
 	switch {
-	case r.isStopped || r.recovery != nil || r.term > term:
+	case r.isStopped || r.recovery.isWaiting() || r.term > term:
 		return answerRefused
 	case r.isLeader() && r.term == term:
 		index := r.raiseMaxReadTimestampLocked(readTS)

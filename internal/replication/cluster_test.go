@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"strings"
 	"sync"
@@ -50,6 +51,10 @@ type testNode struct {
 	id   protocol.NodeID
 	name string
 	disk *vfs.MemFS
+	// bootMemory survives kill, but not crash.
+	bootMemory *vfs.MemFS
+	// isMetaDown makes Config.RecordDiskCounter fail.
+	isMetaDown atomic.Bool
 	// syncGate, while not nil, blocks every sync of the write-ahead log.
 	syncGate atomic.Pointer[chan struct{}]
 	// beforeSync, if not nil, is called before every sync of a file or a directory.
@@ -80,7 +85,7 @@ func startCluster(t testing.TB, options clusterOptions, delay time.Duration) *te
 	c.network.SetDelay(func(string, string) time.Duration { return delay })
 	region := &protocol.RegionDescriptor{RegionId: uint64(firstRegionID), StartKey: keys.Min, EndKey: keys.Max, Epoch: 1}
 	for i := range options.nodeCount {
-		node := &testNode{id: protocol.NodeID(100 + i), name: fmt.Sprintf("node%d", i), disk: vfs.NewCrashableMem()}
+		node := &testNode{id: protocol.NodeID(100 + i), name: fmt.Sprintf("node%d", i), disk: vfs.NewCrashableMem(), bootMemory: vfs.NewCrashableMem()}
 		c.nodes = append(c.nodes, node)
 		if i < options.voterCount {
 			region.Replicas = append(region.Replicas, &protocol.Replica{ReplicaId: uint64(i + 1), NodeId: uint64(node.id)})
@@ -145,7 +150,13 @@ func (c *testCluster) start(index int) {
 	node.config = Config{
 		NodeID: node.id, Address: node.name + ":1", Engine: engine, StateMachine: counterStore{engine},
 		Server: transport.NewServer(logger), Client: transport.NewClient(c.network.Host(node.name)),
-		Logger: logger, WorkerCount: 2,
+		Logger: logger, WorkerCount: 2, Mirror: MirrorDirectory{FS: node.bootMemory},
+		RecordDiskCounter: func(context.Context) error {
+			if node.isMetaDown.Load() {
+				return errors.New("meta is down")
+			}
+			return nil
+		},
 		ResolveAddress: func(nodeID protocol.NodeID) (string, bool) { return fmt.Sprintf("node%d:1", nodeID%100), true },
 		GetTimestamp: func(ctx context.Context) (protocol.Timestamp, error) {
 			timestamp := c.getTimestamp()
@@ -166,8 +177,14 @@ func (c *testCluster) start(index int) {
 	node.config.Server.Serve(listener)
 }
 
-// crash stops the node and drops its unsynced writes.
+// crash is a power loss.
 func (c *testCluster) crash(index int) {
+	c.kill(index)
+	c.nodes[index].bootMemory = vfs.NewCrashableMem()
+}
+
+// kill stops the node and drops its unsynced writes.
+func (c *testCluster) kill(index int) {
 	if !c.isUp(index) {
 		return
 	}
@@ -175,6 +192,7 @@ func (c *testCluster) crash(index int) {
 	// The node is silent before the disk is copied, so nothing that it confirmed is missing from the copy.
 	node.config.Client.Close()
 	node.config.Server.Close()
+	node.bootMemory = node.bootMemory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	node.disk = node.disk.CrashClone(vfs.CrashCloneCfg{})
 	openGate(&node.syncGate)
 	c.getHost(index).Close()
@@ -213,8 +231,8 @@ func (c *testCluster) describeReplicas() string {
 	for i := range c.nodes {
 		for _, r := range c.getHost(i).index.listReplicas() {
 			r.mutex.Lock()
-			fmt.Fprintf(&text, "node %d: %v role=%v term=%d log=%v..%d applied=%d idle=%t recovering=%t stopped=%t limits=%v\n", i, r.state,
-				r.role, r.term, r.log.truncated, r.log.lastIndex, r.appliedIndex, r.timers.isIdle, r.recovery != nil, r.isStopped, r.voteLimits)
+			fmt.Fprintf(&text, "node %d: %v role=%v term=%d log=%v..%d applied=%d idle=%t stopped=%t recovery=%+v\n", i, r.state,
+				r.role, r.term, r.log.truncated, r.log.lastIndex, r.appliedIndex, r.timers.isIdle, r.isStopped, r.recovery)
 			r.mutex.Unlock()
 		}
 	}

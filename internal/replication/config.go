@@ -3,7 +3,9 @@ package replication
 import (
 	"context"
 	"log/slog"
+	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tessel/internal/keys"
@@ -11,6 +13,17 @@ import (
 	"tessel/internal/storage"
 	"tessel/internal/transport"
 )
+
+// MirrorDirectory holds the mirror of a node's sync count. It must outlive the process but not the boot, and no
+// restore of the data directory may touch it. With a nil FS, a crashed process asks all other voters for reports.
+type MirrorDirectory struct {
+	FS   vfs.FS
+	Path string
+}
+
+func (d MirrorDirectory) getPath(nodeID protocol.NodeID) string {
+	return d.FS.PathJoin(d.Path, strconv.FormatUint(uint64(nodeID), 10))
+}
 
 // Config configures Open.
 type Config struct {
@@ -30,6 +43,12 @@ type Config struct {
 	// FirstNewRegionID is above the ID of each region that existed before this process started, so the disk
 	// cannot have lost any state of the regions from it on. 0 means that no such bound is known.
 	FirstNewRegionID protocol.RegionID
+	// RecordDiskCounter, if not nil, syncs a higher disk counter and returns once meta has recorded it durably.
+	// Meta must have accepted the counter that the node found at its start. Only then do seals and fences count.
+	RecordDiskCounter func(context.Context) error
+	Mirror            MirrorDirectory
+	// SaveRows, if not nil, durably copies the data of a replica that may have diverged, before that is deleted.
+	SaveRows func(*protocol.RegionDescriptor) (path string, err error)
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no
 	// proposal sets NeedsCommitTimestamp.
 	GetTimestamp func(context.Context) (protocol.Timestamp, error)

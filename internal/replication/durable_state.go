@@ -25,6 +25,7 @@ const (
 	journalTag   byte = 'j' // Followed by the sequence.
 	replicaTag   byte = 'r' // Followed by the region ID and a record suffix.
 	tombstoneTag byte = 't' // Followed by the region ID. The value is the lowest allowed replica ID.
+	witnessTag   byte = 'w' // Followed by a node ID.
 )
 
 // The suffixes of a replica's records, in key order.

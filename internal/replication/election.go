@@ -209,7 +209,7 @@ func (r *Replica) acceptVoteRequestLocked(request *raftpb.Message, candidate *me
 			return false
 		}
 	}
-	return (r.voteLimits == nil || request.GetTerm() > r.voteLimits.term) && r.isLogElectableLocked(position)
+	return r.isLogElectableLocked(position)
 }
 
 // yieldToCandidateLocked decides which of two replicas without a leader goes ahead. candidate asks for a

@@ -21,6 +21,8 @@ const (
 	replicaRemoved
 	// regionMerged means that the receiver's region was merged into its left neighbor.
 	regionMerged
+	// replicaWaiting means that the sender acknowledges nothing until an unreachable voter returns.
+	replicaWaiting
 )
 
 // envelope is a message between two replicas of a region. A notice uses some fields of message.

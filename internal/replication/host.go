@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tessel/internal/protocol"
-	"tessel/internal/storage"
 	"tessel/internal/syncutil"
 )
 
@@ -29,7 +29,9 @@ type Host struct {
 	config  Config
 	metrics *metrics
 	// incarnation increases at every start.
-	incarnation uint64
+	incarnation      uint64
+	disk             diskProof
+	isFenceChangeDue syncutil.Signal
 	// clock is the current tick.
 	clock atomic.Int64
 	// lastReplicaTick is the last tick that all replicas have had.
@@ -79,7 +81,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.metrics = newMetrics(config.Registerer)
 	h.clock.Store(1)
-	h.isTickDue = syncutil.NewSignal()
+	h.isTickDue, h.isFenceChangeDue = syncutil.NewSignal(), syncutil.NewSignal()
 	h.termStamps.initialize()
 	h.scheduler.initialize()
 	h.floors.initialize()
@@ -88,6 +90,7 @@ func Open(config Config) (*Host, error) {
 	h.sender.initialize(h)
 	if err := h.loadReplicas(); err != nil {
 		h.cancel()
+		h.disk.close()
 		return nil, fmt.Errorf("load the replicas of node %d: %w", config.NodeID, err)
 	}
 
@@ -95,6 +98,7 @@ func Open(config Config) (*Host, error) {
 	protocol.PeerHeartbeats.Handle(config.Server, h.handleHeartbeat)
 	protocol.ConfirmTerms.Handle(config.Server, guardHandler(h, h.handleConfirmTerms))
 	protocol.ReportLogPositions.Handle(config.Server, guardHandler(h, h.handleReportLogPositions))
+	protocol.AbandonPeer.Handle(config.Server, h.handleAbandonPeer)
 	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
 	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
 	for range config.WorkerCount {
@@ -104,6 +108,7 @@ func Open(config Config) (*Host, error) {
 	h.startTask(h.runCheckpoints)
 	h.startTask(h.runTicker)
 	h.startTask(h.runReplicaTicker)
+	h.startTask(h.runFences)
 	h.startTask(h.runFloorRefresher)
 	h.startTask(h.runDeferredProposals)
 	return h, nil
@@ -111,19 +116,13 @@ func Open(config Config) (*Host, error) {
 
 func (h *Host) loadReplicas() error {
 	engine := h.config.Engine
-	state := &protocol.HostState{}
-	if _, err := storage.ReadRecord(engine, []byte{hostPrefix, hostStateTag}, state); err != nil {
+	proof, err := h.disk.load(&h.config)
+	if err != nil {
 		return err
-	} else if state.Incarnation > 0 && state.FormatVersion != formatVersion {
-		return fmt.Errorf("engine has format version %d, expected %d", state.FormatVersion, formatVersion)
-	} else if state.Incarnation > 0 && protocol.NodeID(state.NodeId) != h.config.NodeID {
-		return fmt.Errorf("engine belongs to node %d", state.NodeId)
 	}
-	h.incarnation = state.Incarnation + 1
-	batch := engine.NewBatch()
-	h.putHostState(batch)
-	commitBatch(batch, pebble.Sync)
+	h.incarnation = h.disk.state.Incarnation
 	h.peers.initialize(h)
+	h.restoreFences()
 
 	if err := h.receiver.initialize(h); err != nil {
 		return err
@@ -138,26 +137,30 @@ func (h *Host) loadReplicas() error {
 		return err
 	}
 	h.logWriter.initialize(h, sequences)
+	hasUnfinishedRecovery := slices.ContainsFunc(storedReplicas, func(stored *storedReplica) bool { return stored.vote.Recovery != nil })
+	h.disk.state.IsKnownOld = proof.isKnownOld || h.disk.state.IsKnownOld && hasUnfinishedRecovery
+	batch := engine.NewBatch()
 	for _, stored := range storedReplicas {
 		machine, err := h.config.StateMachine.Load(stored.state.Region, stored.applied.MachineState)
 		if err != nil {
-			return err
+			return errors.Join(err, batch.Close())
 		}
+		// The next start may have a proof, which covers only this run.
+		stored.vote.Recovery = proof.deriveRecoveryState(stored.vote.Recovery)
+		putRecord(batch, makeRecordKey(stored.state.Region.ID(), voteStateSuffix), stored.vote)
 		replica := h.newReplica(stored, machine)
-		replica.recovery = new(recovery)
 		h.logWriter.checkpoint.lastIndexes[replica] = stored.log.lastIndex
 		h.index.update(func() { h.index.addLocked(replica) })
-		replica.start()
+		if replica.start(); replica.IsQuarantined() {
+			replica.stop()
+		}
 	}
-	return nil
-}
-
-func (h *Host) putHostState(batch *pebble.Batch) {
-	putRecord(batch, []byte{hostPrefix, hostStateTag}, &protocol.HostState{
-		FormatVersion: formatVersion,
-		NodeId:        uint64(h.config.NodeID),
-		Incarnation:   h.incarnation,
-	})
+	h.disk.commitState(batch)
+	if h.config.RecordDiskCounter == nil {
+		return nil
+	}
+	// Meta must refuse each copy of the disk that still has the seal, before a replica promises anything.
+	return h.config.RecordDiskCounter(h.ctx)
 }
 
 // Close stops the host and fails the requests in flight. The caller closes the engine afterwards.
@@ -171,6 +174,8 @@ func (h *Host) Close() {
 	for _, replica := range h.index.listReplicas() {
 		replica.stop()
 	}
+	h.disk.seal(&h.config)
+	h.disk.close()
 }
 
 // Bootstrap creates this node's replica of a cluster's first region. Every initial voter calls it with
@@ -192,6 +197,9 @@ func (h *Host) Bootstrap(region *protocol.RegionDescriptor) error {
 		return err
 	}
 	stored := newInitialReplica(region, Attributes{}, &protocol.VoteState{ReplicaId: self.ReplicaId, Term: initialTerm})
+	if h.disk.mayHaveLostReplica(region.ID()) {
+		stored.vote.Recovery = &protocol.RecoveryState{}
+	}
 	batch := h.config.Engine.NewBatch()
 	stored.writeTo(batch)
 	commitBatch(batch, pebble.Sync)

@@ -95,7 +95,7 @@ func (h *Host) receiveEnvelopes(source *peer, envelopes []byte) {
 		replica := h.GetReplica(e.regionID)
 		if replica != nil && uint64(replica.replicaID) == e.message.GetTo() && replica.inbox.pushEnvelope(e) {
 			output.schedule(replica)
-		} else {
+		} else if replica == nil || uint64(replica.replicaID) != e.message.GetTo() || !replica.IsQuarantined() {
 			h.answerForMissingReplica(&e, &output)
 		}
 	}
@@ -129,14 +129,23 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		r.stepLocalLocked(e.message)
 		return
 	}
-	if e.kind == replicaRemoved || e.kind == regionMerged {
+	if e.peer.liveness.isFenced.Load() {
+		return
+	} else if e.kind == replicaRemoved || e.kind == regionMerged {
+		r.noteRegionTerm(e.message.GetTerm())
 		r.startRemovalLocked(e.kind == regionMerged)
 		return
 	}
 	sender := r.identifySenderLocked(e, output)
-	if sender == nil || r.recovery != nil {
+	if sender == nil {
+		return
+	} else if r.recovery.isWaiting() {
+		if e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {
+			r.sendNoticeLocked(replicaWaiting, sender, output)
+		}
 		return
 	}
+	sender.isWaiting = e.kind == replicaWaiting
 	switch e.kind {
 	case replicaMissing:
 		r.handleMissingReplicaLocked(sender)
@@ -162,6 +171,7 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 	} else if e.epoch < r.epoch {
 		// The sender is in its own, older descriptor, and replica IDs are never reused.
 		notice := newNotice(replicaRemoved, e)
+		*notice.message.Term = r.term
 		output.send(&notice)
 		return nil
 	}
@@ -183,7 +193,7 @@ func (r *Replica) acceptMessageLocked(e *envelope, sender *member, output *dispa
 		r.timers.lastContact = r.host.getTick()
 		r.truncationIndex = e.truncationIndex
 		if message.GetType() == raftpb.MsgApp {
-			return true
+			return !r.detectDivergenceLocked(message)
 		} else if r.detectLostEntriesLocked(message) {
 			return false
 		}

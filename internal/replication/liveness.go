@@ -34,6 +34,10 @@ type liveness struct {
 	isSuspected atomic.Bool
 	// isDiskSlow and isLinkSlow are as of the peer's last heartbeat.
 	isDiskSlow, isLinkSlow atomic.Bool
+	// isFenced is set while the host drops the peer's Raft messages, and follows needsFence. A fenced peer is suspected.
+	isFenced, needsFence atomic.Bool
+	// isAbandoned is set by an operator's command, and cleared by the peer's next heartbeat.
+	isAbandoned atomic.Bool
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
 	scope atomic.Pointer[callScope]
 
@@ -88,7 +92,9 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
 	h.receiveEnvelopes(p, heartbeat.Envelopes)
+	p.prefetchReports()
 	l := &p.liveness
+	l.isAbandoned.Store(false)
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
 	l.isLinkSlow.Store(heartbeat.IsLinkSlow)
 	l.mutex.Lock()
@@ -152,12 +158,16 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 		l.link = linkLatency{}
 	}
 	// A longer timeout does not clear a suspicion; only a heartbeat does.
-	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks
+	isSilent := l.silentTicks > timeout || wasSuspected && l.silentTicks > suspicionTicks || l.isFenced.Load()
+	l.needsFence.Store(l.silentTicks > fenceTicks)
 	isSuspected, hasRestarted := isSilent || l.isUnusable, l.hasRestarted
 	l.hasRestarted = false
 	clockOffset := l.link.clockOffset
 	l.mutex.Unlock()
 
+	if l.needsFence.Load() != l.isFenced.Load() && h.config.RecordDiskCounter != nil {
+		h.isFenceChangeDue.Notify()
+	}
 	l.isSuspected.Store(isSuspected)
 	hasChanged := isSuspected != wasSuspected
 	if sharesRegion && (hasChanged || hasRestarted) {
@@ -203,9 +213,6 @@ func (r *Replica) handlePeerChange(p *peer, hasRestarted bool) {
 	defer r.mutex.Unlock()
 	if r.isStopped {
 		return
-	}
-	if hasRestarted && r.voteLimits != nil {
-		r.voteLimits.markRestarted(p)
 	}
 	if r.isLeader() {
 		if m := r.findMemberOnPeer(p); m != nil && p.isLive() {

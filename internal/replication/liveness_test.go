@@ -258,9 +258,10 @@ func TestH42EmptyDiskAtOldAddressDoesNotVote(t *testing.T) {
 		c.start(1)
 		c.network.Reset("node2")
 		c.network.Heal()
-		time.Sleep(2 * recoveryTimeoutTicks * tickInterval)
+		time.Sleep(longOutage)
 		require.Zero(t, c.countLeaders(1, 2))
 
+		c.configure = func(config *Config) { config.IsReplaced = func(id protocol.NodeID) bool { return id == oldID } }
 		c.start(0)
 		c.waitUntil("the voter is replaced", func() bool {
 			leaderIndex, _ := c.waitForLeader(makeKey(0))
@@ -299,7 +300,7 @@ func TestOldDiskWaitsForUnreachableVoter(t *testing.T) {
 		c.crash(0)
 		c.network.Heal()
 		c.start(1)
-		time.Sleep((recoveryTimeoutTicks - 10) * tickInterval)
+		time.Sleep(longOutage)
 		require.Zero(t, c.countLeaders(1, 2))
 		c.start(0)
 		require.Equal(t, expected, c.read(1, makeKey(0)))
@@ -319,7 +320,7 @@ func TestOldDiskNeverVotesBelowReportedCommit(t *testing.T) {
 		c.crash(0)
 		c.network.Reset("node0")
 		c.network.Heal()
-		time.Sleep(3 * recoveryTimeoutTicks * tickInterval)
+		time.Sleep(longOutage)
 		require.Zero(t, c.countLeaders(1, 2))
 		c.start(0)
 		require.Equal(t, expected, c.read(2, makeKey(0)))
@@ -343,7 +344,7 @@ func TestOldDiskDoesNotElectInConfigurationThatItHasLeft(t *testing.T) {
 		c.network.Partition([]string{"node3"}, []string{"node0", "node1"})
 		resume()
 		c.start(0)
-		time.Sleep(2 * recoveryTimeoutTicks * tickInterval)
+		time.Sleep(longOutage)
 		require.Zero(t, c.countLeaders(0, 1))
 		c.network.Heal()
 		require.Equal(t, expected, c.read(0, key))
@@ -367,21 +368,6 @@ func TestPowerLossAfterMoveDoesNotBlockRecovery(t *testing.T) {
 			require.True(t, isMoving(c.getRegion(index, key)))
 		}
 		require.Equal(t, expected, c.read(3, key))
-	})
-}
-
-func TestVoteLimitOfDemotedReplicaExpires(t *testing.T) {
-	runVoters(t, func(t *testing.T, c *testCluster) {
-		r := c.getHost(1).GetReplica(firstRegionID)
-		r.mutex.Lock()
-		// The state after node 3, which is live but never campaigns, has reported a longer log.
-		last := r.log.getLastPosition()
-		r.voteLimits = &voteLimits{logEnds: []reportedLogEnd{{position: logPosition{last.term, last.index + 1}, holder: r.host.peers.getPeer(c.nodes[3].id)}}}
-		r.mutex.Unlock()
-		c.crash(0)
-		time.Sleep(3 * failoverTime)
-		require.Zero(t, c.countLeaders(1, 2))
-		c.waitForLeader(makeKey(0))
 	})
 }
 
@@ -409,18 +395,9 @@ func TestOldDiskWaitsForVoterThatItSuspectedWhenCopied(t *testing.T) {
 		c.crash(0)
 		c.network.Heal()
 		c.start(1)
-		time.Sleep((recoveryTimeoutTicks - 10) * tickInterval)
+		time.Sleep(longOutage)
 		require.Zero(t, c.countLeaders(1, 2))
 		c.start(0)
-		require.Equal(t, expected, c.read(1, makeKey(0)))
-	})
-}
-
-func TestRestartStopsWaitingForLostVoter(t *testing.T) {
-	runVoters(t, func(t *testing.T, c *testCluster) {
-		expected := c.increment(makeKey(0))
-		c.crash(0)
-		c.restart(1)
 		require.Equal(t, expected, c.read(1, makeKey(0)))
 	})
 }

@@ -108,12 +108,15 @@ func (w *logWriter) write(addWrites func(*logWriter), completion logCompletion) 
 	}
 }
 
+// requestSync starts a sync even if there is nothing to write. done may be nil.
+func (w *logWriter) requestSync(done syncutil.Signal) {
+	w.write(func(w *logWriter) { mustSucceed(w.batch.LogData(nil, nil), "request a sync") }, logCompletion{done: done})
+}
+
 // sync waits until all earlier log writes and all batches committed to the engine are durable.
 func (w *logWriter) sync(ctx context.Context) error {
 	done := syncutil.NewSignal()
-	w.write(func(w *logWriter) {
-		mustSucceed(w.batch.LogData(nil, nil), "request a sync")
-	}, logCompletion{done: done})
+	w.requestSync(done)
 	select {
 	case <-done:
 		return nil
@@ -147,6 +150,10 @@ func (w *logWriter) run() {
 		batch := h.config.Engine.NewBatch()
 		w.mutex.Lock()
 		w.sealRecordLocked()
+		var syncCount uint64
+		if !w.batch.Empty() {
+			syncCount = h.disk.countSync(w.batch)
+		}
 		batch, w.batch = w.batch, batch
 		completions, w.completions = w.completions, completions[:0]
 		w.mutex.Unlock()
@@ -156,6 +163,7 @@ func (w *logWriter) run() {
 		h.config.Engine.WaitBeforeSync()
 		commitBatch(batch, pebble.Sync)
 		if w.syncStart.Store(0); !isEmpty {
+			h.disk.writeMirror(syncCount)
 			duration := time.Since(start)
 			w.lastSyncDuration.Store(int64(duration))
 			h.metrics.syncSeconds.Observe(duration.Seconds())

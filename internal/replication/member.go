@@ -35,6 +35,8 @@ type member struct {
 	// snapshotIndex is the log index of the snapshot that is being sent, or 0.
 	snapshotIndex uint64
 	notices       commitNotices
+	// isWaiting is true if the member's last message was replicaWaiting. A leader then does not count on it.
+	isWaiting bool
 	// isLagging is true while the member is in Host.lagging or in the hands of its sampler.
 	isLagging bool
 }
@@ -130,7 +132,7 @@ func (v voterSets) isQuorum(members memberSet) bool {
 
 func (r *Replica) getLiveMembersLocked() (live memberSet) {
 	for _, m := range r.members {
-		if m.peer.isLive() {
+		if m.peer.isLive() && (!m.isWaiting || !r.isLeader()) {
 			live |= m.bit
 		}
 	}

@@ -10,7 +10,7 @@ type metrics struct {
 	snapshotsSent, snapshotsInstalled, mergesAborted, entriesSpilled prometheus.Counter
 	snapshotsOverSplit, snapshotsOverMerge                           prometheus.Counter
 	syncSeconds, applySeconds, entrySeconds                          prometheus.Histogram
-	awakeReplicas                                                    prometheus.Gauge
+	awakeReplicas, waitingReplicas                                   prometheus.Gauge
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -38,6 +38,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		snapshotsOverSplit: newCounter("snapshots_over_split", "Snapshots that replaced a replica which had missed a split."),
 		snapshotsOverMerge: newCounter("snapshots_over_merge", "Snapshots that replaced several replicas which had missed a merge."),
 		mergesAborted:      newCounter("merges_aborted", "Merge aborts applied."),
+		waitingReplicas: factory.NewGauge(prometheus.GaugeOpts{
+			Name: prefix + "waiting_replicas", Help: "Restarted replicas that cannot vote until an unreachable node returns or is abandoned.",
+		}),
 		awakeReplicas: factory.NewGauge(prometheus.GaugeOpts{
 			Name: prefix + "awake_replicas", Help: "Replicas that are not idle.",
 		}),

@@ -30,10 +30,10 @@ type peer struct {
 	probeLatency atomic.Int64
 	// isReportRequested is true while a ReportLogPositions call is in flight.
 	isReportRequested atomic.Bool
-	// hasPrefetchedReports belongs to the task that has set isReportRequested.
-	hasPrefetchedReports bool
-	// prefetchedReports maps a prefetchedReportKey to a *protocol.LogPositionReport.
-	prefetchedReports sync.Map
+	// isPrefetchRequested is true unless prefetchReports has yet to run, or has failed.
+	isPrefetchRequested atomic.Bool
+	// prefetchedReports is nil until it has succeeded.
+	prefetchedReports atomic.Pointer[protocol.LogPositionsResponse]
 
 	// outboxMutex also keeps batches in order.
 	outboxMutex sync.Mutex

@@ -44,11 +44,12 @@ func (r *Replica) startRemovalLocked(isMerged bool) {
 	r.isRemovalStarted = true
 	h := r.host
 	h.startTask(func() {
-		if h.removeReplica(h.ctx, r, isMerged) == nil {
-			r.mutex.Lock()
-			r.isRemovalStarted = false
-			r.mutex.Unlock()
+		if err := h.removeReplica(h.ctx, r, isMerged); err != nil && h.ctx.Err() == nil {
+			h.config.Logger.Error("cannot remove a stale replica", "region_id", r.regionID, "error", err)
 		}
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.isRemovalStarted = false
 	})
 }
 
@@ -64,6 +65,8 @@ func (h *Host) removeReplica(ctx context.Context, r *Replica, isMerged bool) err
 	defer r.releaseOwnership()
 	if h.GetReplica(r.regionID) != r || isMerged && r.isAwaitedByMerge() {
 		return nil
+	} else if err := r.saveRowsIfDiverged(); err != nil {
+		return err
 	}
 	minReplicaID := r.replicaID + 1
 	if isMerged {

@@ -61,7 +61,7 @@ type Replica struct {
 	term, vote, commitIndex uint64
 	role                    raft.StateType
 	leader                  *member // nil if unknown.
-	// recovery is nil unless the replica waits for the reports of its peers after a restart.
+	// recovery is nil unless the replica may lack entries or votes that it has promised.
 	recovery *recovery
 	// members are those of state.Region, in the same order.
 	members []*member
@@ -92,8 +92,6 @@ type Replica struct {
 	proposals        proposalQueue
 	timers           timers
 	election         election
-	// voteLimits is nil unless the replica has completed a recovery.
-	voteLimits *voteLimits
 
 	// These need no lock of the replica.
 
@@ -104,6 +102,11 @@ type Replica struct {
 	ownership       syncutil.Semaphore
 	schedulingState atomic.Int32
 	inbox           inbox
+	isQuarantined   atomic.Bool
+	// regionTerm is the highest term of the region that the replica has heard of outside Raft.
+	regionTerm atomic.Uint64
+	// areRowsSaved needs the ownership.
+	areRowsSaved bool
 }
 
 // newReplica returns a replica that is inactive until start.
@@ -128,7 +131,10 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		term:         stored.vote.Term,
 		vote:         stored.vote.Vote,
 		commitIndex:  max(stored.vote.CommitIndex, stored.applied.AppliedIndex),
+		recovery:     newRecovery(h.config.NodeID, stored.vote.Recovery),
+		areRowsSaved: stored.vote.IsQuarantined,
 	}
+	r.isQuarantined.Store(stored.vote.IsQuarantined)
 	r.setStateLocked(stored.state)
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -225,6 +231,8 @@ type Status struct {
 	IsFrozen     bool
 	// IsRecovering means that the replica has restarted, and counts in no quorum yet.
 	IsRecovering bool
+	// WaitReason is empty unless the replica cannot vote before an unreachable node returns.
+	WaitReason string
 	// IsRemoved means that this handle is obsolete. After a snapshot, GetReplica returns its successor.
 	IsRemoved    bool
 	AppliedIndex uint64
@@ -233,7 +241,7 @@ type Status struct {
 
 // Route returns the descriptor with the leader hint.
 func (s Status) Route() *protocol.RegionRoute {
-	return &protocol.RegionRoute{Region: s.Region, LeaderNodeId: uint64(s.LeaderNodeID), LeaderTerm: s.Term}
+	return &protocol.RegionRoute{Region: s.Region, LeaderNodeId: uint64(s.LeaderNodeID), LeaderTerm: s.Term, WaitReason: s.WaitReason}
 }
 
 // Status returns the replica's current state.
@@ -249,7 +257,8 @@ func (r *Replica) getStatusLocked() Status {
 		Term:         r.term,
 		IsLeader:     r.isLeader(),
 		IsFrozen:     r.state.IsFrozen,
-		IsRecovering: r.recovery != nil,
+		IsRecovering: !r.isStopped && r.recovery.isWaiting(),
+		WaitReason:   r.describeWaitLocked(),
 		IsRemoved:    r.isStopped,
 		AppliedIndex: r.appliedIndex,
 		Attributes:   r.attributes,

@@ -76,6 +76,18 @@ func (x *replicaIndex) getMinReplicaID(regionID protocol.RegionID) protocol.Repl
 	return x.tombstones[regionID]
 }
 
+// listKnownRegionIDs returns the regions in [startID, endID) that have a replica or a tombstone.
+func (x *replicaIndex) listKnownRegionIDs(startID, endID protocol.RegionID) (regionIDs []uint64) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for id := startID; id < endID; id++ {
+		if x.byRegion[id] != nil || x.tombstones[id] != 0 {
+			regionIDs = append(regionIDs, uint64(id))
+		}
+	}
+	return regionIDs
+}
+
 func (x *replicaIndex) listReplicas() []*Replica { return x.findOverlapping(keys.FullSpan()) }
 
 // getReplicas returns the replica of each region, or nil.

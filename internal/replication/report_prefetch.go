@@ -1,50 +1,59 @@
 package replication
 
-import "tessel/internal/protocol"
+import (
+	"cmp"
+	"math"
 
-// A restarted node creates the replicas of the splits that it has missed only while it catches up, and each
-// then needs a recovery. If a voter has failed by then, its report is missing for recoveryTimeoutTicks. So the
-// first request to each peer also covers the newest regions from before the start.
+	"tessel/internal/protocol"
+)
+
+// A restarted node creates the replicas of the splits that it has missed only while it catches up, and each then
+// needs a recovery. A voter may have failed by then. So the node asks each peer, at its first heartbeat, about the
+// newest regions from before the lost writes. Every node that lists it in such a region sends it heartbeats.
 //
 // A report must bound what the replica did on a lost disk state. For a replica that is new in this process,
 // all of that preceded the start, so any report from after the start does.
 
-// maxPrefetchedReportCount bounds the region IDs that are added to that request.
-const maxPrefetchedReportCount = 1024
+// maxPrefetchedReportCount bounds the range of region IDs in that request.
+const maxPrefetchedReportCount = 1 << 16
 
-// prefetchedReportKey names the local replica that a peer's descriptor lists.
-type prefetchedReportKey struct {
-	regionID  protocol.RegionID
-	replicaID protocol.ReplicaID
+// getPrefetchRange returns the region IDs in [startID, endID).
+func (h *Host) getPrefetchRange() (startID, endID uint64) {
+	if endID = h.disk.state.LostRegionIdLimit; endID == math.MaxUint64 {
+		endID = maxPrefetchedReportCount // The newest IDs are unknown.
+	}
+	return endID - min(endID, maxPrefetchedReportCount), endID
 }
 
-// fetchRecoveryReports is fetchReports, which also prefetches until a call succeeds. The caller has set isReportRequested.
-func (p *peer) fetchRecoveryReports(regionIDs []uint64) []*protocol.LogPositionReport {
-	requestedCount, endID := len(regionIDs), uint64(p.host.config.FirstNewRegionID)
-	for id := endID - min(endID, maxPrefetchedReportCount); id < endID && !p.hasPrefetchedReports; id++ {
-		regionIDs = append(regionIDs, id)
+// prefetchReports starts the request, unless it is in flight or has succeeded.
+func (p *peer) prefetchReports() {
+	startID, endID := p.host.getPrefetchRange()
+	if startID == endID || p.isPrefetchRequested.Swap(true) {
+		return
 	}
-	reports := p.fetchReports(regionIDs)
-	if reports == nil {
-		return nil
-	}
-	p.hasPrefetchedReports = true
-	for _, report := range reports[requestedCount:] {
-		if local := report.Region.FindReplica(p.host.config.NodeID); local != nil {
-			p.prefetchedReports.Store(prefetchedReportKey{report.Region.ID(), local.ID()}, report)
-		}
-	}
-	return reports[:requestedCount]
+	p.host.startTask(func() {
+		response, err := p.callForReports(&protocol.LogPositionsRequest{PrefetchStartId: startID, PrefetchEndId: endID})
+		p.prefetchedReports.Store(response)
+		p.isPrefetchRequested.Store(err == nil)
+	})
 }
 
-// usePrefetchedReportLocked adds the prefetched report of p to the recovery if p is suspected, and reports whether it did.
-func (r *Replica) usePrefetchedReportLocked(p *peer) bool {
-	if p.isLive() || r.recovery.hasPredecessor {
-		return false
+func (h *Host) makePrefetchedReports(request *protocol.LogPositionsRequest) map[uint64]*protocol.LogPositionReport {
+	endID := min(request.PrefetchEndId, request.PrefetchStartId+maxPrefetchedReportCount)
+	regionIDs := h.index.listKnownRegionIDs(protocol.RegionID(request.PrefetchStartId), protocol.RegionID(endID))
+	reports := make(map[uint64]*protocol.LogPositionReport, len(regionIDs))
+	for i, report := range h.makeReports(regionIDs) {
+		reports[regionIDs[i]] = report
 	}
-	report, isFound := p.prefetchedReports.LoadAndDelete(prefetchedReportKey{r.regionID, r.replicaID})
-	if isFound {
-		r.addReportLocked(p, report.(*protocol.LogPositionReport))
+	return reports
+}
+
+// usePrefetchedReportLocked lets the prefetched report of p stand in for its first one, if p is suspected.
+func (r *Replica) usePrefetchedReportLocked(p *peer) {
+	startID, endID := r.host.getPrefetchRange()
+	regionID, response := uint64(r.regionID), p.prefetchedReports.Load()
+	if response != nil && !p.isLive() && !r.recovery.hasPredecessor && !r.recovery.hasReport(p.nodeID) && startID <= regionID && regionID < endID {
+		// A peer that had no replica has taken part in nothing.
+		r.addReportLocked(p, cmp.Or(response.Prefetched[regionID], &protocol.LogPositionReport{}))
 	}
-	return isFound
 }

@@ -40,6 +40,27 @@ func TestMissedSplitDoesNotWaitForVoterThatFailedAfterRestart(t *testing.T) {
 	})
 }
 
+func TestMissedSplitDoesNotWaitForNewVoterThatFailedAfterRestart(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.crash(1)
+		child := c.split(makeKey(1))[1]
+		// Node 3 is in no descriptor that node 1 has, or asks for, before it creates the child.
+		c.move(makeKey(1), 0, 3)
+		c.increment(makeKey(1))
+		c.waitUntilIdle()
+		c.configure = func(config *Config) { config.FirstNewRegionID = child.ID() + 1 }
+		resume := c.pause(0, firstRegionID)
+		c.start(1)
+		time.Sleep(2 * time.Second)
+		require.Nil(t, c.getHost(1).GetReplica(child.ID()))
+		c.crash(3)
+		resume()
+		start := time.Now()
+		require.EqualValues(t, 2, c.increment(makeKey(1)).count)
+		require.Less(t, time.Since(start), failoverTime)
+	})
+}
+
 func TestPrefetchedReportProtectsLostWrite(t *testing.T) {
 	runVoters(t, func(t *testing.T, c *testCluster) {
 		oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
@@ -51,7 +72,7 @@ func TestPrefetchedReportProtectsLostWrite(t *testing.T) {
 		c.nodes[1].disk = oldDisk
 		c.network.Reset("node2")
 		c.startBeforeLeaderFails(child.ID())
-		time.Sleep(3 * recoveryTimeoutTicks * tickInterval)
+		time.Sleep(longOutage)
 		for index := 1; index <= 2; index++ {
 			require.False(t, c.getHost(index).GetReplica(child.ID()).Status().IsLeader)
 		}

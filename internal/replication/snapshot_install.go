@@ -21,6 +21,8 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 	}
 	for i, r := range overlapping {
 		switch {
+		case r.IsQuarantined() && (r.regionID != region.ID() || r.replicaID == replicaID):
+			return false, errQuarantined
 		case r.regionID == region.ID() && r.replicaID == replicaID:
 			if r.hasEntry(getAppliedPosition(header.Applied)) {
 				return false, nil
@@ -40,7 +42,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 func (r *Replica) hasEntry(position logPosition) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return position.index <= r.appliedIndex ||
+	return !r.log.getPosition(r.appliedIndex).isBefore(position) ||
 		!r.isStopped && position.index <= r.log.lastIndex && r.log.getPosition(position.index) == position
 }
 
@@ -65,6 +67,12 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	} else if !isNeeded {
 		return h.logWriter.sync(ctx)
 	}
+	for _, r := range replaced {
+		r.noteRegionTerm(header.SenderTerm)
+		if err := r.saveRowsIfDiverged(); err != nil {
+			return err
+		}
+	}
 
 	vote := &protocol.VoteState{ReplicaId: header.ToReplicaId, Term: max(header.SenderTerm, splitTerm)}
 	getTombstone := func(r *Replica) protocol.ReplicaID {
@@ -88,6 +96,12 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 			vote.Term, vote.Vote = r.term, r.vote
 		}
 	}
+	if isPredecessorIntact {
+		vote.Recovery = predecessor.recovery.getState()
+	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.disk.mayHaveLostReplica(region.ID()) {
+		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
+		vote.Recovery = &protocol.RecoveryState{}
+	}
 	vote.JournalStart = uint64(h.logWriter.startRecord())
 	stored := newStoredReplica(header.State, header.Applied, vote)
 	stored.writeTo(batch)
@@ -106,10 +120,9 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	replica := h.newReplica(stored, machine)
 	if isPredecessorIntact {
 		// The predecessor has accounted for any lost disk state, or is still doing so.
-		replica.recovery, replica.voteLimits = predecessor.recovery, predecessor.voteLimits
-	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.mayPredateStart(region.ID()) {
-		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
-		replica.recovery = &recovery{hasPredecessor: predecessor != nil}
+		replica.recovery = predecessor.recovery
+	} else if predecessor != nil {
+		replica.recovery.hasPredecessor = true
 	}
 	replica.postponeCampaignLocked(electionTicks)
 	h.index.update(func() {

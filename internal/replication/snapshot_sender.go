@@ -63,7 +63,11 @@ func (r *Replica) requestSnapshotLocked(m *member) {
 
 func (s *snapshotSender) runJob(job snapshotJob) {
 	h, r, receiver := s.host, job.replica, job.receiver
-	header, view := r.captureSnapshot(receiver)
+	var header *protocol.SnapshotHeader
+	var view *pebble.Snapshot
+	if r.mayCreateReplica(receiver) {
+		header, view = r.captureSnapshot(receiver)
+	}
 	isComplete := false
 	if header != nil {
 		err := s.streamSnapshot(receiver.peer, header, view)
@@ -88,6 +92,19 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 		r.requestHeartbeatLocked(receiver)
 		r.schedule()
 	}
+}
+
+// mayCreateReplica is false if receiver is a learner only in an outdated descriptor. A new learner needs no
+// recovery, but that node may have been a voter since, on a disk state that it has lost.
+func (r *Replica) mayCreateReplica(receiver *member) bool {
+	r.mutex.Lock()
+	isVoter := receiver.isVoter()
+	r.mutex.Unlock()
+	if isVoter {
+		return true
+	}
+	_, err := r.host.ConfirmLeadership(r.host.ctx, r.regionID)
+	return err == nil
 }
 
 // captureSnapshot returns nil if the receiver can no longer use a snapshot of this replica.

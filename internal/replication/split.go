@@ -113,9 +113,10 @@ func (a *applier) createChild(
 ) *Replica {
 	r := a.replica
 	stored := newInitialReplica(region, attributes, &protocol.VoteState{ReplicaId: uint64(r.replicaID), Term: splitTerm, Vote: leaderID})
-	stored.writeTo(a.batch.Batch)
 	// If the split preceded this node's restart, the child may have existed on a disk state that was lost.
-	mayHaveExisted := r.host.mayPredateStart(region.ID()) && r.mayHaveAppliedBeforeRestart(a.entries[0].position)
+	stored.vote.Recovery = r.deriveChildRecoveryState(region.ID(), a.entries[0].position)
+	stored.writeTo(a.batch.Batch)
+	mayHaveExisted := stored.vote.Recovery != nil
 	isDesignated := uint64(r.replicaID) == leaderID && !mayHaveExisted
 	if isDesignated {
 		stored.vote = &protocol.VoteState{ReplicaId: leaderID, Term: splitTerm - 1}
@@ -123,7 +124,7 @@ func (a *applier) createChild(
 	child := r.host.newReplica(stored, machine)
 	switch {
 	case mayHaveExisted:
-		child.recovery = new(recovery)
+		// The reports of its recovery name the leader.
 	case isDesignated:
 		// Raft campaigns for splitTerm, and replaceDesignatedVote supplies the votes.
 		child.election.isDesignated = true

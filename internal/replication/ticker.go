@@ -84,6 +84,8 @@ type tickRound struct {
 	output       dispatcher
 	// unreported holds the recovering replicas by the peer whose report they lack.
 	unreported map[*peer][]*Replica
+	// waitingCounts holds the number of replicas that cannot vote without each unreachable node.
+	waitingCounts map[protocol.NodeID]int
 	// merges holds the states of left regions whose merge has no local coordinator.
 	merges []*protocol.RegionState
 }
@@ -123,6 +125,7 @@ func (h *Host) runTicker() {
 
 // runReplicaTicker ticks the replicas after each tick of the host, and skips the ticks that it is too slow for.
 func (h *Host) runReplicaTicker() {
+	var waits waitReporter
 	for h.isTickDue.Wait(h.ctx) {
 		now := h.getTick()
 		for _, change := range h.peerChanges.takeAll() {
@@ -130,15 +133,18 @@ func (h *Host) runReplicaTicker() {
 				replica.handlePeerChange(change.peer, change.hasRestarted)
 			}
 		}
-		h.tickReplicas(now)
+		waits.reportWaits(h, now, h.tickReplicas(now))
 		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
-			h.logWriter.write(func(w *logWriter) { h.putHostState(w.batch) }, logCompletion{})
+			h.logWriter.requestSync(nil)
 		}
 	}
 }
 
-func (h *Host) tickReplicas(now tick) {
-	round := tickRound{now: now, budget: tickBudget, output: dispatcher{host: h}, unreported: make(map[*peer][]*Replica)}
+func (h *Host) tickReplicas(now tick) (waitingCounts map[protocol.NodeID]int) {
+	round := tickRound{
+		now: now, budget: tickBudget, output: dispatcher{host: h},
+		unreported: make(map[*peer][]*Replica), waitingCounts: make(map[protocol.NodeID]int),
+	}
 	var served, unserved []*Replica
 	for _, r := range h.awake.takeAll() {
 		if isAwake := r.tick(&round); isAwake && round.budget >= 0 {
@@ -158,6 +164,7 @@ func (h *Host) tickReplicas(now tick) {
 	for _, state := range round.merges {
 		h.resolveMerge(state)
 	}
+	return round.waitingCounts
 }
 
 // tick returns false if the replica needs no more ticks.
@@ -173,19 +180,9 @@ func (r *Replica) tick(round *tickRound) bool {
 		r.timers.isListed = false
 		return false
 	}
+	r.tickRecoveryLocked(round)
 	switch {
-	case r.recovery != nil:
-		unreported, isComplete := r.checkRecoveryLocked()
-		for _, p := range unreported {
-			if r.usePrefetchedReportLocked(p) {
-				round.output.schedule(r)
-			} else {
-				round.unreported[p] = append(round.unreported[p], r)
-			}
-		}
-		if isComplete {
-			round.output.schedule(r)
-		}
+	case r.recovery.isWaiting():
 	case r.isLeader() && r.isDiskStragglerLocked(nil):
 		r.notifyFollowersLocked(slowLeader, &round.output)
 	case r.isLeader() && !r.hasLiveQuorumLocked() && isJoint(r.state.Region):
@@ -222,7 +219,7 @@ func (r *Replica) warnIfStuckLocked(round *tickRound) {
 		round.warningCount++
 		r.host.config.Logger.Warn("replica has been unable to serve for 15 s",
 			"region_id", r.regionID, "epoch", r.epoch, "replicas", r.state.Region.Replicas, "has_live_quorum", r.hasLiveQuorumLocked(),
-			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery != nil,
+			"is_frozen", r.isFrozen, "pending_merge", r.state.PendingMerge, "is_recovering", r.recovery.isWaiting(),
 			"role", r.role, "term", r.term, "last_index", r.log.lastIndex, "commit_index", r.commitIndex,
 			"is_log_electable", r.isLogElectableLocked(r.log.getLastPosition()))
 	}

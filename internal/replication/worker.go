@@ -29,7 +29,7 @@ func (w *worker) process(r *Replica) {
 		r.mutex.Unlock()
 		return
 	}
-	r.finishRecoveryLocked()
+	r.advanceRecoveryLocked()
 	envelopes, completionCount := r.inbox.take(w.envelopes[:0])
 	r.pendingWriteCount -= completionCount
 	hasEarlierWrites := r.pendingWriteCount > 0
@@ -57,6 +57,7 @@ func (w *worker) process(r *Replica) {
 		r.finishApplyLocked(committed)
 	}
 	r.truncateLogLocked()
+	r.completeRecoveryLocked()
 	r.notifyProgressLocked()
 	if r.inbox.deferCompletions(r.canDeferCompletionsLocked(hasEarlierWrites)) {
 		r.schedule()
@@ -209,7 +210,7 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 	completion.isBackground = !hasNewVote && r.isBackgroundWriteLocked(entries)
 	// The commit index is otherwise recovered from the applied index. It is written with a membership
 	// change, so that a restarted replica is never two configurations behind its log.
-	hasConfChange := slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	hasConfChange := slices.ContainsFunc(entries, isConfChange)
 	r.writeLocked(func(w *logWriter) {
 		if len(entries) > 0 {
 			r.log.deleteSpilledOutside(w.batch, r.regionID, 1, entries[0].GetIndex()-1)
@@ -217,11 +218,16 @@ func (r *Replica) writeLogLocked(entries []*raftpb.Entry, hasNewVote bool, compl
 			w.journalLocked(r, entries)
 		}
 		if hasNewVote || hasConfChange {
-			putRecord(w.batch, makeRecordKey(r.regionID, voteStateSuffix), &protocol.VoteState{
-				ReplicaId: uint64(r.replicaID), Term: r.term, Vote: r.vote, CommitIndex: r.commitIndex, JournalStart: uint64(r.journalStart),
-			})
+			r.putVoteStateLocked(w)
 		}
 	}, completion)
+}
+
+func (r *Replica) putVoteStateLocked(w *logWriter) {
+	putRecord(w.batch, makeRecordKey(r.regionID, voteStateSuffix), &protocol.VoteState{
+		ReplicaId: uint64(r.replicaID), Term: r.term, Vote: r.vote, CommitIndex: r.commitIndex, JournalStart: uint64(r.journalStart),
+		Recovery: r.recovery.getState(), IsQuarantined: r.IsQuarantined(),
+	})
 }
 
 // writeLocked passes a write of this replica to the log writer.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
 
@@ -90,8 +91,21 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 func (r *Router) newUnavailableError(pending keys.Span, cause error) error {
 	if region := r.Snapshot().Find(pending.Start); region != nil {
 		pending = region.Span
+		if reason, isWaiting := r.waitReasons.Load(region.ID); isWaiting {
+			cause = fmt.Errorf("%w: %s", cause, reason)
+		}
 	}
 	return &UnavailableError{Span: pending, Cause: cause}
+}
+
+func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
+	for _, route := range routes {
+		if route.WaitReason != "" {
+			r.waitReasons.Store(route.Region.ID(), route.WaitReason)
+		} else if route.LeaderNodeId != 0 {
+			r.waitReasons.Delete(route.Region.ID())
+		}
+	}
 }
 
 // CheckMajority returns an *UnavailableError with cause if most voters of a region in span are

@@ -32,6 +32,8 @@ type Router struct {
 	snapshot atomic.Pointer[Table]
 	// stores maps a protocol.NodeID to its *Store.
 	stores sync.Map
+	// waitReasons maps a protocol.RegionID to the last RegionRoute.WaitReason since the region had a leader.
+	waitReasons sync.Map
 	// isWatching is set once meta pushes route changes, which makes look-ups of known regions useless.
 	isWatching atomic.Bool
 	// isSuspected is nil until UseFailureDetector.
@@ -96,6 +98,7 @@ func (r *Router) Snapshot() *Table { return r.snapshot.Load() }
 // UpdateRoutes caches those of routes that are more recent than the cached ones. The caller must
 // not modify them afterwards.
 func (r *Router) UpdateRoutes(routes []*protocol.RegionRoute) {
+	r.recordWaitReasons(routes)
 	snapshot := r.Snapshot()
 	if !slices.ContainsFunc(routes, func(route *protocol.RegionRoute) bool { return snapshot.combineWithKnown(route) != nil }) {
 		return

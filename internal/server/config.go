@@ -14,6 +14,7 @@ import (
 
 	"tessel/internal/credentials"
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
@@ -105,6 +106,8 @@ type Config struct {
 	WrapPeerNetwork func(transport.Network) transport.Network
 	// GetClockOffset, if not nil, shifts the wall clock of a meta node's timestamp oracle, for fault tests.
 	GetClockOffset func() time.Duration
+	// Mirror replaces the directory in /dev/shm that outlives the process, for a node on an in-memory network.
+	Mirror replication.MirrorDirectory
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
 	// GroupLimits lets a simulation with a few stores reach the commit paths of a large cluster.

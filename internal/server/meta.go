@@ -31,6 +31,7 @@ func startMeta(ctx context.Context, node *node) error {
 		InitialStoreCount: config.InitialStoreCount,
 		GetClockOffset:    config.GetClockOffset,
 		Engine:            engine,
+		Mirror:            node.findMirrorDirectory(),
 		Server:            node.serveTransport(ctx),
 		Client:            node.client,
 		Meta:              node.meta,

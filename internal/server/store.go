@@ -65,9 +65,17 @@ func startStore(ctx context.Context, node *node) error {
 		Router:           router,
 		AwaitLearner:     segments.WaitForSegments,
 		FirstNewRegionID: protocol.RegionID(joined.LastRegionId + 1),
-		Observer:         segments,
-		Registerer:       node.registry,
-		Logger:           config.Logger,
+		Mirror:           node.findMirrorDirectory(),
+		RecordDiskCounter: func(hostCtx context.Context) error {
+			// The host cannot be closed while it opens.
+			callCtx, cancel := context.WithCancel(hostCtx)
+			defer cancel()
+			defer context.AfterFunc(ctx, cancel)()
+			return member.RecordCounter(callCtx)
+		},
+		Observer:   segments,
+		Registerer: node.registry,
+		Logger:     config.Logger,
 	})
 	if err != nil {
 		return err

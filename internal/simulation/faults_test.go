@@ -57,12 +57,12 @@ var faults = map[string]func(*simulation){
 	"crash": (*simulation).crashNode, "crash-gateway": (*simulation).crashGateway, "crash-several": (*simulation).crashSeveralNodes,
 	"isolate": (*simulation).isolateNode, "split": (*simulation).splitNetwork, "block": (*simulation).blockRandomLinks,
 	"reset": (*simulation).resetConnections, "slow": (*simulation).slowNode, "disk": (*simulation).replaceDisk,
-	"rollback": (*simulation).rollBackDiskBriefly,
-	"pause":    (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).injectMessageFaults,
+	"rollback": (*simulation).rollBackDiskBriefly, "rollback-unnoticed": (*simulation).rollBackDiskUnnoticed,
+	"pause": (*simulation).pauseNode, "stall": (*simulation).stallDisk, "messages": (*simulation).injectMessageFaults,
 	"restart": (*simulation).restartGracefully, "drain": (*simulation).drainStore, "crash-in-outage": (*simulation).crashDuringOutage,
 }
 
-var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback,restart,drain,crash-in-outage",
+var faultNames = flag.String("faults", "crash,crash,crash-gateway,crash-several,isolate,pause,stall,split,block,reset,slow,messages,disk,rollback,rollback-unnoticed,restart,drain,crash-in-outage",
 	"faults to draw from; a repeated name is drawn more often")
 
 // injectFault injects one fault and ends it. The cluster may still be recovering when it returns.
@@ -99,7 +99,7 @@ func (s *simulation) drawSubset() []string {
 func (s *simulation) crashAndRestart(names ...string) {
 	s.logf("crash %v", names)
 	for _, name := range names {
-		s.CrashPartially(name, vfs.CrashCloneCfg{UnsyncedDataPercent: drawItem(s.random, 0, 50, 100), RNG: rand.New(rand.NewPCG(s.random.Uint64(), 0))})
+		drawItem(s.random, s.CrashPartially, s.Kill)(name, vfs.CrashCloneCfg{UnsyncedDataPercent: drawItem(s.random, 0, 50, 100), RNG: rand.New(rand.NewPCG(s.random.Uint64(), 0))})
 	}
 	s.waitDuringFault()
 	s.logf("restart %v", names)
@@ -269,24 +269,47 @@ func (s *simulation) waitForRepair() {
 	s.waitForFullReplication()
 }
 
-// rollBackDiskBriefly loses so few synced writes that the disk counter may not show it. One other node
-// has missed those writes, and another, which may be the only one that has them, is unreachable at the restart.
+// rollBackDiskBriefly loses so few synced writes that the disk counter may not show it.
 func (s *simulation) rollBackDiskBriefly() {
+	s.rollBackDisk(func(name, lagging string) *vfs.MemFS {
+		disk := s.CopyDisk(name)
+		s.Isolate(lagging)
+		time.Sleep(drawDuration(s.random, 300*time.Millisecond))
+		return disk
+	}, s.waitDuringFault)
+}
+
+// rollBackDiskUnnoticed loses seconds of writes, during which the node cannot raise its disk counter. The copy
+// may have a fence against the lagging node, and the outage exceeds the timeouts of all elections.
+func (s *simulation) rollBackDiskUnnoticed() {
+	s.rollBackDisk(func(name, lagging string) *vfs.MemFS {
+		s.Isolate(lagging)
+		s.waitDuringFault()
+		s.Network.Partition([]string{name}, slices.DeleteFunc(s.ListNames("meta"), func(other string) bool { return other == name }))
+		disk := s.CopyDisk(name)
+		s.waitDuringFault()
+		return disk
+	}, func() { time.Sleep(12 * time.Second) })
+}
+
+// rollBackDisk restarts a node on the copy that copyDisk returns. One other node has missed the later writes, and
+// another, which may be the only one that has them, is unreachable during waitDuringOutage.
+func (s *simulation) rollBackDisk(copyDisk func(name, lagging string) *vfs.MemFS, waitDuringOutage func()) {
 	s.waitForFullReplication()
 	names := s.ListNames(drawItem(s.random, "store", "store", "store", "meta"))
 	s.random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
 	name, lagging, current := names[0], names[1], names[2]
 	s.logf("roll back the disk of %s, while %s lags and then %s is isolated", name, lagging, current)
-	disk := s.CopyDisk(name)
-	s.Isolate(lagging)
-	time.Sleep(drawDuration(s.random, 300*time.Millisecond))
-	s.Crash(name)
+	disk := copyDisk(name, lagging)
+	drawItem(s.random, s.CrashPartially, s.Kill)(name, vfs.CrashCloneCfg{})
 	s.ReplaceDisk(name, disk)
 	s.Network.Reset(lagging)
 	s.Network.Heal()
 	s.Isolate(current)
 	s.Restart(name)
-	s.waitAndHeal()
+	waitDuringOutage()
+	s.logf("heal")
+	s.Network.Heal()
 	s.waitForRepair()
 }
 

@@ -15,6 +15,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/routing"
 	"tessel/internal/storage"
+	"tessel/internal/store/salvage"
 	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
@@ -31,8 +32,10 @@ type Config struct {
 	Client *transport.Client
 	Meta   *metaclient.Client
 	Router *routing.Router
-	// FirstNewRegionID is that of replication.Config.
-	FirstNewRegionID protocol.RegionID
+	// FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
+	FirstNewRegionID  protocol.RegionID
+	RecordDiskCounter func(context.Context) error
+	Mirror            replication.MirrorDirectory
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -112,19 +115,24 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	host, err := replication.Open(replication.Config{
-		NodeID:           config.NodeID,
-		Address:          config.Address,
-		Engine:           config.Engine,
-		AwaitLearner:     config.AwaitLearner,
-		StateMachine:     rows,
-		Server:           config.Server,
-		Client:           config.Client,
-		ResolveAddress:   config.Meta.ResolveStore,
-		IsReplaced:       func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsReplaced() },
-		FirstNewRegionID: config.FirstNewRegionID,
-		GetTimestamp:     config.Meta.GetTimestamp,
-		Logger:           config.Logger,
-		Registerer:       config.Registerer,
+		NodeID:            config.NodeID,
+		Address:           config.Address,
+		Engine:            config.Engine,
+		AwaitLearner:      config.AwaitLearner,
+		StateMachine:      rows,
+		Server:            config.Server,
+		Client:            config.Client,
+		ResolveAddress:    config.Meta.ResolveStore,
+		IsReplaced:        func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsReplaced() },
+		FirstNewRegionID:  config.FirstNewRegionID,
+		RecordDiskCounter: config.RecordDiskCounter,
+		Mirror:            config.Mirror,
+		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
+			return salvage.SaveRows(config.Engine, rows, region)
+		},
+		GetTimestamp: config.Meta.GetTimestamp,
+		Logger:       config.Logger,
+		Registerer:   config.Registerer,
 	})
 	if err != nil {
 		return nil, err

@@ -17,6 +17,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -67,6 +68,8 @@ type node struct {
 	run    func(context.Context, server.Config) error
 	config server.Config
 	disk   *vfs.MemFS
+	// bootMemory is what outlives the node's process, but not a power loss.
+	bootMemory *vfs.MemFS
 	// network belongs to the current or the last run.
 	network *nodeNetwork
 	// syncGate is closed while the disk is stalled, and tickGate while the node is paused.
@@ -140,7 +143,7 @@ func (c *Cluster) addNode(role string, run func(context.Context, server.Config) 
 	c.mutex.Lock()
 	index := len(c.names[role])
 	name := fmt.Sprintf("%s-%d", role, index+1)
-	added := &node{run: run, disk: vfs.NewCrashableMem(), config: server.Config{
+	added := &node{run: run, disk: vfs.NewCrashableMem(), bootMemory: vfs.NewCrashableMem(), config: server.Config{
 		Name: name, DataDir: "/data", Listen: name + nodePort, SQLListen: name + nodePort, Join: c.metaAddresses,
 		MemoryLimit: 256 << 20, MaxFanOut: c.options.MaxFanOut, RegionSize: c.options.RegionSize, Retention: c.options.Retention,
 		StoreDownTime: c.options.StoreDownTime, InitialStoreCount: c.options.StoreCount, ShutdownTimeout: c.options.ShutdownTimeout,
@@ -192,6 +195,7 @@ func (c *Cluster) Restart(name string) {
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
 	config.Network, config.NewRegistry = started.network, c.newRegistry
+	config.Mirror.FS = started.bootMemory
 	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)
@@ -230,9 +234,17 @@ func (c *Cluster) Crash(name string) { c.CrashPartially(name, vfs.CrashCloneCfg{
 
 // CrashPartially is Crash, except that the part of the unsynced writes that loss selects survives.
 func (c *Cluster) CrashPartially(name string, loss vfs.CrashCloneCfg) {
+	c.Kill(name, loss)
+	c.getNode(name).bootMemory = vfs.NewCrashableMem()
+}
+
+// Kill is CrashPartially for only the node's process: the memory of its machine survives.
+func (c *Cluster) Kill(name string, loss vfs.CrashCloneCfg) {
 	// The node must not acknowledge a write that the copy lacks.
 	c.getNode(name).network.disconnect()
 	c.Network.Reset(name)
+	// The node runs until ReplaceDisk, and its mirror must not count a sync that the copy lacks.
+	c.getNode(name).bootMemory = c.getNode(name).bootMemory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
 	c.ReplaceDisk(name, c.getNode(name).disk.CrashClone(loss))
 }
 

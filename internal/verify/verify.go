@@ -1,9 +1,9 @@
 // Package verify compares the replicas of each region with each other, and segments with rows, and repairs bad copies.
 //
 // Each voter returns the checksum of its rows at one timestamp. A replica is bad if a majority of the voters agree
-// on another checksum. It is repaired by removing it first, so that it cannot be the source of the snapshot for its
-// successor. The removal names the verified epoch: after a move, the bad copy may have been copied. Without a
-// majority nothing is changed. A bad segment is dropped, and built again from the rows.
+// on another checksum. It is quarantined at once: it saves its rows to a file, and serves nothing more. It is repaired
+// by removing it, and copying the region again. Both name the verified epoch: after a move, the bad copy may have
+// been copied. Without a majority nothing is changed. A bad segment is dropped, and built again from the rows.
 package verify
 
 import (
@@ -45,7 +45,7 @@ type Job struct {
 	Router       *routing.Router
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
-	// Repairs permits changes.
+	// Repairs permits changes other than a quarantine.
 	Repairs bool
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)
@@ -58,7 +58,8 @@ type finding struct {
 	region   *routing.Region
 	problems []string
 	// badStore, if not 0, has a replica that differs from the majority.
-	badStore protocol.NodeID
+	badStore      protocol.NodeID
+	isQuarantined bool
 	// hasBadSegments is set if any replica has.
 	hasBadSegments bool
 }
@@ -185,7 +186,7 @@ func (r *round) compareResponses(region *routing.Region, responses []*protocol.C
 	counts := map[string]int{}
 	var majority *protocol.ChecksumResponse
 	for _, response := range responses {
-		if response != nil {
+		if response != nil && !response.IsQuarantined {
 			if counts[string(response.Checksum)]++; 2*counts[string(response.Checksum)] > len(responses) {
 				majority = response
 			}
@@ -200,7 +201,11 @@ func (r *round) compareResponses(region *routing.Region, responses []*protocol.C
 			found.problems = append(found.problems, fmt.Sprintf("the replica on %s was not verified, because that store is down", name))
 			continue
 		}
-		if majority != nil && !slices.Equal(response.Checksum, majority.Checksum) {
+		if response.IsQuarantined {
+			if found.problems = append(found.problems, fmt.Sprintf("the replica on %s is quarantined", name)); majority != nil {
+				found.badStore, found.isQuarantined = region.Voters[i], true
+			}
+		} else if majority != nil && !slices.Equal(response.Checksum, majority.Checksum) {
 			found.badStore = region.Voters[i]
 			found.problems = append(found.problems,
 				fmt.Sprintf("the replica on %s differs from the majority (%d rows, expected %d)", name, response.RowCount, majority.RowCount))
@@ -221,7 +226,10 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 	for _, id := range slices.Sorted(maps.Keys(r.findings)) {
 		found := r.findings[id]
 		r.ReportFinding(fmt.Sprintf("region %d: %s", id, strings.Join(found.problems, "; ")))
-		if mayRepair && found.badStore != 0 {
+		if found.badStore != 0 && !found.isQuarantined {
+			found.isQuarantined = r.quarantineReplica(ctx, found.region, found.badStore)
+		}
+		if mayRepair && found.isQuarantined {
 			if err := r.replaceReplica(ctx, found.region, found.badStore); err != nil {
 				return nil, err
 			}
@@ -236,6 +244,21 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 		failure = failure.WithHint("Run tessel verify --repair.")
 	}
 	return nil, failure
+}
+
+// quarantineReplica reports whether the replica has saved its rows and stopped. The next round repeats a failure.
+func (r *round) quarantineReplica(ctx context.Context, region *routing.Region, storeID protocol.NodeID) bool {
+	name := r.Meta.FindStore(storeID).GetName()
+	response, err := routing.Call(ctx, r.Router.GetStore(storeID), protocol.StoreQuarantine, &protocol.QuarantineRequest{Region: region.Route.Region})
+	if err == nil && response.Failure != "" {
+		err = errors.New(response.Failure)
+	}
+	if err != nil {
+		r.ReportFinding(fmt.Sprintf("region %d: cannot quarantine the replica on %s: %v", region.ID, name, err))
+		return false
+	}
+	r.ReportFinding(fmt.Sprintf("region %d: the replica on %s answers no more, and its rows are saved there in %s", region.ID, name, response.Path))
+	return true
 }
 
 // replaceReplica removes the replica and waits until meta has added another. The next round repeats a refused removal.

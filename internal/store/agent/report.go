@@ -102,6 +102,7 @@ func (a *Agent) auditReplicas(ctx context.Context, replicas []*replication.Repli
 			if known == nil || uint64(known.Epoch) < local.Epoch {
 				a.reports.add(local.ID())
 			} else if uint64(known.Epoch) > local.Epoch {
+				a.Host.NoteRegionTerm(known.Route)
 				err = errors.Join(err, a.Host.RemoveStaleReplicas(ctx, known.Route.Region))
 			}
 		}

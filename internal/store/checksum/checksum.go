@@ -12,10 +12,12 @@ import (
 	"hash"
 	"hash/maphash"
 	"log/slog"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/replication"
 	"tessel/internal/rowcodec"
 	"tessel/internal/scan"
 	"tessel/internal/segment"
@@ -30,18 +32,32 @@ type service struct {
 	logger   *slog.Logger
 }
 
-// Register serves protocol.StoreChecksum.
+// Register serves protocol.StoreChecksum and protocol.StoreQuarantine.
 func Register(server *transport.Server, source *store.Store, segments *segment.Store, logger *slog.Logger) {
-	protocol.StoreChecksum.Handle(server, service{store: source, segments: segments, logger: logger}.checkReplica)
+	s := service{store: source, segments: segments, logger: logger}
+	protocol.StoreChecksum.Handle(server, s.checkReplica)
+	protocol.StoreQuarantine.Handle(server, s.quarantineReplica)
+}
+
+func (s service) quarantineReplica(ctx context.Context, request *protocol.QuarantineRequest) (*protocol.QuarantineResponse, error) {
+	path, err := s.store.Host().Quarantine(ctx, request.Region.ID(), protocol.Epoch(request.Region.GetEpoch()))
+	if err != nil {
+		return &protocol.QuarantineResponse{Failure: err.Error()}, nil
+	}
+	return &protocol.QuarantineResponse{Path: path}, nil
 }
 
 func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumRequest) (_ *protocol.ChecksumResponse, err error) {
+	host := s.store.Host()
+	// A quarantined replica has missed the splits since then.
+	if slices.ContainsFunc(host.FindReplicas(request.Region.Span()), (*replication.Replica).IsQuarantined) {
+		return &protocol.ChecksumResponse{IsQuarantined: true}, nil
+	}
 	result, err := s.store.Read(ctx, store.ReadRequest{ReadTS: protocol.Timestamp(request.ReadTs), Spans: protocol.KeySpans(request.Spans)})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, result.Close()) }()
-	host := s.store.Host()
 	if replica := host.GetReplica(request.Region.ID()); result.Rejection != nil || replica == nil || replica.Region().Epoch != request.Region.GetEpoch() {
 		return &protocol.ChecksumResponse{Rejection: &protocol.ReadRejection{Routes: host.FindRoutes(request.Region.Span())}}, nil
 	}

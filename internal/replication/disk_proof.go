@@ -1,0 +1,183 @@
+package replication
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tessel/internal/protocol"
+	"tessel/internal/storage"
+)
+
+// mirrorState is the copy of a host's sync count outside its disk. The zero value stands for none.
+type mirrorState struct{ runID, syncCount uint64 }
+
+// startProof is what a starting node knows about the writes that its last run had synced.
+type startProof struct {
+	// isComplete means that the disk has all of them.
+	isComplete bool
+	// isKnownOld means that the mirror has counted one that the disk lacks.
+	isKnownOld bool
+	// fencedNodeIDs are the nodes that took part in none of the missing ones.
+	fencedNodeIDs []uint64
+}
+
+// findProof examines the stored state of a host. isCounterChecked tells whether meta has accepted the disk counter.
+func findProof(stored *protocol.HostState, mirror mirrorState, isCounterChecked bool) startProof {
+	isNew := stored.Incarnation == 0
+	hasReachedMirror := stored.RunId != 0 && mirror.runID == stored.RunId && stored.SyncCount >= mirror.syncCount
+	if !isCounterChecked {
+		return startProof{isComplete: isNew || hasReachedMirror}
+	}
+	return startProof{isComplete: isNew || hasReachedMirror || stored.IsSealed, fencedNodeIDs: stored.FencedNodeIds}
+}
+
+// deriveRecoveryState returns the state with which a replica starts, or nil if it needs no recovery.
+// unfinished is nil unless the replica's last run had not completed one.
+func (p startProof) deriveRecoveryState(unfinished *protocol.RecoveryState) *protocol.RecoveryState {
+	if p.isComplete {
+		return unfinished
+	}
+	return &protocol.RecoveryState{ExemptNodeIds: slices.DeleteFunc(slices.Clone(p.fencedNodeIDs), func(id uint64) bool {
+		return unfinished != nil && !slices.Contains(unfinished.ExemptNodeIds, id)
+	})}
+}
+
+// diskProof maintains the records from which the next start derives its startProof.
+type diskProof struct {
+	// state is written with every group commit. logWriter.mutex guards SyncCount and FencedNodeIds.
+	state *protocol.HostState
+	// mirror is nil if the node has none.
+	mirror vfs.File
+}
+
+const mirrorSize = 16
+
+func makeHostStateKey() []byte { return []byte{hostPrefix, hostStateTag} }
+
+// load reads the state of the last run, and derives that of the new one.
+func (d *diskProof) load(config *Config) (startProof, error) {
+	stored := &protocol.HostState{}
+	if _, err := storage.ReadRecord(config.Engine, makeHostStateKey(), stored); err != nil {
+		return startProof{}, err
+	} else if stored.Incarnation > 0 && stored.FormatVersion != formatVersion {
+		return startProof{}, fmt.Errorf("engine has format version %d, expected %d", stored.FormatVersion, formatVersion)
+	} else if stored.Incarnation > 0 && protocol.NodeID(stored.NodeId) != config.NodeID {
+		return startProof{}, fmt.Errorf("engine belongs to node %d", stored.NodeId)
+	}
+	mirror, err := d.openMirror(config)
+	if err != nil {
+		d.close()
+		config.Logger.Warn("the node cannot mirror its sync count, so a crash of its process counts as a power loss", "error", err)
+	}
+	proof := findProof(stored, mirror, config.RecordDiskCounter != nil)
+	d.state = &protocol.HostState{
+		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: 1 + rand.Uint64()>>1,
+		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: stored.LostRegionIdLimit, IsKnownOld: stored.IsKnownOld,
+	}
+	if !proof.isComplete {
+		proof.isKnownOld = mirror.runID != 0
+		d.state.LostRegionIdLimit = max(stored.LostRegionIdLimit, cmp.Or(uint64(config.FirstNewRegionID), math.MaxUint64))
+		config.Logger.Info("the node has no proof that its disk is current, so its replicas ask the other voters", "fenced_node_ids", proof.fencedNodeIDs)
+	}
+	return proof, nil
+}
+
+func (d *diskProof) openMirror(config *Config) (mirror mirrorState, err error) {
+	if config.Mirror.FS == nil {
+		return mirror, nil
+	} else if d.mirror, err = config.Mirror.FS.OpenReadWrite(config.Mirror.getPath(config.NodeID), vfs.WriteCategoryUnspecified); err != nil {
+		return mirror, err
+	}
+	var content [mirrorSize]byte
+	if _, err := d.mirror.ReadAt(content[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return mirror, err
+	}
+	// This allocates the file's memory, so that no later write fails.
+	_, err = d.mirror.WriteAt(content[:], 0)
+	return mirrorState{runID: binary.BigEndian.Uint64(content[:]), syncCount: binary.BigEndian.Uint64(content[8:])}, err
+}
+
+// countSync adds the state to a batch that is about to be synced, and returns the count for writeMirror.
+func (d *diskProof) countSync(batch *pebble.Batch) (syncCount uint64) {
+	d.state.SyncCount++
+	putRecord(batch, makeHostStateKey(), d.state)
+	return d.state.SyncCount
+}
+
+// writeMirror must follow the sync, and precede the messages that depend on it.
+func (d *diskProof) writeMirror(syncCount uint64) {
+	if d.mirror != nil {
+		content := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, mirrorSize), d.state.RunId), syncCount)
+		_, err := d.mirror.WriteAt(content, 0)
+		mustSucceed(err, "write the mirror of the sync count")
+	}
+}
+
+// commitState syncs batch together with the state, while the log writer does not run.
+func (d *diskProof) commitState(batch *pebble.Batch) {
+	syncCount := d.countSync(batch)
+	commitBatch(batch, pebble.Sync)
+	d.writeMirror(syncCount)
+}
+
+// seal records that the host, which has stopped all its tasks, promises nothing more.
+func (d *diskProof) seal(config *Config) {
+	if config.RecordDiskCounter == nil {
+		return
+	}
+	d.state.IsSealed = true
+	d.commitState(config.Engine.NewBatch())
+}
+
+func (d *diskProof) close() {
+	if d.mirror != nil {
+		_ = d.mirror.Close() // The file is in memory.
+		d.mirror = nil
+	}
+}
+
+// mayHaveLostReplica reports whether the node may have had a replica of the region on a disk state that was lost.
+func (d *diskProof) mayHaveLostReplica(regionID protocol.RegionID) bool {
+	return uint64(regionID) < d.state.LostRegionIdLimit
+}
+
+// A mirror shows only that the disk has all of one run. A later run may have used a copy of the disk on another
+// machine. A store's disk counter reveals that. For a meta node, the voters that such a run had to ask remember it.
+
+func makeWitnessKey(nodeID protocol.NodeID) []byte {
+	return binary.BigEndian.AppendUint64([]byte{hostPrefix, witnessTag}, uint64(nodeID))
+}
+
+// witnessIncarnation durably records the incarnation of a node that has asked for reports.
+func (h *Host) witnessIncarnation(ctx context.Context, nodeID protocol.NodeID, incarnation uint64) error {
+	if h.config.RecordDiskCounter != nil {
+		return nil
+	}
+	_, witnessed, err := ReadIncarnations(h.config.Engine, nodeID)
+	if err != nil || witnessed >= incarnation {
+		return err
+	}
+	h.logWriter.write(func(w *logWriter) {
+		putRecord(w.batch, makeWitnessKey(nodeID), &protocol.HostState{Incarnation: incarnation})
+	}, logCompletion{})
+	return h.logWriter.sync(ctx)
+}
+
+// ReadIncarnations returns the number of starts that engine has had, and the highest such number with which the
+// node peerID has asked it for reports. A disk is old if a peer has witnessed more starts than it has had.
+func ReadIncarnations(engine *storage.Engine, peerID protocol.NodeID) (own, witnessed uint64, err error) {
+	ownState, peerState := &protocol.HostState{}, &protocol.HostState{}
+	_, ownErr := storage.ReadRecord(engine, makeHostStateKey(), ownState)
+	_, peerErr := storage.ReadRecord(engine, makeWitnessKey(peerID), peerState)
+	return ownState.Incarnation, peerState.Incarnation, errors.Join(ownErr, peerErr)
+}

@@ -1,0 +1,82 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/protocol"
+)
+
+// A region that has resumed without a voter is in a new timeline, whose log may lack entries that the voter has
+// applied. Raft would not notice: a follower acknowledges its whole committed log without comparing it.
+
+// timelineBits is the number of low bits of a term that count the elections within a timeline.
+const timelineBits = 32
+
+// getTimeline returns the timeline of term. An entry that was committed in one timeline may be missing in the next.
+func getTimeline(term uint64) uint64 { return term >> timelineBits }
+
+// getNextTimelineTerm returns the first term of the timeline after that of term.
+func getNextTimelineTerm(term uint64) uint64 { return (getTimeline(term) + 1) << timelineBits }
+
+// mayHaveDivergedLocked reports whether the replica has applied no entry of its term's timeline.
+func (r *Replica) mayHaveDivergedLocked() bool {
+	timeline := getTimeline(r.term)
+	return timeline != 0 && timeline != r.getAppliedTimeline()
+}
+
+// getAppliedTimeline requires the mutex.
+func (r *Replica) getAppliedTimeline() uint64 {
+	return getTimeline(r.log.getPosition(r.appliedIndex).term)
+}
+
+// detectDivergenceLocked reports whether the log of the sender of an append may lack the replica's last committed
+// entry. The replica then stops, which makes the leader send a snapshot.
+func (r *Replica) detectDivergenceLocked(request *raftpb.Message) bool {
+	if request.GetIndex() >= r.commitIndex {
+		return false // Raft compares the entry at that index.
+	}
+	committed := r.log.getPosition(r.commitIndex)
+	hasDiverged := getTimeline(request.GetTerm()) != getTimeline(committed.term)
+	if offset := committed.index - request.GetIndex() - 1; offset < uint64(len(request.Entries)) {
+		hasDiverged = request.Entries[offset].GetTerm() != committed.term
+	}
+	if h := r.host; hasDiverged {
+		h.config.Logger.Error("replica has diverged from its leader, and serves nothing until a snapshot replaces it",
+			"region_id", r.regionID, "commit_term", committed.term, "commit_index", committed.index, "leader_term", request.GetTerm())
+		h.startTask(func() {
+			if r.ownership.Acquire(h.ctx) == nil {
+				defer r.releaseOwnership()
+				if r.stop(); !r.areRowsSaved && h.GetReplica(r.regionID) == r {
+					if _, err := r.saveRows(); err != nil {
+						h.config.Logger.Error("cannot save the rows of a diverged replica", "error", err)
+					}
+				}
+			}
+		})
+	}
+	return hasDiverged
+}
+
+// NoteRegionTerm records a term that the region of route has reached, for the local replicas that it overlaps.
+func (h *Host) NoteRegionTerm(route *protocol.RegionRoute) {
+	for _, r := range h.FindReplicas(route.Region.Span()) {
+		r.noteRegionTerm(route.LeaderTerm)
+	}
+}
+
+func (r *Replica) noteRegionTerm(term uint64) {
+	for known := r.regionTerm.Load(); known < term && !r.regionTerm.CompareAndSwap(known, term); {
+		known = r.regionTerm.Load()
+	}
+}
+
+// saveRowsIfDiverged precedes the deletion of a replica. The caller has the ownership.
+func (r *Replica) saveRowsIfDiverged() (err error) {
+	r.mutex.Lock()
+	mayHaveDiverged := getTimeline(max(r.regionTerm.Load(), r.term)) > r.getAppliedTimeline()
+	r.mutex.Unlock()
+	if mayHaveDiverged && !r.areRowsSaved {
+		_, err = r.saveRows()
+	}
+	return err
+}

@@ -1,0 +1,51 @@
+package replication
+
+import "tessel/internal/protocol"
+
+// A store fences a peer that has long been silent: it drops the peer's Raft messages, and records that on its
+// disk. After a power loss, its replicas then need no report from that peer. See recovery_rule.go.
+
+// fenceTicks is the silence after which a peer is fenced. The end of a fence costs a write at meta, which a
+// false suspicion in an overload must not cause.
+const fenceTicks = 50
+
+// restoreFences makes the peers that the last run had fenced stay so until they send a heartbeat.
+func (h *Host) restoreFences() {
+	for _, nodeID := range h.disk.state.FencedNodeIds {
+		l := &h.peers.getPeer(protocol.NodeID(nodeID)).liveness
+		l.silentTicks = fenceTicks + 1
+		l.needsFence.Store(true)
+		l.isFenced.Store(true)
+		l.isSuspected.Store(true)
+	}
+}
+
+// runFences makes isFenced follow needsFence for each peer.
+func (h *Host) runFences() {
+	for h.isFenceChangeDue.Wait(h.ctx) {
+		var fencedIDs []uint64
+		var returned []*peer
+		hasNewFence := false
+		for _, p := range h.peers.listPeers() {
+			if p.liveness.needsFence.Load() {
+				fencedIDs = append(fencedIDs, uint64(p.nodeID))
+				hasNewFence = !p.liveness.isFenced.Swap(true) || hasNewFence
+			} else if p.liveness.isFenced.Load() {
+				returned = append(returned, p)
+			}
+		}
+		if hasNewFence {
+			// A step that has taken a message of the peer queues its writes before it releases the mutex.
+			for _, r := range h.index.listReplicas() {
+				r.Status()
+			}
+		}
+		h.logWriter.write(func(*logWriter) { h.disk.state.FencedNodeIds = fencedIDs }, logCompletion{})
+		// After an error, the next tick repeats the attempt.
+		if h.logWriter.sync(h.ctx) == nil && len(returned) > 0 && h.config.RecordDiskCounter(h.ctx) == nil {
+			for _, p := range returned {
+				p.liveness.isFenced.Store(false)
+			}
+		}
+	}
+}

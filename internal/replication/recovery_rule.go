@@ -1,0 +1,259 @@
+package replication
+
+import (
+	"slices"
+
+	"tessel/internal/protocol"
+)
+
+// A recovery decides when a replica whose disk may have lost synced writes can count in quorums again.
+// It performs no I/O and has no timeout.
+//
+// Suppose that A and B commit an entry while C lags, and A then restarts on a disk from before the entry. If A
+// voted for C, the entry would be lost. A cannot see the loss in its own data, and B may be unreachable for any
+// time, so A waits for a report of the term and the log end of every other voter. It then abstains in the highest
+// reported term, and votes only for logs that reach each reported end, until it has applied that far itself.
+//
+// A needs no report if it has a proof that its disk holds all that it has promised:
+//
+//   - The mirror: A copies the count of its syncs to memory that outlives the process but not the boot, and the
+//     disk has reached that count. This covers a crash of the process.
+//   - The seal: the disk has the record of a clean shutdown.
+//   - A fence, for one peer: the disk has a record that A had stopped taking that peer's messages.
+//
+// Before A resumes after a seal or a fence, it deletes the record and has meta store a higher disk counter. So meta
+// refuses every copy of the disk whose record is no longer true. Meta's own nodes have only the mirror.
+//
+// A also resumes without B if an operator abandons B, or if B's disk was replaced and the mirror does not show
+// that A's is old. Entries may then be lost, so A moves to a new timeline: a range of terms above any that B can
+// have reached. If B returns, it serves no read until it has applied an entry of that timeline, which it can only
+// if its log has not diverged.
+//
+// Package protocolmodel checks the rule.
+
+// peerState is what the local node knows about another.
+type peerState int
+
+const (
+	// peerLive means that the peer sends heartbeats.
+	peerLive peerState = iota
+	// peerSilent means that it does not, and may return.
+	peerSilent
+	// peerReplaced means that a node with another disk has taken its address.
+	peerReplaced
+	// peerAbandoned means that an operator has accepted the loss of all that only the peer holds.
+	peerAbandoned
+)
+
+// recoveryInput is the local replica's state.
+type recoveryInput struct {
+	region       *protocol.RegionDescriptor
+	term         uint64
+	last         logPosition
+	getPeerState func(protocol.NodeID) peerState
+}
+
+// recovery is the state machine of one replica. It is not safe for concurrent use.
+//
+// It waits for reports, then restricts the replica's votes, and is complete once hasRegained is true of the
+// applied position. The methods that only answer a question accept nil, which stands for a complete recovery.
+//
+// The lost writes may include membership changes. The members that the replica knows of can then all lag or be
+// gone, while a newer one holds committed entries. So the voters are those of the newest descriptor in any
+// report, and the wait goes on while one of them is reported as removed.
+type recovery struct {
+	// state is what the replica's disk holds about the recovery. It is immutable.
+	state *protocol.RecoveryState
+	// hasPredecessor means that the replica replaces one which may have acknowledged entries in this
+	// process, so that a report from before its creation does not bound them.
+	hasPredecessor bool
+
+	self    protocol.NodeID
+	reports map[protocol.NodeID]*protocol.LogPositionReport
+	// newest is the descriptor with the highest epoch in any report, or nil.
+	newest *protocol.RegionDescriptor
+	// isVoting is false while the replica ignores Raft messages and confirms no terms.
+	isVoting bool
+	// floor is at or after each committed entry that the replica may have lost, except those of skipped voters.
+	floor logPosition
+	// timelineTerm is the first term after the replica last skipped a voter, or 0. skipped holds those voters.
+	timelineTerm uint64
+	skipped      []protocol.NodeID
+	// awaited holds the voters that are not live and without which the replica cannot vote.
+	awaited []protocol.NodeID
+}
+
+// newRecovery returns a recovery that waits for reports, or nil if state is nil.
+func newRecovery(self protocol.NodeID, state *protocol.RecoveryState) *recovery {
+	if state == nil {
+		return nil
+	}
+	return &recovery{state: state, self: self, reports: make(map[protocol.NodeID]*protocol.LogPositionReport)}
+}
+
+func (r *recovery) getState() *protocol.RecoveryState {
+	if r == nil {
+		return nil
+	}
+	return r.state
+}
+
+// isWaiting reports whether the replica counts in no quorum.
+func (r *recovery) isWaiting() bool { return r != nil && !r.isVoting }
+
+// mayVoteFor reports whether the replica may help to elect a log that ends at position, its own included.
+func (r *recovery) mayVoteFor(position logPosition) bool {
+	return r == nil || r.isVoting && !position.isBefore(r.floor)
+}
+
+// hasRegained reports whether a log that reaches position holds each committed entry that the replica may have lost.
+func (r *recovery) hasRegained(position logPosition) bool {
+	return r == nil || r.mayVoteFor(position) && position.term >= r.timelineTerm
+}
+
+// mayHaveApplied reports whether the replica may have applied the committed entry at position on the lost disk state.
+func (r *recovery) mayHaveApplied(position logPosition) bool {
+	return r != nil && (!r.isVoting || !r.floor.isBefore(position))
+}
+
+// listAwaited returns the unreachable voters that block the replica's vote, as of the last advance.
+func (r *recovery) listAwaited() []protocol.NodeID {
+	if r == nil {
+		return nil
+	}
+	return r.awaited
+}
+
+// hasReport reports whether node has reported.
+func (r *recovery) hasReport(node protocol.NodeID) bool { return r.reports[node] != nil }
+
+// addReport takes a report that node made after the lost writes. A later one replaces it: the node keeps its
+// committed entries, so both bound them, and the later one omits entries that were overwritten meanwhile.
+func (r *recovery) addReport(node protocol.NodeID, report *protocol.LogPositionReport) {
+	if report.IsProvisional {
+		return
+	}
+	if r.reports[node] = report; report.Region.GetEpoch() > r.newest.GetEpoch() {
+		r.newest = report.Region
+	}
+}
+
+func (r *recovery) listMembers(input recoveryInput) []*protocol.Replica {
+	if r.newest.GetEpoch() > input.region.Epoch {
+		return r.newest.Replicas
+	}
+	return input.region.Replicas
+}
+
+// isRequired is false for a learner: each quorum that it has been part of, with the local replica, has included
+// another voter of the newest descriptor.
+func (r *recovery) isRequired(member *protocol.Replica) bool {
+	return member.Node() != r.self && member.Role != roleLearner &&
+		!slices.Contains(r.state.ExemptNodeIds, member.NodeId)
+}
+
+// isOutdated reports whether a voter was removed, so that a newer descriptor exists. The removal of a learner adds
+// no voter, and may be committed without any survivor knowing.
+func (r *recovery) isOutdated(input recoveryInput) bool {
+	return slices.ContainsFunc(r.listMembers(input), func(member *protocol.Replica) bool {
+		return member.Role != roleLearner && r.reports[member.Node()].GetMinReplicaId() > member.ReplicaId
+	})
+}
+
+// listNodesToAsk returns the nodes whose report, or next report, may let the replica vote for more logs.
+func (r *recovery) listNodesToAsk(input recoveryInput) (nodes []protocol.NodeID) {
+	isOutdated := r.isOutdated(input)
+	for _, member := range r.listMembers(input) {
+		report := r.reports[member.Node()]
+		if member.Node() != r.self && (!r.isVoting && (report == nil || isOutdated) || r.isVoting && input.last.isBefore(getLogEnd(report))) {
+			nodes = append(nodes, member.Node())
+		}
+	}
+	return nodes
+}
+
+func getLogEnd(report *protocol.LogPositionReport) logPosition {
+	return logPosition{report.GetLastTerm(), report.GetLastIndex()}
+}
+
+// adoptedTerm tells the replica what to record before its next vote. term is 0 if there is nothing.
+type adoptedTerm struct {
+	// term is the term that the replica enters, unless it is in a later one, and in which it casts no new vote.
+	term uint64
+	// leader is the member that has reported that it leads in term, or nil.
+	leader *protocol.Replica
+}
+
+// advance evaluates the reports and the states of the peers.
+func (r *recovery) advance(input recoveryInput) adoptedTerm {
+	bounds := r.collectBounds(input)
+	r.floor, r.awaited = bounds.floor, bounds.awaited
+	if !r.isVoting && (bounds.isIncomplete || r.isOutdated(input)) || r.isVoting && len(bounds.skipped) == 0 {
+		return adoptedTerm{}
+	}
+	r.isVoting = true
+	adoption := adoptedTerm{term: input.term}
+	for _, report := range r.reports {
+		adoption.term = max(adoption.term, report.Term)
+	}
+	if len(bounds.skipped) > 0 {
+		r.skipped, r.timelineTerm = append(r.skipped, bounds.skipped...), getNextTimelineTerm(adoption.term)
+		return adoptedTerm{term: r.timelineTerm}
+	}
+	for node, report := range r.reports {
+		if report.IsLeader && report.Term == adoption.term {
+			adoption.leader = report.Region.FindReplica(node)
+		}
+	}
+	return adoption
+}
+
+type voteBounds struct {
+	floor        logPosition
+	isIncomplete bool
+	// skipped holds the voters that are newly gone, and may have taken committed entries with them.
+	awaited, skipped []protocol.NodeID
+}
+
+func (r *recovery) collectBounds(input recoveryInput) (b voteBounds) {
+	members := r.listMembers(input)
+	// reachable is the most recent log among the replicas that can take part in an election.
+	reachable := input.last
+	for _, member := range members {
+		if r.isRequired(member) && input.getPeerState(member.Node()) == peerLive {
+			reachable = getLater(reachable, getLogEnd(r.reports[member.Node()]))
+		}
+	}
+	for _, member := range members {
+		node := member.Node()
+		report := r.reports[node]
+		// A voter without a report has joined after the wait, or was skipped.
+		if !r.isRequired(member) || report == nil && r.isVoting {
+			continue
+		}
+		state, bound := input.getPeerState(node), getLogEnd(report)
+		isGone := state == peerReplaced || state == peerAbandoned
+		if isGone && (report == nil || reachable.isBefore(bound)) {
+			// A replaced disk may have been a mistake, so what is known to be committed still needs the operator.
+			if bound = (logPosition{}); state == peerReplaced {
+				bound = logPosition{report.GetCommitTerm(), report.GetCommitIndex()}
+			}
+			if !slices.Contains(r.skipped, node) {
+				b.skipped = append(b.skipped, node)
+			}
+		}
+		isMissing := report == nil && !isGone
+		b.floor, b.isIncomplete = getLater(b.floor, bound), b.isIncomplete || isMissing
+		if state != peerLive && (isMissing || reachable.isBefore(bound)) {
+			b.awaited = append(b.awaited, node)
+		}
+	}
+	return b
+}
+
+func getLater(a, b logPosition) logPosition {
+	if a.isBefore(b) {
+		return b
+	}
+	return a
+}

@@ -1,0 +1,182 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/protocol"
+)
+
+// The local replica is on node 1. Each replica has the ID of its node.
+const localNode, nodeB, nodeC, nodeD protocol.NodeID = 1, 2, 3, 4
+
+func newVoterRegion(epoch uint64, voters ...protocol.NodeID) *protocol.RegionDescriptor {
+	region := &protocol.RegionDescriptor{Epoch: epoch}
+	for _, node := range voters {
+		region.Replicas = append(region.Replicas, &protocol.Replica{ReplicaId: uint64(node), NodeId: uint64(node)})
+	}
+	return region
+}
+
+// recoveryScript drives a recovery whose replica is in term 5, with a log that ends at index 10.
+type recoveryScript struct {
+	*recovery
+	input  recoveryInput
+	states map[protocol.NodeID]peerState
+}
+
+func newRecoveryScript(exemptNodeIDs ...uint64) *recoveryScript {
+	s := &recoveryScript{recovery: newRecovery(localNode, &protocol.RecoveryState{ExemptNodeIds: exemptNodeIDs}), states: map[protocol.NodeID]peerState{}}
+	s.input = recoveryInput{region: newVoterRegion(1, localNode, nodeB, nodeC), term: 5, last: logPosition{5, 10}, getPeerState: func(node protocol.NodeID) peerState { return s.states[node] }}
+	return s
+}
+
+// addLog adds the report of a node whose log ends at lastIndex in term 5, and returns it for changes.
+func (s *recoveryScript) addLog(node protocol.NodeID, lastIndex uint64, region *protocol.RegionDescriptor) *protocol.LogPositionReport {
+	report := &protocol.LogPositionReport{Term: 5, LastTerm: 5, LastIndex: lastIndex, CommitTerm: 5, CommitIndex: 10, Region: region}
+	s.addReport(node, report)
+	return report
+}
+
+func (s *recoveryScript) evaluate() adoptedTerm { return s.advance(s.input) }
+
+func TestWaitsForEveryVoterAndAdoptsHighestTerm(t *testing.T) {
+	s := newRecoveryScript()
+	s.states[nodeB] = peerSilent
+	s.addLog(nodeC, 10, nil)
+	require.Zero(t, s.evaluate())
+	require.Equal(t, []protocol.NodeID{nodeB}, s.listAwaited())
+	require.Equal(t, []protocol.NodeID{nodeB}, s.listNodesToAsk(s.input))
+	require.False(t, s.mayVoteFor(logPosition{9, 99}))
+
+	s.states[nodeB] = peerLive
+	report := s.addLog(nodeB, 12, s.input.region)
+	report.Term, report.IsLeader = 7, true
+	require.Equal(t, adoptedTerm{term: 7, leader: s.input.region.FindReplica(nodeB)}, s.evaluate())
+	require.Zero(t, s.evaluate())
+	require.Empty(t, s.listAwaited())
+	require.False(t, s.mayVoteFor(logPosition{5, 11}))
+	require.True(t, s.mayVoteFor(logPosition{5, 12}))
+	require.True(t, s.hasRegained(logPosition{6, 11}))
+	require.True(t, s.mayHaveApplied(logPosition{5, 12}))
+	require.False(t, s.mayHaveApplied(logPosition{5, 13}))
+}
+
+func TestNeedsNeitherExemptVoterNorLearner(t *testing.T) {
+	s := newRecoveryScript(uint64(nodeB))
+	s.input.region = newVoterRegion(1, localNode, nodeB, nodeC, nodeD)
+	s.input.region.FindReplica(nodeD).Role = protocol.ReplicaRole_REPLICA_ROLE_LEARNER
+	s.addLog(nodeC, 10, nil)
+	s.addLog(nodeD, 20, nil)
+	require.Equal(t, adoptedTerm{term: 5}, s.evaluate())
+	require.True(t, s.hasRegained(s.input.last))
+}
+
+func TestAsksVotersOfNewestDescriptor(t *testing.T) {
+	s := newRecoveryScript()
+	s.addLog(nodeB, 10, nil)
+	s.addReport(nodeC, &protocol.LogPositionReport{MinReplicaId: uint64(nodeC) + 1})
+	require.Zero(t, s.evaluate(), "the removal of a voter shows that a newer descriptor exists")
+	require.Equal(t, []protocol.NodeID{nodeB, nodeC}, s.listNodesToAsk(s.input))
+
+	s.addLog(nodeB, 14, newVoterRegion(5, localNode, nodeB, nodeD))
+	require.Zero(t, s.evaluate())
+	s.addReport(nodeD, &protocol.LogPositionReport{IsProvisional: true})
+	require.Zero(t, s.evaluate())
+	require.Equal(t, []protocol.NodeID{nodeD}, s.listNodesToAsk(s.input))
+	s.addLog(nodeD, 15, nil)
+	require.NotZero(t, s.evaluate())
+	require.False(t, s.mayVoteFor(logPosition{5, 14}))
+}
+
+func TestOnlyLaterReportLowersLogEnd(t *testing.T) {
+	for name, addLaterReport := range map[string]func(*recoveryScript){
+		"the entry was overwritten": func(s *recoveryScript) { s.addLog(nodeB, 10, nil) },
+		"the holder was demoted":    func(s *recoveryScript) { s.addLog(nodeB, 12, newVoterRegion(5, localNode, nodeC, nodeD)) },
+	} {
+		s := newRecoveryScript()
+		s.addLog(nodeB, 12, nil)
+		s.addLog(nodeC, 10, nil)
+		s.evaluate()
+		s.states[nodeB] = peerSilent
+		s.evaluate()
+		require.False(t, s.mayVoteFor(s.input.last), name)
+		require.Equal(t, []protocol.NodeID{nodeB}, s.listAwaited(), name)
+		require.Equal(t, []protocol.NodeID{nodeB}, s.listNodesToAsk(s.input), name)
+		addLaterReport(s)
+		require.Zero(t, s.evaluate(), name)
+		require.True(t, s.mayVoteFor(s.input.last), name)
+	}
+}
+
+func TestSkippedVoterStartsOneNewTimeline(t *testing.T) {
+	for _, state := range []peerState{peerReplaced, peerAbandoned} {
+		s := newRecoveryScript()
+		s.states[nodeB] = state
+		require.Zero(t, s.evaluate())
+		s.addLog(nodeC, 10, nil)
+		term := s.evaluate().term
+		require.EqualValues(t, 1, getTimeline(term))
+		require.Zero(t, s.evaluate())
+		require.True(t, s.mayVoteFor(s.input.last))
+		require.False(t, s.hasRegained(s.input.last))
+		require.True(t, s.hasRegained(logPosition{term + 1, 11}))
+	}
+}
+
+func TestOnlyOperatorDropsReportedCommit(t *testing.T) {
+	s := newRecoveryScript()
+	s.addLog(nodeB, 13, nil).CommitIndex = 12
+	s.addLog(nodeC, 10, nil)
+	s.evaluate()
+	s.states[nodeB] = peerReplaced
+	require.EqualValues(t, 1, getTimeline(s.evaluate().term))
+	require.True(t, s.mayVoteFor(logPosition{5, 12}))
+	require.False(t, s.mayVoteFor(s.input.last))
+	require.Equal(t, []protocol.NodeID{nodeB}, s.listAwaited())
+	s.states[nodeB] = peerAbandoned
+	s.evaluate()
+	require.True(t, s.mayVoteFor(s.input.last))
+}
+
+func TestLostVoterWhoseLogSurvivesStartsNoTimeline(t *testing.T) {
+	s := newRecoveryScript()
+	s.states[nodeB] = peerReplaced
+	s.addLog(nodeB, 12, nil)
+	s.addLog(nodeC, 12, nil)
+	require.Equal(t, adoptedTerm{term: 5}, s.evaluate())
+}
+
+func TestFindProof(t *testing.T) {
+	fenced := []uint64{2, 3}
+	newState := func(isSealed bool) *protocol.HostState {
+		return &protocol.HostState{Incarnation: 1, RunId: 7, SyncCount: 100, IsSealed: isSealed, FencedNodeIds: fenced}
+	}
+	for name, c := range map[string]struct {
+		stored           *protocol.HostState
+		mirror           mirrorState
+		isCounterChecked bool
+		expected         startProof
+	}{
+		"new disk":               {&protocol.HostState{}, mirrorState{}, true, startProof{isComplete: true}},
+		"disk of release 0.1.0":  {&protocol.HostState{Incarnation: 1}, mirrorState{}, true, startProof{}},
+		"process crash":          {newState(false), mirrorState{7, 100}, false, startProof{isComplete: true}},
+		"crash before the write": {newState(false), mirrorState{7, 99}, false, startProof{isComplete: true}},
+		"old disk":               {newState(false), mirrorState{7, 101}, true, startProof{fencedNodeIDs: fenced}},
+		"disk of another run":    {newState(false), mirrorState{8, 1}, false, startProof{}},
+		"sealed store":           {newState(true), mirrorState{}, true, startProof{isComplete: true, fencedNodeIDs: fenced}},
+		"sealed meta node":       {newState(true), mirrorState{}, false, startProof{}},
+	} {
+		require.Equal(t, c.expected, findProof(c.stored, c.mirror, c.isCounterChecked), name)
+	}
+}
+
+func TestUnfinishedRecoveryKeepsOnlyCommonExemptions(t *testing.T) {
+	unfinished, proof := &protocol.RecoveryState{ExemptNodeIds: []uint64{3, 4}}, startProof{fencedNodeIDs: []uint64{2, 3}}
+	require.Equal(t, []uint64{2, 3}, proof.deriveRecoveryState(nil).ExemptNodeIds)
+	require.Equal(t, []uint64{3}, proof.deriveRecoveryState(unfinished).ExemptNodeIds)
+	proof.isComplete = true
+	require.Nil(t, proof.deriveRecoveryState(nil))
+	require.Same(t, unfinished, proof.deriveRecoveryState(unfinished))
+}

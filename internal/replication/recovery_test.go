@@ -1,0 +1,298 @@
+package replication
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/storage"
+)
+
+// longOutage exceeds every timeout of the package.
+const longOutage = time.Minute
+
+// requireCommitsAtOnce checks that the two nodes that are up form a quorum.
+func (c *testCluster) requireCommitsAtOnce(previous counter) {
+	start := time.Now()
+	require.Equal(c.t, previous.count+1, c.increment(makeKey(0)).count)
+	require.Less(c.t, time.Since(start), failoverTime)
+}
+
+// stop ends the node cleanly, and reboots its machine.
+func (c *testCluster) stop(index int) {
+	node := c.nodes[index]
+	node.config.Client.Close()
+	node.config.Server.Close()
+	c.getHost(index).Close()
+	require.NoError(c.t, node.config.Engine.Close())
+	node.bootMemory = vfs.NewCrashableMem()
+}
+
+func (c *testCluster) abandon(index, abandonedIndex int) *protocol.AbandonPeerResponse {
+	response, err := c.getHost(index).handleAbandonPeer(c.t.Context(), &protocol.AbandonPeerRequest{Peer: c.nodes[abandonedIndex].config.Address})
+	require.NoError(c.t, err)
+	return response
+}
+
+func (c *testCluster) getWaitReason(index int) string {
+	return c.getHost(index).GetReplica(firstRegionID).Status().WaitReason
+}
+
+func TestProofOfCurrentDiskReplacesReportOfLostVoter(t *testing.T) {
+	for name, stop := range map[string]func(*testCluster){
+		"mirror": func(c *testCluster) { c.kill(1) },
+		"seal":   func(c *testCluster) { c.stop(1) },
+		"fence": func(c *testCluster) {
+			time.Sleep(2 * fenceTicks * tickInterval)
+			c.restart(1)
+			c.crash(1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runVoters(t, func(t *testing.T, c *testCluster) {
+				previous := c.increment(makeKey(0))
+				c.crash(0)
+				stop(c)
+				c.start(1)
+				c.requireCommitsAtOnce(previous)
+			})
+		})
+	}
+}
+
+func TestMirrorRevealsOldDisk(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		bootMemory := c.nodes[1].bootMemory
+		c.loseAcknowledgedWrite()
+		c.nodes[1].bootMemory = bootMemory // It has all syncs of the run.
+		c.crash(0)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep(longOutage)
+		require.Zero(t, c.countLeaders(1, 2))
+	})
+}
+
+func TestDiskThatMirrorShowsOldWaitsForReplacedVoter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.configure = func(config *Config) {
+			config.IsReplaced = func(id protocol.NodeID) bool { return id == c.nodes[0].id }
+		}
+		bootMemory := c.nodes[1].bootMemory
+		c.loseAcknowledgedWrite()
+		c.nodes[1].bootMemory = bootMemory
+		c.crash(0)
+		c.network.Heal()
+		for range 2 {
+			c.restart(2)
+			c.kill(1)
+			c.start(1)
+			time.Sleep(longOutage)
+			require.Zero(t, c.countLeaders(1, 2))
+		}
+		require.EqualValues(t, 1, c.abandon(1, 0).ReplicaCount)
+		c.waitForLeader(makeKey(0))
+	})
+}
+
+func TestLaterRestartsDoNotEndRecovery(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		c.crash(0)
+		c.network.Heal()
+		c.start(1)
+		for _, stop := range []func(int){c.kill, c.stop, c.crash} {
+			time.Sleep(2 * fenceTicks * tickInterval)
+			stop(1)
+			c.start(1)
+			time.Sleep(2 * failoverTime)
+			require.Zero(t, c.countLeaders(1, 2))
+		}
+		c.start(0)
+		require.Equal(t, expected, c.read(1, makeKey(0)))
+	})
+}
+
+func TestCompletedRecoveryIsNotRepeatedAfterProcessCrash(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.restart(1)
+		previous := c.increment(makeKey(0))
+		c.waitUntilIdle()
+		c.crash(0)
+		c.kill(1)
+		c.start(1)
+		c.requireCommitsAtOnce(previous)
+	})
+}
+
+func TestFenceEndsOnlyAfterMetaHasRecordedCounter(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		previous := c.increment(makeKey(0))
+		c.kill(1)
+		time.Sleep(2 * fenceTicks * tickInterval)
+		c.nodes[0].isMetaDown.Store(true)
+		c.crash(2)
+		c.start(1)
+		leader, follower := c.getHost(0).GetReplica(firstRegionID), c.getHost(1).GetReplica(firstRegionID)
+		term := leader.Status().Term
+		follower.inbox.pushEnvelope(envelope{message: follower.newLocalMessage(raftpb.MsgTimeoutNow, 0, term)})
+		follower.schedule()
+		time.Sleep(2 * failoverTime)
+		require.Equal(t, term, leader.Status().Term, "the request for a vote is dropped")
+		c.nodes[0].isMetaDown.Store(false)
+		c.requireCommitsAtOnce(previous)
+	})
+}
+
+func TestStartRecordsCounterAfterDeletingSeal(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.stop(1)
+		var stored *protocol.HostState
+		c.configure = func(config *Config) {
+			config.RecordDiskCounter = func(context.Context) error {
+				stored = &protocol.HostState{}
+				_, err := storage.ReadRecord(config.Engine, makeHostStateKey(), stored)
+				return err
+			}
+		}
+		c.start(1)
+		require.EqualValues(t, 2, stored.GetIncarnation())
+		require.False(t, stored.IsSealed)
+	})
+}
+
+func TestOldDiskNeverVotesBelowReportedLogEnd(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		expected := c.loseAcknowledgedWrite()
+		// After its own power loss, node 0 no longer knows that the entry is committed.
+		c.crash(0)
+		c.start(0)
+		resume := c.pause(0, firstRegionID)
+		c.network.Heal()
+		c.start(1)
+		time.Sleep(longOutage)
+		require.Zero(t, c.countLeaders(1, 2))
+		resume()
+		require.Equal(t, expected, c.read(2, makeKey(0)))
+	})
+}
+
+func TestOperatorResumesRegionAfterPowerLossOfTwoNodes(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		previous := c.increment(makeKey(0))
+		c.crash(0)
+		c.restart(1)
+		time.Sleep(longOutage)
+		require.Contains(t, c.getWaitReason(1), "tessel node abandon node0:1")
+		var metric dto.Metric
+		require.NoError(t, c.getHost(1).metrics.waitingReplicas.Write(&metric))
+		require.EqualValues(t, 1, metric.Gauge.GetValue())
+		require.True(t, c.abandon(1, 2).IsLive)
+		require.EqualValues(t, 1, c.abandon(1, 0).ReplicaCount)
+		c.requireCommitsAtOnce(previous)
+		require.Empty(t, c.getWaitReason(1))
+
+		c.start(0)
+		require.Equal(t, previous.count+1, c.read(0, makeKey(0)).count)
+		require.Zero(t, c.sumMetric(selectSnapshots), "a replica that has lost nothing follows the log")
+	})
+}
+
+func TestLeaderRejectsProposalsWhileItsLastFollowerWaits(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		previous := c.increment(makeKey(0))
+		c.crash(2)
+		c.restart(1)
+		time.Sleep(2 * failoverTime)
+		require.Zero(t, c.getHost(0).FindRoutes(keys.FullSpan())[0].LeaderNodeId, "so that a gateway asks the replica that knows the reason")
+		_, err := c.tryIncrement(0, makeKey(0), 0)
+		requireRejection(t, err, codeNotLeader)
+		c.start(2)
+		c.requireCommitsAtOnce(previous)
+	})
+}
+
+// divergeFromFirstNode makes nodes 1 and 2 resume without the increments that node 0, which is isolated, has applied.
+func (c *testCluster) divergeFromFirstNode(newIncrementCount int) (expected counter) {
+	oldDisk := c.nodes[1].disk.CrashClone(vfs.CrashCloneCfg{})
+	c.isolate(2)
+	for range 5 {
+		c.increment(makeKey(0))
+	}
+	c.crash(1)
+	c.nodes[1].disk = oldDisk
+	c.network.Reset("node2")
+	c.network.Heal()
+	c.isolate(0)
+	c.start(1)
+	time.Sleep(failoverTime)
+	c.abandon(1, 0)
+	c.waitUntil("node 1 or 2 leads", func() bool { return c.countLeaders(1, 2) == 1 })
+	for range newIncrementCount {
+		expected = c.increment(makeKey(0))
+	}
+	return expected
+}
+
+func TestDivergedReplicaNeverAnswers(t *testing.T) {
+	for _, newIncrementCount := range []int{1, 10} {
+		runVoters(t, func(t *testing.T, c *testCluster) {
+			expected := c.divergeFromFirstNode(newIncrementCount)
+			require.EqualValues(t, newIncrementCount, expected.count)
+			c.network.Heal()
+			answerCount := 0
+			for start := time.Now(); time.Since(start) < 2*failoverTime; time.Sleep(networkDelay) {
+				for _, isDataOnly := range []bool{true, false} {
+					if value, err := c.tryReadWithOptions(0, makeKey(0), c.getTimestamp(), BarrierOptions{IsDataOnly: isDataOnly}); err == nil {
+						require.Equal(t, expected, value)
+						answerCount++
+					}
+				}
+			}
+			require.Positive(t, answerCount)
+		})
+	}
+}
+
+func TestDivergedReplicaPassesNoBarrierOfNewLeader(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.divergeFromFirstNode(1)
+		leaderIndex, leader := c.findLeader(makeKey(0))
+		// Node 0 gets a heartbeat but no append, and has applied more entries than the leader has.
+		defer c.pause(leaderIndex, firstRegionID)()
+		resume := c.pause(0, firstRegionID)
+		c.network.Heal()
+		time.Sleep(failoverTime)
+		r := c.getHost(0).GetReplica(firstRegionID)
+		r.inbox.take(nil)
+		r.inbox.pushEnvelope(envelope{message: r.newLocalMessage(raftpb.MsgHeartbeat, leader.Region.FindReplica(c.nodes[leaderIndex].id).ReplicaId, leader.Term)})
+		resume()
+		r.schedule()
+		time.Sleep(settleTime)
+		require.Equal(t, leader.LeaderNodeID, r.Status().LeaderNodeID)
+		require.Greater(t, r.Status().AppliedIndex, leader.AppliedIndex)
+		_, err := c.tryRead(0, makeKey(0), c.getTimestamp())
+		requireRejection(t, err, codeUnavailable)
+	})
+}
+
+func TestVotersWitnessIncarnationOfNodeWithoutDiskCounter(t *testing.T) {
+	runCluster(t, clusterOptions{3, 3, func(config *Config) { config.RecordDiskCounter = nil }}, func(t *testing.T, c *testCluster) {
+		c.stop(1)
+		c.start(1)
+		c.read(1, makeKey(0))
+		for _, index := range []int{0, 2} {
+			c.restart(index)
+			_, witnessed, err := ReadIncarnations(c.nodes[index].config.Engine, c.nodes[1].id)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, witnessed)
+		}
+	})
+}

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tessel/internal/replication"
+)
+
+// findMirrorDirectory returns Config.Mirror, or for a node with a process of its own a directory in shared memory.
+func (n *node) findMirrorDirectory() replication.MirrorDirectory {
+	if n.config.Mirror.FS != nil || !n.ownsProcess() {
+		return n.config.Mirror
+	}
+	path, err := createBootDirectory()
+	if err != nil {
+		n.config.Logger.Warn("the node has no directory in /dev/shm, so a crash of its process counts as a power loss", "error", err)
+		return replication.MirrorDirectory{}
+	}
+	return replication.MirrorDirectory{FS: vfs.Default, Path: path}
+}
+
+// createBootDirectory returns a directory that is private to the user, and whose name changes with every boot.
+func createBootDirectory() (string, error) {
+	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return "", err
+	}
+	path := fmt.Sprintf("/dev/shm/tessel-%d-%s", os.Geteuid(), strings.TrimSpace(string(bootID)))
+	if err := os.Mkdir(path, 0o700); err != nil && !os.IsExist(err) {
+		return "", err
+	}
+	info, err := os.Lstat(path)
+	if err == nil && (!info.IsDir() || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid()) {
+		err = fmt.Errorf("%s is not a directory of user %d", path, os.Geteuid())
+	}
+	return path, err
+}
