@@ -176,7 +176,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
-			Activity: m.Conditions.Activity.Swap(nil),
+			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit,
 		})
 		switch {
 		case ctx.Err() != nil:
@@ -188,6 +188,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		case response.Verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_WRONG_CLUSTER:
 			return nil, fmt.Errorf("this node belongs to cluster %d, but the meta nodes to cluster %d", m.identity.ClusterId, response.ClusterId)
 		default:
+			m.identity.TimestampLimit = max(m.identity.TimestampLimit, response.TimestampLimit)
 			m.lastAcceptance.Store(new(time.Now()))
 			return response, nil
 		}

@@ -33,6 +33,7 @@ type leader struct {
 	gatewayCalls callRelay
 	// operatorEnds fires after Scheduler.Finish.
 	operatorEnds broadcast
+	stateCheck   stateCheck
 }
 
 // startLeader starts to serve in term. The returned function stops and waits for that.
@@ -49,7 +50,7 @@ func (s *Service) startLeader(ctx context.Context, replica *replication.Replica,
 		s.config.Logger.Info("leading the meta group", "term", term)
 		s.serving.Store(started)
 		s.leaderChanges.fire()
-		for _, task := range []func(){started.runReservations, started.runRegistry, started.runGroupRepair, started.runScheduler, started.runGC} {
+		for _, task := range []func(){started.runReservations, started.runStateCheck, started.runRegistry, started.runGroupRepair, started.runScheduler, started.runGC} {
 			started.tasks.Go(task)
 		}
 	})
@@ -83,6 +84,7 @@ func (l *leader) prepare() error {
 	if identity.SetClusterID(clusterID); identity.GetClusterID() != clusterID {
 		return &transport.ForeignClusterError{ClusterID: clusterID, PeerClusterID: identity.GetClusterID()}
 	}
+	l.stateCheck.isPending.Store(l.host.MayHaveLostCommits())
 	return l.reserveTimestamps()
 }
 

@@ -29,7 +29,7 @@ var (
 // oracle allocates the timestamps of one term.
 type oracle struct {
 	mutex sync.Mutex
-	// next <= limit. limit is at most the replicated limit, and next at least that of all earlier terms.
+	// next <= limit, except after skipPast. limit is at most the replicated limit, and next at least that of all earlier terms.
 	next, limit protocol.Timestamp
 	// anchor is a reading of the oracle's clock, taken at anchorTime.
 	anchor     protocol.Timestamp
@@ -62,6 +62,22 @@ func (o *oracle) allocate(count uint32, now time.Time) (protocol.Timestamp, erro
 	}
 	o.next = first + protocol.Timestamp(count)
 	return first, nil
+}
+
+// hasPassed reports whether the oracle allocates only timestamps above timestamp.
+func (o *oracle) hasPassed(timestamp protocol.Timestamp) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return timestamp < o.next
+}
+
+// skipPast makes hasPassed true of timestamp and of the oracle's clock, and returns the later of the two.
+func (o *oracle) skipPast(timestamp protocol.Timestamp, now time.Time) protocol.Timestamp {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	skipped := max(timestamp, o.readClock(now))
+	o.next = max(o.next, skipped+1)
+	return skipped
 }
 
 // planLimit returns the limit to replicate next.
@@ -103,6 +119,9 @@ func (l *leader) confirmTerm(ctx context.Context) error {
 }
 
 func (l *leader) getTimestamps(ctx context.Context, request *protocol.GetTimestampsRequest) (*protocol.GetTimestampsResponse, error) {
+	if err := l.checkKnownTimestamp(ctx, protocol.Timestamp(request.KnownTimestamp)); err != nil {
+		return nil, err
+	}
 	response := &protocol.GetTimestampsResponse{}
 	first, err := l.oracle.allocate(request.Count, time.Now())
 	if err == nil && request.WitnessedTerm != 0 {

@@ -77,8 +77,12 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 	if !request.IsJoining {
 		l.heartbeats.wait(ctx)
 	}
-	request.Usage, request.Activity = nil, nil
+	knownLimit := protocol.Timestamp(request.KnownTimestampLimit)
+	request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
 	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
+	if verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
+		err = l.checkKnownLimit(ctx, id, knownLimit)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -93,6 +97,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		GatewayIndex:         l.state.nodes[id].GetNode().GetGatewayIndex(),
 		BootstrapRegion:      l.state.findBootstrapRegion(id),
 		GatewayCount:         uint32(max(len(l.state.nodes)-l.state.storesByVersion.Len()-len(l.config.Addresses), 0)),
+		TimestampLimit:       l.state.cluster.TimestampLimit,
 		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
 	}, nil

@@ -123,6 +123,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 	service.router = routing.NewRouter(config.Meta, config.Client)
 	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	service.goroutines.Go(func() { service.followLeadership(ctx) })
+	service.goroutines.Go(func() { service.followStateChecks(ctx) })
 	return service, nil
 }
 

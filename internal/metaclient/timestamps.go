@@ -40,6 +40,8 @@ type timestampBatcher struct {
 	hasPending       chan struct{}
 	catalogWatermark atomic.Uint64
 	gatewayCount     atomic.Uint32
+	// highest is at least each timestamp that a caller has received.
+	highest atomic.Uint64
 	// staleRead is the timestamp that stale reads share until it is too old for one of them.
 	staleRead atomic.Pointer[recentTimestamp]
 
@@ -172,10 +174,13 @@ func (b *timestampBatcher) setSpares(first protocol.Timestamp, count uint32, req
 	b.needsSpares, b.nextSpare, b.spareEnd, b.spareTime = false, first, first+protocol.Timestamp(count), requestTime
 }
 
-func (b *timestampBatcher) endRequest(catalogWatermark uint64) {
+func (b *timestampBatcher) endRequest(response *protocol.GetTimestampsResponse, count uint32) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.catalogWatermark.Store(max(b.catalogWatermark.Load(), catalogWatermark))
+	if response != nil {
+		b.catalogWatermark.Store(max(b.catalogWatermark.Load(), response.CatalogWatermark))
+		b.highest.Store(max(b.highest.Load(), response.FirstTimestamp+uint64(count)-1))
+	}
 	b.requestCount--
 	b.wakeSenderIfDue()
 }
@@ -191,7 +196,7 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		requestTime := time.Now()
 		response, err := requester.request(batch.count + spareCount)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
-		c.timestamps.endRequest(response.GetCatalogWatermark())
+		c.timestamps.endRequest(response, batch.count+spareCount)
 		if err == nil && spareCount > 0 {
 			c.timestamps.setSpares(batch.first+protocol.Timestamp(batch.count), spareCount, requestTime)
 		}

@@ -40,6 +40,10 @@ func newTimestampRequester(client *Client, addresses []string) *timestampRequest
 	return requester
 }
 
+func (r *timestampRequester) newRequest(count uint32, witnessedTerm uint64) *protocol.GetTimestampsRequest {
+	return &protocol.GetTimestampsRequest{Count: count, WitnessedTerm: witnessedTerm, KnownTimestamp: r.client.timestamps.highest.Load()}
+}
+
 func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsResponse, error) {
 	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && !leader.isRelayed && time.Now().After(choice.fallbackEnd) {
 		response, err := r.requestWithWitnesses(leader, choice.rotation, count)
@@ -49,7 +53,7 @@ func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsRespo
 		r.client.suspectLeader()
 		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration)})
 	}
-	return Call(r.client.ctx, r.client, protocol.GetTimestamps, &protocol.GetTimestampsRequest{Count: count})
+	return Call(r.client.ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0))
 }
 
 func (r *timestampRequester) requestWithWitnesses(leader *leadership, rotation int, count uint32) (*protocol.GetTimestampsResponse, error) {
@@ -65,8 +69,7 @@ func (r *timestampRequester) requestWithWitnesses(leader *leadership, rotation i
 			witnessIDs[i] = response.GetNodeId() // 0 after a failure.
 		})
 	}
-	request := &protocol.GetTimestampsRequest{Count: count, WitnessedTerm: leader.term}
-	response, err := protocol.GetTimestamps.Call(ctx, r.client.transport, leader.address, request)
+	response, err := protocol.GetTimestamps.Call(ctx, r.client.transport, leader.address, r.newRequest(count, leader.term))
 	calls.Wait()
 	if err != nil {
 		return nil, err

@@ -825,8 +825,10 @@ type GetTimestampsRequest struct {
 	// If not 0, the term that the caller has other voters confirm. The leader then asks none itself,
 	// and refuses the request in any other term.
 	WitnessedTerm uint64 `protobuf:"varint,2,opt,name=witnessed_term,json=witnessedTerm,proto3" json:"witnessed_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The highest timestamp that the caller has received.
+	KnownTimestamp uint64 `protobuf:"varint,10,opt,name=known_timestamp,json=knownTimestamp,proto3" json:"known_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetTimestampsRequest) Reset() {
@@ -869,6 +871,13 @@ func (x *GetTimestampsRequest) GetCount() uint32 {
 func (x *GetTimestampsRequest) GetWitnessedTerm() uint64 {
 	if x != nil {
 		return x.WitnessedTerm
+	}
+	return 0
+}
+
+func (x *GetTimestampsRequest) GetKnownTimestamp() uint64 {
+	if x != nil {
+		return x.KnownTimestamp
 	}
 	return 0
 }
@@ -1084,9 +1093,11 @@ type HeartbeatRequest struct {
 	// Whether the node waits for the response before it serves. Other heartbeats may be delayed a little.
 	IsJoining bool `protobuf:"varint,6,opt,name=is_joining,json=isJoining,proto3" json:"is_joining,omitempty"`
 	// Set if the store has taken a sample since its last heartbeat.
-	Activity      *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Activity *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
+	// The highest timestamp_limit of any response to the node. Meta does not record it.
+	KnownTimestampLimit uint64 `protobuf:"varint,15,opt,name=known_timestamp_limit,json=knownTimestampLimit,proto3" json:"known_timestamp_limit,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1168,6 +1179,13 @@ func (x *HeartbeatRequest) GetActivity() *StoreActivity {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetKnownTimestampLimit() uint64 {
+	if x != nil {
+		return x.KnownTimestampLimit
+	}
+	return 0
+}
+
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1183,10 +1201,12 @@ type HeartbeatResponse struct {
 	// About how many gateways share the oracle.
 	GatewayCount uint32 `protobuf:"varint,8,opt,name=gateway_count,json=gatewayCount,proto3" json:"gateway_count,omitempty"`
 	// Every region that has existed has at most this ID.
-	LastRegionId  uint64 `protobuf:"varint,9,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
-	GatewayIndex  uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRegionId uint64 `protobuf:"varint,9,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
+	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
+	// Every timestamp that has been issued is below it.
+	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1285,6 +1305,13 @@ func (x *HeartbeatResponse) GetLastRegionId() uint64 {
 func (x *HeartbeatResponse) GetGatewayIndex() uint32 {
 	if x != nil {
 		return x.GatewayIndex
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetTimestampLimit() uint64 {
+	if x != nil {
+		return x.TimestampLimit
 	}
 	return 0
 }
@@ -2714,10 +2741,12 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"known_term\x18\x01 \x01(\x04R\tknownTerm\"-\n" +
 	"\x17AwaitLeadershipResponse\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\"S\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\"|\n" +
 	"\x14GetTimestampsRequest\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12%\n" +
-	"\x0ewitnessed_term\x18\x02 \x01(\x04R\rwitnessedTerm\"\x99\x01\n" +
+	"\x0ewitnessed_term\x18\x02 \x01(\x04R\rwitnessedTerm\x12'\n" +
+	"\x0fknown_timestamp\x18\n" +
+	" \x01(\x04R\x0eknownTimestamp\"\x99\x01\n" +
 	"\x15GetTimestampsResponse\x12'\n" +
 	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12+\n" +
 	"\x11catalog_watermark\x18\x02 \x01(\x04R\x10catalogWatermark\x12*\n" +
@@ -2727,7 +2756,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x98\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xcc\x02\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -2737,7 +2766,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x05usage\x18\x05 \x01(\v2\x11.tessel.NodeUsageR\x05usage\x12\x1d\n" +
 	"\n" +
 	"is_joining\x18\x06 \x01(\bR\tisJoining\x121\n" +
-	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\"\xcc\x03\n" +
+	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\x122\n" +
+	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\"\xf5\x03\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2750,7 +2780,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x13replica_fingerprint\x18\a \x01(\x04R\x12replicaFingerprint\x12#\n" +
 	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\x12$\n" +
 	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\x12#\n" +
-	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\"8\n" +
+	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12'\n" +
+	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +

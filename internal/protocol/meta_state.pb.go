@@ -28,10 +28,12 @@ type NodeIdentity struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// 0 until the node has joined a cluster.
-	ClusterId     uint64 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	DiskCounter   uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterId   uint64 `protobuf:"varint,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	DiskCounter uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
+	// The highest HeartbeatResponse.timestamp_limit.
+	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -88,6 +90,13 @@ func (x *NodeIdentity) GetClusterId() uint64 {
 func (x *NodeIdentity) GetDiskCounter() uint64 {
 	if x != nil {
 		return x.DiskCounter
+	}
+	return 0
+}
+
+func (x *NodeIdentity) GetTimestampLimit() uint64 {
+	if x != nil {
+		return x.TimestampLimit
 	}
 	return 0
 }
@@ -765,13 +774,14 @@ var File_meta_state_proto protoreflect.FileDescriptor
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10meta_state.proto\x12\x06tessel\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\x90\x01\n" +
+	"meta.proto\"\xb9\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x04R\tclusterId\x12!\n" +
-	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\"\x8e\x02\n" +
+	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12'\n" +
+	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\"\x8e\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +

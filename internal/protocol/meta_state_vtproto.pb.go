@@ -28,6 +28,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r.NodeId = m.NodeId
 	r.ClusterId = m.ClusterId
 	r.DiskCounter = m.DiskCounter
+	r.TimestampLimit = m.TimestampLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -347,6 +348,11 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimestampLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLimit))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.DiskCounter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskCounter))
@@ -1016,6 +1022,9 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	if m.DiskCounter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskCounter))
 	}
+	if m.TimestampLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1417,6 +1426,25 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskCounter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLimit", wireType)
+			}
+			m.TimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -184,6 +184,7 @@ func (m *GetTimestampsRequest) CloneVT() *GetTimestampsRequest {
 	r := new(GetTimestampsRequest)
 	r.Count = m.Count
 	r.WitnessedTerm = m.WitnessedTerm
+	r.KnownTimestamp = m.KnownTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -281,6 +282,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.Usage = m.Usage.CloneVT()
 	r.IsJoining = m.IsJoining
 	r.Activity = m.Activity.CloneVT()
+	r.KnownTimestampLimit = m.KnownTimestampLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -307,6 +309,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.GatewayCount = m.GatewayCount
 	r.LastRegionId = m.LastRegionId
 	r.GatewayIndex = m.GatewayIndex
+	r.TimestampLimit = m.TimestampLimit
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1333,6 +1336,11 @@ func (m *GetTimestampsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownTimestamp))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.WitnessedTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedTerm))
 		i--
@@ -1553,6 +1561,11 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownTimestampLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownTimestampLimit))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Activity != nil {
 		size, err := m.Activity.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1640,6 +1653,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimestampLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLimit))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.GatewayIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
@@ -3111,6 +3129,9 @@ func (m *GetTimestampsRequest) SizeVT() (n int) {
 	if m.WitnessedTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessedTerm))
 	}
+	if m.KnownTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3207,6 +3228,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 		l = m.Activity.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.KnownTimestampLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownTimestampLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3247,6 +3271,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.GatewayIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
+	}
+	if m.TimestampLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4808,6 +4835,25 @@ func (m *GetTimestampsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownTimestamp", wireType)
+			}
+			m.KnownTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5419,6 +5465,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownTimestampLimit", wireType)
+			}
+			m.KnownTimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownTimestampLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5673,6 +5738,25 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GatewayIndex |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimestampLimit", wireType)
+			}
+			m.TimestampLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimestampLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1117,9 +1117,11 @@ type HostState struct {
 	// The disk may have lost whole replicas of the regions with lower IDs.
 	LostRegionIdLimit uint64 `protobuf:"varint,8,opt,name=lost_region_id_limit,json=lostRegionIdLimit,proto3" json:"lost_region_id_limit,omitempty"`
 	// The mirror has shown that the disk is old, and the recoveries from that may be unfinished.
-	IsKnownOld    bool `protobuf:"varint,9,opt,name=is_known_old,json=isKnownOld,proto3" json:"is_known_old,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsKnownOld bool `protobuf:"varint,9,opt,name=is_known_old,json=isKnownOld,proto3" json:"is_known_old,omitempty"`
+	// See Host.MayHaveLostCommits.
+	MayHaveLostCommits bool `protobuf:"varint,10,opt,name=may_have_lost_commits,json=mayHaveLostCommits,proto3" json:"may_have_lost_commits,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -1211,6 +1213,13 @@ func (x *HostState) GetLostRegionIdLimit() uint64 {
 func (x *HostState) GetIsKnownOld() bool {
 	if x != nil {
 		return x.IsKnownOld
+	}
+	return false
+}
+
+func (x *HostState) GetMayHaveLostCommits() bool {
+	if x != nil {
+		return x.MayHaveLostCommits
 	}
 	return false
 }
@@ -1816,7 +1825,7 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
 	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
-	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xbb\x02\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xee\x02\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -1828,7 +1837,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x0ffenced_node_ids\x18\a \x03(\x04R\rfencedNodeIds\x12/\n" +
 	"\x14lost_region_id_limit\x18\b \x01(\x04R\x11lostRegionIdLimit\x12 \n" +
 	"\fis_known_old\x18\t \x01(\bR\n" +
-	"isKnownOld\"7\n" +
+	"isKnownOld\x121\n" +
+	"\x15may_have_lost_commits\x18\n" +
+	" \x01(\bR\x12mayHaveLostCommits\"7\n" +
 	"\rRecoveryState\x12&\n" +
 	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"1\n" +
 	"\x10PendingIngestion\x12\x1d\n" +

@@ -360,6 +360,7 @@ func (m *HostState) CloneVT() *HostState {
 	r.IsSealed = m.IsSealed
 	r.LostRegionIdLimit = m.LostRegionIdLimit
 	r.IsKnownOld = m.IsKnownOld
+	r.MayHaveLostCommits = m.MayHaveLostCommits
 	if rhs := m.FencedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1529,6 +1530,16 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayHaveLostCommits {
+		i--
+		if m.MayHaveLostCommits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsKnownOld {
 		i--
 		if m.IsKnownOld {
@@ -2471,6 +2482,9 @@ func (m *HostState) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostRegionIdLimit))
 	}
 	if m.IsKnownOld {
+		n += 2
+	}
+	if m.MayHaveLostCommits {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5432,6 +5446,26 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsKnownOld = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayHaveLostCommits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayHaveLostCommits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

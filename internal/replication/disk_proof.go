@@ -54,7 +54,7 @@ func (p startProof) deriveRecoveryState(unfinished *protocol.RecoveryState) *pro
 
 // diskProof maintains the records from which the next start derives its startProof.
 type diskProof struct {
-	// state is written with every group commit. logWriter.mutex guards SyncCount and FencedNodeIds.
+	// state is written with every group commit. logWriter.mutex guards SyncCount, FencedNodeIds and MayHaveLostCommits.
 	state *protocol.HostState
 	// mirror is nil if the node has none.
 	mirror vfs.File
@@ -83,9 +83,10 @@ func (d *diskProof) load(config *Config) (startProof, error) {
 	d.state = &protocol.HostState{
 		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: 1 + rand.Uint64()>>1,
 		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: stored.LostRegionIdLimit, IsKnownOld: stored.IsKnownOld,
+		MayHaveLostCommits: stored.MayHaveLostCommits,
 	}
 	if !proof.isComplete {
-		proof.isKnownOld = mirror.runID != 0
+		proof.isKnownOld, d.state.MayHaveLostCommits = mirror.runID != 0, true
 		d.state.LostRegionIdLimit = max(stored.LostRegionIdLimit, cmp.Or(uint64(config.FirstNewRegionID), math.MaxUint64))
 		config.Logger.Info("the node has no proof that its disk is current, so its replicas ask the other voters", "fenced_node_ids", proof.fencedNodeIDs)
 	}
@@ -149,6 +150,21 @@ func (d *diskProof) close() {
 // mayHaveLostReplica reports whether the node may have had a replica of the region on a disk state that was lost.
 func (d *diskProof) mayHaveLostReplica(regionID protocol.RegionID) bool {
 	return uint64(regionID) < d.state.LostRegionIdLimit
+}
+
+// MayHaveLostCommits reports whether the node has started without a proof, or has seen a region enter a new timeline,
+// since SetMayHaveLostCommits(false). The other voters then vouch for the entries only if one of them has a current disk.
+func (h *Host) MayHaveLostCommits() bool {
+	h.logWriter.mutex.Lock()
+	defer h.logWriter.mutex.Unlock()
+	return h.disk.state.MayHaveLostCommits
+}
+
+// SetMayHaveLostCommits is durable with the next sync.
+func (h *Host) SetMayHaveLostCommits(mayHaveLost bool) {
+	h.logWriter.mutex.Lock()
+	defer h.logWriter.mutex.Unlock()
+	h.disk.state.MayHaveLostCommits = mayHaveLost
 }
 
 // A mirror shows only that the disk has all of one run. A later run may have used a copy of the disk on another

@@ -119,6 +119,9 @@ func (r *Replica) handleReadyLocked(output *dispatcher) (committed *raftpb.Messa
 		if state.GetTerm() != r.term {
 			r.handleNewTermLocked()
 		}
+		if getTimeline(state.GetTerm()) != getTimeline(r.term) {
+			r.host.SetMayHaveLostCommits(true)
+		}
 		if hasNewVote {
 			r.election.voteTick = r.host.getTick()
 			r.postponeCampaignLocked(electionTicks)

@@ -58,6 +58,8 @@ type Options struct {
 	ShutdownTimeout time.Duration
 	// BackupVolume, if not nil, is shared by all nodes and survives their crashes.
 	BackupVolume vfs.FS
+	// GetClockOffset, if not nil, shifts the wall clock of all meta nodes.
+	GetClockOffset func() time.Duration
 	// WrapFS, if not nil, wraps a node's file system at each start, to inject faults.
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
@@ -195,7 +197,7 @@ func (c *Cluster) Restart(name string) {
 	config := started.config
 	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
 	config.Network, config.NewRegistry = started.network, c.newRegistry
-	config.Mirror.FS = started.bootMemory
+	config.Mirror.FS, config.GetClockOffset = started.bootMemory, c.options.GetClockOffset
 	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}
 	if config.FS = started.disk; c.options.WrapFS != nil {
 		config.FS = c.options.WrapFS(name, config.FS)

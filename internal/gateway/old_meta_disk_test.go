@@ -1,0 +1,154 @@
+package gateway_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/membership"
+	"tessel/internal/testcluster"
+)
+
+// oldMetaDisks is a cluster whose meta nodes lose the state after copyDisks.
+type oldMetaDisks struct {
+	fixture
+	clockOffset *atomic.Int64
+	copies      map[string]*vfs.MemFS
+}
+
+func runOldMetaDiskTest(t *testing.T, metaCount int, test func(*testing.T, *oldMetaDisks)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		offset := new(atomic.Int64)
+		options := testcluster.Options{MetaCount: metaCount, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
+		f := &oldMetaDisks{fixture: startFixture(t, options), clockOffset: offset, copies: map[string]*vfs.MemFS{}}
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (1), (2), (3)")
+		f.second.requireResult("SELECT count(*) FROM payments", "3")
+		// The first commit after the table's split needs a timestamp at its store. Later ones do not.
+		time.Sleep(3 * time.Second)
+		f.first.run("UPDATE payments SET id = id")
+		test(t, f)
+	})
+}
+
+// runWithAllMetaDisksOld runs test on groups of one and of three nodes.
+func runWithAllMetaDisksOld(t *testing.T, test func(*testing.T, *oldMetaDisks)) {
+	for _, metaCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(metaCount), func(t *testing.T) { runOldMetaDiskTest(t, metaCount, test) })
+	}
+}
+
+func (f *oldMetaDisks) copyDisks(names ...string) {
+	for _, name := range names {
+		f.copies[name] = f.CopyDisk(name)
+	}
+}
+
+// restoreDisks cuts the power of the nodes that were copied and of otherNames, and restarts them, the former on the copies.
+func (f *oldMetaDisks) restoreDisks(otherNames ...string) {
+	for _, name := range otherNames {
+		f.Crash(name)
+	}
+	for name, disk := range f.copies {
+		f.Crash(name)
+		f.ReplaceDisk(name, disk)
+		otherNames = append(otherNames, name)
+	}
+	for _, name := range otherNames {
+		f.Restart(name)
+	}
+}
+
+// healSecondGateway drops what was sent to gateway-2 while it was isolated, and connects to it again.
+func (f *oldMetaDisks) healSecondGateway() {
+	f.Network.Reset("gateway-2")
+	f.Network.Heal()
+	f.second.Conn = f.Connect("gateway-2")
+}
+
+// jumpClock leaves the oracle an hour ahead of the wall clock.
+func (f *oldMetaDisks) jumpClock(duration time.Duration) {
+	f.clockOffset.Store(int64(time.Hour))
+	time.Sleep(duration)
+	f.clockOffset.Store(0)
+}
+
+func TestOldMetaDisksDoNotRestoreOldSchema(t *testing.T) {
+	runWithAllMetaDisksOld(t, func(_ *testing.T, f *oldMetaDisks) {
+		f.Isolate("gateway-2")
+		f.copyDisks(f.ListNames("meta")...)
+		f.first.run("TRUNCATE payments")
+		f.restoreDisks()
+		f.healSecondGateway()
+		f.second.run("INSERT INTO payments VALUES (10)")
+		f.first.requireResult("SELECT id FROM payments", "10")
+		f.second.requireResult("SELECT id FROM payments", "10")
+	})
+}
+
+func TestOldMetaDisksDoNotTakeTimestampsBack(t *testing.T) {
+	for name, loseState := range map[string]func(*oldMetaDisks){
+		"only the stores' disks know the time": func(f *oldMetaDisks) {
+			f.copyDisks(f.ListNames("meta")...)
+			f.jumpClock(2 * time.Second)
+			f.first.run("INSERT INTO payments VALUES (4)")
+			f.Crash("gateway-1")
+			f.restoreDisks(append(f.ListNames("store"), "gateway-2")...)
+		},
+		"no heartbeat is lost": func(f *oldMetaDisks) {
+			f.jumpClock(2 * time.Second)
+			f.Network.Partition(f.ListNames("store"), f.ListNames("meta"))
+			f.copyDisks(f.ListNames("meta")...)
+			time.Sleep(time.Second)
+			f.first.run("INSERT INTO payments VALUES (4)")
+			f.Crash("gateway-1")
+			f.restoreDisks("gateway-2")
+			f.Network.Heal()
+		},
+		"only a gateway knows the time": func(f *oldMetaDisks) {
+			f.copyDisks(f.ListNames("meta")...)
+			f.Network.Partition(f.ListNames("store"), f.ListNames("meta"))
+			f.jumpClock(time.Second)
+			f.second.run("INSERT INTO payments VALUES (4)")
+			f.Crash("gateway-1")
+			f.restoreDisks()
+			f.Network.Heal()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runWithAllMetaDisksOld(t, func(t *testing.T, f *oldMetaDisks) {
+				loseState(f)
+				var rowCount int
+				require.NoError(t, f.Connect("gateway-2").QueryRow(t.Context(), "SELECT count(*) FROM payments").Scan(&rowCount))
+				require.Equal(t, 4, rowCount)
+			})
+		})
+	}
+}
+
+func TestOldMetaDiskWaitsForVoterWithOnlyCopy(t *testing.T) {
+	runOldMetaDiskTest(t, 3, func(t *testing.T, f *oldMetaDisks) {
+		f.Crash("meta-3")
+		f.copyDisks("meta-1")
+		f.Isolate("gateway-2")
+		f.jumpClock(3 * time.Second)
+		f.first.run("TRUNCATE payments")
+		f.Crash("meta-2")
+		f.restoreDisks("meta-3")
+		f.healSecondGateway()
+		time.Sleep(time.Minute)
+		_, err := f.second.Exec(t.Context(), "SELECT id FROM payments")
+		require.ErrorContains(t, err, "tessel node abandon meta-2:7000")
+
+		_, err = membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000", "meta-3:7000"}, "meta-2:7000")
+		require.NoError(t, err)
+		f.second.run("INSERT INTO payments VALUES (10)")
+		f.first.requireResult("SELECT id FROM payments", "10")
+	})
+}

@@ -1,0 +1,120 @@
+package meta
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tessel/internal/membership"
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+)
+
+// The group loses committed state if its only node, or all of them, return with old disks, or if it resumes without
+// a voter. It would then issue timestamps again, and tell the gateways that an old catalog is current.
+//
+// So the other nodes keep a record outside the group: stores sync the timestamp limit of their last heartbeat, and
+// every client repeats its highest timestamp. A leader that cannot rule out a loss issues no timestamp before half
+// of the stores have reported. It then continues above all that they know, and raises the catalog watermark.
+
+const (
+	stateCheckInterval = 20 * time.Millisecond
+	// stateCheckPollInterval is that of a node's test whether any leader has completed the check.
+	stateCheckPollInterval = 100 * time.Millisecond
+)
+
+var errStateCheckPending = errors.New("the meta group may have restarted on old disks, and issues no timestamp before half of the stores have sent a heartbeat")
+
+// stateCheck is a leader's state for that check.
+type stateCheck struct {
+	isPending atomic.Bool
+	// reporters has the protocol.NodeID of each node whose limit was checked while the check was pending.
+	reporters sync.Map
+}
+
+// checkKnownTimestamp returns nil once the oracle may serve a client that has received known.
+func (l *leader) checkKnownTimestamp(ctx context.Context, known protocol.Timestamp) error {
+	if l.stateCheck.isPending.Load() {
+		return errStateCheckPending
+	} else if known == 0 || l.oracle.hasPassed(known) {
+		return nil
+	}
+	// A former leader is behind too.
+	if err := l.confirmTerm(ctx); err != nil {
+		return err
+	}
+	l.config.Logger.Warn("the meta group has lost state: a client has received a later timestamp")
+	return l.skipLostState(ctx, known)
+}
+
+// checkKnownLimit takes the limit that a node has reported in an accepted heartbeat.
+func (l *leader) checkKnownLimit(ctx context.Context, id protocol.NodeID, known protocol.Timestamp) error {
+	if known > l.getTimestampLimit() {
+		l.config.Logger.Warn("the meta group has lost state: a node knows a later timestamp limit", "node_id", id)
+		if err := l.skipLostState(ctx, known); err != nil {
+			return err
+		}
+	}
+	if l.stateCheck.isPending.Load() {
+		l.stateCheck.reporters.Store(id, nil)
+	}
+	return nil
+}
+
+func (l *leader) getTimestampLimit() (limit protocol.Timestamp) {
+	l.state.inspect(func() { limit = protocol.Timestamp(l.state.cluster.TimestampLimit) })
+	return limit
+}
+
+// skipLostState continues above the timestamps that a lost state may have issued after known. A store's disk has
+// the limit of its last heartbeat but one.
+func (l *leader) skipLostState(ctx context.Context, known protocol.Timestamp) error {
+	var interval time.Duration
+	l.state.inspect(func() { interval = membership.GetHeartbeatInterval(l.state.storesByVersion.Len()) })
+	skipped := l.oracle.skipPast(known.Add(2*interval+reservationWindow), time.Now())
+	// No cached catalog has this version, so each gateway reads the current one.
+	if _, err := l.raiseCatalogWatermark(ctx, &protocol.RaiseCatalogWatermarkRequest{Timestamp: uint64(skipped)}); err != nil {
+		return err
+	}
+	return l.reserveTimestamps()
+}
+
+// runStateCheck completes a pending check. It skips even if no store has shown a loss, which may be shorter than a heartbeat interval.
+func (l *leader) runStateCheck() {
+	for limit := l.getTimestampLimit(); l.stateCheck.isPending.Load(); {
+		if l.hasHalfOfStoresReported() && l.skipLostState(l.ctx, limit) == nil {
+			l.stateCheck.isPending.Store(false)
+		} else if !timeutil.Sleep(l.ctx, stateCheckInterval) {
+			return
+		}
+	}
+}
+
+// hasHalfOfStoresReported counts the stores with replicas, which no timeout changes.
+func (l *leader) hasHalfOfStoresReported() bool {
+	storeCount, reporterCount := 0, 0
+	l.state.inspect(func() {
+		for id, record := range l.state.nodes {
+			if l.state.fingerprints[id] != 0 && !record.Node.IsReplaced {
+				storeCount++
+				if _, hasReported := l.stateCheck.reporters.Load(id); hasReported {
+					reporterCount++
+				}
+			}
+		}
+	})
+	return 2*reporterCount >= storeCount
+}
+
+// followStateChecks spares this node the check once any leader issues timestamps.
+func (s *Service) followStateChecks(ctx context.Context) {
+	for timeutil.Sleep(ctx, stateCheckPollInterval) {
+		if s.host.MayHaveLostCommits() {
+			if _, err := s.config.Meta.GetTimestamp(ctx); err == nil {
+				s.host.SetMayHaveLostCommits(false)
+			}
+		}
+	}
+}
