@@ -57,7 +57,8 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	_, senderErr := storage.ReadRecord(db, encodeRecordKey(nodeRecord, request.Sender.GetNodeId()), sender)
 	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
 	_, witnessed, witnessErr := replication.ReadIncarnations(s.config.Engine, request.Sender.ID())
-	if response.WitnessedIncarnation = witnessed; hasGroup {
+	response.WitnessedIncarnation, response.IsStateCurrent = witnessed, s.isStateCurrent()
+	if hasGroup {
 		response.InitialGroup = group
 	}
 	return response, errors.Join(groupErr, stateErr, senderErr, witnessErr)

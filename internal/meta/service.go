@@ -53,10 +53,12 @@ type Config struct {
 
 // Service is one member of the meta group.
 type Service struct {
-	config  Config
-	host    *replication.Host
-	router  *routing.Router
-	metrics metrics
+	config Config
+	host   *replication.Host
+	router *routing.Router
+	// openedHost is host, for the handlers that may run before that is set.
+	openedHost atomic.Pointer[replication.Host]
+	metrics    metrics
 	// peerAddresses maps the protocol.NodeID of a meta node to its address.
 	peerAddresses sync.Map
 	// currentPeers maps an address to the protocol.NodeID of the meta node that was last heard from it.
@@ -119,6 +121,8 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 			return nil, err
 		}
 	}
+	service.openedHost.Store(service.host)
+	service.askPeersForCurrentState(ctx)
 	service.registerReplicaHandlers()
 	service.router = routing.NewRouter(config.Meta, config.Client)
 	ctx, service.cancel = context.WithCancel(context.WithoutCancel(ctx))

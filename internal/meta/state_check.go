@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -106,6 +107,23 @@ func (l *leader) hasHalfOfStoresReported() bool {
 		}
 	})
 	return 2*reporterCount >= storeCount
+}
+
+func (s *Service) isStateCurrent() bool {
+	host := s.openedHost.Load()
+	return host != nil && !host.MayHaveLostCommits()
+}
+
+// askPeersForCurrentState spares this node the check if a majority has current disks, and so each committed entry.
+func (s *Service) askPeersForCurrentState(ctx context.Context) {
+	if s.isStateCurrent() {
+		return
+	}
+	statuses, _ := s.pollPeers(ctx)
+	current := slices.DeleteFunc(statuses, func(status *protocol.GetMetaPeerStatusResponse) bool { return !status.IsStateCurrent })
+	if 2*len(current) > len(s.config.Addresses) {
+		s.host.SetMayHaveLostCommits(false)
+	}
 }
 
 // followStateChecks spares this node the check once any leader issues timestamps.

@@ -2487,8 +2487,10 @@ type GetMetaPeerStatusResponse struct {
 	RecordedDiskCounter uint64 `protobuf:"varint,4,opt,name=recorded_disk_counter,json=recordedDiskCounter,proto3" json:"recorded_disk_counter,omitempty"`
 	// The highest number of starts with which the sender has asked this node for reports.
 	WitnessedIncarnation uint64 `protobuf:"varint,10,opt,name=witnessed_incarnation,json=witnessedIncarnation,proto3" json:"witnessed_incarnation,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node runs its replica, and has no reason to doubt its disk.
+	IsStateCurrent bool `protobuf:"varint,11,opt,name=is_state_current,json=isStateCurrent,proto3" json:"is_state_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetMetaPeerStatusResponse) Reset() {
@@ -2554,6 +2556,13 @@ func (x *GetMetaPeerStatusResponse) GetWitnessedIncarnation() uint64 {
 		return x.WitnessedIncarnation
 	}
 	return 0
+}
+
+func (x *GetMetaPeerStatusResponse) GetIsStateCurrent() bool {
+	if x != nil {
+		return x.IsStateCurrent
+	}
+	return false
 }
 
 // The load that one store has seen on a region since its previous report, in units per second.
@@ -2849,14 +2858,15 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
 	"\x18GetMetaPeerStatusRequest\x12$\n" +
-	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xf9\x01\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xa3\x02\n" +
 	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
 	"\thas_state\x18\x03 \x01(\bR\bhasState\x122\n" +
 	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\x123\n" +
 	"\x15witnessed_incarnation\x18\n" +
-	" \x01(\x04R\x14witnessedIncarnation\"\x98\x01\n" +
+	" \x01(\x04R\x14witnessedIncarnation\x12(\n" +
+	"\x10is_state_current\x18\v \x01(\bR\x0eisStateCurrent\"\x98\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +

@@ -792,6 +792,7 @@ func (m *GetMetaPeerStatusResponse) CloneVT() *GetMetaPeerStatusResponse {
 	r.HasState = m.HasState
 	r.RecordedDiskCounter = m.RecordedDiskCounter
 	r.WitnessedIncarnation = m.WitnessedIncarnation
+	r.IsStateCurrent = m.IsStateCurrent
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2798,6 +2799,16 @@ func (m *GetMetaPeerStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsStateCurrent {
+		i--
+		if m.IsStateCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.WitnessedIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WitnessedIncarnation))
 		i--
@@ -3686,6 +3697,9 @@ func (m *GetMetaPeerStatusResponse) SizeVT() (n int) {
 	}
 	if m.WitnessedIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessedIncarnation))
+	}
+	if m.IsStateCurrent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8140,6 +8154,26 @@ func (m *GetMetaPeerStatusResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsStateCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsStateCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,6 +37,8 @@ func (h *Host) Quarantine(ctx context.Context, regionID protocol.RegionID, epoch
 	defer r.releaseOwnership()
 	if err := r.checkServing(epoch); err != nil {
 		return "", err
+	} else if r.hasPendingMerge() {
+		return "", newUnavailableError(regionID, "a merge is in progress")
 	} else if r.Status().IsLeader {
 		return "", newUnavailableError(regionID, "the replica could not hand over its leadership")
 	} else if path, err = r.saveRows(); err != nil {
