@@ -172,10 +172,12 @@ type PeerHeartbeat struct {
 	// The send_time of the receiver's last heartbeat minus the sender's clock at its arrival, or 0.
 	ClockOffset int64 `protobuf:"zigzag64,9,opt,name=clock_offset,json=clockOffset,proto3" json:"clock_offset,omitempty"`
 	// The sender's round trip to its nearest peer, in nanoseconds, and whether that is far above theirs.
-	Latency       int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
-	IsLinkSlow    bool  `protobuf:"varint,11,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Latency    int64 `protobuf:"varint,10,opt,name=latency,proto3" json:"latency,omitempty"`
+	IsLinkSlow bool  `protobuf:"varint,11,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
+	// The oracle has left a request of the sender unanswered for so long that it would hand over a leadership.
+	IsOracleUnreachable bool `protobuf:"varint,13,opt,name=is_oracle_unreachable,json=isOracleUnreachable,proto3" json:"is_oracle_unreachable,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -288,6 +290,13 @@ func (x *PeerHeartbeat) GetLatency() int64 {
 func (x *PeerHeartbeat) GetIsLinkSlow() bool {
 	if x != nil {
 		return x.IsLinkSlow
+	}
+	return false
+}
+
+func (x *PeerHeartbeat) GetIsOracleUnreachable() bool {
+	if x != nil {
+		return x.IsOracleUnreachable
 	}
 	return false
 }
@@ -1272,8 +1281,10 @@ func (x *RecoveryState) GetExemptNodeIds() []uint64 {
 
 // PendingIngestion lists the files of a snapshot whose installation was decided.
 type PendingIngestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileNames     []string               `protobuf:"bytes,1,rep,name=file_names,json=fileNames,proto3" json:"file_names,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FileNames []string               `protobuf:"bytes,1,rep,name=file_names,json=fileNames,proto3" json:"file_names,omitempty"`
+	// The files exist as long as this record. Without it, as in release 0.1.0, a missing file may have been ingested.
+	RetainsFiles  bool `protobuf:"varint,2,opt,name=retains_files,json=retainsFiles,proto3" json:"retains_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1313,6 +1324,13 @@ func (x *PendingIngestion) GetFileNames() []string {
 		return x.FileNames
 	}
 	return nil
+}
+
+func (x *PendingIngestion) GetRetainsFiles() bool {
+	if x != nil {
+		return x.RetainsFiles
+	}
+	return false
 }
 
 // AdminCommand is a log entry that changes a RegionState.
@@ -1730,7 +1748,7 @@ const file_replication_proto_rawDesc = "" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\x9c\x03\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\xd0\x03\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1748,7 +1766,8 @@ const file_replication_proto_rawDesc = "" +
 	"\alatency\x18\n" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
-	"isLinkSlow\"\xd9\x01\n" +
+	"isLinkSlow\x122\n" +
+	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachable\"\xd9\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1841,10 +1860,11 @@ const file_replication_proto_rawDesc = "" +
 	"\x15may_have_lost_commits\x18\n" +
 	" \x01(\bR\x12mayHaveLostCommits\"7\n" +
 	"\rRecoveryState\x12&\n" +
-	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"1\n" +
+	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"V\n" +
 	"\x10PendingIngestion\x12\x1d\n" +
 	"\n" +
-	"file_names\x18\x01 \x03(\tR\tfileNames\"\x99\x02\n" +
+	"file_names\x18\x01 \x03(\tR\tfileNames\x12#\n" +
+	"\rretains_files\x18\x02 \x01(\bR\fretainsFiles\"\x99\x02\n" +
 	"\fAdminCommand\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.AdminCommandKindR\x04kind\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x122\n" +

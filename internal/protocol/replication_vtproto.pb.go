@@ -59,6 +59,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.ClockOffset = m.ClockOffset
 	r.Latency = m.Latency
 	r.IsLinkSlow = m.IsLinkSlow
+	r.IsOracleUnreachable = m.IsOracleUnreachable
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -403,6 +404,7 @@ func (m *PendingIngestion) CloneVT() *PendingIngestion {
 		return (*PendingIngestion)(nil)
 	}
 	r := new(PendingIngestion)
+	r.RetainsFiles = m.RetainsFiles
 	if rhs := m.FileNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -630,6 +632,16 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsOracleUnreachable {
+		i--
+		if m.IsOracleUnreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.Envelopes) > 0 {
 		i -= len(m.Envelopes)
@@ -1697,6 +1709,16 @@ func (m *PendingIngestion) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainsFiles {
+		i--
+		if m.RetainsFiles {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.FileNames) > 0 {
 		for iNdEx := len(m.FileNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.FileNames[iNdEx])
@@ -2146,6 +2168,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsOracleUnreachable {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2519,6 +2544,9 @@ func (m *PendingIngestion) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.RetainsFiles {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3077,6 +3105,26 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				m.Envelopes = []byte{}
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOracleUnreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOracleUnreachable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5676,6 +5724,26 @@ func (m *PendingIngestion) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FileNames = append(m.FileNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainsFiles", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RetainsFiles = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

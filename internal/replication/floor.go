@@ -34,12 +34,16 @@ func (s *readState) invalidateFloor() {
 	s.floorGeneration++
 }
 
+func (h *Host) isOracleUnreachable(now tick) bool {
+	start := tick(h.floorWaitStart.Load())
+	return start != 0 && now-start >= maxFloorWaitTicks
+}
+
 // tickFloorLocked hands over the leadership while commits wait for a floor that this node cannot get.
 // The node may be the only one that is cut off from the oracle.
 func (r *Replica) tickFloorLocked(now tick) {
-	start := tick(r.host.floorWaitStart.Load())
-	if start != 0 && now-start >= maxFloorWaitTicks && r.reads.isFloorRequested && len(r.proposals.queued) > 0 && r.timers.transferee == nil {
-		if successor := r.chooseSuccessorLocked(); successor != nil {
+	if r.host.isOracleUnreachable(now) && r.reads.isFloorRequested && len(r.proposals.queued) > 0 && r.timers.transferee == nil {
+		if successor := r.chooseSuccessorLocked(); successor != nil && !successor.peer.liveness.isOracleUnreachable.Load() {
 			r.transferLeaderLocked(successor)
 		}
 	}
@@ -50,7 +54,7 @@ func (h *Host) runFloorRefresher() {
 	output := dispatcher{host: h}
 	for h.floors.nonEmpty.Wait(h.ctx) {
 		requests := h.floors.takeAll()
-		if len(requests) == 0 {
+		if len(requests) == 0 && h.floorWaitStart.Load() == 0 {
 			continue
 		}
 		ctx, cancel := context.WithTimeout(h.ctx, floorTimeout)

@@ -87,13 +87,16 @@ func (r *Replica) resumeTimeoutNowLocked() {
 	}
 }
 
-// chooseSuccessorLocked returns the responsive, remaining voter with the longest log, or nil.
+// chooseSuccessorLocked returns the responsive, remaining voter with the longest log, or nil. It prefers those that reach the oracle.
 func (r *Replica) chooseSuccessorLocked() (successor *member) {
-	var bestMatch uint64
+	var bestRank uint64
 	r.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		m := r.findMember(replicaID)
-		if m.peer != nil && r.host.isResponsive(m.peer) && (m.role == roleVoter || m.role == roleIncoming) && progress.Match >= bestMatch {
-			successor, bestMatch = m, progress.Match
+		if m.peer == nil || !r.host.isResponsive(m.peer) || m.role != roleVoter && m.role != roleIncoming {
+			return
+		}
+		if rank := encodeBool(!m.peer.liveness.isOracleUnreachable.Load())<<63 | progress.Match; rank >= bestRank {
+			successor, bestRank = m, rank
 		}
 	})
 	return successor

@@ -32,8 +32,8 @@ const (
 type liveness struct {
 	// isSuspected is written by the ticker.
 	isSuspected atomic.Bool
-	// isDiskSlow and isLinkSlow are as of the peer's last heartbeat.
-	isDiskSlow, isLinkSlow atomic.Bool
+	// These are as of the peer's last heartbeat.
+	isDiskSlow, isLinkSlow, isOracleUnreachable atomic.Bool
 	// isFenced is set while the host drops the peer's Raft messages, and follows needsFence. A fenced peer is suspected.
 	isFenced, needsFence atomic.Bool
 	// isAbandoned is set by an operator's command, and cleared by the peer's next heartbeat.
@@ -97,6 +97,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	l.isAbandoned.Store(false)
 	l.isDiskSlow.Store(heartbeat.IsDiskSlow)
 	l.isLinkSlow.Store(heartbeat.IsLinkSlow)
+	l.isOracleUnreachable.Store(heartbeat.IsOracleUnreachable)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.link.recordHeartbeat(heartbeat, time.Since(h.startTime))
@@ -180,18 +181,19 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 	}
 	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat) {
 		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
-			FromNodeId:        uint64(h.config.NodeID),
-			ToNodeId:          uint64(p.nodeID),
-			FromAddress:       h.config.Address,
-			Incarnation:       h.incarnation,
-			IsUsable:          !isSilent && !h.isStalled(now),
-			ExpectsHeartbeats: sharesRegion,
-			Envelopes:         p.takeBackgroundEnvelopes(),
-			IsDiskSlow:        h.isDiskSlow(nil),
-			SendTime:          int64(time.Since(h.startTime)),
-			ClockOffset:       int64(clockOffset),
-			Latency:           int64(d.latency),
-			IsLinkSlow:        h.isLinkSlow(nil),
+			FromNodeId:          uint64(h.config.NodeID),
+			ToNodeId:            uint64(p.nodeID),
+			FromAddress:         h.config.Address,
+			Incarnation:         h.incarnation,
+			IsUsable:            !isSilent && !h.isStalled(now),
+			ExpectsHeartbeats:   sharesRegion,
+			Envelopes:           p.takeBackgroundEnvelopes(),
+			IsDiskSlow:          h.isDiskSlow(nil),
+			SendTime:            int64(time.Since(h.startTime)),
+			ClockOffset:         int64(clockOffset),
+			Latency:             int64(d.latency),
+			IsLinkSlow:          h.isLinkSlow(nil),
+			IsOracleUnreachable: h.isOracleUnreachable(now),
 		})
 	}
 }

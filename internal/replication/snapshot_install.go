@@ -108,7 +108,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	writeRecord := func(_ uint64, key, value []byte) error { return batch.Set(key, value, nil) }
 	mustSucceed(h.visitRecords(header, records, writeRecord), "write a snapshot")
 	if len(fileNames) > 0 {
-		putRecord(batch, []byte{hostPrefix, ingestionTag}, &protocol.PendingIngestion{FileNames: fileNames})
+		putRecord(batch, []byte{hostPrefix, ingestionTag}, &protocol.PendingIngestion{FileNames: fileNames, RetainsFiles: true})
 	}
 	commitBatch(batch, pebble.Sync)
 	if len(fileNames) > 0 {

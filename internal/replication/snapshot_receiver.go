@@ -64,8 +64,12 @@ func (s *snapshotReceiver) initialize(host *Host) error {
 	if err != nil {
 		return err
 	}
-	// The engine deletes the files after it has ingested all of them, and ingesting one twice is harmless.
-	pending.FileNames = slices.DeleteFunc(pending.FileNames, func(name string) bool { return !slices.Contains(names, name) })
+	isMissing := func(name string) bool { return !slices.Contains(names, name) }
+	if i := slices.IndexFunc(pending.FileNames, isMissing); i >= 0 && pending.RetainsFiles {
+		return fmt.Errorf("the data directory is damaged: the file %s of an installed snapshot is missing", s.getPath(pending.FileNames[i]))
+	}
+	// Ingesting a file twice is harmless.
+	pending.FileNames = slices.DeleteFunc(pending.FileNames, isMissing)
 	if err := s.ingestFiles(pending.FileNames); err != nil {
 		return err
 	}
@@ -77,19 +81,23 @@ func (s *snapshotReceiver) getPath(name string) string {
 	return s.host.config.Engine.Options.FS.PathJoin(s.directory, name)
 }
 
-// ingestFiles completes the pending ingestion.
+// ingestFiles completes the pending ingestion. The engine deletes what it has ingested, so it gets links to the files.
 func (s *snapshotReceiver) ingestFiles(names []string) error {
 	engine := s.host.config.Engine
 	var paths []string
 	for _, name := range names {
-		paths = append(paths, s.getPath(name))
+		fs, link := engine.Options.FS, s.getPath(name+".link")
+		if err := errors.Join(fs.RemoveAll(link), vfs.LinkOrCopy(fs, s.getPath(name), link)); err != nil {
+			return err
+		}
+		paths = append(paths, link)
 	}
 	if len(paths) > 0 {
 		if err := engine.Ingest(context.Background(), paths); err != nil {
 			return err
 		}
 	}
-	return engine.Delete([]byte{hostPrefix, ingestionTag}, pebble.NoSync)
+	return engine.Delete([]byte{hostPrefix, ingestionTag}, pebble.Sync)
 }
 
 func (s *snapshotReceiver) removeFiles(names []string) {

@@ -208,19 +208,24 @@ func TestH43AcknowledgedWritesSurvivePowerLossOfAllNodes(t *testing.T) {
 	})
 }
 
+// copyDiskAtEachSyncOfInstallation makes node 2 install a snapshot from files.
+func (c *testCluster) copyDiskAtEachSyncOfInstallation() []*vfs.MemFS {
+	c.writeLargeRegion()
+	c.crash(2)
+	c.writeLargeRegion()
+	c.start(2)
+	node, disk := c.nodes[2], c.nodes[2].disk
+	var crashedDisks workQueue[*vfs.MemFS]
+	node.beforeSync.Store(new(func() { crashedDisks.push(disk.CrashClone(vfs.CrashCloneCfg{})) }))
+	c.waitUntil("the snapshot is installed", func() bool { return c.sumMetric(selectSnapshots) > 0 })
+	node.beforeSync.Store(nil)
+	return crashedDisks.takeAll()
+}
+
 func TestH43InstallationSurvivesCrashAtEveryStep(t *testing.T) {
 	runWithShortLog(t, func(t *testing.T, c *testCluster) {
-		c.writeLargeRegion()
-		c.crash(2)
-		c.writeLargeRegion()
-		c.start(2)
-		node, disk := c.nodes[2], c.nodes[2].disk
-		var crashedDisks workQueue[*vfs.MemFS]
-		node.beforeSync.Store(new(func() { crashedDisks.push(disk.CrashClone(vfs.CrashCloneCfg{})) }))
-		c.waitUntil("the snapshot is installed", func() bool { return c.sumMetric(selectSnapshots) > 0 })
-		node.beforeSync.Store(nil)
-		hasResumed := false
-		for _, crashedDisk := range crashedDisks.takeAll() {
+		node, hasResumed := c.nodes[2], false
+		for _, crashedDisk := range c.copyDiskAtEachSyncOfInstallation() {
 			c.crash(2)
 			node.disk = crashedDisk
 			isPending := hasPendingIngestion(t, crashedDisk)
