@@ -74,6 +74,7 @@ var otherCasts = map[[2]types.Type]CastContext{
 }
 
 func getCastContext(source, target types.Type) CastContext {
+	source, target = source.WithoutPadding(), target.WithoutPadding()
 	if context, ok := otherCasts[[2]types.Type{source, target}]; ok {
 		return context
 	}
@@ -113,14 +114,15 @@ func isRelabeling(source, target types.Type) bool {
 	case source.IsInteger() && target.IsInteger():
 		return source.Kind <= target.Kind
 	case target == types.Text || target == types.Varchar:
-		return isTextual(source)
+		return isTextual(source) && source.Kind != types.KindPaddedChar
 	}
 	return source == target || (source == types.Float4 && target == types.Float8) || (isObjectID(source) && isObjectID(target))
 }
 
 // castValue evaluates the KindCast node cast on a value that is not NULL.
 func castValue(environment *Environment, cast *Expr, value types.Datum) (types.Datum, error) {
-	value, err := convertValue(environment, cast.Arguments[0].Type.WithoutModifier(), cast.Type.WithoutModifier(), value)
+	source, value := convertPadding(cast.Arguments[0].Type, cast.Type, value)
+	value, err := convertValue(environment, source.WithoutModifier(), cast.Type.WithoutModifier(), value)
 	if err != nil {
 		return types.Null, err
 	}

@@ -44,8 +44,11 @@ func NewScaledOperand(e *Expr, scale int) *Expr {
 }
 
 // NewComparisonKey returns an expression whose datums types.Compare orders as SQL
-// orders the values of e. That is e itself, unless e is jsonb.
+// orders the values of e. That is e itself, unless e is jsonb or has padding.
 func NewComparisonKey(e *Expr) *Expr {
+	if e.Type.Kind == types.KindPaddedChar {
+		return &Expr{Kind: KindCast, Type: e.Type.WithoutPadding(), Arguments: []*Expr{e}}
+	}
 	if e.Type != types.JSONB {
 		return e
 	}
@@ -67,8 +70,10 @@ func CheckComparable(t types.Type) error {
 // checkDatumComparisons rejects a call that would compare json, or the elements of arrays of jsonb.
 func checkDatumComparisons(call *Expr) error {
 	switch call.Function.Name {
-	case "greatest", "least", "array_position", "array_remove", "@>", "<@", "&&":
+	case "greatest", "least", "array_position", "array_positions", "array_remove", "array_replace", "@>", "<@", "&&":
 		return CheckComparable(call.Arguments[0].Type)
+	case "width_bucket":
+		return CheckComparable(call.Arguments[1].Type)
 	default:
 		return nil
 	}
@@ -76,6 +81,10 @@ func checkDatumComparisons(call *Expr) error {
 
 // compareAs is types.Compare on the comparison keys of two values of type t.
 func compareAs(t types.Type, a, b datum) (int, error) {
+	if t.Kind == types.KindPaddedChar && !a.IsNull() && !b.IsNull() {
+		_, a = convertPadding(t, t.WithoutPadding(), a)
+		_, b = convertPadding(t, t.WithoutPadding(), b)
+	}
 	if t != types.JSONB {
 		return types.Compare(a, b), nil
 	}

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -29,7 +28,14 @@ func TestAgainstPostgreSQL(t *testing.T) {
 		}
 	}
 	t.Run("resolution", func(t *testing.T) { checkResolution(t, newReference(t, server, "UTC")) })
-	t.Run("templates", func(t *testing.T) { checkTemplateParsing(t, newReference(t, server, "America/New_York")) })
+	for name, test := range map[string]func(*testing.T, reference){
+		"date templates": checkDateTemplates, "number templates": checkNumberTemplates, "zones": checkZones, "regexps": checkRegexps,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newReference(t, server, "America/St_Johns"))
+		})
+	}
 }
 
 // argumentSamples names the sample sets of the arguments that need specific values.
@@ -42,7 +48,7 @@ var argumentSamples = map[string]string{
 	"regexp_substr/1": "regexp", "regexp_instr/1": "regexp", "convert_to/1": "character_set", "convert_from/1": "character_set",
 	"to_number/0": "formatted_number", "to_number/1": "number_template",
 	"regexp_split_to_array/1": "regexp", "regexp_split_to_array/2": "flags",
-	"regexp_replace/1": "regexp", "regexp_replace/2": "replacement", "regexp_replace/3": "replacement_flags",
+	"regexp_replace/1": "regexp", "regexp_replace/2": "replacement", "regexp_replace/3 text": "replacement_flags",
 	"similar_to_escape/0": "similar", "similar_to_escape/1": "escape",
 	"encode/1": "encoding", "decode/0": "encoded", "decode/1": "encoding", "parse_ident/0": "qualified_name", "format/0": "template",
 	"repeat/1": "count", "lpad/1": "count", "rpad/1": "count", "round/1": "count", "trunc/1": "count", "right/1": "count",
@@ -99,25 +105,26 @@ func drawArgumentTypes(s sampler, function *Function) []types.Type {
 	return rowTypes
 }
 
-// approximateFunctions use Go's math package, whose last digits differ from the C library's.
-var approximateFunctions = strings.Fields("sin cos tan asin acos atan atan2 exp ln log log10 cbrt ||/ ^ pow power date_part")
+// hasUnsupportedParsePattern reports whether e is to_date or to_timestamp with a pattern that only to_char supports.
+func hasUnsupportedParsePattern(e *Expr, row []types.Datum) bool {
+	if e.Kind != KindCall || len(row) != 2 || (e.Function.Name != "to_date" && e.Function.Name != "to_timestamp") {
+		return false
+	}
+	supported := strings.Fields("YYYY YY MM DDD DD HH24 HH12 HH MI SS MS US FF3 FF6 TZH TZM MONTH MON DAY DY AM PM A.M. P.M. FX")
+	return slices.ContainsFunc(dateTimeSyntax.tokenize(row[1].Text()), func(token templateToken) bool {
+		return token.keyword != "" && !slices.Contains(supported, token.keyword)
+	})
+}
 
 // isDocumentedDifference reports the differences that docs/sql-types.md lists.
 func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome) bool {
 	if actual.Code == sqlerror.FeatureNotSupported {
-		// Infinity is not a numeric, so to_char cannot format it either.
-		return strings.Contains(expected.Text, "Infinity") || expected.Code != "" || (e.Kind == KindCall && e.Function.Name == "to_number") ||
-			(e.Kind == KindCall && e.Function.Name == "to_char" && math.IsInf(row[0].Float(), 0))
+		return strings.Contains(expected.Text, "Infinity") || expected.Code != "" || hasUnsupportedParsePattern(e, row)
 	}
 	if e.Kind != KindCall {
 		return false
 	}
 	name := e.Function.Name
-	if e.Type == types.Float8 && slices.Contains(approximateFunctions, name) {
-		a, _ := strconv.ParseFloat(expected.Text, 64)
-		b, _ := strconv.ParseFloat(actual.Text, 64)
-		return a != 0 && math.Abs(a-b) <= 1e-13*math.Abs(a)
-	}
 	hasInfinity := slices.ContainsFunc(row, func(value types.Datum) bool { return types.IsInfiniteTimestamp(value.Int()) })
 	switch name {
 	case "age", "date_trunc", "timezone":
@@ -126,16 +133,12 @@ func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome
 		return len(row) == 7 && actual.Code == sqlerror.DatetimeFieldOverflow && !(math.Abs(row[6].Float()) < 1e13)
 	case "^", "pow", "power":
 		return len(expected.Text) > maxResultExponent && actual.Code == sqlerror.NumericValueOutOfRange
-	case "to_char":
-		// PostgreSQL drops the fraction digits beyond the precision of a float, and those of NaN.
-		return (e.Arguments[0].Type.Class() == types.ClassFloat && !(math.Abs(row[0].Float()) < 1000)) ||
-			(e.Arguments[0].Type == types.NumericType && row[0].Numeric().IsNaN())
+	case "to_date", "to_timestamp":
+		// PostgreSQL can read a numeric field without digits as 0, and then fails at a later field.
+		return actual.Code == sqlerror.InvalidDatetimeFormat && expected.Code != ""
 	case "width_bucket":
-		// PostgreSQL 15 rounds the quotient, or overflows, if the magnitudes differ widely.
-		return len(row) == 4 && slices.ContainsFunc(row[:3], func(value types.Datum) bool {
-			number, _ := convertNumber(e.Arguments[0].Type, types.NumericType, value)
-			return max(number.Numeric().Exponent(), number.Numeric().Scale()) > 15
-		})
+		// PostgreSQL 15 converts an overflowed float to an arbitrary integer.
+		return e.Arguments[0].Type == types.Float8 && actual.Code != ""
 	}
 	return false
 }
@@ -164,7 +167,7 @@ func checkFunctions(t *testing.T, r reference) {
 		function := builtins.byKey[key]
 		usesClock := len(function.Arguments) == 0 && function.Result.Category() == types.CategoryDateTime ||
 			function.Name == "age" && len(function.Arguments) == 1
-		// checkTemplateParsing covers to_date and to_timestamp, whose arguments must correspond.
+		// checkDateTemplates covers to_date and to_timestamp, whose arguments must correspond.
 		parsesTemplate := isDated(function.Result) && slices.Equal(function.Arguments, []types.Type{types.Text, types.Text})
 		if function.Volatility == Volatile || usesClock || parsesTemplate {
 			continue
@@ -261,22 +264,6 @@ func checkResolution(t *testing.T, r reference) {
 					t.Errorf("%s(%s, %s): expected %v, actual %v", name, left, right, expected, actual)
 				}
 			}
-		}
-	}
-}
-
-func checkTemplateParsing(t *testing.T, r reference) {
-	rowTypes := []types.Type{types.Text, types.Text}
-	for text, template := range map[string]string{
-		"2024-02-29": "YYYY-MM-DD", "20240310": "YYYYMMDD", "5 Dec 99": "DD Mon YY", "March  7, 2021": "Month DD, YYYY",
-		"2024/3/1": "YYYY-MM-DD", "2024-03": "YYYY-MM-DD", "2023-02-29": "YYYY-MM-DD", "2024-xx": "YYYY-MM", "2024 060": "YYYY DDD",
-		"2024-11-03 01:30:15.25": "YYYY-MM-DD HH24:MI:SS.MS", "2024-01-02T12:05 am": `YYYY-MM-DD"T"HH12:MI AM`,
-		"2024-01-02 03:04 -05:30": "YYYY-MM-DD HH24:MI TZH:TZM", "2024-01-02 25": "YYYY-MM-DD HH24", "Tue 2 jan 2024 3 PM": "Dy DD Mon YYYY HH PM",
-	} {
-		for _, name := range []string{"to_date", "to_timestamp"} {
-			e, err := new(Resolver).Call(name, newColumns(rowTypes...)...)
-			require.NoError(t, err)
-			checkExpression(t, r, e, rowTypes, []types.Datum{types.NewString(text), types.NewString(template)})
 		}
 	}
 }

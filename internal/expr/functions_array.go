@@ -15,9 +15,13 @@ func newTextArray(texts []string) datum {
 	return types.NewArray(elements)
 }
 
-// isSameAs returns a test for IS NOT DISTINCT FROM value.
-func isSameAs(value datum) func(datum) bool {
-	return func(element datum) bool { return types.Compare(element, value) == 0 }
+// isSameAs returns a test of the elements of the first argument of call for IS NOT DISTINCT FROM value.
+func isSameAs(call *Call, value datum) func(datum) bool {
+	elementType := call.Expr.Arguments[0].Type.Element()
+	return func(element datum) bool {
+		order, _ := compareAs(elementType, element, value) // Only jsonb could fail, which checkDatumComparisons rejects.
+		return order == 0
+	}
 }
 
 // countCommonElements counts the elements of candidates that equal an element of array.
@@ -58,19 +62,19 @@ func (r *registry) defineArrays() {
 		end := max(min(arguments[2].Int(), int64(arguments[0].ArrayLength())), 0)
 		return types.NewArray(arguments[0].Elements()[min(max(arguments[1].Int(), 1)-1, end):end]), nil
 	})
-	r.define("array_position(anyarray, anyelement) int4", func(_ *Call, arguments []datum) (datum, error) {
-		if index := slices.IndexFunc(arguments[0].Elements(), isSameAs(arguments[1])); index >= 0 {
+	r.define("array_position(anyarray, anyelement) int4", func(call *Call, arguments []datum) (datum, error) {
+		if index := slices.IndexFunc(arguments[0].Elements(), isSameAs(call, arguments[1])); index >= 0 {
 			return types.NewInt(int64(index + 1)), nil
 		}
 		return types.Null, nil
 	}, acceptingNull)
 	r.define("array_positions(anyarray, anyelement) _int4", listPositions, acceptingNull)
 	r.define("array_replace(anyarray, anyelement, anyelement) anyarray", replaceElements, acceptingNull)
-	r.define("array_remove(anyarray, anyelement) anyarray", func(_ *Call, arguments []datum) (datum, error) {
+	r.define("array_remove(anyarray, anyelement) anyarray", func(call *Call, arguments []datum) (datum, error) {
 		if arguments[0].IsNull() {
 			return types.Null, nil
 		}
-		return types.NewArray(slices.DeleteFunc(arguments[0].Elements(), isSameAs(arguments[1]))), nil
+		return types.NewArray(slices.DeleteFunc(arguments[0].Elements(), isSameAs(call, arguments[1]))), nil
 	}, acceptingNull)
 	r.define("|| array_cat(anyarray, anyarray) anyarray; || array_append(anyarray, anyelement) anyarray;"+
 		"|| array_prepend(anyelement, anyarray) anyarray", concatenateArrays, acceptingNull)
@@ -87,26 +91,26 @@ func (r *registry) defineArrays() {
 	r.define("string_to_array(text, text, text?) _text", splitString, acceptingNull)
 }
 
-func listPositions(_ *Call, arguments []datum) (datum, error) {
+func listPositions(call *Call, arguments []datum) (datum, error) {
 	if arguments[0].IsNull() {
 		return types.Null, nil
 	}
 	var positions []datum
 	for index, element := range arguments[0].Elements() {
-		if types.Compare(element, arguments[1]) == 0 {
+		if isSameAs(call, arguments[1])(element) {
 			positions = append(positions, types.NewInt(int64(index+1)))
 		}
 	}
 	return types.NewArray(positions), nil
 }
 
-func replaceElements(_ *Call, arguments []datum) (datum, error) {
+func replaceElements(call *Call, arguments []datum) (datum, error) {
 	if arguments[0].IsNull() {
 		return types.Null, nil
 	}
 	elements, size := arguments[0].Elements(), 0
 	for index, element := range elements {
-		if types.Compare(element, arguments[1]) == 0 {
+		if isSameAs(call, arguments[1])(element) {
 			elements[index], size = arguments[2], size+len(arguments[2].Text())
 		}
 	}

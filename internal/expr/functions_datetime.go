@@ -2,7 +2,6 @@ package expr
 
 import (
 	"math"
-	"strings"
 	"time"
 
 	"tessel/internal/sqlerror"
@@ -226,7 +225,11 @@ func makeTimestamp(call *Call, arguments []datum) (datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	if name := getOptional(arguments, 6, types.Null).Text(); strings.IndexAny(name, "+-") == 0 {
+	name := getOptional(arguments, 6, types.Null).Text()
+	if startsWithAny(name, digitCharacters) {
+		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "the numeric time zone %q must start with + or -", name)
+	}
+	if startsWithAny(name, "+-") {
 		// As in a literal, and unlike in AT TIME ZONE, a bare offset is positive east of Greenwich.
 		return types.ParseText(types.TimestampTZ, types.FormatText(types.Timestamp, types.NewInt(local), nil)+" "+name, nil)
 	}
@@ -237,9 +240,16 @@ func makeTimestamp(call *Call, arguments []datum) (datum, error) {
 // getOptionalZone returns the zone that arguments[index] names, or else the zone of the result type.
 func getOptionalZone(call *Call, arguments []datum, index int) (*time.Location, error) {
 	if index < len(arguments) {
-		return getCached(call, arguments[index].Text(), types.LoadTimeZone)
+		return resolveZoneArgument(call, arguments[index].Text())
 	}
 	return call.Environment.GetZone(call.Expr.Type), nil
+}
+
+func resolveZoneArgument(call *Call, name string) (*time.Location, error) {
+	if call.Expr.Function.Name == "date_trunc" {
+		return getCached(call, name, types.ResolveCalendarZone)
+	}
+	return getCached(call, name, types.ResolveTimeZone)
 }
 
 // convertSeconds rounds seconds to microseconds. ok is false if they do not fit.
@@ -288,7 +298,12 @@ func convertZone(convert func(int64, *time.Location) int64) implementation {
 			if err != nil {
 				return types.Null, err
 			}
-			return checkTimestamp(convert(arguments[1].Int(), zone))
+			result := convert(arguments[1].Int(), zone)
+			if call.Expr.Type.Kind == types.KindTimestamp && types.IsRegionalAbbreviation(arguments[0].Text()) {
+				// PostgreSQL takes the offset of an abbreviation from the local time, even in a repeated hour.
+				result = arguments[1].Int() + (result - types.FromLocal(result, zone))
+			}
+			return checkTimestamp(result)
 		}
 		offset := arguments[0].Interval()
 		if offset.Months != 0 || offset.Days != 0 || max(offset.Microseconds, ^offset.Microseconds) > 7*types.MicrosecondsPerDay {

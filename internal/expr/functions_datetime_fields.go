@@ -245,10 +245,37 @@ func extractField(call *Call, arguments []datum) (datum, error) {
 		return convertNumber(types.Float8, call.Expr.Type, types.NewFloat(math.Inf(sign)))
 	}
 	number, err := selected.extract(source, value, call.Environment.GetZone(source))
-	if isFloat {
-		return types.NewFloat(number.Float()), err
+	switch fixed, _, isFixed := number.Fixed(); {
+	case !isFloat:
+		return types.NewNumeric(number), err
+	case selected.isEpoch && source.Kind == types.KindInterval:
+		return types.NewFloat(getFloatEpoch(value.Interval())), err
+	case isFixed:
+		return types.NewFloat(selected.toFloat(fixed)), err
+	default:
+		return types.NewFloat((float64(value.Int()) + types.UnixEpochOffset*types.MicrosecondsPerSecond) / types.MicrosecondsPerSecond), err
 	}
-	return types.NewNumeric(number), err
+}
+
+// toFloat converts a result of read for date_part, in the steps in which PostgreSQL rounds it.
+func (f field) toFloat(value int64) float64 {
+	switch divisor := math.Pow10(f.scale); {
+	case f.scale == 0:
+		return float64(value)
+	case f.isEpoch:
+		return float64(value) / divisor
+	default:
+		microseconds := value % types.MicrosecondsPerSecond
+		return float64(value-microseconds)/divisor + float64(microseconds)/divisor
+	}
+}
+
+const secondsPerYear = 365.25 * types.SecondsPerDay
+
+func getFloatEpoch(interval types.Interval) float64 {
+	years, months := int64(interval.Months/types.MonthsPerYear), int64(interval.Months%types.MonthsPerYear)
+	return float64(interval.Microseconds)/types.MicrosecondsPerSecond + float64(years*secondsPerYear) +
+		float64(months*types.DaysPerMonth*types.SecondsPerDay) + float64(int64(interval.Days)*types.SecondsPerDay)
 }
 
 func (f field) extract(source types.Type, value datum, zone *time.Location) (types.Numeric, error) {
@@ -274,7 +301,6 @@ func (f field) extract(source types.Type, value datum, zone *time.Location) (typ
 }
 
 func (f field) extractFromInterval(interval types.Interval) types.Numeric {
-	const secondsPerYear = 365.25 * types.SecondsPerDay
 	years, months := int64(interval.Months/types.MonthsPerYear), int64(interval.Months%types.MonthsPerYear)
 	var value int64
 	switch {

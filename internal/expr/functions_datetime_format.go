@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"fmt"
 	"strconv"
 	"strings"
@@ -10,12 +11,15 @@ import (
 	"tessel/internal/types"
 )
 
-// dateTimeKeywords lists each keyword before those that are its prefixes.
-var dateTimeKeywords = strings.Fields(`FM FX TM TH HH24 HH12 HH MI SSSSS SSSS SS MS US FF1 FF2 FF3 FF4 FF5 FF6 A.M. P.M. AM PM
-	Y,YYY YYYY YYY YY Y IYYY IYY IY IDDD ID IW I B.C. A.D. BC AD MONTH MON MM DAY DY DDD DD D WW W CC J Q RM TZH TZM TZ OF`)
+var dateTimeSyntax = templateSyntax{
+	prefixes: []string{"FM", "TM"},
+	keywords: strings.Fields(`FX HH24 HH12 HH MI SSSSS SSSS SS MS US FF1 FF2 FF3 FF4 FF5 FF6 A.M. P.M. AM PM
+		Y,YYY YYYY YYY YY Y IYYY IYY IY IDDD ID IW I B.C. A.D. BC AD MONTH MON MM DAY DY DDD DD D WW W CC J Q RM TZH TZM TZ OF`),
+	suffixes: []string{"TH", "SP"},
+}
 
 func getDateTimeTemplate(call *Call, template string) []templateToken {
-	tokens, _ := getCached(call, template, func(string) ([]templateToken, error) { return tokenizeTemplate(template, dateTimeKeywords), nil })
+	tokens, _ := getCached(call, template, func(string) ([]templateToken, error) { return dateTimeSyntax.tokenize(template), nil })
 	return tokens
 }
 
@@ -29,9 +33,11 @@ type calendarFields struct {
 	// local is the zero time for an interval.
 	local            time.Time
 	isInterval       bool
-	hasZone          bool
 	year, month, day int
 	microseconds     int64
+	// abbreviation and offset, in seconds, are set for a timestamptz.
+	abbreviation string
+	offset       int
 }
 
 func splitForFormatting(call *Call, value datum) calendarFields {
@@ -45,14 +51,22 @@ func splitForFormatting(call *Call, value datum) calendarFields {
 		}
 	}
 	zone := call.Environment.GetZone(source)
-	local := types.TimestampToTime(value.Int()).In(zone)
-	_, microseconds := types.FloorDivide(types.ToLocal(value.Int(), zone), types.MicrosecondsPerDay)
+	abbreviation, offset := types.GetZoneState(value.Int(), zone)
+	if source != types.TimestampTZ {
+		abbreviation = ""
+	}
+	timestamp := types.ToLocal(value.Int(), zone)
+	local := types.TimestampToTime(timestamp)
+	_, microseconds := types.FloorDivide(timestamp, types.MicrosecondsPerDay)
 	year := countPeriods(local.Year(), 1)
 	return calendarFields{
-		local: local, hasZone: source == types.TimestampTZ,
+		local: local, abbreviation: abbreviation, offset: offset,
 		year: max(year, -year), month: int(local.Month()), day: local.Day(), microseconds: microseconds,
 	}
 }
+
+// getWidth returns the characters of a field of digitCount digits, including the sign that the quantity has.
+func getWidth(digitCount, quantity int) int { return digitCount + int(toInt(quantity < 0)) }
 
 // getNumber returns the value of a keyword that applies to timestamps and
 // intervals, and its width. The width is 0 for other keywords.
@@ -60,30 +74,28 @@ func (f *calendarFields) getNumber(keyword string) (value, width int) {
 	seconds, fraction := int(f.microseconds/types.MicrosecondsPerSecond), int(f.microseconds%types.MicrosecondsPerSecond)
 	switch keyword {
 	case "HH24":
-		return seconds / 3600, 2
+		return seconds / 3600, getWidth(2, seconds/3600)
 	case "HH12", "HH":
-		if hour := seconds / 3600 % 12; hour != 0 {
-			return hour, 2
-		}
-		return 12, 2
+		return cmp.Or(seconds/3600%12, 12), getWidth(2, seconds/3600)
 	case "MI":
-		return seconds / 60 % 60, 2
+		return seconds / 60 % 60, getWidth(2, seconds/60%60)
 	case "SS":
-		return seconds % 60, 2
+		return seconds % 60, getWidth(2, seconds%60)
 	case "SSSS", "SSSSS":
 		return seconds, 1
 	case "MS", "US", "FF1", "FF2", "FF3", "FF4", "FF5", "FF6":
 		digits := countFractionDigits(keyword)
 		return fraction / int(types.PowerOfTen(secondScale-digits)), digits
-	case "YYYY":
-		return f.year, 4
-	case "YYY", "YY", "Y":
-		return f.year % int(types.PowerOfTen(len(keyword))), len(keyword)
+	case "YYYY", "Y,YYY":
+		return f.year, getWidth(4, f.year)
+	case "YYY", "YY":
+		return f.year % int(types.PowerOfTen(len(keyword))), getWidth(len(keyword), f.year)
+	case "Y":
+		return f.year % 10, 1
 	case "MM":
-		return f.month, 2
+		return f.month, getWidth(2, f.month)
 	case "DD":
-		// The sign of a negative interval counts toward the width of this field only.
-		return f.day, 2 - int(toInt(f.day < 0))
+		return f.day, 2
 	}
 	return 0, 0
 }
@@ -124,7 +136,7 @@ func (f *calendarFields) getCalendarNumber(keyword string) (value, width int) {
 	case "W":
 		return (f.day-1)/7 + 1, 1
 	case "CC":
-		return countPeriods(f.local.Year(), 100), 2
+		return countPeriods(f.local.Year(), 100), getWidth(2, f.local.Year()-1)
 	case "J":
 		return int(types.MakeDate(f.local.Date())) + julianEpoch, 1
 	case "Q":
@@ -133,12 +145,10 @@ func (f *calendarFields) getCalendarNumber(keyword string) (value, width int) {
 	return 0, 0
 }
 
-var romanMonths = strings.Fields("I II III IV V VI VII VIII IX X XI XII")
-
 // getWord returns the text of any other keyword, and the width to which it is padded.
-func (f *calendarFields) getWord(keyword string) (word string, width int) {
+func (f *calendarFields) getWord(token templateToken) (word string, width int) {
 	const longestName = len("September")
-	switch keyword {
+	switch token.keyword {
 	case "MONTH":
 		return f.local.Month().String(), longestName
 	case "MON":
@@ -147,24 +157,25 @@ func (f *calendarFields) getWord(keyword string) (word string, width int) {
 		return f.local.Weekday().String(), longestName
 	case "DY":
 		return f.local.Format("Mon"), 0
-	case "RM":
-		return romanMonths[f.month-1], len("VIII")
-	case "Y,YYY":
-		return fmt.Sprintf("%d,%03d", f.year/1000, f.year%1000), 0
 	case "BC", "AD", "B.C.", "A.D.":
-		return selectIndicator(keyword, "AD", "BC", f.local.Year() <= 0), 0
+		return selectIndicator(token.keyword, "AD", "BC", f.local.Year() <= 0), 0
+	}
+	sign, minutes := '+', max(f.offset, -f.offset)/60
+	if f.offset < 0 {
+		sign = '-'
+	}
+	switch token.keyword {
 	case "TZH":
-		return f.local.Format("-07"), 0
+		return fmt.Sprintf("%c%02d", sign, minutes/60), 0
 	case "TZM":
-		return f.local.Format("-0700")[3:], 0
+		return fmt.Sprintf("%02d", minutes%60), 0
 	case "OF":
-		return strings.TrimSuffix(f.local.Format("-07:00"), ":00"), 0
+		if word = fmt.Sprintf("%c%0*d", sign, 2*toInt(token.prefix != "FM"), minutes/60); f.offset%3600 != 0 {
+			word += fmt.Sprintf(":%02d", minutes%60)
+		}
+		return word, 0
 	}
-	if !f.hasZone {
-		return "", 0
-	}
-	word, _ = f.local.Zone()
-	return types.GetZoneAbbreviation(word), 0
+	return f.abbreviation, 0
 }
 
 // selectIndicator returns one of two pairs of letters, with periods if keyword has them.
@@ -182,6 +193,8 @@ func selectIndicator(keyword, first, second string, isSecond bool) string {
 // matchCase gives word the letter case in which its keyword was written.
 func matchCase(word string, token templateToken) string {
 	switch token.text {
+	case "TZ":
+		return word
 	case token.keyword:
 		return strings.ToUpper(word)
 	case strings.ToLower(token.keyword):
@@ -190,11 +203,71 @@ func matchCase(word string, token templateToken) string {
 	return word
 }
 
-func getOrdinalSuffix(value int) string {
-	if value = max(value, -value); value%100/10 != 1 && value%10 >= 1 && value%10 <= 3 {
-		return [...]string{"st", "nd", "rd"}[value%10-1]
+// formatToken returns the text for one token. ok is false if it does not apply to an interval.
+func (f *calendarFields) formatToken(token templateToken) (text string, ok bool) {
+	switch token.keyword {
+	case "":
+		return token.text, true
+	case "FX":
+		return "", true
+	case "AM", "PM", "A.M.", "P.M.":
+		isAfternoon := f.microseconds%types.MicrosecondsPerDay >= 12*types.MicrosecondsPerHour
+		return matchCase(selectIndicator(token.keyword, "AM", "PM", isAfternoon), token), true
+	case "RM":
+		if text = matchCase(formatRoman(f.getRomanMonth()), token); text != "" && token.prefix != "FM" {
+			text = fmt.Sprintf("%-4s", text)
+		}
+		return text, true
 	}
-	return "th"
+	number, width := f.getNumber(token.keyword)
+	if width == 0 {
+		if f.isInterval {
+			return "", false
+		}
+		number, width = f.getCalendarNumber(token.keyword)
+	}
+	switch {
+	case width == 0:
+		word, width := f.getWord(token)
+		return fmt.Sprintf("%-*s", width*int(toInt(token.prefix == "")), matchCase(word, token)), true
+	case token.keyword == "Y,YYY":
+		text = fmt.Sprintf("%d,%03d", number/1000, number%1000)
+	case token.prefix == "FM" && countFractionDigits(token.keyword) == 0:
+		text = strconv.Itoa(number)
+	default:
+		text = fmt.Sprintf("%0*d", width, number)
+	}
+	if strings.EqualFold(token.suffix, "TH") {
+		text += getOrdinalSuffix(text, token.suffix)
+	}
+	return text, true
+}
+
+// formatRoman returns the Roman numeral of a value from 1 to 3999.
+func formatRoman(value int) string {
+	const letters = "IVXLCDM  "
+	numeral := ""
+	for index := 0; value > 0; index, value = index+2, value/10 {
+		var digit []byte
+		for _, letter := range [...]string{"", "0", "00", "000", "01", "1", "10", "100", "1000", "02"}[value%10] {
+			digit = append(digit, letters[index+int(letter-'0')])
+		}
+		numeral = string(digit) + numeral
+	}
+	return numeral
+}
+
+// getRomanMonth returns the month for RM. A negative interval counts back from December, and 0 is none.
+func (f *calendarFields) getRomanMonth() int {
+	switch {
+	case f.month < 0:
+		return types.MonthsPerYear + 1 + f.month
+	case f.month == 0 && f.year > 0:
+		return types.MonthsPerYear
+	case f.month == 0 && f.year < 0:
+		return 1
+	}
+	return f.month
 }
 
 func formatDateTime(call *Call, arguments []datum) (datum, error) {
@@ -202,40 +275,13 @@ func formatDateTime(call *Call, arguments []datum) (datum, error) {
 		return types.Null, nil
 	}
 	fields := splitForFormatting(call, arguments[0])
-	var result []byte
-	var previous templateToken
-	var number, width int
+	var result strings.Builder
 	for _, token := range getDateTimeTemplate(call, arguments[1].Text()) {
-		isPadded, followsNumber := previous.keyword != "FM" && previous.keyword != "TM", width > 0
-		previous, width = token, 0
-		switch token.keyword {
-		case "FM", "FX", "TM":
-			continue
-		case "", "TH":
-			if token.keyword == "TH" && followsNumber {
-				token.text = matchCase(getOrdinalSuffix(number), token)
-			}
-			result = append(result, token.text...)
-			continue
-		case "AM", "PM", "A.M.", "P.M.":
-			isAfternoon := fields.microseconds%types.MicrosecondsPerDay >= 12*types.MicrosecondsPerHour
-			result = append(result, matchCase(selectIndicator(token.keyword, "AM", "PM", isAfternoon), token)...)
-			continue
+		text, ok := fields.formatToken(token)
+		if !ok {
+			return types.Null, sqlerror.New(sqlerror.InvalidDatetimeFormat, "invalid format specification %q for an interval value", token.text)
 		}
-		if number, width = fields.getNumber(token.keyword); width == 0 {
-			if fields.isInterval {
-				return types.Null, sqlerror.New(sqlerror.InvalidDatetimeFormat, "invalid format specification %q for an interval value", token.text)
-			}
-			number, width = fields.getCalendarNumber(token.keyword)
-		}
-		if width == 0 {
-			word, wordWidth := fields.getWord(token.keyword)
-			result = fmt.Appendf(result, "%-*s", wordWidth*int(toInt(isPadded)), matchCase(word, token))
-		} else if isPadded || countFractionDigits(token.keyword) > 0 {
-			result = fmt.Appendf(result, "%.*d", width, number)
-		} else {
-			result = strconv.AppendInt(result, int64(number), 10)
-		}
+		result.WriteString(text)
 	}
-	return types.NewString(string(result)), nil
+	return types.NewString(result.String()), nil
 }

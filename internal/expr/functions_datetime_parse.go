@@ -2,6 +2,7 @@ package expr
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -10,132 +11,236 @@ import (
 	"tessel/internal/types"
 )
 
+const (
+	digitCharacters = "0123456789"
+	spaceCharacters = " \t\n\v\f\r"
+	// separatorCharacters holds white space and the ASCII punctuation.
+	separatorCharacters = spaceCharacters + "!\"#$%&'()*+,-./:;<=>?@[\\]^_`{|}~"
+)
+
 // templateParser reads the input of to_date and to_timestamp.
 type templateParser struct {
-	rest string
-	// values holds the fields read so far, by their canonical keyword.
-	values map[string]int
+	input, rest string
+	// isFixed is set after FX, which stops the skipping of spaces and separators.
+	isFixed bool
+	// surplus counts the characters that were skipped since the last field, less the separators of the template.
+	surplus int
+	templateFields
 }
 
-// numericKeywordWidths holds the digits of a field that another number directly follows.
-var numericKeywordWidths = map[string]int{
-	"YYYY": 4, "YY": 2, "MM": 2, "DD": 2, "DDD": 3, "HH24": 2, "HH12": 2, "HH": 2, "MI": 2, "SS": 2,
-	"MS": 3, "US": 6, "FF3": 3, "FF6": 6, "TZH": 2, "TZM": 2,
+// numericKeyword describes a field of decimal digits.
+type numericKeyword struct {
+	field templateField
+	// width is the number of digits if another number directly follows.
+	width int
 }
 
-const digitCharacters = "0123456789"
-
-func isSeparator(character rune) bool {
-	return character < 0x80 && lowerCharacter(character) == upperCharacter(character) && !strings.ContainsRune(digitCharacters, character)
+var numericKeywords = map[string]numericKeyword{
+	"YYYY": {fieldYear, 4}, "YY": {fieldYear, 2}, "MM": {fieldMonth, 2}, "DDD": {fieldDayOfYear, 3}, "DD": {fieldDay, 2},
+	"HH24": {fieldHour, 2}, "HH12": {fieldHour, 2}, "HH": {fieldHour, 2}, "MI": {fieldMinute, 2}, "SS": {fieldSecond, 2},
+	"MS": {fieldMillisecond, 3}, "US": {fieldMicrosecond, 6}, "FF3": {fieldMicrosecond, 3}, "FF6": {fieldMicrosecond, 6},
+	"TZH": {fieldZoneHour, 2}, "TZM": {fieldZoneMinute, 2},
 }
 
-// readName consumes one of count names and returns its index.
-func (p *templateParser) readName(count int, getName func(index int) string) (int, bool) {
-	for index := range count {
-		if name := getName(index); hasPrefixInAnyCase(p.rest, name) {
-			p.rest = p.rest[len(name):]
-			return index, true
+// wordKeywords lists the keywords whose input does not start with a digit.
+var wordKeywords = strings.Fields("MONTH MON DAY DY AM PM A.M. P.M. AD BC A.D. B.C. RM TZ TZH OF FX")
+
+func (p *templateParser) skipSpaces() {
+	if !p.isFixed {
+		trimmed := strings.TrimLeft(p.rest, spaceCharacters)
+		p.surplus, p.rest = p.surplus+len(p.rest)-len(trimmed), trimmed
+	}
+}
+
+// skipLiteral skips the input for a literal of the template, which it need not equal.
+func (p *templateParser) skipLiteral(token templateToken) {
+	switch isSeparator := !token.isQuoted && startsWithAny(token.text, separatorCharacters); {
+	case p.isFixed:
+	case isSeparator && !startsWithAny(p.rest, separatorCharacters), !isSeparator && p.surplus > 0:
+		p.surplus--
+		return
+	}
+	p.rest = skipCharacter(p.rest)
+}
+
+func newFieldError(token templateToken, text string) error {
+	return sqlerror.New(sqlerror.InvalidDatetimeFormat, "invalid value %q for %q", text, token.text)
+}
+
+// readName consumes the longest of the names first to last, and stores its number in field.
+func (p *templateParser) readName(token templateToken, field templateField, first, last int, getName func(int) string) error {
+	value, length := 0, 0
+	for number := first; number <= last; number++ {
+		if name := getName(number); len(name) > length && hasPrefixInAnyCase(p.rest, name) {
+			value, length = number, len(name)
 		}
 	}
-	return 0, false
+	if length == 0 {
+		return newFieldError(token, p.rest)
+	}
+	p.rest = p.rest[length:]
+	return p.set(token, field, value)
 }
 
-func (p *templateParser) readNumber(keyword string, isFixedWidth bool) bool {
-	if keyword == "TZH" {
-		p.values["TZ"] = 1 - 2*int(toInt(strings.HasPrefix(p.rest, "-")))
-		p.rest = strings.TrimLeft(p.rest, "+-")
+// readInteger consumes a signed integer, which has exactly width characters unless width is 0.
+func (p *templateParser) readInteger(token templateToken, width int) (int, error) {
+	p.rest = strings.TrimLeft(p.rest, spaceCharacters)
+	text := p.rest
+	if width > 0 {
+		text = text[:min(width, len(text))]
 	}
-	length := len(p.rest) - len(strings.TrimLeft(p.rest, digitCharacters))
-	if isFixedWidth {
-		length = min(length, numericKeywordWidths[keyword])
+	signLength := int(toInt(startsWithAny(text, "+-")))
+	length := len(text) - len(strings.TrimLeft(text[signLength:], digitCharacters))
+	if length == signLength || length < width {
+		return 0, newFieldError(token, text)
 	}
-	digits := p.rest[:length]
-	if p.rest = p.rest[length:]; countFractionDigits(keyword) > 0 && digits != "" {
-		keyword, digits = "US", (digits + "00000")[:secondScale]
+	value, err := strconv.ParseInt(text[:length], 10, 32)
+	if err != nil {
+		return 0, sqlerror.New(sqlerror.DatetimeFieldOverflow, "value %s for %q is out of range", text[:length], token.text)
 	}
-	value, err := strconv.ParseInt(digits, 10, 32)
-	if keyword == "YY" {
-		if keyword = "YYYY"; length <= 2 {
-			value = 1970 + (value+30)%100
-		}
-	}
-	p.values[keyword] = int(value)
-	return err == nil
+	p.rest = p.rest[length:]
+	return int(value), nil
 }
 
-func (p *templateParser) readToken(token, next templateToken) error {
-	abbreviate := func(name string) string {
-		if len(token.keyword) <= 3 && token.keyword != "DAY" {
-			return name[:3]
-		}
-		return name
+func (p *templateParser) readZoneSign() {
+	isNegative := p.surplus > 0 && strings.HasSuffix(p.input[:len(p.input)-len(p.rest)], "-")
+	if startsWithAny(p.rest, "+- ") {
+		isNegative, p.rest = p.rest[0] == '-', p.rest[1:]
 	}
-	ok := true
-	switch p.rest = strings.TrimLeft(p.rest, " "); token.keyword {
-	case "FM", "FX":
-	case "":
-		// A separator of the template skips any one separator, and other text any characters.
-		if isOffsetSign := next.keyword == "TZH"; strings.TrimFunc(token.text, isSeparator) != "" {
-			_, p.rest = types.SplitAtCharacter(p.rest, len([]rune(token.text)))
-		} else if p.rest != "" && isSeparator(rune(p.rest[0])) && !isOffsetSign {
-			p.rest = p.rest[1:]
+	p.zoneSign = 1 - 2*int(toInt(isNegative))
+}
+
+// completeYear returns the year nearest to 2020 that ends with the given digits.
+func completeYear(year int) int {
+	switch {
+	case year >= 70 && year < 100:
+		return year + 1900
+	case year < 520:
+		return year + 2000
+	case year < 1000:
+		return year + 1000
+	}
+	return year
+}
+
+// readNumber consumes a numeric field. next is the following token, if any.
+func (p *templateParser) readNumber(token, next templateToken) error {
+	number, isOrdinal := numericKeywords[token.keyword], strings.EqualFold(token.suffix, "TH")
+	width := 0
+	precedesDigit := (next.keyword != "" && !slices.Contains(wordKeywords, next.keyword)) || startsWithAny(next.text, digitCharacters)
+	if precedesDigit && token.prefix != "FM" && !isOrdinal {
+		width = number.width
+	}
+	if token.keyword == "TZH" {
+		p.readZoneSign()
+	}
+	length := len(p.rest)
+	value, err := p.readInteger(token, width)
+	if err == nil {
+		err = p.set(token, number.field, value)
+	}
+	length -= len(p.rest)
+	switch stored := &p.values[number.field]; number.field {
+	case fieldYear:
+		if number.width < 4 && length < 4 {
+			*stored = completeYear(*stored)
 		}
-	case "MONTH", "MON":
-		p.values["MM"], ok = p.readName(types.MonthsPerYear, func(index int) string { return abbreviate(time.Month(index + 1).String()) })
-		p.values["MM"]++
+	case fieldMillisecond:
+		*stored *= int(types.PowerOfTen(max(3-length, 0)))
+	case fieldMicrosecond:
+		*stored *= int(types.PowerOfTen(max(secondScale-length, 0)))
+		if token.keyword != "US" {
+			p.precision = number.width
+		}
+	case fieldHour:
+		p.hasMeridiem = p.hasMeridiem || token.keyword != "HH24"
+	case fieldZoneHour, fieldZoneMinute:
+		p.zoneSign, isOrdinal = cmp.Or(p.zoneSign, 1), false
+	}
+	if isOrdinal {
+		p.rest = skipCharacter(skipCharacter(p.rest))
+	}
+	return err
+}
+
+func (p *templateParser) readField(token, next templateToken) error {
+	switch token.keyword {
+	case "FX":
+		p.isFixed = true
+		return nil
+	case "MONTH":
+		return p.readName(token, fieldMonth, 1, 12, func(month int) string { return time.Month(month).String() })
+	case "MON":
+		return p.readName(token, fieldMonth, 1, 12, func(month int) string { return time.Month(month).String()[:3] })
 	case "DAY", "DY":
-		_, ok = p.readName(7, func(index int) string { return abbreviate(time.Weekday(index).String()) })
+		err := p.readName(token, fieldWeekday, 0, 6, func(day int) string {
+			if token.keyword == "DY" {
+				return time.Weekday(day).String()[:3]
+			}
+			return time.Weekday(day).String()
+		})
+		p.values[fieldWeekday]++
+		return err
 	case "AM", "PM", "A.M.", "P.M.":
-		p.values["PM"], ok = p.readName(2, func(index int) string { return selectIndicator(token.keyword, "AM", "PM", index == 1) })
-	default:
-		if numericKeywordWidths[token.keyword] == 0 {
-			return sqlerror.Unsupported("the pattern %s in to_date or to_timestamp", token.keyword)
+		p.hasMeridiem = true
+		return p.readName(token, fieldIsAfternoon, 0, 1, func(index int) string { return selectIndicator(token.keyword, "AM", "PM", index == 1) })
+	}
+	if numericKeywords[token.keyword].width == 0 {
+		return sqlerror.Unsupported("the pattern %s in to_date or to_timestamp", token.keyword)
+	}
+	return p.readNumber(token, next)
+}
+
+func (p *templateParser) read(tokens []templateToken) error {
+	for i := 0; i < len(tokens) && p.rest != ""; i++ {
+		token := tokens[i]
+		if token.keyword != "FX" && (token.keyword != "" || i == 0) {
+			p.skipSpaces()
 		}
-		ok = p.readNumber(token.keyword, numericKeywordWidths[next.keyword] > 0)
-	}
-	if !ok {
-		return sqlerror.New(sqlerror.InvalidDatetimeFormat, "invalid value for %q", token.text)
-	}
-	return nil
-}
-
-// getLocalTimestamp combines the fields. ok is false if one is out of range.
-func (p *templateParser) getLocalTimestamp() (date, timeOfDay int64, ok bool) {
-	year, month, day := p.values["YYYY"], time.Month(max(p.values["MM"], 1)), max(p.values["DD"], 1)
-	date, ok = types.MakeDate(year, month, day), types.IsValidDay(year, month, day)
-	if dayOfYear := p.values["DDD"]; dayOfYear > 0 {
-		date = types.MakeDate(year, time.January, dayOfYear)
-		ok = date < types.MakeDate(year+1, time.January, 1)
-	}
-	clockHour := cmp.Or(p.values["HH12"], p.values["HH"])
-	hour, minute, second := cmp.Or(p.values["HH24"], clockHour%12+12*p.values["PM"]), p.values["MI"], p.values["SS"]
-	timeOfDay = int64((hour*60+minute)*60+second)*types.MicrosecondsPerSecond + int64(p.values["US"])
-	return date, timeOfDay, ok && clockHour <= 12 && hour < 24 && minute < 60 && second < 60 && p.values["TZH"] < 16 && p.values["TZM"] < 60
-}
-
-func parseWithTemplate(call *Call, arguments []datum) (datum, error) {
-	parser := templateParser{rest: arguments[0].Text(), values: map[string]int{}}
-	tokens := getDateTimeTemplate(call, arguments[1].Text())
-	for i := 0; i < len(tokens) && parser.rest != ""; i++ {
+		if token.keyword == "" {
+			p.skipLiteral(token)
+			continue
+		}
 		var next templateToken
 		if i+1 < len(tokens) {
 			next = tokens[i+1]
 		}
-		if err := parser.readToken(tokens[i], next); err != nil {
-			return types.Null, err
+		if err := p.readField(token, next); err != nil {
+			return err
+		}
+		if !p.isFixed {
+			p.surplus = 0
+			p.skipSpaces()
 		}
 	}
-	date, timeOfDay, ok := parser.getLocalTimestamp()
-	if !ok {
-		return types.Null, sqlerror.New(sqlerror.DatetimeFieldOverflow, "date/time field value out of range: %q", arguments[0].Text())
+	return nil
+}
+
+func parseWithTemplate(call *Call, arguments []datum) (datum, error) {
+	parser := templateParser{input: arguments[0].Text(), rest: arguments[0].Text()}
+	if err := parser.read(getDateTimeTemplate(call, arguments[1].Text())); err != nil {
+		return types.Null, err
+	}
+	date, timeOfDay, err := parser.combine(parser.input)
+	if err != nil {
+		return types.Null, err
 	}
 	if call.Expr.Type == types.Date {
 		return wrapInt(types.CheckDate(date))
 	}
 	zone := call.Environment.getLocation()
-	if sign := parser.values["TZ"]; sign != 0 {
-		zone = time.FixedZone("", sign*(parser.values["TZH"]*3600+parser.values["TZM"]*60))
+	if parser.zoneSign != 0 {
+		zone = time.UTC
+		timeOfDay -= int64(parser.zoneSign*(parser.values[fieldZoneHour]*60+parser.values[fieldZoneMinute])) * types.MicrosecondsPerMinute
 	}
 	local, err := types.MakeTimestamp(date, timeOfDay)
-	return types.NewInt(types.FromLocal(local, zone)), err
+	if err != nil {
+		return types.Null, err
+	}
+	timestamp, err := checkTimestamp(types.FromLocal(local, zone))
+	if err != nil || parser.precision == 0 {
+		return timestamp, err
+	}
+	rounded, _ := types.TimestampTZ.WithModifiers(int32(parser.precision))
+	return types.ApplyModifier(rounded, timestamp, false)
 }

@@ -22,6 +22,8 @@ const (
 	ScalarSubquery = "scalar_subquery"
 	// RowJSON takes the name and the value of each field of a row, and returns its to_json.
 	RowJSON = "row_json"
+	// RowsJSON is the array form of json_agg for results of RowJSON, which it puts on separate lines.
+	RowsJSON = "rows_json"
 	// RowKey returns a bytea that is equal for rows whose fields are not distinct.
 	RowKey = "row_key"
 	// CheckedRowCount returns the row count of FETCH ... WITH TIES, which must not be negative. NULL means no limit.
@@ -37,14 +39,14 @@ const (
 
 func (r *registry) defineInternal() {
 	r.internal = r.defineHidden(func() {
-		r.define(forTypes("$_agg(anyarray) $", jsonTypes), aggregateJSONArray)
+		r.define(forTypes("$_agg(anyarray) $", jsonTypes)+";"+RowsJSON+"(_json) json", aggregateJSONArray)
 		r.define(forTypes("$_object_agg(any, any) $", jsonTypes), aggregateJSONObject)
 		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements)
 		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys)
 		r.define(forTypes("$_each $_each_text($) _$", jsonTypes), splitJSONObject)
 		r.define(forTypes(MemberKey+" "+MemberText+"($) text;"+MemberValue+"($) $", jsonTypes), getJSONMemberPart)
 		r.define(forTypes("$_to_record $_to_recordset($) _$", jsonTypes), listJSONRecords)
-		r.define("regexp_matches(text, text, text?) _text", listMatches)
+		r.define("regexp_matches(text, text, text?) _text", liftRegexp(listMatches, optionGlobalFlags))
 		r.define(HashFraction+"(bytea) float8", func(_ *Call, arguments []datum) (datum, error) {
 			return types.NewFloat(float64(xxhash.Sum64String(arguments[0].Text())>>11) / (1 << 53)), nil
 		})
@@ -55,7 +57,7 @@ func (r *registry) defineInternal() {
 		r.define(RowJSON+"(any...) json", encodeRowJSON, acceptingNull)
 		r.define(RowKey+"(any...) bytea", encodeRowKey, acceptingNull)
 		r.define("string_to_table(text, text, text?) _text", splitString, acceptingNull)
-		r.define("regexp_split_to_table(text, text, text?) _text", liftRegexp(splitByPattern))
+		r.define("regexp_split_to_table(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags))
 	})
 }
 
@@ -102,7 +104,11 @@ func encodeJSONElements(call *Call, arguments []datum, index int) []string {
 }
 
 func aggregateJSONArray(call *Call, arguments []datum) (datum, error) {
-	return types.ParseText(call.Expr.Type, "["+strings.Join(encodeJSONElements(call, arguments, 0), ", ")+"]", nil)
+	separator := ", "
+	if call.Expr.Function.Name == RowsJSON {
+		separator = ", \n "
+	}
+	return types.ParseText(call.Expr.Type, "["+strings.Join(encodeJSONElements(call, arguments, 0), separator)+"]", nil)
 }
 
 func aggregateJSONObject(call *Call, arguments []datum) (datum, error) {
@@ -121,6 +127,11 @@ func aggregateJSONObject(call *Call, arguments []datum) (datum, error) {
 func listJSONMembers(call *Call, document, expectedType string, convert func(key, value string) datum) (datum, error) {
 	if jsonType := getJSONType(document); jsonType != expectedType {
 		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot call %s on a JSON %s", call.Expr.Function.Name, jsonType)
+	}
+	if call.Expr.Function.Name != "json_array_elements" {
+		if err := types.CheckJSONEscapes(document); err != nil {
+			return types.Null, err
+		}
 	}
 	var elements []datum
 	for key, value := range iterateJSONMembers(document) {

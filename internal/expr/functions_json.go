@@ -114,12 +114,18 @@ func findJSONIndex(document string, index int) string {
 	return ""
 }
 
+// parseJSONIndex parses a step of a path as an array index: a 32-bit integer after optional whitespace.
+func parseJSONIndex(step string) (int, error) {
+	index, err := strconv.ParseInt(strings.TrimLeft(step, " \t\n\v\f\r"), 10, 32)
+	return int(index), err
+}
+
 func findJSONPath(document string, path []datum) string {
 	for _, step := range path {
 		if step.IsNull() || document == "" {
 			return ""
 		}
-		if index, err := strconv.Atoi(step.Text()); err == nil && getJSONType(document) == "array" {
+		if index, err := parseJSONIndex(step.Text()); err == nil && getJSONType(document) == "array" {
 			document = findJSONIndex(document, index)
 		} else {
 			document = findJSONKey(document, step.Text())
@@ -130,6 +136,11 @@ func findJSONPath(document string, path []datum) string {
 
 func extractJSON(call *Call, arguments []datum) (datum, error) {
 	document := strings.TrimSpace(arguments[0].Text())
+	if call.Expr.Function.Arguments[0] == types.JSON {
+		if err := types.CheckJSONEscapes(document); err != nil {
+			return types.Null, err
+		}
+	}
 	switch function := call.Expr.Function; {
 	case function.IsVariadic:
 		document = findJSONPath(document, arguments[1:])

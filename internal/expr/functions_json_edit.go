@@ -3,7 +3,6 @@ package expr
 import (
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 
 	"tessel/internal/sqlerror"
@@ -101,7 +100,7 @@ func (e jsonEdit) apply(value any, path []datum) (_ any, err error) {
 			container[step] = e.replacement
 		}
 	case []any:
-		index, parseErr := strconv.Atoi(step)
+		index, parseErr := parseJSONIndex(step)
 		if parseErr != nil {
 			return nil, sqlerror.New(sqlerror.InvalidTextRepresentation, "the path element %q is not an integer", step)
 		}

@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -132,22 +133,49 @@ func convertLikeEscape(_ *Call, arguments []datum) (datum, error) {
 	return types.NewString(pattern), err
 }
 
+// similarConverter rewrites the characters of a pattern of SIMILAR TO.
+type similarConverter struct {
+	// bracket is the start of the open bracket expression, and bracketDepth counts its [ and ].
+	bracket      string
+	bracketDepth int
+	// markerCount counts the escaped double quotes, which delimit the result of substring.
+	markerCount int
+}
+
+var (
+	similarOperators = map[string]string{"%": ".*", "_": ".", "(": "(?:", ".": `\.`, "^": `\^`, "$": `\$`}
+	// similarMarkers make the part before the result as short, and the result as long, as possible.
+	similarMarkers = [...]string{"){1,1}?(", "){1,1}(?:"}
+)
+
+func (c *similarConverter) convert(character string, isEscaped bool) string {
+	switch {
+	case isEscaped && character == `"` && c.bracketDepth == 0:
+		c.markerCount++
+		return similarMarkers[(c.markerCount-1)%len(similarMarkers)]
+	case isEscaped || character == `\`:
+		character = `\` + character
+	case character == "[":
+		if c.bracketDepth++; c.bracketDepth == 1 {
+			c.bracket = ""
+		}
+	case c.bracketDepth == 0:
+		return cmp.Or(similarOperators[character], character)
+	case character == "]" && c.bracket != "[" && c.bracket != "[^":
+		c.bracketDepth--
+	}
+	if len(c.bracket) <= len("[^") {
+		c.bracket += character
+	}
+	return character
+}
+
 // convertSimilarPattern rewrites the pattern of SIMILAR TO as a regular expression.
 func convertSimilarPattern(_ *Call, arguments []datum) (datum, error) {
-	isInBrackets := false
-	escape := getOptional(arguments, 1, types.NewString(`\`)).Text()
-	pattern, err := rewritePattern(arguments[0].Text(), escape, func(character string, isEscaped bool) string {
-		switch {
-		case isEscaped || character == `\` || (!isInBrackets && strings.Contains(".^$", character)):
-			return `\` + character
-		case isInBrackets || character == "[":
-			isInBrackets = character != "]"
-		case character == "%":
-			return ".*"
-		case character == "_":
-			return "."
-		}
-		return character
-	})
+	var converter similarConverter
+	pattern, err := rewritePattern(arguments[0].Text(), getOptional(arguments, 1, types.NewString(`\`)).Text(), converter.convert)
+	if converter.markerCount > len(similarMarkers) {
+		return types.Null, sqlerror.New(sqlerror.InvalidUseOfEscapeCharacter, "a SIMILAR pattern may have at most two escaped double quotes")
+	}
 	return types.NewString("^(?:" + pattern + ")$"), err
 }

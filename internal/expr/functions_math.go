@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tessel/internal/expr/libm"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -79,67 +80,60 @@ func newDomainError() error {
 	return sqlerror.New(sqlerror.NumericValueOutOfRange, "input is out of range")
 }
 
-// defineFloatFunction registers a function that raises newError() if compute maps a number to NaN, or a
+// liftFloatFunction lifts a function that raises newError() if compute maps a number to NaN, or a
 // finite number to an infinity.
-func (r *registry) defineFloatFunction(declaration string, compute func(float64) float64, newError func() error) {
-	r.define(declaration, func(_ *Call, arguments []datum) (datum, error) {
+func liftFloatFunction(compute func(float64) float64, newError func() error) implementation {
+	return func(_ *Call, arguments []datum) (datum, error) {
 		value := arguments[0].Float()
 		result := compute(value)
 		if (math.IsNaN(result) && !math.IsNaN(value)) || (math.IsInf(result, 0) && !math.IsInf(value, 0)) {
 			return types.Null, newError()
 		}
 		return types.NewFloat(result), nil
-	}, withKernel(newFloatKernel(compute)))
+	}
 }
 
-// math.Log on amd64, which math.Pow also uses, is wrong below smallestNormal.
-// Such a number is first multiplied by subnormalFactor.
-const smallestNormal, subnormalFactor = 0x1p-1022, 0x1p64
-
-func computeLn(value float64) float64 {
-	if value < smallestNormal {
-		return math.Log(value*subnormalFactor) - math.Log(subnormalFactor)
-	}
-	return math.Log(value)
+func (r *registry) defineFloatFunction(declaration string, compute func(float64) float64, newError func() error) {
+	r.define(declaration, liftFloatFunction(compute, newError), withKernel(newFloatKernel(compute)))
 }
 
-func computeFloatPower(base, exponent float64) float64 {
-	if exponent == 2 {
-		return base * base
-	}
-	if base > 0 && base < smallestNormal && math.Abs(exponent) < 2 {
-		return math.Pow(base*subnormalFactor, exponent) / math.Pow(subnormalFactor, exponent)
-	}
-	return math.Pow(base, exponent)
+func (r *registry) defineLibraryFunction(names string, function libm.Function, newError func() error) {
+	r.define(names+"(float8) float8", liftFloatFunction(function.Apply, newError), withKernel(newLibraryKernel(function)))
 }
 
-// computeLog10 is exact for powers of ten, which math.Log10 is not.
-func computeLog10(value float64) float64 {
-	result := computeLn(value) * math.Log10E
-	if rounded := math.Round(result); math.Pow10(int(rounded)) == value {
-		return rounded
+// newLibraryKernel declines results that are not finite, for which the function may raise an error.
+func newLibraryKernel(function libm.Function) kernel {
+	return func(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool {
+		if arguments[0].IsConstant {
+			return false
+		}
+		function.ApplyToAll(result.Floats, arguments[0].Floats)
+		for i, value := range result.Floats {
+			if (math.IsNaN(value) || math.IsInf(value, 0)) && !result.IsNull(i) {
+				return false
+			}
+		}
+		return true
 	}
-	return result
 }
 
 func (r *registry) defineFloatMath() {
 	const radiansPerDegree = math.Pi / 180
 	r.defineFloatFunction("sqrt |/(float8) float8", math.Sqrt, newSquareRootError)
-	r.defineFloatFunction("cbrt ||/(float8) float8", math.Cbrt, newDomainError)
-	r.defineFloatFunction("ln(float8) float8", computeLn, newLogarithmError)
-	r.defineFloatFunction("log log10(float8) float8", computeLog10, newLogarithmError)
-	for name, compute := range map[string]func(float64) float64{
-		"sin": math.Sin, "cos": math.Cos, "tan": math.Tan, "asin": math.Asin, "acos": math.Acos, "atan": math.Atan,
-		"degrees": func(radians float64) float64 { return radians / radiansPerDegree },
-		"radians": func(degrees float64) float64 { return degrees * radiansPerDegree },
+	r.defineLibraryFunction("ln", libm.Log, newLogarithmError)
+	r.defineLibraryFunction("log log10", libm.Log10, newLogarithmError)
+	for names, function := range map[string]libm.Function{
+		"cbrt ||/": libm.Cbrt, "sin": libm.Sin, "cos": libm.Cos, "tan": libm.Tan, "asin": libm.Asin, "acos": libm.Acos, "atan": libm.Atan,
 	} {
-		r.defineFloatFunction(name+"(float8) float8", compute, newDomainError)
+		r.defineLibraryFunction(names, function, newDomainError)
 	}
-	r.define("atan2(float8, float8) float8", liftFloats(math.Atan2, func(_, _ float64) bool { return true }))
+	r.defineFloatFunction("degrees(float8) float8", func(radians float64) float64 { return radians / radiansPerDegree }, newDomainError)
+	r.defineFloatFunction("radians(float8) float8", func(degrees float64) float64 { return degrees * radiansPerDegree }, newDomainError)
+	r.define("atan2(float8, float8) float8", liftFloats(libm.Atan2, func(_, _ float64) bool { return true }))
 	r.define("pi() float8", func(*Call, []datum) (datum, error) { return types.NewFloat(math.Pi), nil })
 	r.define("exp(float8) float8", func(_ *Call, arguments []datum) (datum, error) {
 		isInfinite := math.IsInf(arguments[0].Float(), 0)
-		return checkFloat(types.Float8, math.Exp(arguments[0].Float()), isInfinite, isInfinite)
+		return checkFloat(types.Float8, libm.Exp.Apply(arguments[0].Float()), isInfinite, isInfinite)
 	})
 	r.define("^ power pow(float8, float8) float8", func(_ *Call, arguments []datum) (datum, error) {
 		base, exponent := arguments[0].Float(), arguments[1].Float()
@@ -147,7 +141,7 @@ func (r *registry) defineFloatMath() {
 			return types.Null, newPowerError()
 		}
 		hasInfinity := math.IsInf(base, 0) || math.IsInf(exponent, 0)
-		return checkFloat(types.Float8, computeFloatPower(base, exponent), hasInfinity, hasInfinity || base == 0)
+		return checkFloat(types.Float8, libm.Pow(base, exponent), hasInfinity, hasInfinity || base == 0)
 	})
 }
 
@@ -168,15 +162,14 @@ func findBucket(call *Call, arguments []datum) (datum, error) {
 	case types.Compare(high, value) != direction:
 		return checkInt(types.Int4, count+1, true)
 	case isFloat:
-		distance, width := value.Float()-low.Float(), high.Float()-low.Float()
-		position := float64(count) * distance / width
-		if math.IsInf(position, 0) {
-			position = float64(count) * (distance / width)
-		}
-		return types.NewInt(min(int64(position)+1, count)), nil
+		position := float64(count)*(value.Float()-low.Float())/(high.Float()-low.Float()) + 1
+		return convertNumber(types.Float8, types.Int4, types.NewFloat(math.Floor(position)))
 	}
 	distance := value.Numeric().Subtract(low.Numeric()).Multiply(types.NumericFromInt(count))
-	quotient, err := distance.DivideToScale(high.Numeric().Subtract(low.Numeric()), 0, types.RoundFloor)
-	bucket, _, _ := quotient.Fixed()
-	return types.NewInt(bucket + 1), err
+	quotient, err := distance.Divide(high.Numeric().Subtract(low.Numeric()))
+	if err != nil {
+		return types.Null, err
+	}
+	bucket, _, _ := quotient.Rescale(0, types.RoundFloor).Fixed()
+	return checkInt(types.Int4, bucket+1, true)
 }

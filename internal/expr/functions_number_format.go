@@ -4,60 +4,13 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"unicode/utf8"
 
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
-
-var numberKeywords = strings.Fields("9 0 . D , G FM MI PR PL SG S L EEEE RN TH V")
-
-// numberTemplate is a parsed template of to_char for numbers.
-type numberTemplate struct {
-	tokens []templateToken
-	// integerDigits and fractionDigits count the digit positions around the point.
-	integerDigits, fractionDigits int
-	// Leading zeros are shown from position firstZero, and trailing zeros up to lastZero.
-	firstZero, lastZero int
-	hasPoint            bool
-	// isCompact is the modifier FM, which omits padding.
-	isCompact bool
-	// signKeyword is S, MI, SG, PR or empty.
-	signKeyword string
-	// isSignLeading is true if S precedes the digits.
-	isSignLeading bool
-}
 
 func (r *registry) defineNumberFormatting() {
 	r.define(forTypes("to_char($, text) text", "int4 int8 float4 float8 numeric"), formatNumber)
 	r.define("to_number(text, text) numeric", parseNumber)
-}
-
-func parseNumberTemplate(text string) (*numberTemplate, error) {
-	template := &numberTemplate{tokens: tokenizeTemplate(text, numberKeywords), firstZero: math.MaxInt, lastZero: -1}
-	for _, token := range template.tokens {
-		position := template.integerDigits + template.fractionDigits
-		switch token.keyword {
-		case "0":
-			template.firstZero, template.lastZero = min(template.firstZero, position), position
-			fallthrough
-		case "9":
-			template.fractionDigits += int(toInt(template.hasPoint))
-			template.integerDigits += int(toInt(!template.hasPoint))
-		case ".", "D":
-			if template.hasPoint {
-				return nil, sqlerror.New(sqlerror.SyntaxError, "multiple decimal points")
-			}
-			template.hasPoint = true
-		case "FM":
-			template.isCompact = true
-		case "S", "MI", "SG", "PR":
-			template.signKeyword, template.isSignLeading = token.keyword, position == 0
-		case "PL", "EEEE", "RN", "TH", "V":
-			return nil, sqlerror.Unsupported("the pattern %s in to_char", token.keyword)
-		}
-	}
-	return template, nil
 }
 
 func formatNumber(call *Call, arguments []datum) (datum, error) {
@@ -65,149 +18,155 @@ func formatNumber(call *Call, arguments []datum) (datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	source, value := call.Expr.Function.Arguments[0], arguments[0]
-	if source.Class() == types.ClassFloat {
-		// A float is rounded from its exact binary value.
-		value, err = types.ParseText(types.NumericType, strconv.FormatFloat(value.Float(), 'f', template.fractionDigits, 64), nil)
-	} else {
-		value, err = convertNumber(source, types.NumericType, value)
-	}
-	return types.NewString(template.format(value.Numeric().Round(template.fractionDigits))), err
+	return types.NewString(template.formatDecimal(call.Expr.Function.Arguments[0], arguments[0])), nil
 }
 
-// layOutDigits returns one character per digit position: a space for an omitted zero.
-func (t *numberTemplate) layOutDigits(value types.Numeric) []byte {
-	integer, fraction, _ := strings.Cut(value.Abs().String(), ".")
-	if integer == "0" && t.hasPoint && t.integerDigits > 0 && (!t.isCompact || t.lastZero >= t.integerDigits || value.Sign() != 0) {
-		integer = ""
+// round returns value in decimal, rounded for the template. A float gets
+// fewer fractionDigits than the template has if they would exceed its precision.
+func (t *numberTemplate) round(source types.Type, value datum) (text string, fractionDigits int) {
+	if source.Class() != types.ClassFloat {
+		value, _ = convertNumber(source, types.NumericType, value)
+		return value.Numeric().Round(t.fractionDigits).String(), t.fractionDigits
 	}
-	if len(integer) > t.integerDigits {
-		return []byte(strings.Repeat("#", t.integerDigits+t.fractionDigits))
+	number, precision := value.Float(), 15
+	if source == types.Float4 {
+		precision = 6
 	}
-	paddingLength := t.integerDigits - len(integer)
-	digits := []byte(strings.Repeat(" ", paddingLength) + integer + fraction + strings.Repeat(" ", t.fractionDigits-len(fraction)))
-	for i := t.firstZero; i < paddingLength; i++ {
-		digits[i] = '0'
-	}
-	for i := len(digits) - 1; t.isCompact && i >= t.integerDigits && i > t.lastZero && digits[i] == '0'; i-- {
-		digits[i] = ' '
-	}
-	return digits
-}
-
-// getSigns returns the text directly before and after the digits, and at MI or SG.
-func (t *numberTemplate) getSigns(isNegative bool) (prefix, suffix, positional string) {
-	choose := func(negative, positive string) string {
-		if isNegative {
-			return negative
+	format := func(number float64, scale int) string {
+		if math.IsInf(number, 0) {
+			return types.FormatText(types.Float8, types.NewFloat(number), nil)
 		}
-		return t.pad(positive)
+		return strconv.FormatFloat(number, 'f', scale, 64)
 	}
-	switch {
-	case t.signKeyword == "PR":
-		return choose("<", " "), choose(">", " "), ""
-	case t.signKeyword == "MI":
-		return "", "", choose("-", " ")
-	case t.signKeyword == "SG":
-		return "", "", choose("-", "+")
-	case t.signKeyword == "":
-		return choose("-", " "), "", ""
-	case t.isSignLeading:
-		return choose("-", "+"), "", ""
-	default:
-		return "", choose("-", "+"), ""
-	}
+	fractionDigits = max(min(t.fractionDigits, precision-len(format(math.Abs(number), 0))), 0)
+	return format(number, fractionDigits), fractionDigits
 }
 
-// pad returns text, unless it is padding that FM omits.
-func (t *numberTemplate) pad(text string) string {
-	if t.isCompact && text == " " {
+// numberWriter lays out one number. A slot is a digit or the point in the template.
+type numberWriter struct {
+	*numberTemplate
+	result []byte
+	// digits is the number without its sign. It starts after padding slots, and digits[:cursor] is written.
+	digits          string
+	padding, cursor int
+	// lastShown is the index of the last character of digits that FM keeps, or -1 if nothing is trimmed.
+	lastShown int
+	// slot is the index of the current slot. trailingSign follows the slot lastSlot.
+	slot, lastSlot int
+	// leadingSign is written before the first shown digit, which clears isSignPending.
+	leadingSign, trailingSign string
+	isSignPending             bool
+	isNegative, isCompact     bool
+	// followsDigit is true if the previous slot has shown a digit.
+	followsDigit bool
+	// omitsZero is true if the number is below 1 and its integer digit is left out.
+	omitsZero bool
+}
+
+func (t *numberTemplate) formatDecimal(source types.Type, value datum) string {
+	text, fractionDigits := t.round(source, value)
+	w := numberWriter{numberTemplate: t, isCompact: t.keywords["FM"], lastShown: -1}
+	w.digits, w.isNegative = strings.CutPrefix(text, "-")
+	integer, _, _ := strings.Cut(w.digits, ".")
+	if w.padding = t.integerDigits - len(integer); w.padding < 0 {
+		w.padding, w.digits = 0, strings.Repeat("#", t.integerDigits)+"."+strings.Repeat("#", fractionDigits)
+	}
+	w.omitsZero = t.firstZero == math.MaxInt && w.digits[0] == '0' && fractionDigits > 0
+	if w.isCompact && t.keywords["."] && strings.Contains(w.digits, ".") {
+		w.lastShown = max(len(strings.TrimRight(w.digits, "0"))-1, min(t.zeroEnd-w.padding, len(w.digits)-1))
+	}
+	w.chooseSigns()
+	w.lastSlot = t.integerDigits + fractionDigits - 2 + int(toInt(t.keywords["."])+toInt(w.padding > 0 || w.isSignPending))
+	for _, token := range t.tokens {
+		w.writeToken(token)
+	}
+	text, _, _ = strings.Cut(string(w.result), endOfNumber)
+	return text
+}
+
+// endOfNumber marks a slot for which the number has no character. PostgreSQL ends the result there.
+const endOfNumber = "\x00"
+
+// pad returns text, unless it is a space that FM omits.
+func (w *numberWriter) pad(text string) string {
+	if w.isCompact && text == " " {
 		return ""
 	}
 	return text
 }
 
-func (t *numberTemplate) format(value types.Numeric) string {
-	digits := t.layOutDigits(value)
-	prefix, suffix, positional := t.getSigns(value.Sign() < 0)
-	var result strings.Builder
-	isInNumber := false
-	writeSignificant := func(text string) {
-		if !isInNumber {
-			result.WriteString(prefix)
-		}
-		result.WriteString(text)
-		isInNumber = true
+func (w *numberWriter) selectSign(negative, positive string) string {
+	if w.isNegative {
+		return w.pad(negative)
 	}
-	for _, token := range t.tokens {
-		switch token.keyword {
-		case "9", "0":
-			if digits[0] == ' ' {
-				result.WriteString(t.pad(" "))
-			} else {
-				writeSignificant(string(digits[:1]))
-			}
-			if digits = digits[1:]; len(digits) == 0 {
-				result.WriteString(suffix)
-			}
-		case ".", "D":
-			writeSignificant(".")
-		case ",", "G":
-			if isInNumber {
-				result.WriteByte(',')
-			} else {
-				result.WriteString(t.pad(" "))
-			}
-		case "MI", "SG":
-			result.WriteString(positional)
-		case "L":
-			// The currency symbol of the locale C.
-			result.WriteByte(' ')
-		case "":
-			result.WriteString(token.text)
-		}
-	}
-	return result.String()
+	return w.pad(positive)
 }
 
-// parseNumber implements to_number for input that matches its template. Each token consumes at most its own
-// length. PostgreSQL also accepts other input, and drops digits or the sign from it.
-func parseNumber(call *Call, arguments []datum) (datum, error) {
-	template, err := getCached(call, arguments[1].Text(), parseNumberTemplate)
-	if err != nil || len(template.tokens) == 0 {
-		return types.Null, err
+func (w *numberWriter) chooseSigns() {
+	w.isSignPending = !w.hasAny("MI", "SG") && (w.isNegative || !w.isCompact || w.keywords["S"])
+	switch {
+	case w.keywords["S"] && (w.digitsBeforeSign < 0 || w.digitsBeforeSign == w.integerDigits):
+		w.trailingSign = w.selectSign("-", "+")
+	case w.keywords["S"]:
+		w.leadingSign = w.selectSign("-", "+")
+	case w.keywords["PR"] && w.hasAny("MI", "SG") && !w.isNegative:
+		w.leadingSign, w.trailingSign = " ", " "
+	case w.keywords["PR"]:
+		w.leadingSign, w.trailingSign = w.selectSign("<", " "), w.selectSign(">", " ")
+	default:
+		w.leadingSign = w.selectSign("-", " ")
 	}
-	input, sign, digits := arguments[0].Text(), "", ""
-	take := func(characters string) (taken string) {
-		if input != "" && strings.Contains(characters, input[:1]) {
-			taken, input = input[:1], input[1:]
+}
+
+func (w *numberWriter) write(text string) { w.result = append(w.result, text...) }
+
+func (w *numberWriter) writeToken(token templateToken) {
+	switch token.keyword {
+	case "":
+		w.write(token.text)
+	case "9", "0", ".", "D":
+		w.writeSlot(token.keyword == "0")
+		w.slot++
+	case ",", "G":
+		if w.followsDigit {
+			w.write(",")
+		} else {
+			w.write(w.pad(" "))
 		}
-		return taken
+	case "L":
+		// The currency symbol of the locale C.
+		w.write(" ")
+	case "MI":
+		w.write(w.selectSign("-", " "))
+	case "SG":
+		w.write(w.selectSign("-", "+"))
 	}
-	for _, token := range template.tokens {
-		switch token.keyword {
-		case "9", "0", ".", "D":
-			if digits == "" && sign == "" {
-				take(" ")
-				sign = take("+-")
-			}
-			digits += take("0123456789.")
-		case ",", "G":
-			take(",")
-		case "S", "MI", "SG":
-			sign += take("+-")
-		case "L":
-			take("$ ")
-		case "":
-			_, input = types.SplitAtCharacter(input, utf8.RuneCountInString(token.text))
-		}
+}
+
+func (w *numberWriter) writeSlot(keepsZero bool) {
+	isOmittedZero, endsAtPoint := w.omitsZero && w.cursor == 0, w.lastShown >= 0 && w.digits[w.lastShown] == '.'
+	if w.isSignPending && (w.slot >= w.padding || w.slot == w.firstZero) && (!isOmittedZero || endsAtPoint) {
+		w.write(w.leadingSign)
+		w.isSignPending = false
 	}
-	integer, fraction, hasPoint := strings.Cut(digits, ".")
-	if input != "" || len(integer) > template.integerDigits || len(fraction) > template.fractionDigits || (hasPoint && !template.hasPoint) {
-		return types.Null, sqlerror.Unsupported("to_number of %q, which does not match the template %q,", arguments[0].Text(), arguments[1].Text())
+	w.followsDigit = false
+	switch isTrimmed := w.lastShown >= 0 && w.cursor > w.lastShown && !keepsZero; {
+	case w.slot < w.padding && w.slot >= w.firstZero, w.slot >= w.padding && isOmittedZero && endsAtPoint:
+		w.write("0")
+		w.followsDigit = w.slot < w.padding
+	case w.slot < w.padding || isOmittedZero:
+		w.write(w.pad(" "))
+	case isTrimmed:
+	case w.cursor == len(w.digits):
+		w.write(endOfNumber)
+	default:
+		w.write(w.digits[w.cursor : w.cursor+1])
+		w.followsDigit = w.digits[w.cursor] != '.'
 	}
-	if template.isCompact && hasPoint {
-		return types.Null, sqlerror.Unsupported("FM with a fraction in to_number")
+	if w.slot >= w.padding {
+		w.cursor = min(w.cursor+1, len(w.digits))
 	}
-	return types.ParseText(types.NumericType, sign+digits, nil)
+	if w.slot == w.lastSlot && w.cursor != w.lastShown && (w.keywords["S"] || !w.isSignPending) {
+		w.write(w.trailingSign)
+	}
 }

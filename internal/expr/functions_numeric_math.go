@@ -39,15 +39,20 @@ func toDecimal(value types.Numeric) *apd.Decimal {
 	return apd.NewWithBigInt(new(apd.BigInt).SetMathBigInt(value.Coefficient()), int32(-value.Scale()))
 }
 
+// checkResultExponent decides a result near 10^exponent that rounds to zero at scale, or is too large.
+func checkResultExponent(exponent, scale int) (zero types.Numeric, isDecided bool, err error) {
+	if exponent > maxResultExponent {
+		return zero, true, sqlerror.New(sqlerror.NumericValueOutOfRange, "result has more than %d digits", maxResultExponent)
+	}
+	return types.NumericFromFixed(0, scale), exponent < -scale-2, nil
+}
+
 // computeDecimal runs an operation whose result is near 10^exponent and rounds it to scale.
 func computeDecimal(operation func(*apd.Context, *apd.Decimal, *apd.Decimal) (apd.Condition, error),
 	operand types.Numeric, exponent, scale int,
 ) (types.Numeric, error) {
-	if exponent < -scale-2 {
-		return types.NumericFromFixed(0, scale), nil
-	}
-	if exponent > maxResultExponent {
-		return types.Numeric{}, sqlerror.New(sqlerror.NumericValueOutOfRange, "result has more than %d digits", maxResultExponent)
+	if result, isDecided, err := checkResultExponent(exponent, scale); isDecided {
+		return result, err
 	}
 	var result apd.Decimal
 	if _, err := operation(apd.BaseContext.WithPrecision(uint32(exponent+scale+guardDigits)), &result, toDecimal(operand)); err != nil {
@@ -135,7 +140,7 @@ func computePower(base, power types.Numeric) (types.Numeric, error) {
 	}
 	exponent := 0
 	if !isOne && base.Sign() != 0 {
-		exponent = truncateExponent(estimateLog10(base) * power.Float())
+		exponent = estimatePowerExponent(base, power)
 	}
 	scale := types.ChooseInexactScale(exponent, base.Scale(), power.Scale())
 	if base.Sign() == 0 || (isInteger && integerPower == int64(int32(integerPower))) {
@@ -144,7 +149,44 @@ func computePower(base, power types.Numeric) (types.Numeric, error) {
 	if isOne || base.Sign() == 0 {
 		return types.NumericFromInt(toInt(isOne)).Round(scale), nil
 	}
-	return computeDecimal(func(context *apd.Context, result, operand *apd.Decimal) (apd.Condition, error) {
-		return context.Pow(result, operand, toDecimal(power))
-	}, base, exponent, scale)
+	if isInteger {
+		return computeDecimal(func(context *apd.Context, result, operand *apd.Decimal) (apd.Condition, error) {
+			// Each digit of power multiplies the rounding errors of the repeated squaring by 10.
+			return context.WithPrecision(context.Precision+uint32(power.Exponent()+1)).Pow(result, operand, toDecimal(power))
+		}, base, exponent, scale)
+	}
+	return computePowerByLogarithm(base, power, exponent, scale)
+}
+
+// estimatePowerExponent returns the decimal exponent of base^power. The factors may be beyond the range of float64.
+func estimatePowerExponent(base, power types.Numeric) int {
+	one := types.NumericFromInt(1)
+	if distance := base.Abs().Subtract(one); distance.Exponent() < -4 {
+		ratio := 1.0 // ln(1 + distance) / distance
+		if approximate := distance.Float(); approximate != 0 {
+			ratio = math.Log1p(approximate) / approximate
+		}
+		return truncateExponent(distance.Multiply(power).Float() * ratio * math.Log10E)
+	} else if distance.Sign() == 0 {
+		return 0
+	}
+	return truncateExponent(estimateLog10(base) * power.Float())
+}
+
+// computePowerByLogarithm returns exp(power * ln(base)), which is near 10^exponent. A negative base needs an integer power.
+func computePowerByLogarithm(base, power types.Numeric, exponent, scale int) (types.Numeric, error) {
+	if result, isDecided, err := checkResultExponent(exponent, scale); isDecided {
+		return result, err
+	}
+	// The absolute error of the product is the relative error of the result.
+	productScale := exponent + scale + guardDigits
+	logarithm, err := computeDecimal((*apd.Context).Ln, base.Abs(), estimateLogarithmExponent(base.Abs()), productScale+max(power.Exponent(), 0)+1)
+	if err != nil {
+		return base, err
+	}
+	result, err := computeDecimal((*apd.Context).Exp, logarithm.Multiply(power).Round(productScale), exponent, scale)
+	if remainder, _ := power.Modulo(types.NumericFromInt(2)); base.Sign() < 0 && remainder.Sign() != 0 {
+		result = result.Negate()
+	}
+	return result, err
 }

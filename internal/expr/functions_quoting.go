@@ -52,7 +52,8 @@ func quoteValue(call *Call, arguments []datum) (datum, error) {
 	if arguments[0].IsNull() {
 		return types.NewString("NULL"), nil
 	}
-	text, err := convertValue(call.Environment, call.Expr.Arguments[0].Type.WithoutModifier(), types.Text, arguments[0])
+	source, value := convertPadding(call.Expr.Arguments[0].Type, types.Text, arguments[0])
+	text, err := convertValue(call.Environment, source.WithoutModifier(), types.Text, value)
 	return types.NewString(quoteLiteral(text.Text())), err
 }
 

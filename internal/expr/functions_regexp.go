@@ -1,246 +1,211 @@
 package expr
 
 import (
-	"cmp"
-	"errors"
-	"regexp"
-	"regexp/syntax"
-	"slices"
 	"strings"
 	"unicode/utf8"
 
-	"tessel/internal/sqlerror"
+	"tessel/internal/expr/regex"
 	"tessel/internal/types"
 )
 
 func (r *registry) defineRegexp() {
 	r.defineMatching("~", compileRegexpMatcher)
-	r.define("regexp_like(text, text, text?) bool", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		return types.NewBool(pattern.MatchString(text))
-	}))
-	r.define("regexp_count(text, text) int4", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		return types.NewInt(int64(len(pattern.FindAllStringIndex(text, -1))))
-	}))
-	r.define("substring(text, text) text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		return getOptional(findGroups(pattern, text), 0, types.Null)
-	}))
-	r.define("regexp_match(text, text, text?) _text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		if groups := findGroups(pattern, text); groups != nil {
-			return types.NewArray(groups)
-		}
-		return types.Null
-	}))
-	r.define("regexp_substr(text, text) text", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		if bounds := pattern.FindStringIndex(text); bounds != nil {
-			return types.NewString(text[bounds[0]:bounds[1]])
-		}
-		return types.Null
-	}))
-	r.define("regexp_instr(text, text) int4", liftRegexp(func(pattern *regexp.Regexp, text string) datum {
-		if bounds := pattern.FindStringIndex(text); bounds != nil {
-			return types.NewInt(int64(utf8.RuneCountInString(text[:bounds[0]]) + 1))
-		}
-		return types.NewInt(0)
-	}))
-	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern))
-	r.define("regexp_replace(text, text, text, text?) text", replaceMatches)
+	r.define("regexp_like(text, text, text?) bool", liftRegexp(matchPattern, optionFlags))
+	r.define("regexp_count(text, text) int4", liftRegexp(countMatches))
+	r.define("regexp_match(text, text, text?) _text", liftRegexp(findGroups, optionFlags))
+	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags))
+	r.define("regexp_substr(text, text) text", liftRegexp(findSubstring))
+	r.define("regexp_instr(text, text) int4", liftRegexp(findPosition))
+	r.define("regexp_replace(text, text, text, text?) text", liftRegexp(replaceMatches, optionReplacement, optionGlobalFlags))
+	r.define("substring(text, text) text", liftRegexp(findFirstGroup))
 }
 
-func splitByPattern(pattern *regexp.Regexp, text string) datum {
-	return newTextArray(pattern.Split(text, -1))
-}
+// regexpMonitor adapts an Environment to package regex.
+type regexpMonitor Environment
 
-// translatedEscapes maps PostgreSQL's escapes to those of package regexp.
-var translatedEscapes = map[string]string{"y": `\b`, "Y": `\B`, "Z": `\z`, "b": `\x08`, "B": `\\`}
+func (m *regexpMonitor) Report(growth int64) error { return (*Environment)(m).report(growth) }
 
-// translatePattern returns pattern in the syntax of package regexp. translateWordEdge gets the letter of each \m and \M.
-func translatePattern(pattern string, translateWordEdge func(escape string) string) string {
-	translated, _ := rewritePattern(pattern, `\`, func(character string, isEscaped bool) string {
-		switch {
-		case !isEscaped:
-			return character
-		case character == "m" || character == "M":
-			return translateWordEdge(character)
-		default:
-			return cmp.Or(translatedEscapes[character], `\`+character)
-		}
-	})
-	return translated
-}
-
-// compileRegexp compiles a pattern with PostgreSQL's flags and defaults.
-func compileRegexp(pattern, flags string) (*regexp.Regexp, error) {
-	if unknown := strings.Trim(flags, "icns"); unknown != "" {
-		return nil, sqlerror.New(sqlerror.InvalidParameterValue, "invalid regular expression option: %q", unknown[:1])
-	}
-	mode := "s"
-	if strings.LastIndex(flags, "n") > strings.LastIndex(flags, "s") {
-		mode = "m"
-	}
-	if strings.LastIndex(flags, "i") > strings.LastIndex(flags, "c") {
-		mode += "i"
-	}
-	translated := "(?" + mode + ")" + translatePattern(pattern, func(string) string { return `\b` })
-	tree, err := syntax.Parse(translated, syntax.Perl)
-	if parseError, ok := errors.AsType[*syntax.Error](err); ok && isUnsupportedSyntax(parseError) {
-		return nil, sqlerror.Unsupported("a back reference or lookaround in a regular expression")
-	}
-	compiled, err := regexp.Compile(translated)
-	if err != nil {
-		return nil, sqlerror.New(sqlerror.InvalidRegularExpression, "invalid regular expression: %v", err)
-	}
-	if !hasLazyQuantifier(tree) {
-		compiled.Longest()
-	}
-	return compiled, checkWordEdges(pattern)
-}
-
-func isUnsupportedSyntax(err *syntax.Error) bool {
-	return err.Code == syntax.ErrInvalidPerlOp || err.Code == syntax.ErrInvalidNamedCapture ||
-		(err.Code == syntax.ErrInvalidEscape && strings.ContainsAny(err.Expr, "123456789"))
-}
-
-func hasLazyQuantifier(tree *syntax.Regexp) bool {
-	return tree.Flags&syntax.NonGreedy != 0 || slices.ContainsFunc(tree.Sub, hasLazyQuantifier)
-}
-
-func compileRegexpMatcher(pattern string, ignoresCase bool) (matcher, error) {
+func compileRegexpMatcher(source string, ignoresCase bool) (matcher, error) {
 	flags := ""
 	if ignoresCase {
 		flags = "i"
 	}
-	compiled, err := compileRegexp(pattern, flags)
-	if err != nil {
-		return nil, err
-	}
-	automaton, err := newAutomaton(compiled)
-	if err != nil {
-		return nil, err
-	}
+	pattern, err := regex.Compile(source, flags)
 	return func(environment *Environment, text string) (bool, error) {
-		if len(text)*len(pattern) <= stepsPerReport {
-			if isMatch, isDecided := automaton.match(text); isDecided {
-				return isMatch, nil
+		return pattern.Matches(text, (*regexpMonitor)(environment))
+	}, err
+}
+
+// regexpOption is the meaning of an argument after the text and the pattern.
+type regexpOption int
+
+const (
+	optionFlags regexpOption = iota
+	// optionGlobalFlags also allows the flag g.
+	optionGlobalFlags
+	optionReplacement
+)
+
+// regexpSearch holds the arguments of a regexp function.
+type regexpSearch struct {
+	pattern           *regex.Pattern
+	monitor           regex.Monitor
+	text, replacement string
+	// isGlobal selects all matches instead of the first.
+	isGlobal bool
+}
+
+// liftRegexp lifts a function of (text, pattern, options...).
+func liftRegexp(compute func(*regexpSearch) (datum, error), options ...regexpOption) implementation {
+	return func(call *Call, arguments []datum) (_ datum, err error) {
+		s := regexpSearch{monitor: (*regexpMonitor)(call.Environment), text: arguments[0].Text()}
+		source, flags := arguments[1].Text(), ""
+		for i, argument := range arguments[2:] {
+			switch options[i] {
+			case optionFlags:
+				flags = argument.Text()
+			case optionGlobalFlags:
+				flags = strings.ReplaceAll(argument.Text(), "g", "")
+				s.isGlobal = flags != argument.Text()
+			case optionReplacement:
+				s.replacement = argument.Text()
 			}
-			return compiled.MatchString(text), nil
 		}
-		reader := &monitoredReader{text: strings.NewReader(text), environment: environment, stepsPerRune: len(pattern)}
-		isMatch := compiled.MatchReader(reader)
-		return isMatch, reader.err
-	}, nil
+		key := source
+		if flags != "" {
+			key += "\x00" + flags
+		}
+		if s.pattern, err = getCached(call, key, func(string) (*regex.Pattern, error) { return regex.Compile(source, flags) }); err != nil {
+			return types.Null, err
+		}
+		return compute(&s)
+	}
 }
 
-// stepsPerReport bounds the product of text and pattern bytes that is matched after a cancellation.
-const stepsPerReport = 1 << 16
-
-// monitoredReader ends its text early once the Monitor reports an error.
-type monitoredReader struct {
-	text                    *strings.Reader
-	environment             *Environment
-	stepsPerRune, stepCount int
-	err                     error
+// visitMatches calls visit for the first match, or for all, until that returns an error.
+func (s *regexpSearch) visitMatches(visit func(spans []regex.Span) error) (err error) {
+	searchErr := s.pattern.VisitMatches(s.text, s.monitor, func(spans []regex.Span) bool {
+		err = visit(spans)
+		return err == nil && s.isGlobal
+	})
+	if searchErr != nil {
+		return searchErr
+	}
+	return err
 }
 
-func (r *monitoredReader) ReadRune() (character rune, size int, err error) {
-	if r.stepCount += r.stepsPerRune; r.stepCount > stepsPerReport && r.err == nil {
-		r.stepCount, r.err = 0, r.environment.report(0)
+func (s *regexpSearch) getText(span regex.Span) datum {
+	if span.Start < 0 {
+		return types.Null
 	}
-	if r.err != nil {
-		return 0, 0, r.err
-	}
-	return r.text.ReadRune()
+	return types.NewString(s.text[span.Start:span.End])
 }
 
-// getRegexp returns the compiled pattern for a search of text, which cannot be canceled.
-func getRegexp(call *Call, text, pattern, flags string) (*regexp.Regexp, error) {
-	const maxSearchCost = 1 << 30
-	if len(text)*len(pattern) > maxSearchCost {
-		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "a text of %d bytes is too long for a pattern of %d bytes in %s",
-			len(text), len(pattern), call.Expr.Function.Name)
+// selectGroups returns the groups, or the whole match if the pattern has none.
+func selectGroups(spans []regex.Span) []regex.Span { return spans[min(1, len(spans)-1):] }
+
+func (s *regexpSearch) listGroups(spans []regex.Span) datum {
+	var groups []datum
+	for _, span := range selectGroups(spans) {
+		groups = append(groups, s.getText(span))
 	}
-	return getCached(call, flags+"\x00"+pattern, func(string) (*regexp.Regexp, error) { return compileRegexp(pattern, flags) })
+	return types.NewArray(groups)
 }
 
-// findMatches returns the bounds of the groups of the first match, or with the flag g of all matches.
-func findMatches(call *Call, text, pattern, flags string) (*regexp.Regexp, [][]int, error) {
-	compiled, err := getRegexp(call, text, pattern, strings.ReplaceAll(flags, "g", ""))
-	if err != nil {
-		return nil, nil, err
+// findSpans returns the first match and its first group, which is the match if the pattern has none.
+func (s *regexpSearch) findSpans() (match, group regex.Span, err error) {
+	match, group = regex.Span{Start: -1, End: -1}, regex.Span{Start: -1, End: -1}
+	err = s.visitMatches(func(spans []regex.Span) error {
+		match, group = spans[0], selectGroups(spans)[0]
+		return nil
+	})
+	return match, group, err
+}
+
+func matchPattern(s *regexpSearch) (datum, error) {
+	isMatch, err := s.pattern.Matches(s.text, s.monitor)
+	return types.NewBool(isMatch), err
+}
+
+func countMatches(s *regexpSearch) (datum, error) {
+	count := int64(0)
+	s.isGlobal = true
+	err := s.visitMatches(func([]regex.Span) error {
+		count++
+		return nil
+	})
+	return types.NewInt(count), err
+}
+
+func findSubstring(s *regexpSearch) (datum, error) {
+	match, _, err := s.findSpans()
+	return s.getText(match), err
+}
+
+func findFirstGroup(s *regexpSearch) (datum, error) {
+	_, group, err := s.findSpans()
+	return s.getText(group), err
+}
+
+func findPosition(s *regexpSearch) (datum, error) {
+	span, _, err := s.findSpans()
+	if span.Start < 0 {
+		return types.NewInt(0), err
 	}
-	matchLimit := 1
-	if strings.Contains(flags, "g") {
-		matchLimit = -1
-	}
-	return compiled, compiled.FindAllStringSubmatchIndex(text, matchLimit), nil
+	return types.NewInt(int64(utf8.RuneCountInString(s.text[:span.Start]) + 1)), err
+}
+
+func findGroups(s *regexpSearch) (datum, error) {
+	groups := types.Null
+	err := s.visitMatches(func(spans []regex.Span) error {
+		groups = s.listGroups(spans)
+		return nil
+	})
+	return groups, err
 }
 
 // listMatches returns the groups of each match as the literal of an array, because arrays do not nest.
-func listMatches(call *Call, arguments []datum) (datum, error) {
-	text := arguments[0].Text()
-	_, matches, err := findMatches(call, text, arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
-	literals := make([]string, len(matches))
-	for i, bounds := range matches {
-		literals[i] = types.FormatText(types.Text.Array(), types.NewArray(listGroups(text, bounds)), nil)
-	}
+func listMatches(s *regexpSearch) (datum, error) {
+	var literals []string
+	err := s.visitMatches(func(spans []regex.Span) error {
+		literals = append(literals, types.FormatText(types.Text.Array(), s.listGroups(spans), nil))
+		return nil
+	})
 	return newTextArray(literals), err
 }
 
-// liftRegexp lifts a function of (text, pattern [, flags]).
-func liftRegexp(compute func(pattern *regexp.Regexp, text string) datum) implementation {
-	return func(call *Call, arguments []datum) (datum, error) {
-		pattern, err := getRegexp(call, arguments[0].Text(), arguments[1].Text(), getOptional(arguments, 2, types.Null).Text())
-		if err != nil {
-			return types.Null, err
+// splitByPattern ignores an empty match at either end of the text, or directly after another match.
+func splitByPattern(s *regexpSearch) (datum, error) {
+	var parts []string
+	end := 0
+	s.isGlobal = true
+	err := s.visitMatches(func(spans []regex.Span) error {
+		if match := spans[0]; match.Start < len(s.text) && match.End > end {
+			parts, end = append(parts, s.text[end:match.Start]), match.End
 		}
-		return compute(pattern, arguments[0].Text()), nil
-	}
-}
-
-// findGroups returns the groups of the first match, or the whole match if the
-// pattern has no groups. It returns nil if there is no match.
-func findGroups(pattern *regexp.Regexp, text string) []datum {
-	return listGroups(text, pattern.FindStringSubmatchIndex(text))
-}
-
-func listGroups(text string, bounds []int) []datum {
-	if len(bounds) > 2 {
-		bounds = bounds[2:]
-	}
-	var groups []datum
-	for group := range slices.Chunk(bounds, 2) {
-		if group[0] < 0 {
-			groups = append(groups, types.Null)
-		} else {
-			groups = append(groups, types.NewString(text[group[0]:group[1]]))
-		}
-	}
-	return groups
-}
-
-func replaceMatches(call *Call, arguments []datum) (datum, error) {
-	text, flags := arguments[0].Text(), getOptional(arguments, 3, types.Null).Text()
-	pattern, matches, err := findMatches(call, text, arguments[1].Text(), flags)
-	if err != nil {
-		return types.Null, err
-	}
-	template, _ := rewritePattern(arguments[2].Text(), `\`, func(character string, isEscaped bool) string {
-		switch {
-		case isEscaped && character == "&":
-			return "${0}"
-		case isEscaped && character >= "1" && character <= "9":
-			return "${" + character + "}"
-		case isEscaped && character != `\`:
-			character = `\` + character
-		}
-		return strings.ReplaceAll(character, "$", "$$")
+		return nil
 	})
+	return newTextArray(append(parts, s.text[end:])), err
+}
+
+func replaceMatches(s *regexpSearch) (datum, error) {
 	var result []byte
 	end := 0
-	for _, match := range matches {
-		if err := checkStringLength(len(result) + len(template) + strings.Count(template, "${")*(match[1]-match[0])); err != nil {
-			return types.Null, err
+	err := s.visitMatches(func(spans []regex.Span) error {
+		result, end = append(result, s.text[end:spans[0].Start]...), spans[0].End
+		for rest := s.replacement; rest != "" && checkStringLength(len(result)) == nil; rest = rest[1:] {
+			if rest[0] != '\\' || !startsWithAny(rest[1:], `&123456789\`) {
+				result = append(result, rest[0])
+				continue
+			}
+			rest = rest[1:]
+			if group := strings.IndexByte("&123456789", rest[0]); group < 0 {
+				result = append(result, '\\')
+			} else if group < len(spans) {
+				result = append(result, s.getText(spans[group]).Text()...)
+			}
 		}
-		result, end = pattern.ExpandString(append(result, text[end:match[0]]...), template, text, match), match[1]
-	}
-	return types.NewString(string(result) + text[end:]), nil
+		return checkStringLength(len(result))
+	})
+	return types.NewString(string(result) + s.text[end:]), err
 }

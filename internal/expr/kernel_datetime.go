@@ -66,13 +66,8 @@ func (c *zoneCache) load(timestamp int64) bool {
 	if timestamp < start || timestamp >= end {
 		return false
 	}
-	first, last := types.TimestampToTime(timestamp).In(c.zone).ZoneBounds()
-	if !first.IsZero() && first.After(types.TimestampToTime(start)) {
-		start = types.TimestampFromTime(first)
-	}
-	if !last.IsZero() && last.Before(types.TimestampToTime(end)) {
-		end = types.TimestampFromTime(last)
-	}
+	first, last := types.GetZonePeriod(timestamp, c.zone)
+	start, end = max(start, first), min(end, last)
 	c.current = zonePeriod{start: start, length: uint64(end - start), offset: types.GetZoneOffset(timestamp, c.zone)}
 	c.periods = append(c.periods[:len(c.periods)%maxPeriodCount], c.current)
 	return true
@@ -95,7 +90,7 @@ func getConstantZone(call *Call, arguments []*vector.Vector, index int) (zone *t
 	if index >= len(arguments) {
 		return call.Environment.GetZone(call.Expr.Type), true
 	}
-	zone, err := getCached(call, arguments[index].Strings[0], types.LoadTimeZone)
+	zone, err := resolveZoneArgument(call, arguments[index].Strings[0])
 	return zone, err == nil && arguments[index].IsConstant
 }
 
@@ -157,7 +152,7 @@ func binVector(_ *Call, arguments []*vector.Vector, result *vector.Vector) bool 
 // localizeVector implements timestamptz AT TIME ZONE name.
 func localizeVector(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 	zone, ok := getConstantZone(call, arguments, 0)
-	return ok && convertToLocal(getZoneCache(call, zone), arguments[1], result)
+	return ok && !types.IsRegionalAbbreviation(arguments[0].Strings[0]) && convertToLocal(getZoneCache(call, zone), arguments[1], result)
 }
 
 func convertToLocal(offsets *zoneCache, timestamps, result *vector.Vector) bool {
@@ -189,7 +184,7 @@ func extractVector(call *Call, arguments []*vector.Vector, result *vector.Vector
 		if isNumeric {
 			result.Ints[i] = value
 		} else {
-			result.Floats[i] = types.NumericFromFixed(value, selected.scale).Float()
+			result.Floats[i] = selected.toFloat(value)
 		}
 	}
 	return true

@@ -170,7 +170,7 @@ func narrowByUnknownCategories(candidates []candidate, inputs []types.Type) []ca
 func (r *Resolver) SelectOverload(name string, signatures []Signature, arguments []*Expr) (Overload, error) {
 	inputs := make([]types.Type, len(arguments))
 	for i, argument := range arguments {
-		inputs[i] = r.getType(argument).WithoutModifier()
+		inputs[i] = r.getType(argument).WithoutModifier().WithoutPadding()
 	}
 	var candidates []candidate
 	for i, signature := range signatures {
@@ -186,6 +186,10 @@ func (r *Resolver) SelectOverload(name string, signatures []Signature, arguments
 		return Overload{}, newResolutionError(name, inputs, len(candidates) > 1)
 	}
 	selected := candidates[0]
+	// array_agg keeps the length of char(n), with which it also allows DISTINCT.
+	if slices.Contains(paddingFunctions, name) || (name == "array_agg" && arguments[0].Type.Kind == types.KindPaddedChar) {
+		selected.element = withPadding(selected.element)
+	}
 	overload := Overload{Index: selected.index, Result: selected.bind(signatures[selected.index].Result)}
 	overload.Arguments = make([]*Expr, len(arguments))
 	for i, argument := range arguments {
@@ -226,7 +230,7 @@ func newResolutionError(name string, inputs []types.Type, isAmbiguous bool) erro
 func SelectCommonType(construct string, inputs ...types.Type) (types.Type, error) {
 	common := types.Unknown
 	for _, input := range inputs {
-		input = input.WithoutModifier()
+		input = input.WithoutModifier().WithoutPadding()
 		switch {
 		case isUnknown(input) || input == common:
 		case isUnknown(common):
@@ -246,7 +250,7 @@ func SelectCommonType(construct string, inputs ...types.Type) (types.Type, error
 		}
 	}
 	if !slices.ContainsFunc(inputs, func(input types.Type) bool { return input != inputs[0] }) {
-		return inputs[0], nil
+		return inputs[0].WithoutPadding(), nil
 	}
 	return common, nil
 }

@@ -14,8 +14,9 @@ type registry struct {
 	// jsonKey computes the comparison key of a jsonb value.
 	jsonKey *Function
 	// scaledOperand is the function of NewScaledOperand.
-	scaledOperand *Function
-	internal      map[string][]*Function
+	scaledOperand              *Function
+	markPadding, unmarkPadding *Function
+	internal                   map[string][]*Function
 }
 
 var builtins = newRegistry()
@@ -25,6 +26,7 @@ func newRegistry() *registry {
 	r.defineArithmetic()
 	r.defineConditional()
 	r.defineComparisonKeys()
+	r.definePadding()
 	r.defineInternal()
 	r.defineDateTime()
 	r.defineDateTimeFormatting()

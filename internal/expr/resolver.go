@@ -58,6 +58,9 @@ func (r *Resolver) ResolveUnknown(e *Expr) (*Expr, error) {
 // Coerce returns e converted to target, including its modifier. If context allows
 // no such cast, the code is CannotCoerce for Explicit and otherwise DatatypeMismatch.
 func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Expr, error) {
+	if context == Explicit && e.Type != target {
+		target = withPadding(target)
+	}
 	if e.Kind == KindParameter && isUnknown(e.Type) {
 		if isUnknown(r.getType(e)) {
 			r.ParameterTypes[e.Index] = target.WithoutModifier()
@@ -77,14 +80,21 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 		}
 		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "expected type %s but expression is of type %s", target, e.Type)
 	}
-	if IsCatalogReference(target) && isTextual(e.Type) && r.Functions[target.CatalogName()] != nil {
+	if IsCatalogReference(target.Element()) && target.IsArray && isTextual(e.Type) {
+		names, err := r.Coerce(e, types.Text.Array(), Explicit)
+		if err != nil {
+			return nil, err
+		}
+		e = names
+	}
+	if name := target.Element().CatalogName(); IsCatalogReference(target.Element()) && isTextual(e.Type.Element()) && r.Functions[name] != nil {
 		if target == types.RegClass && e.Kind == KindConstant && isUnknown(e.Type) && !e.Value.IsNull() {
 			r.RelationLiterals = append(r.RelationLiterals, e.Value.Text())
 		}
-		return r.Call(target.CatalogName(), e)
+		return r.callCatalogFunction(name, e)
 	}
-	if IsCatalogReference(e.Type) && isTextual(target) && r.Functions["text"] != nil {
-		name, err := r.Call("text", e)
+	if IsCatalogReference(e.Type.Element()) && isTextual(target.Element()) && r.Functions["text"] != nil {
+		name, err := r.ResolveCatalogNames(e)
 		if err != nil {
 			return nil, err
 		}
@@ -157,6 +167,9 @@ func (r *Resolver) CoerceToCommonType(construct string, operands ...*Expr) ([]*E
 	if err != nil {
 		return nil, common, err
 	}
+	if !slices.Contains(trimmedConstructs, construct) && slices.ContainsFunc(operands, func(operand *Expr) bool { return operand.Type != common }) {
+		common = withPadding(common)
+	}
 	coerced, err := mapOperands(operands, func(operand *Expr) (*Expr, error) { return r.Coerce(operand, common, Implicit) })
 	return coerced, common, err
 }
@@ -210,27 +223,13 @@ func (r *Resolver) resolveCall(name string, functions []*Function, arguments []*
 	if err := checkDatumComparisons(call); err != nil {
 		return nil, err
 	}
-	return call, restorePadding(call)
-}
-
-// restorePadding pads the first argument of a call that sees the trailing spaces
-// of char(n), which datums do not store.
-func restorePadding(call *Expr) error {
-	switch call.Function.Name {
-	case "~~", "~~*", "!~~", "!~~*", "~", "~*", "!~", "!~*", "octet_length":
-	default:
-		return nil
+	if err := r.nameCatalogArguments(call); err != nil {
+		return nil, err
 	}
-	operand := call.Arguments[0]
-	if operand.Type.Kind != types.KindChar {
-		return nil
+	if len(arguments) == 0 {
+		return call, nil
 	}
-	if operand.Type.MaxLength() == 0 {
-		return sqlerror.Unsupported("%s on a character value without a declared length", call.Function.Name)
-	}
-	var err error
-	call.Arguments[0], err = new(Resolver).Call("rpad", operand, NewConstant(types.NewInt(int64(operand.Type.MaxLength())), types.Int4))
-	return err
+	return call, restorePadding(call, arguments[0])
 }
 
 // Operator resolves a prefix or binary operator. A comparison becomes KindCompare.
@@ -260,7 +259,7 @@ func selectComparisonType(operator string, inputs []types.Type) (types.Type, err
 		return common, newResolutionError(operator, []types.Type{inputs[0], inputs[other]}, false)
 	}
 	hasKind := func(kinds ...types.Kind) bool {
-		return slices.ContainsFunc(inputs, func(input types.Type) bool { return slices.Contains(kinds, input.Kind) })
+		return slices.ContainsFunc(inputs, func(input types.Type) bool { return slices.Contains(kinds, input.WithoutPadding().Kind) })
 	}
 	switch {
 	case common.Kind == types.KindFloat4 && hasKind(types.KindInt2, types.KindInt4, types.KindInt8, types.KindNumeric):
@@ -372,9 +371,18 @@ func (r *Resolver) NullIf(left, right *Expr) (*Expr, error) {
 	call := &Expr{Kind: KindCall, Type: operands[0].Type, Function: builtins.byName["nullif"][0], Arguments: operands}
 	// The result has the left type of PostgreSQL's = operator, which exists for
 	// mixed date and timestamp types but not for varchar.
-	if leftType := r.getType(left); isDated(leftType) {
+	common, err := selectComparisonType("=", r.getTypes([]*Expr{left, right}))
+	switch leftType := r.getType(left); {
+	case err != nil:
+		return nil, err
+	case isDated(leftType):
 		return r.Coerce(call, leftType, Assignment)
-	} else if call.Type.WithoutModifier() == types.Varchar {
+	case common == types.Char && (leftType.Kind == types.KindPaddedChar || leftType.Kind == types.KindVarchar) && !leftType.IsArray:
+		if operands[0], err = r.Coerce(left, withPadding(types.Char), Implicit); err != nil {
+			return nil, err
+		}
+		call.Type = operands[0].Type
+	case call.Type.WithoutModifier() == types.Varchar || call.Type.WithoutModifier() == types.Char && common != types.Char:
 		return r.Coerce(call, types.Text, Implicit)
 	}
 	return call, nil

@@ -33,6 +33,7 @@ const (
 	CharacterNotInRepertoire            Code = "22021"
 	InvalidParameterValue               Code = "22023"
 	InvalidEscapeSequence               Code = "22025"
+	InvalidUseOfEscapeCharacter         Code = "2200C"
 	InvalidTablesampleArgument          Code = "2202H"
 	SequenceGeneratorLimitExceeded      Code = "2200H"
 	InvalidTextRepresentation           Code = "22P02"

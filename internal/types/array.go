@@ -58,9 +58,12 @@ func cutArrayElement(text string) (element Datum, rest string, ok bool) {
 	var unescaped []byte
 	significantLength, hasEscape := 0, false
 	for ; rest != "" && strings.IndexByte(terminators, rest[0]) < 0; rest = rest[1:] {
-		isEscaped := rest[0] == '\\' && len(rest) > 1
+		isEscaped := rest[0] == '\\'
 		if isEscaped {
-			rest, hasEscape = rest[1:], true
+			if rest, hasEscape = rest[1:], true; rest == "" {
+				// The escaped character was the closing brace.
+				return Null, "", false
+			}
 		}
 		if unescaped = append(unescaped, rest[0]); isQuoted || isEscaped || !isSpace(rest[0]) {
 			significantLength = len(unescaped)

@@ -12,25 +12,37 @@ import (
 // maxFieldDigits keeps every parsed field far from integer overflow.
 const maxFieldDigits = 9
 
-// dateTimeParser collects the fields of a date, time or timestamp in any order.
+// fieldSet is a set of the parts of a date and time, each of which may occur once.
+type fieldSet uint8
+
+const (
+	yearField fieldSet = 1 << iota
+	monthField
+	dayField
+	timeField
+	zoneField
+	weekdayField
+	meridiemField
+	eraField
+
+	dateFields = yearField | monthField | dayField
+)
+
+// dateTimeParser collects the fields of a date, time or timestamp.
 // Ambiguous numeric dates are month, day, year. ISO input does not allocate.
 type dateTimeParser struct {
-	rest string
 	// isTimeOnly makes a lone number HHMMSS instead of YYMMDD.
 	isTimeOnly bool
-	// numbers[:numberCount] are the numeric date fields in input order.
-	numbers     [3]string
-	numberCount int
-	// month is nonzero if the input names the month.
-	month time.Month
+	seen       fieldSet
 
-	hasTime                           bool
+	year, month, day          int64
+	isShortYear, hasMonthName bool
+
 	hour, minute, second, microsecond int64
 	// meridiem is "am", "pm" or empty.
 	meridiem string
 	isBC     bool
 
-	hasZone bool
 	// zone is nil if the input has a numeric offset, in seconds east of UTC.
 	zone   *time.Location
 	offset int64
@@ -40,27 +52,22 @@ type dateTimeParser struct {
 
 // parseDateTime parses a value of type date, time, timestamp or timestamptz.
 func parseDateTime(t Type, text string, zone *time.Location) (int64, error) {
-	parser := dateTimeParser{rest: trimSpace(text), isTimeOnly: t.Kind == KindTime}
-	if special, ok := parseSpecialTimestamp(parser.rest); ok && t.Kind != KindTime {
+	parser := dateTimeParser{isTimeOnly: t.Kind == KindTime}
+	if special, ok := parseSpecialTimestamp(trimSpace(text)); ok && t.Kind != KindTime {
 		if t.Kind == KindDate {
 			return TimestampToDate(special), nil
 		}
 		return special, nil
 	}
-	for parser.rest != "" {
-		if !parser.parseField() {
-			if parser.err != nil {
-				return 0, parser.err
-			}
-			return 0, newSyntaxError(t, text)
+	if !parser.parseTokens(text) || !parser.isComplete() {
+		if parser.err != nil {
+			return 0, parser.err
 		}
-	}
-	if (t.Kind == KindTime && !parser.hasTime) || (t.Kind != KindTime && !parser.hasDate()) {
 		return 0, newSyntaxError(t, text)
 	}
 	timeOfDay, isTimeValid := parser.getTimeOfDay()
 	date, isDateValid := parser.getDate()
-	if !isTimeValid || (parser.hasDate() && !isDateValid) {
+	if !isTimeValid || (parser.has(dateFields) && !isDateValid) {
 		return 0, sqlerror.New(sqlerror.DatetimeFieldOverflow, `date/time field value out of range: "%s"`, text)
 	}
 	switch t.Kind {
@@ -71,7 +78,7 @@ func parseDateTime(t Type, text string, zone *time.Location) (int64, error) {
 	case KindTimestamp:
 		return MakeTimestamp(date, timeOfDay)
 	}
-	if parser.hasZone {
+	if parser.has(zoneField) {
 		zone = parser.zone
 	}
 	local, err := MakeTimestamp(date, timeOfDay-parser.offset*MicrosecondsPerSecond)
@@ -94,64 +101,140 @@ func parseSpecialTimestamp(text string) (int64, bool) {
 	return 0, false
 }
 
-func (p *dateTimeParser) hasDate() bool {
-	return p.numberCount == 3 && p.month == 0 || p.numberCount == 2 && p.month != 0
+func (p *dateTimeParser) has(fields fieldSet) bool { return p.seen&fields == fields }
+
+// claim returns false if one of fields has occurred before.
+func (p *dateTimeParser) claim(fields fieldSet) bool {
+	isFirst := p.seen&fields == 0
+	p.seen |= fields
+	return isFirst
 }
 
-// skipAny consumes the next character if it is one of characters.
-func (p *dateTimeParser) skipAny(characters string) bool {
-	if p.rest == "" || strings.IndexByte(characters, p.rest[0]) < 0 {
-		return false
-	}
-	p.rest = p.rest[1:]
-	return true
+func (p *dateTimeParser) isComplete() bool {
+	return p.has(dateFields) && !p.isTimeOnly || p.isTimeOnly && p.has(timeField)
 }
 
-// skipDateSeparator consumes the separator after a field of an incomplete date.
-func (p *dateTimeParser) skipDateSeparator() bool {
-	if !p.hasDate() {
-		p.skipAny("-/.")
-	}
-	return true
-}
-
-func (p *dateTimeParser) parseField() bool {
-	switch first := p.rest[0]; {
-	case isDigit(first):
-		return p.parseNumber()
-	case isSpace(first) || first == ',':
-		p.rest = p.rest[1:]
-		return true
-	case first == '+' || first == '-':
-		return p.parseOffset()
-	default:
-		return p.parseWord()
-	}
-}
-
-func (p *dateTimeParser) parseNumber() bool {
-	digits, rest := cutDigits(p.rest)
-	if strings.HasPrefix(rest, ":") {
-		return p.parseTime()
-	}
-	p.rest = rest
-	switch length := len(digits); {
-	case (p.hasDate() || (p.isTimeOnly && rest == "")) && !p.hasTime && (length == 4 || length == 6):
-		p.hasTime, p.hour, p.minute, p.second = true, parseDigits(digits[:2]), parseDigits(digits[2:4]), parseDigits(digits[4:])
-		p.microsecond, p.rest = cutFraction(p.rest)
-		return true
-	case p.hasDate() || p.numberCount == len(p.numbers) || length > maxFieldDigits:
-		return false
-	case p.numberCount == 0 && p.month == 0 && (length == 6 || length == 8) && !strings.HasPrefix(rest, "-"):
-		p.numbers, p.numberCount = [3]string{digits[:length-4], digits[length-4 : length-2], digits[length-2:]}, 3
-		if length == 6 {
-			p.numbers = [3]string{p.numbers[1], p.numbers[2], p.numbers[0]}
+func (p *dateTimeParser) parseTokens(text string) (ok bool) {
+	for isFirst := true; ; isFirst = false {
+		kind, token, rest := cutToken(text)
+		switch kind {
+		case tokenEnd:
+			return true
+		case tokenNumber:
+			// In a time, PostgreSQL takes 2024.123 before a zone name for a day of the year.
+			nextKind, _, _ := cutToken(rest)
+			ok = p.parseNumber(token) && (!p.isTimeOnly || nextKind != tokenCompound || !strings.Contains(token, "."))
+		case tokenClock:
+			ok = p.parseClock(token)
+		case tokenSigned:
+			ok = p.parseOffset(token)
+		case tokenCompound:
+			isDate := !p.has(monthField | dayField)
+			if p.isTimeOnly {
+				nextKind, _, _ := cutToken(rest)
+				isDate = isFirst && nextKind == tokenClock
+			}
+			ok = isDate && p.parseCompoundDate(token) || !isDate && p.parseCompoundZone(token)
+		case tokenWord:
+			if token == "T" || token == "t" {
+				nextKind, next, _ := cutToken(rest)
+				ok = (p.isTimeOnly || p.has(dateFields)) && (nextKind == tokenClock || nextKind != tokenEnd && isDigit(next[0]) && !p.has(timeField))
+			} else {
+				ok = p.parseWord(token)
+			}
+		default:
+			ok = false
 		}
-		return true
+		if text = rest; !ok {
+			return false
+		}
 	}
-	p.numbers[p.numberCount] = digits
-	p.numberCount++
-	return p.skipDateSeparator()
+}
+
+// parseNumber reads one field of a date, a date such as 20240229, or a time such as 0304.
+func (p *dateTimeParser) parseNumber(token string) bool {
+	switch digits, fraction := cutDigits(token); {
+	case p.isTimeOnly || p.has(dateFields):
+		return p.parsePackedTime(token)
+	case fraction != "" || len(digits) > maxFieldDigits:
+		return false
+	case len(digits) >= len("YYMMDD"):
+		yearDigits, monthAndDay := digits[:len(digits)-4], parseDigits(digits[len(digits)-4:])
+		p.year, p.month, p.day, p.isShortYear = parseDigits(yearDigits), monthAndDay/100, monthAndDay%100, len(yearDigits) == 2
+		return p.claim(dateFields)
+	default:
+		return p.addDateField(digits, p.hasMonthName)
+	}
+}
+
+func (p *dateTimeParser) parsePackedTime(token string) bool {
+	digits, rest := cutDigits(token)
+	if len(digits) != len("HHMM") && len(digits) != len("HHMMSS") {
+		return false
+	}
+	p.hour, p.minute, p.second = parseDigits(digits[:2]), parseDigits(digits[2:4]), parseDigits(digits[4:])
+	p.microsecond, rest = cutFraction(rest)
+	return rest == "" && p.claim(timeField)
+}
+
+// addDateField assigns digits to the year, month or day, by its length and the fields before it.
+func (p *dateTimeParser) addDateField(digits string, hasMonthName bool) bool {
+	value, isLong := parseDigits(digits), len(digits) > 2
+	switch seen := p.seen & dateFields; {
+	case seen == dateFields || seen == yearField|dayField || seen == yearField && len(digits) == len("366"):
+		// A day of the year is not supported.
+		return false
+	case seen == monthField|dayField, (seen == 0 || seen == monthField && hasMonthName) && isLong:
+		p.year, p.isShortYear = value, !isLong
+		return p.claim(yearField)
+	case seen&monthField != 0:
+		p.day = value
+		return p.claim(dayField)
+	default:
+		p.month = value
+		return p.claim(monthField)
+	}
+}
+
+// parseCompoundDate reads the fields of a date from a token such as 29-Feb-2024.
+func (p *dateTimeParser) parseCompoundDate(token string) bool {
+	var numbers [3]string
+	numberCount, hasMonthName := 0, false
+	for rest := token; ; rest = rest[1:] {
+		var part string
+		if part, rest = cutDigits(rest); part != "" && len(part) <= maxFieldDigits && numberCount < len(numbers) {
+			numbers[numberCount] = part
+			numberCount++
+		} else if part != "" {
+			return false
+		} else {
+			part, rest = cutLetters(rest)
+			if p.month, hasMonthName = int64(findMonth(part)), true; p.month == 0 || !p.claim(monthField) {
+				return false
+			}
+		}
+		if rest == "" {
+			break
+		} else if isDigit(rest[0]) || isLetter(rest[0]) {
+			return false
+		}
+	}
+	p.hasMonthName = p.hasMonthName || hasMonthName
+	for _, digits := range numbers[:numberCount] {
+		if !p.addDateField(digits, hasMonthName) {
+			return false
+		}
+	}
+	return !p.isTimeOnly || p.has(dateFields)
+}
+
+// parseCompoundZone reads a zone such as Europe/Paris, or a time with an offset such as 030405-08.
+func (p *dateTimeParser) parseCompoundZone(token string) bool {
+	if !isDigit(token[0]) {
+		return p.parseZoneName(token)
+	}
+	index := strings.IndexByte(token, '-')
+	return index >= 0 && (p.isTimeOnly || p.has(dateFields)) && p.parsePackedTime(token[:index]) && p.parseOffset(token[index:])
 }
 
 // cutColonFields consumes up to three numbers that are separated by colons.
@@ -191,90 +274,74 @@ func cutClock(text string) (fields [3]int64, microseconds int64, rest string, ok
 	return fields, microseconds, rest, count >= 2
 }
 
-func (p *dateTimeParser) parseTime() bool {
-	fields, microseconds, rest, ok := cutClock(p.rest)
-	ok = ok && !p.hasTime
-	p.hasTime, p.hour, p.minute, p.second, p.microsecond, p.rest = true, fields[0], fields[1], fields[2], microseconds, rest
-	return ok
+func (p *dateTimeParser) parseClock(token string) bool {
+	fields, microseconds, rest, ok := cutClock(token)
+	p.hour, p.minute, p.second, p.microsecond = fields[0], fields[1], fields[2], microseconds
+	return ok && rest == "" && p.claim(timeField)
 }
 
-func (p *dateTimeParser) parseOffset() bool {
+func (p *dateTimeParser) parseOffset(token string) bool {
 	const maxOffsetHours = 15
-	unsigned, isNegative := cutSign(p.rest)
+	unsigned, isNegative := cutSign(token)
+	unsigned = trimSpace(unsigned)
 	fields, count, rest := cutColonFields(unsigned)
-	if count == 0 || p.hasZone {
+	if count == 0 || rest != "" {
 		return false
 	}
-	if count == 1 && len(unsigned)-len(rest) > 2 {
+	if count == 1 && len(unsigned) > 2 {
 		fields = [3]int64{fields[0] / 100, fields[0] % 100}
 	}
 	if fields[0] > maxOffsetHours || fields[1] >= 60 || fields[2] >= 60 {
-		p.err = sqlerror.New(sqlerror.InvalidTimeZoneDisplacementValue, `time zone displacement out of range: "%s"`, p.rest)
+		p.err = sqlerror.New(sqlerror.InvalidTimeZoneDisplacementValue, `time zone displacement out of range: "%s"`, token)
 		return false
 	}
-	p.hasZone, p.offset, p.rest = true, fields[0]*3600+fields[1]*60+fields[2], rest
-	if isNegative {
+	if p.offset = fields[0]*3600 + fields[1]*60 + fields[2]; isNegative {
 		p.offset = -p.offset
 	}
-	return true
+	return p.claim(zoneField)
 }
 
-// isNameOrAbbreviation reports whether word is at least the first three letters of name.
-func isNameOrAbbreviation(word, name string) bool {
-	return len(word) >= 3 && len(word) <= len(name) && strings.EqualFold(word, name[:len(word)])
-}
-
-func (p *dateTimeParser) parseWord() bool {
-	word, rest := cutLetters(p.rest)
-	switch word {
-	case "":
-		return false
-	case "T", "t":
-		p.rest = rest
-		return rest != "" && isDigit(rest[0])
-	case "Z", "z":
-		p.rest = rest
-		return p.setZone(time.UTC)
+func (p *dateTimeParser) parseWord(word string) bool {
+	if word == "Z" {
+		p.zone = time.UTC
+		return p.claim(zoneField)
 	}
-	for month := time.January; month <= time.December; month++ {
-		if isNameOrAbbreviation(word, month.String()) && p.month == 0 {
-			p.month, p.rest = month, rest
-			return p.skipDateSeparator()
+	if month := findMonth(word); month != 0 {
+		field := monthField
+		if p.has(monthField) && !p.hasMonthName && !p.has(dayField) && p.month <= 31 {
+			// What seemed to be the month is the day.
+			p.day, field = p.month, dayField
 		}
+		p.month, p.hasMonthName = int64(month), true
+		return p.claim(field)
 	}
-	for weekday := time.Sunday; weekday <= time.Saturday; weekday++ {
-		if isNameOrAbbreviation(word, weekday.String()) {
-			p.rest = rest
-			return true
-		}
+	if isWeekday(word) {
+		return p.claim(weekdayField)
 	}
 	switch word = strings.ToLower(word); word {
 	case "am", "pm":
 		p.meridiem = word
-	case "bc":
-		p.isBC = true
-	case "ad", "at", "on":
+		return p.claim(meridiemField)
+	case "ad", "bc":
+		p.isBC = word == "bc"
+		return p.claim(eraField)
+	case "at", "on":
+		return true
 	default:
-		return p.parseZoneName()
+		return p.parseZoneName(word)
 	}
-	p.rest = rest
-	return true
 }
 
-func (p *dateTimeParser) parseZoneName() bool {
-	var name string
-	name, p.rest, _ = strings.Cut(p.rest, " ")
-	zone, err := LoadTimeZone(name)
-	if err != nil && strings.Contains(name, "/") {
-		p.err = err
+func (p *dateTimeParser) parseZoneName(name string) bool {
+	zone, err := ResolveTimeZone(name)
+	if err != nil {
+		if strings.Contains(name, "/") {
+			p.err = err
+		}
+		return false
 	}
-	return err == nil && p.setZone(zone)
-}
-
-func (p *dateTimeParser) setZone(zone *time.Location) bool {
-	isFirst := !p.hasZone
-	p.hasZone, p.zone = true, zone
-	return isFirst
+	p.zone = zone
+	return p.claim(zoneField)
 }
 
 func (p *dateTimeParser) getTimeOfDay() (microseconds int64, ok bool) {
@@ -293,21 +360,8 @@ func (p *dateTimeParser) getTimeOfDay() (microseconds int64, ok bool) {
 }
 
 func (p *dateTimeParser) getDate() (date int64, ok bool) {
-	first, second, third := p.numbers[0], p.numbers[1], p.numbers[2]
-	var yearDigits, dayDigits string
-	month := p.month
-	switch isYearFirst := len(first) > 2; {
-	case month != 0 && isYearFirst:
-		yearDigits, dayDigits = first, second
-	case month != 0:
-		dayDigits, yearDigits = first, second
-	case isYearFirst:
-		yearDigits, month, dayDigits = first, time.Month(parseDigits(second)), third
-	default:
-		month, dayDigits, yearDigits = time.Month(parseDigits(first)), second, third
-	}
-	year, day := int(parseDigits(yearDigits)), int(parseDigits(dayDigits))
-	if len(yearDigits) <= 2 && !p.isBC {
+	year, month, day := int(p.year), time.Month(p.month), int(p.day)
+	if p.isShortYear && !p.isBC {
 		// Two-digit years are 1970 to 2069.
 		year = 1970 + (year+30)%100
 	}

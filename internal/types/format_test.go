@@ -47,6 +47,9 @@ func generateSamples() (samples []sample) {
 		number := fmt.Sprintf("%d.%de%d", random.Int64()>>random.IntN(64)-5, random.Int64()>>random.IntN(64), random.IntN(40)-30)
 		instant := time.Unix(random.Int64N(8e9)-4e9, random.Int64N(1e9)).UTC()
 		interval := fmt.Sprintf("%.2f mons %.3f days %.5f hours", random.NormFloat64()*20, random.NormFloat64()*20, random.NormFloat64()*20)
+		// Large round numbers can be halfway between two floats.
+		round := fmt.Sprintf("%de%d", 1+random.IntN(1000), 5+random.IntN(20))
+		samples = append(samples, sample{types.Float4, round}, sample{types.Float8, round})
 		samples = append(samples, sample{types.NumericType, number}, sample{types.Float8, number}, sample{types.IntervalType, interval},
 			sample{types.TimestampTZ, instant.Format(time.RFC3339Nano)}, sample{types.TimestampTZ, instant.Format(time.DateTime)})
 	}

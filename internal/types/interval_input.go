@@ -14,6 +14,7 @@ type intervalParser struct {
 	// seenUnits has one bit per Unit, because a unit may occur only once.
 	seenUnits   uint16
 	hasOverflow bool
+	hasClock    bool
 }
 
 // ParseInterval parses PostgreSQL's formats ("1 day 02:03:04", "1-2", "3 hours
@@ -25,7 +26,7 @@ func ParseInterval(text string, defaultUnit Unit) (Interval, error) {
 	if duration, isISO := strings.CutPrefix(trimSpace(text), "P"); isISO {
 		ok = parser.parseISO(duration)
 	} else {
-		ok = parser.parseFields(strings.TrimPrefix(trimSpace(text), "@"), defaultUnit)
+		ok = parser.parseFields(text, defaultUnit)
 	}
 	if !ok || parser.seenUnits == 0 {
 		return Interval{}, newSyntaxError(IntervalType, text)
@@ -89,51 +90,73 @@ func (p *intervalParser) add(value quantity, unit Unit) bool {
 	return isFirst
 }
 
-func (p *intervalParser) parseFields(text string, defaultUnit Unit) bool {
-	for ok := true; ok; {
-		text = strings.TrimLeft(text, " \t\r\n,")
-		if text == "" {
+func (p *intervalParser) parseFields(text string, defaultUnit Unit) (ok bool) {
+	for {
+		switch kind, token, rest := cutToken(text); {
+		case kind == tokenEnd:
 			return true
-		}
-		if strings.EqualFold(text, "ago") {
+		case kind == tokenWord:
 			p.hasOverflow = p.hasOverflow || p.microseconds == math.MinInt64
 			p.months, p.days, p.microseconds = -p.months, -p.days, -p.microseconds
-			return true
+			kind, _, _ = cutToken(rest)
+			return strings.EqualFold(token, "ago") && kind == tokenEnd
+		case strings.Contains(token, ":"):
+			text, ok = rest, p.addClock(token)
+		default:
+			text, ok = p.addQuantity(token, rest, defaultUnit)
+			ok = ok && kind != tokenInvalid
 		}
-		text, ok = p.parseField(text, defaultUnit)
+		if !ok {
+			return false
+		}
 	}
-	return false
 }
 
-func (p *intervalParser) parseField(text string, defaultUnit Unit) (rest string, ok bool) {
-	unsigned, isNegative := cutSign(text)
-	sign := int64(1)
-	if isNegative {
-		sign = -1
+// getSign returns -1 or 1.
+func getSign(token string) int64 {
+	if strings.HasPrefix(token, "-") {
+		return -1
 	}
-	if clock, microseconds, rest, isClock := cutClock(unsigned); isClock {
-		p.hasOverflow = p.hasOverflow || clock[1] > 59 || clock[2] > 60
-		return rest, p.add(quantity{whole: sign * clock[0]}, UnitHour) && p.add(quantity{whole: sign * clock[1]}, UnitMinute) &&
-			p.add(quantity{whole: sign * clock[2]}, UnitSecond) && p.add(quantity{whole: sign * microseconds}, UnitMicrosecond)
-	}
-	value, rest, ok := p.cutQuantity(text)
-	if !ok {
+	return 1
+}
+
+func (p *intervalParser) addClock(token string) bool {
+	unsigned, _ := cutSign(token)
+	clock, microseconds, rest, isClock := cutClock(trimSpace(unsigned))
+	p.hasClock, p.hasOverflow = true, p.hasOverflow || clock[1] > 59 || clock[2] > 60
+	add := func(count int64, unit Unit) bool { return p.add(quantity{whole: getSign(token) * count}, unit) }
+	return isClock && rest == "" && add(clock[0], UnitHour) && add(clock[1], UnitMinute) && add(clock[2], UnitSecond) &&
+		add(microseconds, UnitMicrosecond)
+}
+
+// addQuantity adds the number in token. It returns following without the number's unit.
+func (p *intervalParser) addQuantity(token, following string, defaultUnit Unit) (rest string, ok bool) {
+	value, suffix, ok := p.cutQuantity(token)
+	// PostgreSQL would drop a part of a fraction that follows a time.
+	if !ok || (p.hasClock && value.fraction != 0) {
 		return "", false
 	}
-	if strings.HasPrefix(rest, "-") {
-		months, rest, ok := p.cutQuantity(rest[1:])
-		p.hasOverflow = p.hasOverflow || months.whole >= MonthsPerYear
-		return rest, ok && p.add(value, UnitYear) && p.add(quantity{whole: sign * months.whole}, UnitMonth)
+	if suffix != "" {
+		digits, excess := cutDigits(suffix[1:])
+		if suffix[0] != '-' || digits == "" || excess != "" || len(digits) > maxFieldDigits || strings.Contains(token, ".") {
+			return "", false
+		}
+		p.hasOverflow = p.hasOverflow || parseDigits(digits) >= MonthsPerYear
+		return following, p.add(value, UnitYear) && p.add(quantity{whole: getSign(token) * parseDigits(digits)}, UnitMonth)
 	}
-	name, rest := cutLetters(trimSpace(rest))
-	if name != "" {
-		unit, ok := LookupUnit(name)
-		return rest, ok && unit != UnitQuarter && p.add(value, unit)
+	kind, name, rest := cutToken(following)
+	unit := defaultUnit
+	switch kind {
+	case tokenEnd:
+	case tokenWord:
+		unit, ok = LookupUnit(name)
+	default:
+		_, nextName, _ := cutToken(rest)
+		nextUnit, hasNextUnit := LookupUnit(nextName)
+		// Before a time or a number of hours, a number counts days.
+		unit, rest, ok = UnitDay, following, strings.Contains(name, ":") || hasNextUnit && nextUnit == UnitHour
 	}
-	if strings.Contains(rest, ":") {
-		defaultUnit = UnitDay
-	}
-	return rest, p.add(value, defaultUnit)
+	return rest, ok && unit != UnitQuarter && p.add(value, unit)
 }
 
 func (p *intervalParser) parseISO(text string) bool {

@@ -8,22 +8,63 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
 
 	"tessel/internal/sqlerror"
 )
 
 func parseJSON(t Type, text string) (Datum, error) {
+	if t.Kind == KindJSON {
+		return NewString(text), checkJSONSyntax(text)
+	}
 	value, err := DecodeJSON(text)
-	if err != nil || t.Kind == KindJSON {
-		return NewString(text), err
+	if err != nil {
+		return Null, err
 	}
 	return NewJSONB(value), nil
 }
 
+func checkJSONSyntax(text string) error {
+	if !json.Valid(viewBytes(text)) {
+		return sqlerror.New(sqlerror.InvalidTextRepresentation, "invalid input syntax for type json")
+	}
+	return nil
+}
+
+// CheckJSONEscapes rejects the escapes in valid JSON that text cannot represent: \u0000 and unpaired surrogates.
+func CheckJSONEscapes(text string) error {
+	for {
+		_, escape, isFound := strings.Cut(text, `\`)
+		if !isFound {
+			return nil
+		}
+		if text = escape[1:]; escape[0] != 'u' {
+			continue
+		}
+		character := parseCodeUnit(text)
+		if character == 0 {
+			return sqlerror.New(sqlerror.UntranslatableCharacter, `unsupported Unicode escape sequence \u0000`)
+		}
+		if utf16.IsSurrogate(character) {
+			var hasSecond bool
+			if text, hasSecond = strings.CutPrefix(text[4:], `\u`); !hasSecond || utf16.DecodeRune(character, parseCodeUnit(text)) == utf8.RuneError {
+				return sqlerror.New(sqlerror.InvalidTextRepresentation, `invalid input syntax for type json: unpaired surrogate \u%04x`, character)
+			}
+		}
+	}
+}
+
+// parseCodeUnit parses the four hexadecimal digits at the start of text.
+func parseCodeUnit(text string) rune {
+	unit, _ := strconv.ParseUint(text[:4], 16, 16)
+	return rune(unit)
+}
+
 // DecodeJSON parses text into nil, bool, string, Numeric, []any and map[string]any.
 func DecodeJSON(text string) (any, error) {
-	if !json.Valid(viewBytes(text)) {
-		return nil, sqlerror.New(sqlerror.InvalidTextRepresentation, "invalid input syntax for type json")
+	if err := checkJSONSyntax(text); err != nil {
+		return nil, err
 	}
 	decoder := jsonDecoder{remaining: text}
 	return decoder.decodeValue()
@@ -93,7 +134,6 @@ func (d *jsonDecoder) decodeValue() (any, error) {
 	}
 }
 
-// decodeString also rejects the character that text cannot hold.
 func (d *jsonDecoder) decodeString() (string, error) {
 	end, hasEscape := 1, false
 	for ; d.remaining[end] != '"'; end++ {
@@ -105,11 +145,11 @@ func (d *jsonDecoder) decodeString() (string, error) {
 	if !hasEscape {
 		return literal[1:end], nil
 	}
+	if err := CheckJSONEscapes(literal); err != nil {
+		return "", err
+	}
 	var text string
 	err := json.Unmarshal(viewBytes(literal), &text)
-	if strings.IndexByte(text, 0) >= 0 {
-		return "", sqlerror.New(sqlerror.UntranslatableCharacter, `unsupported Unicode escape sequence \u0000`)
-	}
 	return text, err
 }
 

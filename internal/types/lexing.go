@@ -54,7 +54,7 @@ func newSyntaxError(t Type, text string) *sqlerror.Error {
 // cutLetters splits text after its leading ASCII letters.
 func cutLetters(text string) (letters, rest string) {
 	length := 0
-	for length < len(text) && (text[length]|0x20)-'a' <= 'z'-'a' {
+	for length < len(text) && isLetter(text[length]) {
 		length++
 	}
 	return text[:length], text[length:]

@@ -4,6 +4,8 @@ import (
 	"encoding/hex"
 	"errors"
 	"math"
+	"math/big"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -72,9 +74,19 @@ func parseUnmodifiedText(t Type, text string, zone *time.Location) (Datum, error
 	case KindName:
 		text = truncateBytes(text, maxNameLength)
 	case KindInternalChar:
-		text = truncateBytes(text, 1)
+		text = parseInternalChar(text)
 	}
 	return NewString(text), nil
+}
+
+// parseInternalChar returns the first byte of text, or the byte for a backslash and three octal digits.
+func parseInternalChar(text string) string {
+	if len(text) == len(`\377`) && text[0] == '\\' {
+		if code, err := strconv.ParseUint(text[1:], 8, 9); err == nil {
+			return strings.TrimPrefix(string([]byte{byte(code)}), "\x00")
+		}
+	}
+	return text[:min(len(text), 1)]
 }
 
 const maxNameLength = 63
@@ -174,8 +186,9 @@ func parseUUID(text string) (Datum, error) {
 
 func parseBytea(text string) (Datum, error) {
 	if digits, isHex := strings.CutPrefix(text, `\x`); isHex {
-		decoded, err := hex.DecodeString(strings.Join(strings.Fields(digits), ""))
-		if err != nil {
+		groups := strings.Fields(digits)
+		decoded, err := hex.DecodeString(strings.Join(groups, ""))
+		if err != nil || slices.ContainsFunc(groups, func(group string) bool { return len(group)%2 != 0 }) {
 			return Null, sqlerror.New(sqlerror.InvalidParameterValue, "invalid hexadecimal data")
 		}
 		return NewString(string(decoded)), nil
@@ -239,6 +252,11 @@ func AppendText(buffer []byte, t Type, d Datum, zone *time.Location) []byte {
 		return appendUUID(buffer, viewBytes(d.text))
 	case KindBytea:
 		return hex.AppendEncode(append(buffer, `\x`...), viewBytes(d.text))
+	case KindInternalChar:
+		if d.text != "" && d.text[0] >= utf8.RuneSelf {
+			return strconv.AppendUint(append(buffer, '\\'), uint64(d.text[0]), 8)
+		}
+		return append(buffer, d.text...)
 	case KindChar:
 		padding := max(t.MaxLength()-utf8.RuneCountInString(d.text), 0)
 		return append(append(buffer, d.text...), strings.Repeat(" ", padding)...)
@@ -259,11 +277,34 @@ func appendFloat(buffer []byte, value float64, bitSize int, exponentThreshold fl
 		return append(buffer, "Infinity"...)
 	case math.IsInf(value, -1):
 		return append(buffer, "-Infinity"...)
-	case magnitude >= exponentThreshold || (magnitude < lowerThreshold && magnitude != 0):
+	case magnitude >= exponentThreshold:
+		return appendLargeFloat(buffer, value, bitSize)
+	case magnitude < lowerThreshold && magnitude != 0:
 		return strconv.AppendFloat(buffer, value, 'e', -1, bitSize)
 	default:
 		return strconv.AppendFloat(buffer, value, 'f', -1, bitSize)
 	}
+}
+
+// appendLargeFloat avoids a text such as 1e+23, which is exactly halfway between two floats and so
+// parses back only by the rule for ties. PostgreSQL prints further digits then.
+func appendLargeFloat(buffer []byte, value float64, bitSize int) []byte {
+	start, mantissaBits := len(buffer), 53
+	if bitSize == 32 {
+		mantissaBits = 24
+	}
+	buffer = strconv.AppendFloat(buffer, value, 'e', -1, bitSize)
+	// A tie is an integer, and an odd one of mantissaBits+1 bits times a power of two.
+	for math.Abs(value) >= math.Ldexp(1, mantissaBits) {
+		text := string(buffer[start:])
+		exact, _, err := big.ParseFloat(text, 10, uint(2*mantissaBits), big.ToZero)
+		if err != nil || exact.Acc() != big.Exact || int(exact.MinPrec()) != mantissaBits+1 {
+			break
+		}
+		mantissa, _, _ := strings.Cut(strings.TrimPrefix(text, "-"), "e")
+		buffer = strconv.AppendFloat(buffer[:start], value, 'e', max(len(mantissa)-1, 1), bitSize)
+	}
+	return buffer
 }
 
 func appendUUID(buffer, uuid []byte) []byte {

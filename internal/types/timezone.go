@@ -1,58 +1,49 @@
 package types
 
 import (
-	"regexp"
+	"cmp"
 	"strings"
 	"time"
 
 	"tessel/internal/sqlerror"
 )
 
-// abbreviationOffsets holds the minutes east of UTC of common zone abbreviations.
-var abbreviationOffsets = map[string]int{
-	"Z": 0, "ZULU": 0, "UT": 0, "UTC": 0, "GMT": 0, "WET": 0, "BST": 60, "CET": 60, "CEST": 120, "EET": 120, "EEST": 180,
-	"MSK": 180, "IST": 120, "SGT": 480, "HKT": 480, "JST": 540, "KST": 540, "AEST": 600, "AEDT": 660, "NZST": 720,
-	"NZDT": 780, "BRT": -180, "AST": -240, "ADT": -180, "EST": -300, "EDT": -240, "CST": -360, "CDT": -300,
-	"MST": -420, "MDT": -360, "PST": -480, "PDT": -420, "AKST": -540, "AKDT": -480, "HST": -600,
-}
-
-var posixZonePattern = regexp.MustCompile(`^([A-Za-z]{3,}|<[^>]+>)?([+-]?)(\d{1,2})(?::([0-5]\d))?(?::([0-5]\d))?$`)
-
-// LoadTimeZone returns the zone for an IANA name, an abbreviation, or a POSIX
+// LoadTimeZone returns the zone for an IANA name, or else for an abbreviation, or for a POSIX
 // offset such as "UTC+3" or "<+05>-05", whose sign is positive west of Greenwich.
 // LoadTimeZone(zone.String()) returns an equivalent zone.
 func LoadTimeZone(name string) (*time.Location, error) {
 	upper := strings.ToUpper(name)
-	if upper == "UTC" || upper == "ETC/UTC" {
+	if upper == "UTC" {
 		return time.UTC, nil
-	}
-	if minutes, ok := abbreviationOffsets[upper]; ok {
-		return time.FixedZone(upper, minutes*60), nil
 	}
 	loaders, err := getZoneLoaders()
 	if err != nil {
 		return nil, err
 	}
+	if region, ok := regionalAbbreviations[upper]; ok {
+		upper = strings.ToUpper(region)
+	}
 	if load := loaders[upper]; load != nil {
 		return load()
 	}
-	if match := posixZonePattern.FindStringSubmatch(name); match != nil {
-		seconds := int(parseDigits(match[3])*3600 + parseDigits(match[4])*60 + parseDigits(match[5]))
-		if match[2] != "-" {
-			seconds = -seconds
-		}
-		return time.FixedZone(upper, seconds), nil
+	if zone := cmp.Or(abbreviationZones[upper], parsePOSIXZone(upper)); zone != nil {
+		return zone, nil
 	}
 	return nil, sqlerror.New(sqlerror.InvalidParameterValue, "time zone %q not recognized", name)
 }
 
-// GetZoneAbbreviation returns the abbreviation in a name that time.Time.Zone has returned, which
-// for a POSIX zone such as "<+05>-05" also holds the offset.
-func GetZoneAbbreviation(name string) string {
-	if match := posixZonePattern.FindStringSubmatch(name); match != nil && match[1] != "" {
-		return strings.Trim(match[1], "<>")
+// LoadSessionZone returns the zone for a value of the setting TimeZone. A number
+// or an interval is an offset east of Greenwich, and other text is for LoadTimeZone.
+func LoadSessionZone(text string) (*time.Location, error) {
+	if zone := parseOffsetZone(text); zone != nil {
+		return zone, nil
 	}
-	return name
+	return LoadTimeZone(text)
+}
+
+// GetZoneState returns the abbreviation of zone at a finite timestamptz, and its seconds east of UTC.
+func GetZoneState(timestamp int64, zone *time.Location) (abbreviation string, seconds int) {
+	return TimestampToTime(timestamp).In(zone).Zone()
 }
 
 // GetZoneOffset returns the microseconds by which zone is ahead of UTC at a
@@ -61,8 +52,34 @@ func GetZoneOffset(timestamp int64, zone *time.Location) int64 {
 	if zone == nil || zone == time.UTC || IsInfiniteTimestamp(timestamp) {
 		return 0
 	}
-	_, seconds := TimestampToTime(timestamp).In(zone).Zone()
+	_, seconds := GetZoneState(timestamp, zone)
 	return int64(seconds) * MicrosecondsPerSecond
+}
+
+// GetZonePeriod returns timestamps with start <= timestamp < end between which the offset of zone is constant.
+func GetZonePeriod(timestamp int64, zone *time.Location) (start, end int64) {
+	getBounds := func(timestamp int64) (start, end int64) {
+		instant := TimestampToTime(timestamp).In(zone)
+		start, end = MinTimestamp, MaxTimestamp+1
+		first, last := instant.ZoneBounds()
+		if !first.IsZero() && first.After(TimestampToTime(start)) {
+			start = TimestampFromTime(first)
+		}
+		if !last.IsZero() && last.Before(TimestampToTime(end)) {
+			end = TimestampFromTime(last)
+		}
+		return start, end
+	}
+	// Where a rule applies, ZoneBounds may report a start before the last listed transition, and it ends
+	// a leap year one day early. An end is never too late, so follow the periods from that start.
+	for start, _ = getBounds(timestamp); start <= timestamp; start = end {
+		if _, end = getBounds(start); end > timestamp {
+			return start, end
+		} else if end <= start {
+			break
+		}
+	}
+	return timestamp, timestamp + 1
 }
 
 // ToLocal converts a timestamptz to the timestamp that clocks in zone show.
@@ -81,5 +98,10 @@ func FromLocal(local int64, zone *time.Location) int64 {
 	if GetZoneOffset(local-laterOffset, zone) == laterOffset {
 		return local - laterOffset
 	}
-	return local - GetZoneOffset(local-MicrosecondsPerDay, zone)
+	timestamp := local - GetZoneOffset(local-MicrosecondsPerDay, zone)
+	if zone == moscowStandardTime {
+		// An abbreviation has the meaning that it has at the instant, even for a skipped time.
+		return local - GetZoneOffset(timestamp, zone)
+	}
+	return timestamp
 }

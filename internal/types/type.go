@@ -43,9 +43,12 @@ const (
 	KindRegNamespace
 	// KindRegProc holds the name of a function, because functions have no object IDs.
 	KindRegProc
-	// The kinds below occur only with IsArray. See tuple.go.
+	// The next two kinds occur only with IsArray. See tuple.go.
 	KindInt2Vector
 	KindExpandedElement
+	// KindPaddedChar is the type bpchar of an expression whose values may differ in length. Unlike those of KindChar,
+	// its datums include their trailing spaces, so they do not compare as SQL does. No table has such a column.
+	KindPaddedChar
 	kindCount
 )
 
@@ -141,6 +144,7 @@ var kinds = [kindCount]kindProperties{
 	KindText:            {"text", "text", 25, 1009, -1, ClassString, CategoryString},
 	KindVarchar:         {"varchar", "character varying", 1043, 1015, -1, ClassString, CategoryString},
 	KindChar:            {"bpchar", "character", 1042, 1014, -1, ClassString, CategoryString},
+	KindPaddedChar:      {"bpchar", "character", 1042, 1014, -1, ClassString, CategoryString},
 	KindName:            {"name", "name", 19, 1003, 64, ClassString, CategoryString},
 	KindUUID:            {"uuid", "uuid", 2950, 2951, 16, ClassString, CategoryUser},
 	KindBytea:           {"bytea", "bytea", 17, 1001, -1, ClassString, CategoryUser},
@@ -172,6 +176,14 @@ func ListTypes() []Type {
 		}
 	}
 	return all
+}
+
+// WithoutPadding returns t with KindChar in place of KindPaddedChar.
+func (t Type) WithoutPadding() Type {
+	if t.Kind == KindPaddedChar {
+		t.Kind = KindChar
+	}
+	return t
 }
 
 // LookupOID returns the type with PostgreSQL's object ID oid.

@@ -2,6 +2,7 @@ package parser
 
 import (
 	"strconv"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 )
@@ -15,6 +16,12 @@ func FormatOption(argument *pg.Node) string {
 		return strconv.FormatBool(value.Boolean.Boolval)
 	case *pg.Node_Integer:
 		return strconv.Itoa(int(value.Integer.Ival))
+	case *pg.Node_Float:
+		return value.Float.Fval
+	case *pg.Node_AStar:
+		return "*"
+	case *pg.Node_List:
+		return strings.Join(ListNames(value.List.Items), ".")
 	default:
 		return argument.GetString_().GetSval()
 	}

@@ -130,17 +130,29 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 			}
 		}
 	}
-	call := must(plan.ResolveAggregate(b.resolver, name, arguments))
-	isExtreme := call.Function == plan.Min || call.Function == plan.Max
-	if isExtreme || call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
+	call, convertResult := b.resolveAggregate(name, arguments)
+	if call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
+		rejectComparisonKeys(name, call.Arguments)
+	}
+	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
+	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
+	return convertResult(b.addAggregate(s, call))
+}
+
+// resolveAggregate returns the call of a plain or window aggregate, and the conversion that its result column needs.
+func (b *binder) resolveAggregate(name string, arguments []*expr.Expr) (call plan.AggregateCall, convertResult logical.Rewriter) {
+	if (name == "min" || name == "max") && len(arguments) == 1 && arguments[0].Type == (types.Type{Kind: types.KindPaddedChar}) {
+		return must(plan.ResolveAggregate(b.resolver, name, []*expr.Expr{expr.MarkPadding(arguments[0])})), expr.UnmarkPadding
+	}
+	isPadded := len(arguments) > 0 && arguments[len(arguments)-1].Type.Kind == types.KindPaddedChar
+	rejectIf(isPadded && slices.Contains([]string{"min", "max", "mode", "percentile_disc"}, name), name+" over character values of different lengths")
+	if call = must(plan.ResolveAggregate(b.resolver, name, arguments)); call.Function == plan.Min || call.Function == plan.Max {
 		rejectComparisonKeys(name, call.Arguments)
 	}
 	if call.Type.Kind == types.KindChar {
 		call.Type.Modifier = call.Arguments[len(call.Arguments)-1].Type.Modifier // The length determines the padding.
 	}
-	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
-	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
-	return b.addAggregate(s, call)
+	return call, func(result *expr.Expr) *expr.Expr { return result }
 }
 
 // isArrayAggregate reports whether name is an aggregate with an array form.

@@ -9,6 +9,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
+	"tessel/internal/types"
 )
 
 func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relation {
@@ -21,13 +22,29 @@ func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relati
 	default:
 	}
 	keyword := strings.TrimPrefix(statement.Op.String(), "SETOP_")
-	result := b.combineRelations(operation, keyword, b.bindSelect(outer, statement.Larg), b.bindSelect(outer, statement.Rarg))
+	left := b.bindSelect(outer, statement.Larg)
+	result := b.combineRelations(operation, keyword, left, b.bindSelect(outer, statement.Rarg))
 	if operation.Kind != logical.Union {
 		rejectComparisonKeys(keyword, listValues(result.columns))
+		for i, column := range result.columns {
+			result.columns[i].value = b.restoreLeftPadding(keyword, column.value, left.columns[i].value)
+		}
 	} else if !statement.All {
 		requireComparable(listValues(result.columns)...)
 		result.node = removeDuplicates(result.node, listValues(result.columns))
 	}
+	return result
+}
+
+// restoreLeftPadding gives a char result of INTERSECT or EXCEPT the length of left, from which its values come.
+func (b *binder) restoreLeftPadding(keyword string, result, left *expr.Expr) *expr.Expr {
+	if result.Type.Kind != types.KindChar || result.Type == left.Type {
+		return result
+	}
+	if left.Type.Kind == types.KindChar {
+		return must(b.resolver.Coerce(result, left.Type, expr.Assignment))
+	}
+	rejectIf(left.Type.Kind == types.KindPaddedChar, keyword+" of character values whose left side mixes lengths")
 	return result
 }
 

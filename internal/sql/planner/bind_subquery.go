@@ -214,10 +214,14 @@ func (b *binder) deferScalars(subquery *logical.Node, values ...*expr.Expr) []*e
 func (b *binder) collectArray(subquery *logical.Node, element *expr.Expr) *expr.Expr {
 	rejectIf(element.Type.IsArray, "a multidimensional array")
 	arrayType := element.Type.WithoutModifier().Array()
+	if element.Type.Kind == types.KindChar {
+		arrayType = element.Type.Array() // The length determines the padding.
+	}
 	if !b.isCorrelated(subquery) {
 		return b.addInitPlan(plan.InitPlanArray, arrayType, subquery, element)
 	}
 	call := must(plan.ResolveAggregate(b.resolver, string(plan.ArrayAgg), []*expr.Expr{element}))
+	call.Type = arrayType
 	array := b.columns.NewColumn(call.Type)
 	aggregate := logical.New(logical.Aggregate{Calls: []plan.AggregateCall{call}}, []*expr.Expr{array}, subquery)
 	return b.deferScalars(aggregate, must(b.resolver.Coalesce(array, expr.NewConstant(types.NewArray(nil), arrayType))))[0]

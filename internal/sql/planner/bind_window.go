@@ -88,7 +88,13 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	rejectIf(len(node.AggOrder) > 0 || plan.AggregateFunction(name).IsOrderedSet(), "an ordered aggregate as a window function")
 	rejectIf(node.AggFilter != nil && plan.IsWindowFunction(name), "FILTER on a window function that is not an aggregate")
 	inner := s.enterClause("another window function call", subqueries|aggregates)
-	call := must(plan.ResolveWindowCall(b.resolver, name, b.bindExpressions(inner, node.Args)))
+	var call plan.WindowCall
+	convertResult := func(result *expr.Expr) *expr.Expr { return result }
+	if arguments := b.bindExpressions(inner, node.Args); plan.IsAggregate(name) {
+		call.AggregateCall, convertResult = b.resolveAggregate(name, arguments)
+	} else {
+		call = must(plan.ResolveWindowCall(b.resolver, name, arguments))
+	}
 	call.Filter = b.bindCondition(inner, "FILTER", node.AggFilter)
 
 	definition := s.query.inheritWindow(node.Over)
@@ -97,7 +103,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	}
 	operator, frame := b.bindWindow(s, definition)
 	call.Frame = frame
-	return s.query.addWindowCall(b.columns, operator, call)
+	return convertResult(s.query.addWindowCall(b.columns, operator, call))
 }
 
 // bindWindow returns the partitioning, order and frame of definition.

@@ -129,17 +129,14 @@ func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 
 // resolveOutput converts a regclass or regnamespace to text, because the wire formats have no catalog to name it.
 func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
-	if expr.IsCatalogReference(value.Type) {
-		return must(b.resolver.Coerce(value, types.Text, expr.Explicit))
-	}
-	return b.resolveUnknown(value)
+	return must(b.resolver.ResolveCatalogNames(b.resolveUnknown(value)))
 }
 
 // describeColumns returns the names of columns with the types of values.
 func describeColumns(columns []namedValue, values []*expr.Expr) []Column {
 	described := make([]Column, len(columns))
 	for i, column := range columns {
-		described[i] = Column{column.name, values[i].Type}
+		described[i] = Column{column.name, values[i].Type.WithoutPadding()}
 	}
 	return described
 }

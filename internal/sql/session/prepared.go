@@ -192,6 +192,7 @@ func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 		if declaredTypes[i], err = planner.BindType(typeName.GetTypeName()); err != nil {
 			return err
 		}
+		declaredTypes[i] = declaredTypes[i].WithoutModifier()
 	}
 	inner := parser.Statement{Node: node.Query, Source: x.prepared.statement.Source}
 	return x.session.prepareStatement(x.ctx, node.Name, newStatement(inner, declaredTypes))

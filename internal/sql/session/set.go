@@ -1,8 +1,6 @@
 package session
 
 import (
-	"fmt"
-	"math"
 	"strconv"
 	"strings"
 
@@ -178,26 +176,11 @@ func formatSettingValue(node *pg.VariableSetStmt) (string, error) {
 			return "", sqlerror.Unsupported("SET %s to an expression", node.Name)
 		}
 		texts[i] = formatConstant(constant)
-		if hours, err := strconv.ParseFloat(texts[i], 64); err == nil && strings.EqualFold(node.Name, "timezone") {
-			texts[i] = formatOffsetZone(hours)
-		} else if node.Name == "search_path" {
+		if node.Name == "search_path" {
 			texts[i] = expr.QuoteIdentifier(texts[i])
 		}
 	}
 	return strings.Join(texts, ", "), nil
-}
-
-// formatOffsetZone returns the POSIX name of the zone that is hours east of UTC. POSIX offsets count westward.
-func formatOffsetZone(hours float64) string {
-	minutes := int(math.Round(math.Abs(hours) * 60))
-	offset := fmt.Sprintf("%02d", minutes/60)
-	if minutes%60 != 0 {
-		offset += fmt.Sprintf(":%02d", minutes%60)
-	}
-	if hours < 0 {
-		return "<-" + offset + ">+" + offset
-	}
-	return "<+" + offset + ">-" + offset
 }
 
 func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {

@@ -15,7 +15,6 @@ import (
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 
 	"tessel/internal/sql/parser"
@@ -56,11 +55,11 @@ type Layout struct {
 	// matchesHeader requires the header to name Columns.
 	matchesHeader bool
 	// charset is nil for UTF-8.
-	charset encoding.Encoding
+	charset *charmap.Charmap
 }
 
 // charsets holds the values of the ENCODING option, in lower case and without punctuation.
-var charsets = map[string]encoding.Encoding{
+var charsets = map[string]*charmap.Charmap{
 	"utf8": nil, "unicode": nil,
 	"latin1": charmap.ISO8859_1, "iso88591": charmap.ISO8859_1,
 	"latin2": charmap.ISO8859_2, "iso88592": charmap.ISO8859_2,

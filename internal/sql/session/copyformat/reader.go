@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 
+	"golang.org/x/text/transform"
+
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
@@ -40,7 +42,7 @@ type Reader struct {
 // NewReader returns a reader of the data in source.
 func NewReader(layout *Layout, source io.Reader) *Reader {
 	if layout.charset != nil {
-		source = layout.charset.NewDecoder().Reader(source)
+		source = transform.NewReader(source, newCharsetDecoder(layout.charset))
 	}
 	return &Reader{layout: layout, source: source}
 }

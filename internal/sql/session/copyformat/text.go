@@ -5,6 +5,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -102,6 +103,9 @@ func (r *Reader) readFields() error {
 	}
 	if line == endMarker {
 		return io.EOF
+	}
+	if r.layout.charset != nil && strings.Contains(line, string(utf8.RuneError)) {
+		return sqlerror.New(sqlerror.UntranslatableCharacter, "the line has a byte that is no character in encoding %q", r.layout.charset)
 	}
 	r.fields = r.fields[:0]
 	for {

@@ -188,7 +188,7 @@ func setAbandonment(values *Values, text string) {
 }
 
 func applyTimeZone(values *Values, text string) (string, error) {
-	zone, err := types.LoadTimeZone(text)
+	zone, err := types.LoadSessionZone(text)
 	if err != nil {
 		return "", err
 	}

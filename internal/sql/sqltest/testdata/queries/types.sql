@@ -25,7 +25,6 @@ SELECT array_agg(DISTINCT body) FROM documents;
 SELECT code, code LIKE 'a', code LIKE 'a___', code NOT ILIKE '% ', code ~ 'a$', code SIMILAR TO 'a *', code LIKE ANY (ARRAY['a', 'ab %']),
        octet_length(code), length(code), code || '|', concat(code, '|'), code = 'a', code::text LIKE 'a' FROM documents;
 SELECT min(code), max(code) FROM documents;
--- unsupported
 SELECT coalesce(code, 'x') LIKE 'x' FROM documents;
 SELECT ts AT TIME ZONE 'america/port-au-prince', ts AT TIME ZONE 'EST5EDT', ts AT TIME ZONE 'Etc/GMT+5', ts AT TIME ZONE 'UTC+3' FROM a;
 SELECT json_agg(t ORDER BY id), jsonb_agg(n ORDER BY id DESC) FILTER (WHERE f), json_agg(DISTINCT k), jsonb_agg(ts ORDER BY id) FROM a;
