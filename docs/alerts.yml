@@ -48,7 +48,7 @@ groups:
         expr: min(tessel_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: critical}
         annotations:
-          summary: A node certificate expires within 30 days, which stops the cluster. Rotate it.
+          summary: A node certificate or its authority expires within 30 days, which stops the cluster. Replace it.
 
   - name: tessel-latency
     rules:

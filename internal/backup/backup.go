@@ -70,7 +70,7 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if err != nil {
 		return "", err
 	}
-	if manifest.Catalog, err = destination.WriteFile(ctx, encodedImage); err != nil {
+	if manifest.Catalog, err = destination.WriteCatalog(ctx, encodedImage); err != nil {
 		return "", err
 	}
 	if manifest.Parts, err = j.exportSpans(ctx, reader.ReadTS(), image.ListSpans()); err != nil {

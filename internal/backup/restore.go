@@ -155,11 +155,10 @@ func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, restoration 
 		return err
 	}
 	defer transaction.Close()
-	var key keys.Key
+	transaction.AllowLargeRows()
 	for i := range rows.Len() {
 		row := rows.Get(i)
-		key = restoration.AppendNewKey(key[:0], row.Key)
-		if err := transaction.Put(key, row.Value); err != nil {
+		if err := restoration.TranslateRow(row.Key, row.Value, transaction.Put); err != nil {
 			return err
 		}
 	}

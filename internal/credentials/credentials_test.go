@@ -126,3 +126,21 @@ func TestMockVerifierLooksLikeARealOne(t *testing.T) {
 	require.Equal(t, secret.DeriveMock("ann"), secret.DeriveMock("ann"))
 	require.NotEqual(t, secret.DeriveMock("ann"), secret.DeriveMock("bob"))
 }
+
+func TestExpiryTimeIncludesTheAuthority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		directory, startTime := createDirectory(t), time.Now()
+		require.WithinDuration(t, startTime.Add(DefaultValidity), requireNode(t, directory).ExpiryTime, time.Hour)
+		time.Sleep(authorityValidity - year)
+		require.NoError(t, directory.Create(nil, DefaultValidity))
+		require.WithinDuration(t, startTime.Add(authorityValidity), requireNode(t, directory).ExpiryTime, time.Hour)
+	})
+}
+
+func TestPasswordsArePreparedAsByLibpq(t *testing.T) {
+	for password, expected := range map[string]string{
+		"a\u200bb": "a b", "a\u00a0b": "a b", "a\u00adb": "ab", "\u00ad": "\u00ad", "\u2168": "IX", "\u2168\x07": "\u2168\x07", "a\u0340": "a\u0340",
+	} {
+		require.Equal(t, expected, preparePassword(password), "%+q", password)
+	}
+}

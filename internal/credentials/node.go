@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 )
 
 // The users of the HTTP port.
@@ -22,6 +24,9 @@ type Node struct {
 	// AdministratorVerifier verifies the SQL password of Administrator.
 	AdministratorVerifier                  Verifier
 	HTTPAdminPassword, HTTPMetricsPassword string
+
+	// ExpiryTime is when Certificate or its authority expires, whichever is first.
+	ExpiryTime time.Time
 
 	authorities *x509.CertPool
 }
@@ -65,11 +70,20 @@ func loadNode(directory string) (*Node, error) {
 	return node, node.verifyCertificate()
 }
 
+// verifyCertificate also sets ExpiryTime.
 func (n *Node) verifyCertificate() error {
 	for _, usage := range []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth} {
 		options := x509.VerifyOptions{DNSName: NodeName, Roots: n.authorities, KeyUsages: []x509.ExtKeyUsage{usage}}
-		if _, err := n.Certificate.Leaf.Verify(options); err != nil {
+		chains, err := n.Certificate.Leaf.Verify(options)
+		if err != nil {
 			return fmt.Errorf("%s: %w", nodeCertificateName, err)
+		}
+		// The certificate is accepted as long as any chain is valid.
+		for _, chain := range chains {
+			earliest := slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) })
+			if earliest.NotAfter.After(n.ExpiryTime) {
+				n.ExpiryTime = earliest.NotAfter
+			}
 		}
 	}
 	return nil

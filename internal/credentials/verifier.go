@@ -9,8 +9,11 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 
 	"github.com/xdg-go/scram"
+	"github.com/xdg-go/stringprep"
+	"golang.org/x/text/unicode/norm"
 )
 
 // PostgreSQL's parameters.
@@ -26,17 +29,26 @@ type Verifier string
 
 // NewVerifier returns a verifier of password with a random salt.
 func NewVerifier(password string) (Verifier, error) {
-	client, err := scram.SHA256.NewClient("", password, "")
+	client, err := scram.SHA256.NewClientUnprepped("", preparePassword(password), "")
 	if err != nil {
-		// As in PostgreSQL, a password that SASLprep rejects is used unchanged.
-		if client, err = scram.SHA256.NewClientUnprepped("", password, ""); err != nil {
-			return "", err
-		}
+		return "", err
 	}
 	salt := make([]byte, saltLength)
 	_, _ = rand.Read(salt) // Documented never to fail.
 	stored, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: string(salt), Iters: iterationCount})
 	return formatVerifier(salt, stored.StoredKey, stored.ServerKey), err
+}
+
+// preparePassword applies SASLprep as libpq does: U+200B becomes a space, the checks precede the
+// normalization, and a password that is rejected or becomes empty is used unchanged.
+func preparePassword(password string) string {
+	profile := stringprep.SASLprep
+	profile.Normalize = false
+	mapped, err := profile.Prepare(strings.ReplaceAll(password, "\u200b", " "))
+	if err != nil || mapped == "" {
+		return password
+	}
+	return norm.NFKC.String(mapped)
 }
 
 func formatVerifier(salt, storedKey, serverKey []byte) Verifier {

@@ -122,8 +122,8 @@ func (n *node) reportCredentials() {
 		return
 	}
 	promauto.With(n.registry).NewGauge(prometheus.GaugeOpts{
-		Name: "tessel_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate expires.",
-	}).Set(float64(n.config.Credentials.Certificate.Leaf.NotAfter.Unix()))
+		Name: "tessel_certificate_expiry_timestamp_seconds", Help: "Unix time at which the node's certificate or its authority expires.",
+	}).Set(float64(n.config.Credentials.ExpiryTime.Unix()))
 }
 
 func (n *node) listen(network transport.Network, address string) (net.Listener, error) {

@@ -28,7 +28,12 @@ type writeBuffer struct {
 	arena []byte
 	// sizeBytes counts overwritten mutations too, because their blocks stay allocated.
 	sizeBytes int
+	// allowsLargeRows lifts MaxRowBytes.
+	allowsLargeRows bool
 }
+
+// AllowLargeRows lifts MaxRowBytes for a transaction without savepoints that copies stored rows, which increments may have grown.
+func (t *Transaction) AllowLargeRows() { t.buffer.allowsLargeRows = true }
 
 func (b *writeBuffer) clone() writeBuffer {
 	if b.mutations == nil {
@@ -64,7 +69,7 @@ func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 	switch {
 	case len(mutation.Key) > MaxKeyBytes:
 		return &TooLargeError{Subject: "key", SizeBytes: len(mutation.Key), LimitBytes: MaxKeyBytes}
-	case len(mutation.Value) > MaxRowBytes:
+	case len(mutation.Value) > MaxRowBytes && !b.allowsLargeRows:
 		return &TooLargeError{Subject: "row", SizeBytes: len(mutation.Value), LimitBytes: MaxRowBytes}
 	case sizeBytes > MaxTransactionBytes:
 		return &TooLargeError{Subject: "transaction", SizeBytes: sizeBytes, LimitBytes: MaxTransactionBytes}

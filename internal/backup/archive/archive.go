@@ -19,8 +19,10 @@ import (
 
 // storage holds the files of one backup. A missing file is an error that wraps fs.ErrNotExist.
 type storage interface {
-	// prepare creates the location if necessary, and reports whether it holds no file.
-	prepare(ctx context.Context) (isEmpty bool, err error)
+	// prepare creates the location if necessary.
+	prepare() error
+	// hasFile reports whether a file other than exceptName has a name that starts with prefix.
+	hasFile(ctx context.Context, prefix, exceptName string) (bool, error)
 	// write returns once the file is durable.
 	write(ctx context.Context, name string, content []byte) error
 	read(ctx context.Context, name string) ([]byte, error)
@@ -95,19 +97,42 @@ func (a *Archive) Close() {
 
 // Create prepares the location of a new backup, and fails unless it is empty.
 func (a *Archive) Create(ctx context.Context) error {
-	isEmpty, err := a.storage.prepare(ctx)
-	if err == nil && !isEmpty {
+	if err := a.storage.prepare(); err != nil {
+		return convertError(ctx, "create", "the location", err)
+	}
+	return a.checkUnused(ctx, "", "")
+}
+
+// checkUnused fails if a file other than ownName has a name that starts with prefix.
+func (a *Archive) checkUnused(ctx context.Context, prefix, ownName string) error {
+	isUsed, err := a.storage.hasFile(ctx, prefix, ownName)
+	if err == nil && isUsed {
 		return sqlerror.New(sqlerror.ObjectInUse, "the backup location is not empty").WithHint("Give each backup a new directory or prefix.")
 	}
 	return convertError(ctx, "create", "the location", err)
+}
+
+// WriteCatalog stores the first data file of a backup, which claims the location. Each backup writes its catalog
+// before it looks for another, so at most one of those that started together continues.
+func (a *Archive) WriteCatalog(ctx context.Context, content []byte) (File, error) {
+	const prefix = "catalog-"
+	file, err := a.writeFile(ctx, prefix, content)
+	if err != nil {
+		return file, err
+	}
+	return file, a.checkUnused(ctx, prefix, file.Name)
 }
 
 func computeChecksum(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
 
 // WriteFile stores content in a new data file.
 func (a *Archive) WriteFile(ctx context.Context, content []byte) (File, error) {
+	return a.writeFile(ctx, "", content)
+}
+
+func (a *Archive) writeFile(ctx context.Context, prefix string, content []byte) (File, error) {
 	compressed := a.encoder.EncodeAll(content, nil)
-	file := File{Name: strings.ToLower(rand.Text()) + ".zst", SizeBytes: int64(len(compressed)), SHA256: computeChecksum(compressed)}
+	file := File{Name: prefix + strings.ToLower(rand.Text()) + ".zst", SizeBytes: int64(len(compressed)), SHA256: computeChecksum(compressed)}
 	return file, convertError(ctx, "write", file.Name, a.storage.write(ctx, file.Name, compressed))
 }
 

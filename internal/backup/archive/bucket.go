@@ -14,19 +14,26 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
 
 const (
-	bucketScheme  = "s3://"
+	bucketScheme = "s3://"
+	// defaultRegion signs the requests to an endpoint whose host name has no region.
 	defaultRegion = "us-east-1"
+	// maxDownloadCount bounds the downloads of one file. The client repeats only a request that fails before its body.
+	maxDownloadCount = 8
+	// firstDownloadDelay precedes the second download, and doubles for each further one.
+	firstDownloadDelay = 50 * time.Millisecond
 	// requestTimeout bounds the transfer of one file, with the client's retries.
 	requestTimeout = 5 * time.Minute
 )
 
 // bucket is a storage under a prefix of an S3 bucket. It uses only the endpoint and the keys of its
-// location: no default endpoint, no environment and no instance metadata.
+// location: no default endpoint, no keys from the environment and no instance metadata.
 type bucket struct {
 	client    *minio.Client
 	transport *http.Transport
@@ -42,7 +49,7 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 	}
 	options := parsed.Query()
 	endpoint, err := url.Parse(options.Get("endpoint"))
-	region := cmp.Or(options.Get("region"), defaultRegion)
+	region := options.Get("region")
 	options.Del("endpoint")
 	options.Del("region")
 	switch {
@@ -52,6 +59,9 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 		return nil, newLocationError("it may have no user, and no options but endpoint and region")
 	case location.GetAccessKeyId() == "" || location.GetSecretAccessKey() == "":
 		return nil, newLocationError("a bucket needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in the environment of the command")
+	}
+	if region, err = chooseRegion(*endpoint, region); err != nil {
+		return nil, err
 	}
 	opened := &bucket{name: parsed.Host, prefix: strings.TrimPrefix(strings.Trim(parsed.Path, "/")+"/", "/")}
 	isSecure := endpoint.Scheme == "https"
@@ -68,13 +78,27 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 	return opened, nil
 }
 
-func (b *bucket) prepare(ctx context.Context) (isEmpty bool, err error) {
+// chooseRegion refuses a region that contradicts an AWS endpoint, whose host the client would replace by that of the region.
+func chooseRegion(endpoint url.URL, region string) (string, error) {
+	hostRegion := s3utils.GetRegionFromURL(endpoint)
+	if region != "" && hostRegion != "" && region != hostRegion {
+		return "", newLocationError("its region is not the one in the host name of its endpoint")
+	}
+	return cmp.Or(region, hostRegion, defaultRegion), nil
+}
+
+func (*bucket) prepare() error { return nil }
+
+// hasFile ignores the marker that some tools store for an empty directory.
+func (b *bucket) hasFile(ctx context.Context, prefix, exceptName string) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix, Recursive: true, MaxKeys: 1}) {
-		return false, object.Err
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: 2}) {
+		if object.Err != nil || object.Key != b.prefix+exceptName {
+			return true, object.Err
+		}
 	}
-	return true, ctx.Err()
+	return false, ctx.Err()
 }
 
 func (b *bucket) write(ctx context.Context, name string, content []byte) error {
@@ -88,12 +112,17 @@ func (b *bucket) write(ctx context.Context, name string, content []byte) error {
 func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, convertMissingObject(err)
+	for downloadCount := 1; ; downloadCount++ {
+		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return nil, convertMissingObject(err)
+		}
+		content, err := io.ReadAll(body)
+		err = errors.Join(err, body.Close())
+		if err == nil || downloadCount == maxDownloadCount || !timeutil.Sleep(ctx, firstDownloadDelay<<(downloadCount-1)) {
+			return content, err
+		}
 	}
-	content, err := io.ReadAll(body)
-	return content, errors.Join(err, body.Close())
 }
 
 func (b *bucket) getSize(ctx context.Context, name string) (int64, error) {

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,12 +18,23 @@ type directory struct {
 	path string
 }
 
-func (d directory) prepare(context.Context) (isEmpty bool, err error) {
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
-		return false, err
+// prepare creates each missing directory of the path, and syncs its parent.
+func (d directory) prepare() error {
+	parent := directory{fs: d.fs, path: d.fs.PathDir(d.path)}
+	if _, err := d.fs.Stat(parent.path); errors.Is(err, fs.ErrNotExist) {
+		if err := parent.prepare(); err != nil {
+			return err
+		}
 	}
+	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+		return err
+	}
+	return d.syncDirectory(parent.path)
+}
+
+func (d directory) hasFile(_ context.Context, prefix, exceptName string) (bool, error) {
 	names, err := d.fs.List(d.path)
-	return len(names) == 0, errors.Join(err, d.syncDirectory(d.fs.PathDir(d.path)))
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, prefix) && name != exceptName }), err
 }
 
 func (d directory) write(_ context.Context, name string, content []byte) error {

@@ -121,9 +121,13 @@ func (a *Archive) ReadManifest(ctx context.Context) (*Manifest, error) {
 	if err := json.Unmarshal(encoded, &stored); err != nil {
 		return nil, NewDamageError("%s: %v", ManifestName, err)
 	}
+	if stored.FormatVersion < 1 {
+		return nil, NewDamageError("%s has no format version", ManifestName)
+	}
 	if stored.FormatVersion != formatVersion {
 		return nil, sqlerror.New(sqlerror.FeatureNotSupported,
-			"the backup has format version %d, and this binary reads version %d", stored.FormatVersion, formatVersion)
+			"the backup has format version %d, and this binary reads version %d", stored.FormatVersion, formatVersion).
+			WithHint("A newer release wrote it, or the version in %s is damaged.", ManifestName)
 	}
 	manifest := &Manifest{}
 	if computeChecksum(stored.Content) != stored.SHA256 || json.Unmarshal(stored.Content, manifest) != nil {

@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -133,6 +134,9 @@ func encodeValue(value any) ([]byte, error) {
 	return append([]byte{formatVersion}, encoded...), err
 }
 
+// valueDecoder has no limit of elements, because the image of a backup lists all relations. Its options are valid.
+var valueDecoder, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+
 // decodeValue leaves target unchanged if encoded is nil, the value of an absent key.
 func decodeValue(encoded []byte, target any) error {
 	if encoded == nil {
@@ -141,7 +145,7 @@ func decodeValue(encoded []byte, target any) error {
 	if len(encoded) == 0 || encoded[0] != formatVersion {
 		return fmt.Errorf("catalog value does not have format version %d", formatVersion)
 	}
-	return cbor.Unmarshal(encoded[1:], target)
+	return valueDecoder.Unmarshal(encoded[1:], target)
 }
 
 func readValue(ctx context.Context, transaction *txn.Transaction, key keys.Key, target any) error {

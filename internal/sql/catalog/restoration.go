@@ -20,9 +20,12 @@ type Restoration struct {
 	catalog *Catalog
 	image   *Image
 	// newIDs maps each ID that the image defines.
-	newIDs    map[keys.TableID]keys.TableID
-	recordKey keys.Key
-	hold      metaclient.Hold
+	newIDs map[keys.TableID]keys.TableID
+	// oldIDs is the inverse of newIDs. translators has the tables with regclass columns, by the old IDs of their rows and indexes.
+	oldIDs      map[keys.TableID]keys.TableID
+	translators map[keys.TableID]*rowTranslator
+	recordKey   keys.Key
+	hold        metaclient.Hold
 }
 
 // restorationRecord is a value of restorationsTableID. Publication and abandonment both delete it, so only one happens.
@@ -52,6 +55,7 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)
 	}
+	r.prepareTranslators()
 	var record restorationRecord
 	for _, id := range image.listStorageIDs() {
 		record.StorageIDs = append(record.StorageIDs, r.newIDs[id])
@@ -137,11 +141,7 @@ func (r *Restoration) Publish(ctx context.Context) error {
 func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	relation.ID = r.newIDs[relation.ID]
 	if relation.Table != nil {
-		relation.Table = relation.Table.Clone()
-		relation.Table.ID = r.newIDs[relation.Table.ID]
-		for i := range relation.Table.Indexes {
-			relation.Table.Indexes[i].ID = r.newIDs[relation.Table.Indexes[i].ID]
-		}
+		relation.Table = r.translateTable(relation.Table)
 	} else if old := relation.Sequence; old != nil {
 		relation.Sequence = new(*old)
 		relation.Sequence.CounterID, relation.Sequence.OwnerID = r.newIDs[old.CounterID], r.newIDs[old.OwnerID]

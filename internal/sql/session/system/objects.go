@@ -34,7 +34,7 @@ var schemaOIDs = map[string]int64{catalogSchema: 11, UserSchema: 2200, informati
 
 // The object ID of a stored relation is its ID shifted left. The low bits number its parts.
 const (
-	partBits       = 8
+	partBits       = catalog.OIDPartBits
 	defaultPart    = 1
 	firstCheckPart = 2
 	// Each index has two parts: itself and its constraint.
