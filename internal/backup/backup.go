@@ -42,6 +42,8 @@ type Job struct {
 	// FS has the directory that Location may name.
 	FS       vfs.FS
 	Location *protocol.BackupLocation
+	// ReadTS is the time whose state Create saves, or 0 for the present.
+	ReadTS protocol.Timestamp
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)
 }
@@ -56,7 +58,7 @@ func (j Job) Create(ctx context.Context) (summary string, err error) {
 	if err := destination.Create(ctx); err != nil {
 		return "", err
 	}
-	reader, err := j.Transactions.Begin(ctx)
+	reader, err := j.beginReader(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -165,4 +167,11 @@ func describeBackup(manifest *archive.Manifest, image *catalog.Image) string {
 	}
 	return fmt.Sprintf("%d relations as of %s: %s rows and index entries, %s, compressed to %s", len(image.Relations),
 		manifest.Time.Format(time.RFC3339Nano), humanize.Comma(rowCount), humanize.IBytes(uint64(rowBytes)), humanize.IBytes(uint64(fileBytes)))
+}
+
+func (j Job) beginReader(ctx context.Context) (*txn.Transaction, error) {
+	if j.ReadTS == 0 {
+		return j.Transactions.Begin(ctx)
+	}
+	return j.Transactions.BeginInPast(ctx, j.ReadTS)
 }

@@ -232,7 +232,7 @@ func TestGrantDoesNotExposeWhatWasRemovedBeforeIt(t *testing.T) {
 		f.first.run("CREATE USER ann")
 		historical, open := f.connectAs("ann"), f.connectAs("ann")
 		historical.run("SET tessel.read_timestamp = " + f.first.run("SHOW tessel.last_commit_timestamp"))
-		open.run("BEGIN; SELECT 1")
+		open.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
 		f.first.run("ALTER TABLE accounts DROP balance; GRANT SELECT ON accounts TO ann")
 		f.connectAs("ann").requireResult("SELECT count(*) FROM accounts", "3")
 		historical.requireDenied(readBalance)

@@ -66,7 +66,7 @@ func TestConcurrentInsertOfOneKey(t *testing.T) {
 
 func TestTransactionReadsOneSnapshot(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.first.requireResult("BEGIN; "+readBalance, "100")
+		f.first.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+readBalance, "100")
 		f.second.run(addToBalance + "; INSERT INTO accounts VALUES (4, 1)")
 		f.first.requireResult("SELECT sum(balance) FROM accounts", "300")
 		f.first.requireResult("COMMIT; SELECT sum(balance) FROM accounts", "302")

@@ -13,6 +13,9 @@ import (
 // ErrBelowSafePoint reports a timestamp whose versions may have been garbage collected.
 var ErrBelowSafePoint = errors.New("the timestamp is below the GC safe point")
 
+// maxReportDelay is far above the time that a hold takes to reach the meta group with a heartbeat.
+const maxReportDelay = 10 * time.Second
+
 type holdRegistry struct {
 	mutex sync.Mutex
 	// counts has the number of holds on each timestamp. No value is 0.
@@ -20,6 +23,8 @@ type holdRegistry struct {
 	// safePoint and retention are the values of the last heartbeat response.
 	safePoint protocol.Timestamp
 	retention time.Duration
+	// waiters has a channel for each call of ConfirmHold. The first heartbeat that is sent after it closes it.
+	waiters []chan struct{}
 }
 
 // Hold keeps the GC safe point at or below a timestamp.
@@ -39,6 +44,29 @@ func (c *Client) HoldSafePoint(timestamp protocol.Timestamp) (Hold, error) {
 	}
 	c.holds.counts[timestamp]++
 	return Hold{registry: &c.holds, timestamp: timestamp}, nil
+}
+
+// ConfirmHold follows HoldSafePoint for a timestamp of the past. If the safe point may pass that before a heartbeat
+// reports the hold, it waits for the heartbeat, and fails with ErrBelowSafePoint if that has happened.
+func (c *Client) ConfirmHold(ctx context.Context, timestamp protocol.Timestamp) error {
+	now, err := c.GetTimestamp(ctx)
+	if retention := c.Retention(); err != nil || timestamp > now.Add(min(maxReportDelay, retention/2)-retention) {
+		return err
+	}
+	reported := make(chan struct{})
+	c.holds.mutex.Lock()
+	c.holds.waiters = append(c.holds.waiters, reported)
+	c.holds.mutex.Unlock()
+	select {
+	case <-reported:
+	case <-time.After(UnavailableTimeout):
+		return ErrUnavailable
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	hold, err := c.HoldSafePoint(timestamp)
+	hold.Release()
+	return err
 }
 
 // Release ends the hold. It does nothing on a zero or released Hold.
@@ -64,9 +92,10 @@ func (c *Client) Retention() time.Duration {
 	return c.holds.retention
 }
 
-// SendHeartbeat adds the client's oldest hold to request, and sends it.
+// SendHeartbeat adds the client's oldest hold to request, and sends it. Its calls must not overlap.
 func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
-	request.HeldTimestamp = uint64(c.holds.findOldest())
+	heldTimestamp, waiterCount := c.holds.findOldest()
+	request.HeldTimestamp = uint64(heldTimestamp)
 	response, err := Call(ctx, c, protocol.Heartbeat, request)
 	if err != nil {
 		return nil, err
@@ -77,18 +106,21 @@ func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatR
 	defer c.holds.mutex.Unlock()
 	c.holds.safePoint = max(c.holds.safePoint, protocol.Timestamp(response.SafePoint))
 	c.holds.retention = time.Duration(response.RetentionNanoseconds)
+	for _, reported := range c.holds.waiters[:waiterCount] {
+		close(reported)
+	}
+	c.holds.waiters = c.holds.waiters[waiterCount:]
 	return response, nil
 }
 
-// findOldest returns the oldest held timestamp, or 0.
-func (r *holdRegistry) findOldest() protocol.Timestamp {
+// findOldest returns the oldest held timestamp, or 0, and the number of waiters whose holds that includes.
+func (r *holdRegistry) findOldest() (oldest protocol.Timestamp, waiterCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var oldest protocol.Timestamp
 	for timestamp := range r.counts {
 		if oldest == 0 || timestamp < oldest {
 			oldest = timestamp
 		}
 	}
-	return oldest
+	return oldest, len(r.waiters)
 }

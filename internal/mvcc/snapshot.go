@@ -104,14 +104,17 @@ func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 	}
 }
 
-// HasExclusiveLock reports whether a put or a deletion is among the view's locks.
-func (v *View) HasExclusiveLock() bool {
+// HasCommitAfter reports whether a transaction that committed in (afterTS, ReadTS] has written in the view's span.
+// It resets iterator. commitTimestamps is as in BuildPatches.
+func (v *View) HasCommitAfter(iterator *Iterator, afterTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (bool, error) {
 	for _, run := range v.locks {
-		for i := run.from; i < run.to; i++ {
-			if run.group.mutations.Get(i).Kind != KindIncrement {
-				return true
-			}
+		if commitTS := commitTimestamps[run.group.StartTS]; afterTS < commitTS && commitTS <= v.ReadTS {
+			return true, nil
 		}
 	}
-	return false
+	iterator.Reset(v, v.Span, nil, false)
+	for hasRow := true; hasRow && iterator.MaxCommitTS() <= afterTS; {
+		hasRow = iterator.Next()
+	}
+	return iterator.MaxCommitTS() > afterTS, iterator.Err()
 }

@@ -32,6 +32,8 @@ type connection struct {
 	queue []session.Request
 	// queuedBytes is the size of the parameters that were bound since queue was last empty.
 	queuedBytes int
+	// boundQueryName names the portal of a SELECT, from its Bind until the next message other than Describe.
+	boundQueryName *string
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
 	// isIdle is set from a ReadyForQuery outside a transaction until the next message.

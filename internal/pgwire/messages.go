@@ -15,6 +15,7 @@ const (
 )
 
 func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
+	c.pinBoundQuery(message)
 	if _, isSync := message.(*pgproto3.Sync); isSync {
 		c.finishExchange()
 		return
@@ -87,16 +88,31 @@ func (c *connection) runQueue(isFinal bool) bool {
 	return err == nil
 }
 
-// settleResults runs the queue and sends the results, so that a rerun of the
-// transaction cannot turn a message that has taken effect into a skipped one.
-func (c *connection) settleResults() bool {
-	if !c.runQueue(false) {
-		return false
+// savePrepared precedes a message that changes the prepared statement called name. The failure of an
+// earlier statement, in the queue or in a rerun, turns that message into a skipped one.
+func (c *connection) savePrepared(name string) {
+	if results := c.output.results; len(results) > 0 {
+		results[len(results)-1].SavePrepared(name)
 	}
-	if len(c.output.results) > 0 {
-		c.flushOutput()
+}
+
+// pinBoundQuery takes the snapshot of the query that the last Bind has created, unless message leads to its execution.
+func (c *connection) pinBoundQuery(message pgproto3.FrontendMessage) {
+	if c.boundQueryName == nil {
+		return
 	}
-	return true
+	if _, isDescribe := message.(*pgproto3.Describe); isDescribe {
+		return
+	}
+	name := *c.boundQueryName
+	c.boundQueryName = nil
+	if execute, isExecute := message.(*pgproto3.Execute); c.isSkipping || (isExecute && execute.Portal == name) || !c.runQueue(false) {
+		return
+	}
+	c.reader.startWatching()
+	if err := c.session.PinSnapshot(name); err != nil {
+		c.reportError(err)
+	}
 }
 
 // finishExchange ends a simple query or an extended one.
@@ -109,7 +125,7 @@ func (c *connection) finishExchange() {
 }
 
 func (c *connection) enqueue(portal *session.Portal, rowLimit int, isSimpleQuery bool) {
-	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats, unnamedStatement: c.session.GetUnnamedStatement()}
+	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats}
 	c.output.reserve(writer)
 	c.queue = append(c.queue, session.Request{Portal: portal, RowLimit: rowLimit, Writer: writer})
 }
@@ -130,9 +146,7 @@ func (c *connection) handleQuery(sql string) {
 }
 
 func (c *connection) handleParse(message *pgproto3.Parse) error {
-	if message.Name != "" && !c.settleResults() {
-		return nil
-	}
+	c.savePrepared(message.Name)
 	parameterTypes := make([]types.Type, len(message.ParameterOIDs))
 	for i, oid := range message.ParameterOIDs {
 		if oid == 0 {
@@ -167,6 +181,9 @@ func (c *connection) handleBind(message *pgproto3.Bind) error {
 	}
 	if err := c.session.Bind(message.DestinationPortal, prepared, parameters, message.ResultFormatCodes); err != nil {
 		return err
+	}
+	if prepared.IsQuery() {
+		c.boundQueryName = new(message.DestinationPortal)
 	}
 	c.output.send(&pgproto3.BindComplete{})
 	return nil
@@ -241,13 +258,15 @@ func (c *connection) handleExecute(message *pgproto3.Execute) error {
 }
 
 func (c *connection) handleClose(message *pgproto3.Close) error {
-	if !c.settleResults() {
-		return nil
-	}
 	switch message.ObjectType {
 	case 'S':
+		c.savePrepared(message.Name)
 		c.session.ClosePrepared(message.Name)
 	case 'P':
+		// A queued statement may fetch from the portal, or fail before this message.
+		if portal, _ := c.session.LookupPortal(message.Name); portal != nil && portal.IsOpen() && !c.runQueue(false) {
+			return nil
+		}
 		c.session.ClosePortal(message.Name)
 	default:
 		return sqlerror.New(sqlerror.ProtocolViolation, "invalid CLOSE message subtype %d", message.ObjectType)

@@ -53,19 +53,14 @@ func (o *output) reserve(r *result) {
 	o.results = append(o.results, r)
 }
 
-// discardAfter drops every response that follows r, unless r has itself been dropped. It reports whether it did.
-func (o *output) discardAfter(r *result) bool {
-	kept := slices.Index(o.results, r) + 1
-	if kept == 0 {
-		return false
-	}
+// discardFrom drops every response that follows the first kept results.
+func (o *output) discardFrom(kept int) {
 	for _, discarded := range o.results[kept:] {
 		o.resultBytes -= len(discarded.preceding) + len(discarded.own)
 		discarded.preceding, discarded.own = nil, nil
 	}
 	o.results = slices.Delete(o.results, kept, len(o.results))
 	o.tail = o.tail[:0]
-	return true
 }
 
 func (o *output) isFull() bool { return o.resultBytes+len(o.tail) >= flushThresholdBytes }
@@ -96,7 +91,7 @@ func (o *output) gatherResults(count int) {
 		o.gatherResult(r)
 		o.releaseBuffer(r.preceding)
 		o.releaseBuffer(r.own)
-		r.preceding, r.own = nil, nil
+		r.preceding, r.own, r.savedStatements = nil, nil, nil
 	}
 	o.results = slices.Delete(o.results, 0, count)
 }

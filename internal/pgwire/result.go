@@ -29,8 +29,9 @@ type result struct {
 	formats       formatCodes
 	columns       []planner.Column
 	zone          *time.Location
-	// unnamedStatement is as of the statement's message. Its failure skips the Parse messages after it.
-	unnamedStatement *session.Prepared
+	// savedStatements holds the previous value, or nil, of each prepared statement that was changed
+	// by this statement, or by the messages before the next one. A failure skips those.
+	savedStatements map[string]*session.Prepared
 }
 
 // formatCodes lists wire formats as Bind does: none for all text, one for all values, or one per value.
@@ -157,8 +158,25 @@ func (r *result) IsSent() bool { return r.isSent }
 func (r *result) Reset() { r.setOwn(r.own[:0]) }
 
 func (r *result) DiscardFollowing() {
-	if r.connection.output.discardAfter(r) {
-		r.connection.session.RestoreUnnamedStatement(r.unnamedStatement)
+	output := &r.connection.output
+	index := slices.Index(output.results, r)
+	if index < 0 {
+		return
+	}
+	for _, skipped := range slices.Backward(output.results[index:]) {
+		for name, prepared := range skipped.savedStatements {
+			r.connection.session.RestorePrepared(name, prepared)
+		}
+	}
+	output.discardFrom(index + 1)
+}
+
+func (r *result) SavePrepared(name string) {
+	if r.savedStatements == nil {
+		r.savedStatements = map[string]*session.Prepared{}
+	}
+	if _, isSaved := r.savedStatements[name]; !isSaved {
+		r.savedStatements[name] = r.connection.session.GetPrepared(name)
 	}
 }
 

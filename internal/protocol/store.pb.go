@@ -110,56 +110,6 @@ func (CommandStatus) EnumDescriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{0}
 }
 
-type RowState int32
-
-const (
-	// The store does not lead the key's region, or a put or a deletion has locked the key.
-	RowState_ROW_STATE_UNKNOWN RowState = 0
-	RowState_ROW_STATE_PRESENT RowState = 1
-	RowState_ROW_STATE_ABSENT  RowState = 2
-)
-
-// Enum value maps for RowState.
-var (
-	RowState_name = map[int32]string{
-		0: "ROW_STATE_UNKNOWN",
-		1: "ROW_STATE_PRESENT",
-		2: "ROW_STATE_ABSENT",
-	}
-	RowState_value = map[string]int32{
-		"ROW_STATE_UNKNOWN": 0,
-		"ROW_STATE_PRESENT": 1,
-		"ROW_STATE_ABSENT":  2,
-	}
-)
-
-func (x RowState) Enum() *RowState {
-	p := new(RowState)
-	*p = x
-	return p
-}
-
-func (x RowState) String() string {
-	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
-}
-
-func (RowState) Descriptor() protoreflect.EnumDescriptor {
-	return file_store_proto_enumTypes[1].Descriptor()
-}
-
-func (RowState) Type() protoreflect.EnumType {
-	return &file_store_proto_enumTypes[1]
-}
-
-func (x RowState) Number() protoreflect.EnumNumber {
-	return protoreflect.EnumNumber(x)
-}
-
-// Deprecated: Use RowState.Descriptor instead.
-func (RowState) EnumDescriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
-}
-
 // TransactionRef names a transaction and the key whose region records its outcome.
 type TransactionRef struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1238,12 +1188,15 @@ func (x *ReadRejection) GetRoutes() []*RegionRoute {
 
 // RowsRequest reads the rows of sorted, disjoint spans. The store rejects what exceeds its size limit.
 type RowsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReadTs        uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
-	ReplicaRead   ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
-	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ReadTs      uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
+	ReplicaRead ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
+	Spans       []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	// If not 0, each span must hold one key. The response then has, without values, the keys that a
+	// transaction has written or deleted after this timestamp, up to read_ts.
+	ChangedAfterTs uint64 `protobuf:"varint,4,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RowsRequest) Reset() {
@@ -1295,6 +1248,13 @@ func (x *RowsRequest) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *RowsRequest) GetChangedAfterTs() uint64 {
+	if x != nil {
+		return x.ChangedAfterTs
+	}
+	return 0
 }
 
 type RowsResponse struct {
@@ -1359,96 +1319,6 @@ func (x *RowsResponse) GetIsTooOld() bool {
 	return false
 }
 
-// ProbeRequest asks a leader, without a read barrier, for the newest state of rows.
-type ProbeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProbeRequest) Reset() {
-	*x = ProbeRequest{}
-	mi := &file_store_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProbeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProbeRequest) ProtoMessage() {}
-
-func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
-func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *ProbeRequest) GetKeys() [][]byte {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-type ProbeResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each key.
-	States        []RowState `protobuf:"varint,1,rep,packed,name=states,proto3,enum=tessel.RowState" json:"states,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ProbeResponse) Reset() {
-	*x = ProbeResponse{}
-	mi := &file_store_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ProbeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ProbeResponse) ProtoMessage() {}
-
-func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
-func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *ProbeResponse) GetStates() []RowState {
-	if x != nil {
-		return x.States
-	}
-	return nil
-}
-
 type OutcomesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If 0, the store passes no read barrier, and PENDING says nothing about the commit timestamp.
@@ -1460,7 +1330,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1342,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1355,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1515,7 +1385,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1397,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1410,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1575,7 +1445,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1457,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1470,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1628,7 +1498,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1510,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1523,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1687,7 +1557,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1569,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1582,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1746,7 +1616,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1628,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[26]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1641,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{26}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1811,7 +1681,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1823,7 +1693,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[27]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1836,7 +1706,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{27}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -1923,20 +1793,17 @@ const file_store_proto_rawDesc = "" +
 	"\x0fReserveResponse\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\x82\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xac\x01\n" +
 	"\vRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
-	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"u\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12(\n" +
+	"\x10changed_after_ts\x18\x04 \x01(\x04R\x0echangedAfterTs\"u\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +
 	"\n" +
-	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"\"\n" +
-	"\fProbeRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"9\n" +
-	"\rProbeResponse\x12(\n" +
-	"\x06states\x18\x01 \x03(\x0e2\x10.tessel.RowStateR\x06states\"f\n" +
+	"is_too_old\x18\x03 \x01(\bR\bisTooOld\"f\n" +
 	"\x0fOutcomesRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12:\n" +
 	"\ftransactions\x18\x02 \x03(\v2\x16.tessel.TransactionRefR\ftransactions\"\xa7\x01\n" +
@@ -1977,11 +1844,7 @@ const file_store_proto_rawDesc = "" +
 	"\x16COMMAND_STATUS_INVALID\x10\n" +
 	"\x12\x1e\n" +
 	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v\x12\x1c\n" +
-	"\x18COMMAND_STATUS_DISK_FULL\x10\x14*N\n" +
-	"\bRowState\x12\x15\n" +
-	"\x11ROW_STATE_UNKNOWN\x10\x00\x12\x15\n" +
-	"\x11ROW_STATE_PRESENT\x10\x01\x12\x14\n" +
-	"\x10ROW_STATE_ABSENT\x10\x02B\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x18COMMAND_STATUS_DISK_FULL\x10\x14B\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once
@@ -1995,83 +1858,79 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
-	(RowState)(0),                  // 1: tessel.RowState
-	(*TransactionRef)(nil),         // 2: tessel.TransactionRef
-	(*Prewrite)(nil),               // 3: tessel.Prewrite
-	(*Commit)(nil),                 // 4: tessel.Commit
-	(*Rollback)(nil),               // 5: tessel.Rollback
-	(*ExtendLock)(nil),             // 6: tessel.ExtendLock
-	(*Resolution)(nil),             // 7: tessel.Resolution
-	(*Resolve)(nil),                // 8: tessel.Resolve
-	(*ResolutionBatch)(nil),        // 9: tessel.ResolutionBatch
-	(*Collect)(nil),                // 10: tessel.Collect
-	(*Command)(nil),                // 11: tessel.Command
-	(*CommandResult)(nil),          // 12: tessel.CommandResult
-	(*RegionCommand)(nil),          // 13: tessel.RegionCommand
-	(*WriteRequest)(nil),           // 14: tessel.WriteRequest
-	(*WriteResponse)(nil),          // 15: tessel.WriteResponse
-	(*ReserveRequest)(nil),         // 16: tessel.ReserveRequest
-	(*ReserveResponse)(nil),        // 17: tessel.ReserveResponse
-	(*ReadRejection)(nil),          // 18: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 19: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 20: tessel.RowsResponse
-	(*ProbeRequest)(nil),           // 21: tessel.ProbeRequest
-	(*ProbeResponse)(nil),          // 22: tessel.ProbeResponse
-	(*OutcomesRequest)(nil),        // 23: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 24: tessel.OutcomesResponse
-	(*LocksRequest)(nil),           // 25: tessel.LocksRequest
-	(*LockInfo)(nil),               // 26: tessel.LockInfo
-	(*LocksResponse)(nil),          // 27: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 28: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 29: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 30: tessel.Span
-	(*RegionError)(nil),            // 31: tessel.RegionError
-	(*RegionRoute)(nil),            // 32: tessel.RegionRoute
-	(ReplicaRead)(0),               // 33: tessel.ReplicaRead
+	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
+	(*Prewrite)(nil),               // 2: tessel.Prewrite
+	(*Commit)(nil),                 // 3: tessel.Commit
+	(*Rollback)(nil),               // 4: tessel.Rollback
+	(*ExtendLock)(nil),             // 5: tessel.ExtendLock
+	(*Resolution)(nil),             // 6: tessel.Resolution
+	(*Resolve)(nil),                // 7: tessel.Resolve
+	(*ResolutionBatch)(nil),        // 8: tessel.ResolutionBatch
+	(*Collect)(nil),                // 9: tessel.Collect
+	(*Command)(nil),                // 10: tessel.Command
+	(*CommandResult)(nil),          // 11: tessel.CommandResult
+	(*RegionCommand)(nil),          // 12: tessel.RegionCommand
+	(*WriteRequest)(nil),           // 13: tessel.WriteRequest
+	(*WriteResponse)(nil),          // 14: tessel.WriteResponse
+	(*ReserveRequest)(nil),         // 15: tessel.ReserveRequest
+	(*ReserveResponse)(nil),        // 16: tessel.ReserveResponse
+	(*ReadRejection)(nil),          // 17: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 18: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 19: tessel.RowsResponse
+	(*OutcomesRequest)(nil),        // 20: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 21: tessel.OutcomesResponse
+	(*LocksRequest)(nil),           // 22: tessel.LocksRequest
+	(*LockInfo)(nil),               // 23: tessel.LockInfo
+	(*LocksResponse)(nil),          // 24: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 25: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 26: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 27: tessel.Span
+	(*RegionError)(nil),            // 28: tessel.RegionError
+	(*RegionRoute)(nil),            // 29: tessel.RegionRoute
+	(ReplicaRead)(0),               // 30: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
-	2,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
-	2,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
-	2,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
-	7,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
-	7,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
-	30, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
-	3,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
-	4,  // 7: tessel.Command.commit:type_name -> tessel.Commit
-	5,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
-	6,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
-	8,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
-	10, // 11: tessel.Command.collect:type_name -> tessel.Collect
+	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
+	1,  // 1: tessel.Rollback.transaction:type_name -> tessel.TransactionRef
+	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
+	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
+	6,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
+	27, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
+	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
+	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
+	5,  // 9: tessel.Command.extend_lock:type_name -> tessel.ExtendLock
+	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
+	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	31, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
-	11, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	30, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
-	13, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
-	12, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	30, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
-	32, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	33, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	30, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
-	18, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 23: tessel.ProbeResponse.states:type_name -> tessel.RowState
-	2,  // 24: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	18, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
-	26, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	18, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	30, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	30, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	18, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	28, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
+	27, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	12, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
+	11, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
+	27, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
+	29, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	30, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	27, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
+	17, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 23: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	17, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	27, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
+	23, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	17, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	27, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	27, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	17, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -2093,8 +1952,8 @@ func file_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   28,
+			NumEnums:      1,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -15,8 +15,6 @@ var (
 	StoreReserve = transport.NewMethod[ReserveRequest, ReserveResponse]("store.Reserve", transport.ClassControl)
 	// StoreReadRows reads rows at a timestamp.
 	StoreReadRows = transport.NewMethod[RowsRequest, RowsResponse]("store.ReadRows", transport.ClassDefault)
-	// StoreProbeRows tells whether increments and inserts are likely to succeed.
-	StoreProbeRows = transport.NewMethod[ProbeRequest, ProbeResponse]("store.ProbeRows", transport.ClassDefault)
 	// StoreReadOutcomes reads the outcome records of transactions.
 	StoreReadOutcomes = transport.NewMethod[OutcomesRequest, OutcomesResponse]("store.ReadOutcomes", transport.ClassDefault)
 	// RelayOutcomes asks the caller of a read for outcomes at that read's timestamp.

@@ -29,7 +29,11 @@ func (d Delta) Apply(value types.Datum) (types.Datum, error) {
 		if !value.Numeric().HasValidScale() || !d.Amount.Numeric().HasValidScale() {
 			return types.Null, newCorruptDeltaError()
 		}
-		return types.ApplyModifier(d.Type, types.NewNumeric(value.Numeric().Add(d.Amount.Numeric())), false)
+		sum := value.Numeric().Add(d.Amount.Numeric())
+		if err := sum.CheckRange(); err != nil {
+			return types.Null, err
+		}
+		return types.ApplyModifier(d.Type, types.NewNumeric(sum), false)
 	}
 	sum, ok := types.AddInts(value.Int(), d.Amount.Int())
 	if minimum, maximum := d.Type.IntRange(); !ok || sum < minimum || sum > maximum {

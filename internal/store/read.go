@@ -49,6 +49,8 @@ type ReadResult struct {
 	BarrierWait time.Duration
 
 	snapshot *mvcc.Snapshot
+	// commitTimestamps maps the start_ts of each committed holder of the views' locks to its commit_ts.
+	commitTimestamps map[protocol.Timestamp]protocol.Timestamp
 }
 
 // Close releases the views.
@@ -228,6 +230,7 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS proto
 			commitTimestamps[holders.list[i].StartTS] = outcome.CommitTS
 		}
 	}
+	result.commitTimestamps = commitTimestamps
 	for i := 0; i < len(result.Views) && len(commitTimestamps) > 0 && err == nil; i++ {
 		result.Views[i].Patches, err = result.Views[i].View.BuildPatches(commitTimestamps)
 	}

@@ -52,6 +52,16 @@ func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsReques
 	defer func() { err = errors.Join(err, iterator.Close(), result.Close()) }()
 	response = &protocol.RowsResponse{Rejection: result.Rejection}
 	for i, view := range result.Views {
+		if afterTS := protocol.Timestamp(request.GetChangedAfterTs()); afterTS != 0 {
+			isChanged, err := view.View.HasCommitAfter(&iterator, afterTS, result.commitTimestamps)
+			if err != nil {
+				return nil, err
+			}
+			if isChanged {
+				response.Rows = mvcc.AppendMutation(response.Rows, mvcc.Mutation{Key: view.View.Span.Start})
+			}
+			continue
+		}
 		iterator.Reset(view.View, view.View.Span, view.Patches, false)
 		for iterator.Next() {
 			if len(response.Rows) >= maxResponseBytes {
@@ -65,31 +75,6 @@ func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsReques
 		}
 	}
 	return response, nil
-}
-
-func (s *Store) handleProbeRows(_ context.Context, request *protocol.ProbeRequest) (*protocol.ProbeResponse, error) {
-	spans := make([]mvcc.RegionSpan, len(request.GetKeys()))
-	for i, key := range request.GetKeys() {
-		if replica := s.host.FindReplica(key); replica != nil && replica.Status().IsLeader {
-			spans[i] = mvcc.RegionSpan{RegionID: replica.Region().ID(), Span: keys.PointSpan(key)}
-		}
-	}
-	snapshot, err := s.rows.NewSnapshot(protocol.MaxTimestamp, spans)
-	if err != nil {
-		return nil, err
-	}
-	response := &protocol.ProbeResponse{States: make([]protocol.RowState, len(spans))}
-	var iterator mvcc.Iterator
-	for i := range snapshot.Views {
-		if view := &snapshot.Views[i]; !view.IsRejected && !view.HasExclusiveLock() {
-			iterator.Reset(view, view.Span, nil, false)
-			if response.States[i] = protocol.RowState_ROW_STATE_ABSENT; iterator.Next() {
-				response.States[i] = protocol.RowState_ROW_STATE_PRESENT
-			}
-			err = errors.Join(err, iterator.Err())
-		}
-	}
-	return response, errors.Join(err, iterator.Close(), snapshot.Close())
 }
 
 func (s *Store) handleListLocks(ctx context.Context, request *protocol.LocksRequest) (*protocol.LocksResponse, error) {

@@ -155,7 +155,6 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreResolutions.Handle(config.Server, s.handleResolutions)
 	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
-	protocol.StoreProbeRows.Handle(config.Server, s.handleProbeRows)
 	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)

@@ -100,3 +100,19 @@ func (b batcher[Item]) fill(batch []Item) []Item {
 	}
 	return batch
 }
+
+// submit queues item for a batcher and waits until done is closed, ctx ends or the client closes.
+func submit[Item any](ctx context.Context, c *Client, queue chan<- Item, item Item, done <-chan struct{}) error {
+	for {
+		select {
+		case queue <- item:
+			queue = nil
+		case <-done:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ctx.Done():
+			return c.ctx.Err()
+		}
+	}
+}

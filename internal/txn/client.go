@@ -29,7 +29,6 @@ type Client struct {
 	outcomes    outcomeCache
 	secondaries chan secondaryLocks
 	deferred    *deferredResolutions
-	probeQueue  chan *probe
 
 	commits, stalledCommits *commitPipeline
 	stalledRegions          *stalledRegions
@@ -53,19 +52,11 @@ func NewClient(meta *metaclient.Client, router *routing.Router, limits GroupLimi
 		deferred:       newDeferredResolutions(),
 		stalledRegions: newStalledRegions(),
 		limits:         limits.applyDefaults(),
-		probeQueue:     make(chan *probe, maxQueuedItemCount),
 	}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
 	client.goroutines.Go(func() { client.deferred.run(client.ctx) })
 	client.commits, client.stalledCommits = client.startCommitPipeline(), client.startCommitPipeline()
-	probes := batcher[*probe]{
-		queue:    client.probeQueue,
-		getSize:  func(request *probe) int { return len(request.keys) },
-		fullSize: fullProbeBatchSize,
-		runBatch: client.sendProbes,
-	}
-	client.goroutines.Go(func() { probes.run(client.ctx) })
 	return client
 }
 
@@ -111,6 +102,19 @@ func (c *Client) BeginAt(readTS protocol.Timestamp) (*Transaction, error) {
 		return nil, &SnapshotTooOldError{Timestamp: readTS}
 	}
 	return &Transaction{client: c, attempt: attempt{startTS: readTS}, hold: hold}, nil
+}
+
+// BeginInPast is BeginAt for a readTS of any age. Once it has succeeded, garbage collection keeps the snapshot.
+func (c *Client) BeginInPast(ctx context.Context, readTS protocol.Timestamp) (*Transaction, error) {
+	transaction, err := c.BeginAt(readTS)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.meta.ConfirmHold(ctx, readTS); err != nil {
+		transaction.Close()
+		return nil, err
+	}
+	return transaction, nil
 }
 
 // BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until

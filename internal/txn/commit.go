@@ -36,7 +36,7 @@ type BeforeCommit func(ctx context.Context, oracleCommitTS protocol.Timestamp) e
 
 // Commit makes the writes durable and visible, atomically, and finishes the transaction whatever the
 // result. It returns the commit timestamp, or 0 if there was nothing to write. beforeCommit may be nil.
-func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ protocol.Timestamp, err error) {
 	if t.isFinished {
 		return 0, ErrFinished
 	}
@@ -45,6 +45,12 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (pr
 		return 0, nil
 	}
 	mutations := t.buffer.mutations.Items()
+	defer func() {
+		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
+			// The members of a commit group may share an error.
+			err = &DuplicateKeyError{Key: duplicate.Key, writer: t.attempt, mutations: mutations}
+		}
+	}()
 	if t.hasRead.Load() || t.AfterPrewrite != nil || slices.ContainsFunc(mutations, dependsOnSnapshot) {
 		return t.commitOnSnapshot(ctx, mutations, beforeCommit)
 	}

@@ -122,9 +122,9 @@ func TestIncrementsOfOneRowNeverConflictAndDoNotStarveAReader(t *testing.T) {
 func TestIncrementAfterAReadConflicts(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		prober, reader := f.Begin(f.Transactions), f.Begin(f.Transactions)
-		isAsExpected, err := prober.ExpectRows(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.LeftRow)}, true)
+		values, err := prober.Peek(f.T.Context(), []keys.Key{txntest.EncodeKey(txntest.LeftRow)})
 		require.NoError(f.T, err)
-		require.True(f.T, isAsExpected)
+		require.NotNil(f.T, values[0])
 		for _, transaction := range []*txn.Transaction{prober, prober, reader} {
 			require.NoError(f.T, transaction.Increment(txntest.EncodeKey(txntest.LeftRow), f.EncodeDeltas(1)))
 		}
@@ -138,19 +138,17 @@ func TestIncrementAfterAReadConflicts(t *testing.T) {
 	})
 }
 
-func TestExpectRowsSeesAcknowledgedWrites(t *testing.T) {
+func TestPeekSeesAcknowledgedWrites(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
 		writer := f.BeginPut(f.Transactions, 1, 5, txntest.RightRow+1)
 		require.NoError(f.T, writer.Delete(txntest.EncodeKey(txntest.RightRow)))
 		f.Commit(writer)
 		for row, hasRow := range map[int]bool{txntest.RightRow: false, txntest.RightRow + 1: true, txntest.LeftRow: true, 6: false} {
-			for _, isPresent := range []bool{false, true} {
-				prober := f.Begin(f.Transactions)
-				isAsExpected, err := prober.ExpectRows(f.T.Context(), []keys.Key{txntest.EncodeKey(row)}, isPresent)
-				require.NoError(f.T, err)
-				require.Equal(f.T, hasRow == isPresent, isAsExpected, "row %d", row)
-				require.Equal(f.T, !isAsExpected, prober.HasRead())
-			}
+			prober := f.Begin(f.Transactions)
+			values, err := prober.Peek(f.T.Context(), []keys.Key{txntest.EncodeKey(row)})
+			require.NoError(f.T, err)
+			require.Equal(f.T, hasRow, values[0] != nil, "row %d", row)
+			require.False(f.T, prober.HasRead())
 		}
 	})
 }

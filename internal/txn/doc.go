@@ -1,6 +1,6 @@
 // Package txn runs snapshot-isolated transactions against the cluster, and finds out their outcomes.
 //
-// A Transaction reads at one timestamp and buffers its writes:
+// A Transaction reads at one timestamp, which AdvanceSnapshot may raise, and buffers its writes:
 //
 //	transaction, err := client.Begin(ctx)
 //	defer transaction.Close()

@@ -40,6 +40,10 @@ func (e *ConflictError) Error() string {
 // DuplicateKeyError reports an Insert of a key that has a row.
 type DuplicateKeyError struct {
 	Key keys.Key
+
+	// writer and mutations are set by Commit, for ListDuplicateKeys.
+	writer    attempt
+	mutations []mvcc.Mutation
 }
 
 func (e *DuplicateKeyError) Error() string { return "key " + keys.Format(e.Key) + " already exists" }

@@ -9,7 +9,7 @@ import (
 )
 
 // Increment adds deltas, encoded by package rowcodec, to the row of key. The row must exist; otherwise
-// the transaction fails with a *ConflictError. ExpectRows tells in advance.
+// the transaction fails with a *ConflictError. Peek tells in advance.
 //
 // If the transaction reads nothing, it is equivalent to one that started just before its commit: the
 // deltas are added to the newest row, and concurrent increments of the row do not conflict. After any
@@ -21,7 +21,7 @@ func (t *Transaction) Increment(key keys.Key, deltas []byte) (err error) {
 		case mvcc.KindPut:
 			mutation.Value, err = rowcodec.AddDeltas(nil, previous.Value, deltas)
 		case mvcc.KindIncrement:
-			mutation.Value, err = mvcc.SumDeltas(previous.Value, deltas)
+			mutation.Value, err = rowcodec.ChainDeltas(previous.Value, deltas)
 		case mvcc.KindDelete:
 			err = t.newMissingRowError(key)
 		}
@@ -38,12 +38,7 @@ func (t *Transaction) newMissingRowError(key keys.Key) error {
 
 // convertIncrements replaces each increment in mutations with a put of its result on the snapshot.
 func (t *Transaction) convertIncrements(ctx context.Context, mutations []mvcc.Mutation) error {
-	var spans []keys.Span
-	for _, mutation := range mutations {
-		if mutation.Kind == mvcc.KindIncrement {
-			spans = append(spans, keys.PointSpan(mutation.Key))
-		}
-	}
+	spans := listPointSpans(mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind == mvcc.KindIncrement })
 	rows, err := t.readRows(ctx, spans)
 	for i := 0; i < len(mutations) && len(spans) > 0 && err == nil; i++ {
 		if mutations[i].Kind == mvcc.KindIncrement {

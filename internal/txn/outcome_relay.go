@@ -65,7 +65,7 @@ func (c *Client) NewOutcomeRelay(ctx context.Context, readTS protocol.Timestamp)
 
 // NewOutcomeRelay returns a relay for the transaction's reads.
 func (t *Transaction) NewOutcomeRelay(ctx context.Context) *OutcomeRelay {
-	return t.client.NewOutcomeRelay(ctx, t.ReadTS())
+	return t.client.NewOutcomeRelay(ctx, t.GetStatementTS())
 }
 
 // Offer returns a context whose calls make the stores use the relay.

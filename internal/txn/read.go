@@ -15,6 +15,11 @@ import (
 
 // readRows returns the stored rows of spans, which may overlap, in key order.
 func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.Patch, error) {
+	return t.requestRows(ctx, spans, 0)
+}
+
+// requestRows is readRows with the changed_after_ts of protocol.RowsRequest.
+func (t *Transaction) requestRows(ctx context.Context, spans []keys.Span, changedAfterTS protocol.Timestamp) ([]mvcc.Patch, error) {
 	if t.isFinished {
 		return nil, ErrFinished
 	}
@@ -27,13 +32,15 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 	var mutex sync.Mutex
 	var rows []mvcc.Patch
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-		request := &protocol.RowsRequest{ReadTs: uint64(t.startTS), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans)}
+		request := &protocol.RowsRequest{
+			ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans), ChangedAfterTs: uint64(changedAfterTS),
+		}
 		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
 		if err != nil {
 			return nil, err
 		}
 		if response.GetIsTooOld() {
-			return nil, &SnapshotTooOldError{Timestamp: t.startTS}
+			return nil, &SnapshotTooOldError{Timestamp: t.GetStatementTS()}
 		}
 		list, err := mvcc.ParseMutationList(response.GetRows())
 		if err != nil {

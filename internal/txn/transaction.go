@@ -11,7 +11,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// Transaction reads one snapshot plus its own writes. Its reads may run concurrently with each other,
+// Transaction reads a snapshot plus its own writes. Its reads may run concurrently with each other,
 // but with no other method. It holds back garbage collection until Commit or Close.
 type Transaction struct {
 	// ReplicaRead selects the replicas that serve Get, BatchGet and Scan.
@@ -21,6 +21,10 @@ type Transaction struct {
 	client *Client
 	hold   metaclient.Hold
 	buffer writeBuffer
+	// statementTS is the timestamp of the reads once AdvanceSnapshot has moved it above startTS.
+	statementTS protocol.Timestamp
+	// writeCheck is nil except in the result of Freeze, if its snapshot is newer than its writes.
+	writeCheck *writeCheck
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
@@ -49,8 +53,19 @@ type Row struct {
 	Value []byte
 }
 
-// ReadTS returns the timestamp of the transaction's snapshot.
+// ReadTS returns the timestamp of the transaction's first snapshot. Its writes conflict with every later commit.
 func (t *Transaction) ReadTS() protocol.Timestamp { return t.startTS }
+
+// GetStatementTS returns the timestamp at which the transaction reads now.
+func (t *Transaction) GetStatementTS() protocol.Timestamp { return max(t.startTS, t.statementTS) }
+
+// AdvanceSnapshot makes later reads see the commits up to readTS, which must not be above the oracle's last timestamp.
+func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
+	t.statementTS = max(t.statementTS, readTS)
+}
+
+// IsReadOnly reports whether the transaction is from BeginAt.
+func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
 
 // HasWrites reports whether Commit has anything to write.
 func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
@@ -76,6 +91,9 @@ func (t *Transaction) Get(ctx context.Context, key keys.Key) ([]byte, error) {
 // BatchGet is Get for keys in any order, with one request per store. The caller must not modify the values.
 func (t *Transaction) BatchGet(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
 	t.hasRead.Store(true)
+	if err := t.writeCheck.checkKeys(ctx, rowKeys); err != nil {
+		return nil, err
+	}
 	return t.Peek(ctx, rowKeys)
 }
 
@@ -138,6 +156,9 @@ func (t *Transaction) Scan(ctx context.Context, span keys.Span) ([]Row, error) {
 func (t *Transaction) GetPatches(ctx context.Context, span keys.Span) ([]mvcc.Patch, error) {
 	t.hasRead.Store(true)
 	mutations := t.buffer.listMutations(span)
+	if err := t.writeCheck.checkMutations(ctx, mutations); err != nil {
+		return nil, err
+	}
 	if err := t.convertIncrements(ctx, mutations); err != nil {
 		return nil, err
 	}
@@ -181,7 +202,7 @@ func (t *Transaction) write(mutation mvcc.Mutation) error {
 	switch {
 	case t.isFinished:
 		return ErrFinished
-	case t.priority == 0:
+	case t.IsReadOnly():
 		return ErrReadOnly
 	default:
 		return t.buffer.add(mutation)
@@ -199,11 +220,16 @@ func (t *Transaction) Savepoint() Savepoint { return Savepoint{buffer: t.buffer.
 // RollbackTo undoes the writes since savepoint, which stays valid.
 func (t *Transaction) RollbackTo(savepoint Savepoint) { t.buffer = savepoint.buffer.clone() }
 
-// Freeze returns a read-only view of the snapshot and the writes so far, in constant time. It may be
+// Freeze returns a read-only view of the current snapshot and the writes so far, in constant time. It may be
 // read concurrently with any method of t, until t finishes. It needs no Close, and counts as a read.
+// Its reads fail with a *ConflictError where the snapshot has a commit that contradicts the writes.
 func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
-	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.startTS}, buffer: t.buffer.clone()}
+	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: t.buffer.clone()}
+	if t.HasWrites() && view.startTS > t.startTS {
+		view.writeCheck = &writeCheck{view: view, writer: t.attempt}
+	}
+	return view
 }
 
 // MarkRead records that the caller depends on the snapshot, for example on a result of Peek.

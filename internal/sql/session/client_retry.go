@@ -21,7 +21,7 @@ type failedAttempt struct {
 	endTime   time.Time
 }
 
-// recordFailedAttempt takes the result of the commit of the current transaction.
+// recordFailedAttempt takes the result of a statement or of the commit of the current transaction.
 func (s *Session) recordFailedAttempt(err error) {
 	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && len(s.transaction.log) > 0 {
 		s.failedAttempt = &failedAttempt{conflict: conflict, firstCall: s.transaction.log[0].call, endTime: time.Now()}
@@ -35,6 +35,7 @@ func (x *execution) takeRetriedConflict() *txn.ConflictError {
 	x.session.failedAttempt = nil
 	if failed == nil || x.prepared == nil || time.Since(failed.endTime) > maxClientRetryDelay ||
 		x.prepared.statement.Text != failed.firstCall.prepared.statement.Text ||
+		!slices.Equal(x.prepared.ParameterTypes, failed.firstCall.prepared.ParameterTypes) ||
 		slices.CompareFunc(x.parameters, failed.firstCall.parameters, types.Compare) != 0 {
 		return nil
 	}

@@ -117,6 +117,8 @@ func (s *Session) findSavepoint(command, name string) (int, error) {
 func (s *Session) releaseSavepoint(name string) error {
 	index, err := s.findSavepoint("RELEASE SAVEPOINT", name)
 	if err == nil {
+		// A read-only mode ends with the savepoint in which it was set.
+		s.settings = s.settings.WithTransactionModes(s.transaction.savepoints[index].settings)
 		s.transaction.savepoints = slices.Delete(s.transaction.savepoints, index, len(s.transaction.savepoints))
 	}
 	return err
@@ -134,6 +136,10 @@ func (s *Session) rollBackToSavepoint(name string) error {
 		if portal.ordinal >= target.portalCount {
 			s.ClosePortal(portalName)
 		}
+	}
+	if target.settings.ReadTimestamp != s.settings.ReadTimestamp {
+		// The setting can only change before the first query, so every read and write followed the savepoint.
+		t.releaseSnapshot()
 	}
 	t.state, s.settings, t.sessionSettings = stateExplicit, target.settings, target.sessionSettings
 	// The client may have acted on what the undone statements told it.

@@ -35,8 +35,10 @@ type execution struct {
 	sink   func(*vector.Batch) error
 	// isSuspendable is set for a query that runs between other statements, and so may not change the session.
 	isSuspendable bool
-	// hasRows is set once the statement has described a result.
-	hasRows bool
+	outcome
+	// hasSnapshot is set once acquireSnapshot has returned. pinned is that of the portal.
+	hasSnapshot bool
+	pinned      *pinnedSnapshot
 	// snapshot is the catalog of the statement. It is nil until the transaction has one.
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
@@ -50,7 +52,7 @@ type execution struct {
 func (s *Session) Execute(requests []Request, isFinal bool) error {
 	ctx := s.beginWork()
 	defer s.endWork()
-	s.transaction.isPipelinePrefetched, s.transaction.buffer.DefersChecks = false, false
+	defer func() { s.transaction.pipelineState, s.transaction.buffer.DefersChecks = pipelineState{}, false }()
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
 			request.Writer.DiscardFollowing()
@@ -89,8 +91,8 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	if s.transaction.state == stateFailed && !portal.prepared.statement.isAllowedAfterFailure() {
 		return errFailedTransaction
 	}
-	x := s.newExecution(ctx, call{portal.prepared, portal.parameters, s.settings}, request.Writer)
-	x.pipeline, x.isFinal = pipeline, isFinal
+	x := s.newExecution(ctx, call{prepared: portal.prepared, parameters: portal.parameters, settings: s.settings, isLast: len(pipeline) == 1}, request.Writer)
+	x.pipeline, x.isFinal, x.pinned = pipeline, isFinal, portal.pinned
 	if err := x.runPortal(portal, request.RowLimit); err != nil {
 		return err
 	}
@@ -145,36 +147,15 @@ func (x *execution) runStatement() (CommandTag, error) {
 		return CommandTag{Command: "CALL"}, x.runCall(node.CallStmt)
 	case *pg.Node_VacuumStmt:
 		return x.runVacuum(node.VacuumStmt)
-	default:
-		return x.runLogged()
-	}
-}
-
-// runLogged runs a statement that a rerun of the transaction repeats.
-func (x *execution) runLogged() (CommandTag, error) {
-	tag, err := x.runRepeatable()
-	if x.session.transaction.mayBeStale(err) {
-		tag, err = x.rerunFresh()
-	}
-	if err == nil {
-		x.session.transaction.logStatement(x, tag)
-	}
-	return tag, err
-}
-
-func (x *execution) runRepeatable() (CommandTag, error) {
-	statement := x.prepared.statement
-	if statement.isData() {
-		return x.runQuery()
-	}
-	switch node := statement.Node.Node.(type) {
 	case *pg.Node_ExplainStmt:
 		return CommandTag{Command: "EXPLAIN"}, x.runExplain(node.ExplainStmt)
 	case *pg.Node_CreateTableAsStmt:
 		return x.runCreateTableAs(node.CreateTableAsStmt)
-	default:
-		return x.runDDL()
 	}
+	if x.prepared.statement.isData() {
+		return x.runQuery()
+	}
+	return x.runDDL()
 }
 
 // checkColumns fails if the client was told of other result columns.
@@ -229,6 +210,7 @@ func listTextColumns(names ...string) []planner.Column {
 
 // sendNotice applies client_min_messages.
 func (x *execution) sendNotice(severity Severity, notice *sqlerror.Error) {
+	x.texts = append(x.texts, notice.Message)
 	if lowest := x.settings.ClientMinMessages; !x.isMuted && lowest != "error" && (lowest != "warning" || severity == Warning) {
 		x.writer.SendNotice(severity, notice)
 	}

@@ -79,5 +79,9 @@ func (x *execution) runCall(node *pg.CallStmt) error {
 	if index := slices.IndexFunc(values, types.Datum.IsNull); index >= 0 {
 		return sqlerror.New(sqlerror.NullValueNotAllowed, "argument %d of the procedure must not be NULL", index+1)
 	}
+	if len(x.session.transaction.log) > 0 {
+		// A rerun cannot undo the call, so it must not replace the earlier results with a failure.
+		x.writer.Flush()
+	}
 	return procedure.Run(x, values)
 }

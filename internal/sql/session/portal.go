@@ -38,6 +38,8 @@ type Portal struct {
 	tag CommandTag
 	// cursor holds the rows that have not been fetched, once a fetch of only a part has begun.
 	cursor *cursor
+	// pinned is set by PinSnapshot.
+	pinned *pinnedSnapshot
 }
 
 // cursor yields the buffered batches, and then those of query.
@@ -115,6 +117,9 @@ func (p *Portal) IsDeferrable() bool {
 	return !p.hasStarted && (statement.isData() || isBegin(statement.getTransactionKind()))
 }
 
+// IsOpen reports whether the portal has a snapshot or rows of its own. Its transaction cannot be rerun.
+func (p *Portal) IsOpen() bool { return p.cursor != nil || p.pinned != nil }
+
 // closeQuery stops the query of c, which may be nil.
 func (c *cursor) closeQuery() {
 	if c != nil && c.query != nil {
@@ -182,7 +187,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 		x.writer.Complete(portal.tag)
 		return nil
 	case !hasStarted && (rowLimit == 0 || portal.GetColumns() == nil):
-		if portal.tag, err = x.runStatement(); err == nil {
+		if portal.tag, err = x.runLogged(); err == nil {
 			x.writer.Complete(portal.tag)
 		}
 		return err
@@ -217,7 +222,7 @@ func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (
 }
 
 func (x *execution) runDeclare(node *pg.DeclareCursorStmt) error {
-	if err := x.session.requireTransactionBlock("DECLARE CURSOR"); err != nil && len(x.pipeline) == 1 {
+	if err := x.session.requireTransactionBlock("DECLARE CURSOR"); err != nil && x.isLast {
 		return err
 	}
 	if node.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {

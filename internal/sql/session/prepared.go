@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -44,23 +43,21 @@ func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
 }
 
 // Prepare creates a prepared statement. With the empty name, it removes the previous one even if it fails.
-func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) (err error) {
-	ctx, cancel := s.withStatementTimeout(s.beginWork())
-	defer s.endWork()
-	defer cancel()
-	defer s.finishStatement(ctx, &err)
-	if name == "" {
-		s.ClosePrepared(name)
-	}
-	statements, err := s.engine.statements.parse(sql, declaredTypes)
-	if err != nil {
-		return err
-	}
-	if len(statements) > 1 {
-		return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
-	}
-	s.publishStatement(statements[0])
-	return s.prepareStatement(ctx, name, statements[0])
+func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) error {
+	return s.runOutsideStatement(func(ctx context.Context) error {
+		if name == "" {
+			s.ClosePrepared(name)
+		}
+		statements, err := s.engine.statements.parse(sql, declaredTypes)
+		if err != nil {
+			return err
+		}
+		if len(statements) > 1 {
+			return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
+		}
+		s.publishStatement(statements[0])
+		return s.prepareStatement(ctx, name, statements[0])
+	})
 }
 
 func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement) error {
@@ -117,8 +114,8 @@ func (s *Session) describe(ctx context.Context, prepared *Prepared) (err error) 
 
 // getCatalogForPrepare returns the catalog that the next statement would see, without fixing the transaction's snapshot.
 func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot, err error) {
-	if s.transaction.snapshot != nil {
-		return s.transaction.snapshot, nil
+	if snapshot := s.transaction.snapshot; snapshot != nil && (!hasStatementSnapshots(s.settings) || snapshot.HasUncommittedChanges()) {
+		return snapshot, nil
 	}
 	readTS := s.settings.ReadTimestamp
 	if readTS == 0 {
@@ -132,9 +129,9 @@ func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot
 	return s.engine.config.Catalog.GetSnapshot(ctx, readTS)
 }
 
-// getPreparedPlan returns the plan of prepared in the transaction's catalog, which may have changed since it was described.
-func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared) (*cachedPlan, error) {
-	planned, err := s.engine.getPlan(ctx, prepared.statement, s.transaction.snapshot)
+// getPreparedPlan returns the plan of prepared in snapshot, which may have changed since it was described.
+func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snapshot *catalog.Snapshot) (*cachedPlan, error) {
+	planned, err := s.engine.getPlan(ctx, prepared.statement, snapshot)
 	if err != nil || planned == prepared.checkedPlan {
 		return planned, err
 	}
@@ -147,7 +144,7 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared) (*cac
 	if !slices.Equal(planned.ParameterTypes, prepared.ParameterTypes) {
 		// The client keeps sending the types that were inferred at first.
 		prepared.statement = newStatement(prepared.statement.Statement, prepared.ParameterTypes)
-		if planned, err = s.engine.getPlan(ctx, prepared.statement, s.transaction.snapshot); err != nil {
+		if planned, err = s.engine.getPlan(ctx, prepared.statement, snapshot); err != nil {
 			return nil, err
 		}
 	}
@@ -172,17 +169,27 @@ func (s *Session) LookupPrepared(name string) (*Prepared, error) {
 // ClosePrepared removes the prepared statement called name, if there is one.
 func (s *Session) ClosePrepared(name string) { delete(s.prepared, name) }
 
-func (s *Session) closeNamedStatements() {
-	maps.DeleteFunc(s.prepared, func(name string, _ *Prepared) bool { return name != "" })
+// closePrepared is ClosePrepared for a statement, which the failure of an earlier one may have to undo.
+func (x *execution) closePrepared(name string) {
+	x.writer.SavePrepared(name)
+	x.session.ClosePrepared(name)
 }
 
-// GetUnnamedStatement returns the prepared statement with the empty name, or nil.
-func (s *Session) GetUnnamedStatement() *Prepared { return s.prepared[""] }
+func (x *execution) closeNamedStatements() {
+	for name := range x.session.prepared {
+		if name != "" {
+			x.closePrepared(name)
+		}
+	}
+}
 
-// RestoreUnnamedStatement undoes the calls of Prepare with the empty name since GetUnnamedStatement returned prepared.
-func (s *Session) RestoreUnnamedStatement(prepared *Prepared) {
-	if s.ClosePrepared(""); prepared != nil {
-		s.prepared[""] = prepared
+// GetPrepared returns the prepared statement called name, or nil.
+func (s *Session) GetPrepared(name string) *Prepared { return s.prepared[name] }
+
+// RestorePrepared undoes the changes of name since GetPrepared returned prepared.
+func (s *Session) RestorePrepared(name string, prepared *Prepared) {
+	if s.ClosePrepared(name); prepared != nil {
+		s.prepared[name] = prepared
 	}
 }
 
@@ -195,15 +202,18 @@ func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 		declaredTypes[i] = declaredTypes[i].WithoutModifier()
 	}
 	inner := parser.Statement{Node: node.Query, Source: x.prepared.statement.Source}
+	x.writer.SavePrepared(node.Name)
 	return x.session.prepareStatement(x.ctx, node.Name, newStatement(inner, declaredTypes))
 }
 
 // runExecute continues the execution as that of the named statement.
-func (x *execution) runExecute(node *pg.ExecuteStmt) (CommandTag, error) {
-	target, err := x.session.LookupPrepared(node.Name)
-	if err != nil {
-		return CommandTag{}, err
+func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
+	if x.executed == nil {
+		if x.executed, err = x.session.LookupPrepared(node.Name); err != nil {
+			return CommandTag{}, err
+		}
 	}
+	target := x.executed
 	if !target.statement.isData() {
 		return CommandTag{}, sqlerror.Unsupported("EXECUTE of a statement other than SELECT, INSERT, UPDATE or DELETE")
 	}
@@ -223,7 +233,7 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (CommandTag, error) {
 		return CommandTag{}, err
 	}
 	x.prepared, x.parameters, x.environment.Parameters = target, parameters, parameters
-	return x.runLogged()
+	return x.runQuery()
 }
 
 // bindArguments converts the arguments of a CALL or EXECUTE to targetTypes, and infers the types of their parameters.
@@ -258,10 +268,10 @@ func (x *execution) evaluateArguments(arguments []*expr.Expr, parameterTypes []t
 
 func (x *execution) runDeallocate(node *pg.DeallocateStmt) (CommandTag, error) {
 	if node.Isall {
-		x.session.closeNamedStatements()
+		x.closeNamedStatements()
 		return CommandTag{Command: "DEALLOCATE ALL"}, nil
 	}
 	_, err := x.session.LookupPrepared(node.Name)
-	x.session.ClosePrepared(node.Name)
+	x.closePrepared(node.Name)
 	return CommandTag{Command: "DEALLOCATE"}, err
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tessel/internal/sql/session/dml"
-	"tessel/internal/txn"
 )
 
 // A transaction that only inserts and increments needs a unique start timestamp, but not a fresh one:
@@ -15,24 +14,15 @@ import (
 // isWriteOnlyPipeline reports whether the transaction commits within the pipeline and, by the last plans
 // of its statements, reads nothing and returns no rows.
 func (x *execution) isWriteOnlyPipeline() bool {
-	requests, isCommitted := x.listUntilCommit()
-	return isCommitted && !promisesSnapshot(x.settings.Isolation) && x.session.transaction.canRerun() &&
+	requests, mayDefer := x.listDeferringRequests()
+	return mayDefer && !promisesSnapshot(x.settings.Isolation) &&
 		!slices.ContainsFunc(requests, func(request Request) bool {
-			statement := request.Portal.prepared.statement
-			planned := statement.lastPlan.Load()
-			return !statement.isData() || planned == nil || planned.Columns != nil || !dml.IsWriteOnly(planned.Write)
+			planned := request.Portal.prepared.statement.lastPlan.Load()
+			return planned == nil || !dml.IsWriteOnly(planned.Write)
 		})
 }
 
 // mayBeStale reports whether a statement that ended with err has a result that the commit would not verify.
 func (t *transaction) mayBeStale(err error) bool {
 	return t.isProvisional && (err != nil || t.buffer.Transaction.HasRead() || !t.buffer.Transaction.HasWrites())
-}
-
-// rerunFresh repeats the transaction so far, and then the current statement, in a fresh snapshot.
-func (x *execution) rerunFresh() (CommandTag, error) {
-	if _, err := x.session.rerun(x.ctx, &txn.ConflictError{}); err != nil {
-		return CommandTag{}, err
-	}
-	return x.runRepeatable()
 }

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tessel/internal/exec"
@@ -23,10 +24,11 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	if err := x.acquireSnapshot(); err != nil {
 		return nil, err
 	}
-	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared)
+	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot)
 	if err != nil {
 		return nil, err
 	}
+	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
 	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
 }
 
@@ -55,12 +57,10 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	return tag, err
 }
 
-// newOptions makes a query read the transaction's writes as they are now. So a statement does not
-// see its own writes, and a cursor does not see those of later statements.
 func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
 		Router:            x.session.engine.config.Router,
-		Transaction:       x.session.transaction.buffer.Transaction.Freeze(),
+		Transaction:       x.freezeRows(),
 		MemoryLimit:       x.settings.QueryMemoryLimit,
 		BypassesSegments:  !x.settings.UsesSegments,
 		ExchangeThreshold: x.settings.ExchangeThreshold,
@@ -137,16 +137,25 @@ func (x *execution) prefetchPipeline() error {
 	if x.pipeline == nil || t.isPipelinePrefetched {
 		return nil
 	}
-	requests, isCommitted := x.listUntilCommit()
-	t.isPipelinePrefetched, t.buffer.DefersChecks = true, isCommitted && t.canRerun()
+	requests, mayDefer := x.listDeferringRequests()
+	t.isPipelinePrefetched, t.buffer.DefersChecks = true, mayDefer
 	if len(requests) == 1 {
 		return nil
 	}
 	calls := make([]call, len(requests))
 	for i, request := range requests {
-		calls[i] = call{request.Portal.prepared, request.Portal.parameters, x.settings}
+		calls[i] = call{prepared: request.Portal.prepared, parameters: request.Portal.parameters, settings: x.settings}
 	}
 	return x.session.prefetchKeys(x.ctx, calls)
+}
+
+// listDeferringRequests returns the requests of listUntilCommit, and whether they may leave their checks to the commit. That
+// requires that a rerun can replace all their results: they send only command tags, and have no effect outside the transaction.
+func (x *execution) listDeferringRequests() (requests []Request, mayDefer bool) {
+	t := &x.session.transaction
+	requests, isCommitted := x.listUntilCommit()
+	return requests, isCommitted && t.canRerun() && len(t.log)+len(requests) <= maxLoggedStatementCount &&
+		!slices.ContainsFunc(requests, func(request Request) bool { return !request.Portal.prepared.statement.isWriteWithoutRows() })
 }
 
 // call is a statement with the inputs of its execution.
@@ -154,6 +163,10 @@ type call struct {
 	prepared   *Prepared
 	parameters []types.Datum
 	settings   *settings.Values
+	// executed is the statement that an EXECUTE has named, once it has run.
+	executed *Prepared
+	// isLast is set if no request follows in the pipeline.
+	isLast bool
 }
 
 // prefetchKeys reads the keys that the point writes among calls will read. A statement that cannot
@@ -163,7 +176,7 @@ func (s *Session) prefetchKeys(ctx context.Context, calls []call) error {
 	plans := make([]*cachedPlan, len(calls))
 	for i, call := range calls {
 		if statement := call.prepared.statement; statement.isData() && !statement.isReadOnly() {
-			plans[i], _ = s.getPreparedPlan(ctx, call.prepared)
+			plans[i], _ = s.getPreparedPlan(ctx, call.prepared, s.transaction.snapshot)
 		}
 		if buffer.DefersChecks && (plans[i] == nil || !dml.IsWriteOnly(plans[i].Write)) {
 			// A later read would meet increments of rows that may not exist.

@@ -37,6 +37,9 @@ type ResultWriter interface {
 	Reset()
 	// DiscardFollowing discards all later responses, as an error in this one requires.
 	DiscardFollowing()
+	// SavePrepared precedes a change of the prepared statement called name. DiscardFollowing undoes the
+	// changes since the start of its response.
+	SavePrepared(name string)
 
 	// BeginCopyIn asks the client for data. The reader returns io.EOF only if the client completes it.
 	BeginCopyIn(isBinary bool, columnCount int) (io.Reader, error)

@@ -36,6 +36,7 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 	t := &x.session.transaction
 	editor := x.Cluster().Catalog.NewEditor(t.buffer.Transaction, t.snapshot)
 	err := edit(editor)
+	x.texts = append(x.texts, editor.Snapshot().DescribeChanges(t.snapshot)...)
 	t.snapshot, x.snapshot = editor.Snapshot(), editor.Snapshot()
 	return err
 }
@@ -86,8 +87,8 @@ func (x *execution) buildPending(editor *catalog.Editor) error {
 			if err := x.newBuilder().BuildInTransaction(x.ctx, t.buffer.Transaction, editor, pending); err != nil {
 				return err
 			}
-		case !pending.CanBeViolated() || x.pipeline == nil:
-		case t.state == stateImplicit && len(x.pipeline) == 1 && len(t.log) == 0 && !t.isRerunForbidden:
+		case !pending.CanBeViolated():
+		case t.state == stateImplicit && x.isLast && len(t.log) == 0 && !t.isRerunForbidden:
 			t.commitsEarly = true
 		default:
 			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+

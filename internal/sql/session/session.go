@@ -30,12 +30,13 @@ type Session struct {
 	ctx       context.Context
 	terminate context.CancelCauseFunc
 
-	// settings is in effect. RESET returns to startupSettings. The client knows reportedSettings.
-	settings, startupSettings, reportedSettings *settings.Values
-	transaction                                 transaction
-	prepared                                    map[string]*Prepared
-	portals                                     map[string]*Portal
-	lastReadTS, lastCommitTS                    protocol.Timestamp
+	connectionState
+	// RESET returns to startupSettings. The client knows reportedSettings.
+	startupSettings, reportedSettings *settings.Values
+	transaction                       transaction
+	prepared                          map[string]*Prepared
+	portals                           map[string]*Portal
+	lastReadTS, lastCommitTS          protocol.Timestamp
 	// spare is the transaction whose timestamp Prepare has used, or nil. It began after every message
 	// that the session has been given, and after its last commit, so the next statement may run in it.
 	spare *txn.Transaction
@@ -50,7 +51,13 @@ type Session struct {
 	cancelWork context.CancelCauseFunc
 	isWorking  bool
 	published  publishedState
-	// lastSequenceValues holds the results of currval.
+}
+
+// connectionState is the state that statements change and that outlasts a transaction. A rerun restores all of it.
+type connectionState struct {
+	// settings is in effect.
+	settings *settings.Values
+	// lastSequenceValues holds the results of currval. Session.mu guards it.
 	lastSequenceValues map[keys.TableID]int64
 }
 
@@ -62,9 +69,10 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 		return nil, err
 	}
 	s := &Session{
-		engine: e, clientAddress: clientAddress, startTime: time.Now(), settings: values, startupSettings: values,
+		engine: e, clientAddress: clientAddress, startTime: time.Now(), startupSettings: values,
 		roleID: role.ID, privileges: &catalog.Privileges{Snapshot: &catalog.Snapshot{}, IsSuperuser: role.IsSuperuser},
-		prepared: map[string]*Prepared{}, portals: map[string]*Portal{}, lastSequenceValues: map[keys.TableID]int64{},
+		prepared: map[string]*Prepared{}, portals: map[string]*Portal{},
+		connectionState: connectionState{settings: values, lastSequenceValues: map[keys.TableID]int64{}},
 	}
 	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
 		return nil, convertError(ctx, err)
@@ -150,6 +158,15 @@ func (s *Session) endWork() {
 	if s.publishTransactionLocked(); s.lastStatementEnd.After(s.published.stateChangeTime) {
 		s.published.stateChangeTime = s.lastStatementEnd
 	}
+}
+
+// runOutsideStatement runs work for a protocol message, with the cancellation, the timeout and the errors of a statement.
+func (s *Session) runOutsideStatement(work func(context.Context) error) (err error) {
+	ctx, cancel := s.withStatementTimeout(s.beginWork())
+	defer s.endWork()
+	defer cancel()
+	defer s.finishStatement(ctx, &err)
+	return work(ctx)
 }
 
 // withStatementTimeout applies statement_timeout.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 
@@ -45,11 +46,10 @@ func (x *execution) runShow(node *pg.VariableShowStmt) error {
 	if err != nil {
 		return err
 	}
-	if t := &x.session.transaction; columns[0].Name == lastReadTimestampName && t.snapshot != nil {
-		// A rerun would read at another time than the client is told.
-		t.forbidRerun()
-	}
-	return x.returnTextRows(columns, rows)
+	err = x.returnTextRows(columns, rows)
+	// A rerun can compare these rows.
+	x.hasRows, x.texts = false, slices.Concat(rows...)
+	return err
 }
 
 // ChangeSetting sets a setting until the end of the session, or with isLocal of the transaction.
@@ -80,8 +80,8 @@ func (x *execution) checkSettingsChange(changed *settings.Values) error {
 	if err := s.checkCommitFault(changed); err != nil {
 		return err
 	}
-	if t.snapshot != nil && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
-		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query")
+	if (t.snapshot != nil || len(t.savepoints) > 0) && (changed.Isolation != s.settings.Isolation || (s.settings.IsReadOnly && !changed.IsReadOnly)) {
+		return sqlerror.New(sqlerror.ActiveSQLTransaction, "the isolation level and read-write mode must be set before any query or savepoint")
 	}
 	if changed.ReadTimestamp == s.settings.ReadTimestamp {
 		return nil
@@ -93,14 +93,14 @@ func (x *execution) checkSettingsChange(changed *settings.Values) error {
 		// In a query string such as "SET ...; SELECT ...; RESET ...", the next statement starts a new snapshot.
 		s.closePortals()
 		t.releaseSnapshot()
-		t.log, t.isPipelinePrefetched = nil, false
+		t.log, t.pipelineState = nil, pipelineState{}
 	}
 	return s.checkReadTimestamp(x.ctx, changed.ReadTimestamp)
 }
 
 func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
 	tag := CommandTag{Command: "SET"}
-	if isTransactional := node.IsLocal || node.Name == "TRANSACTION"; isTransactional && x.session.GetStatus() == Idle && len(x.pipeline) == 1 {
+	if isTransactional := node.IsLocal || node.Name == "TRANSACTION"; isTransactional && x.session.GetStatus() == Idle && x.isLast {
 		x.sendNotice(Warning, sqlerror.New(sqlerror.NoActiveSQLTransaction, "SET LOCAL and SET TRANSACTION can only be used in transaction blocks"))
 	}
 	switch node.Kind {
@@ -111,9 +111,9 @@ func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
 		}
 		return tag, x.ChangeSetting(node.Name, text, node.IsLocal)
 	case pg.VariableSetKind_VAR_SET_DEFAULT:
-		return tag, x.resetSetting(node.Name, node.IsLocal)
+		return tag, x.ResetSetting(node.Name, node.IsLocal)
 	case pg.VariableSetKind_VAR_RESET:
-		return CommandTag{Command: "RESET"}, x.resetSetting(node.Name, false)
+		return CommandTag{Command: "RESET"}, x.ResetSetting(node.Name, false)
 	case pg.VariableSetKind_VAR_RESET_ALL:
 		return CommandTag{Command: "RESET"}, x.resetSettings()
 	}
@@ -127,7 +127,8 @@ func (x *execution) runSet(node *pg.VariableSetStmt) (CommandTag, error) {
 	}
 }
 
-func (x *execution) resetSetting(name string, isLocal bool) error {
+// ResetSetting is ChangeSetting to the value at the start of the session.
+func (x *execution) ResetSetting(name string, isLocal bool) error {
 	if strings.EqualFold(name, "session_authorization") {
 		return nil
 	}
@@ -193,7 +194,10 @@ func (x *execution) runDiscard(node *pg.DiscardStmt) (CommandTag, error) {
 		if s.GetStatus() != Idle {
 			return tag, sqlerror.New(sqlerror.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
-		s.closeNamedStatements()
+		if x.pipeline != nil {
+			// A rerun must keep the statements that were prepared since.
+			x.closeNamedStatements()
+		}
 		if err := x.resetSettings(); err != nil {
 			return tag, err
 		}

@@ -79,6 +79,12 @@ func (s *statement) isReadOnly() bool {
 	return s.Node.GetVariableShowStmt() != nil || s.Node.GetVariableSetStmt() != nil
 }
 
+// isWriteWithoutRows reports whether the statement is an INSERT, UPDATE or DELETE without RETURNING.
+func (s *statement) isWriteWithoutRows() bool {
+	return s.isData() && s.Node.GetSelectStmt() == nil &&
+		len(s.Node.GetInsertStmt().GetReturningList())+len(s.Node.GetUpdateStmt().GetReturningList())+len(s.Node.GetDeleteStmt().GetReturningList()) == 0
+}
+
 func (s *statement) getTransactionKind() pg.TransactionStmtKind {
 	return s.Node.GetTransactionStmt().GetKind()
 }

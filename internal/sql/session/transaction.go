@@ -47,15 +47,27 @@ type transaction struct {
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
 
-	// log holds every statement that has read or written, unless isRerunForbidden.
+	// initial is the state before the first snapshot, and log holds the statements since then, unless isRerunForbidden.
+	initial          *initialState
 	log              []loggedStatement
 	isRerunForbidden bool
-	// isPipelinePrefetched is set from the first write of a call of Execute until that call returns.
-	isPipelinePrefetched bool
+	// rerunError is set once a failed rerun has discarded the writes. It fails every later statement, and the commit.
+	rerunError error
+	pipelineState
 	// commitsEarly makes an implicit transaction commit after its first statement, without waiting for Sync.
 	commitsEarly bool
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
+}
+
+// pipelineState lasts until the call of Execute returns.
+type pipelineState struct {
+	// isPipelinePrefetched is set from the first write.
+	isPipelinePrefetched bool
+	// followsDirectWrite is set if the last statement with a snapshot was a write without a query.
+	followsDirectWrite bool
+	// keepsSnapshot is set by a rerun, so that the remaining statements cannot need another.
+	keepsSnapshot bool
 }
 
 func (s *Session) beginImplicitTransaction() {
@@ -103,11 +115,14 @@ func (s *Session) FailTransaction() {
 	}
 }
 
-// acquireSnapshot fixes the time at which the transaction reads, unless an earlier statement has.
-// It also refreshes the privileges.
+// acquireSnapshot fixes the time at which the statement reads. It also refreshes the privileges.
 func (x *execution) acquireSnapshot() error {
 	s := x.session
-	if s.transaction.snapshot == nil {
+	switch {
+	case s.transaction.rerunError != nil:
+		return s.transaction.rerunError
+	case s.transaction.snapshot == nil:
+		s.saveInitialState()
 		opened, err := x.openTransaction()
 		if err != nil {
 			return err
@@ -116,8 +131,15 @@ func (x *execution) acquireSnapshot() error {
 			s.transaction.isProvisional = false
 			return err
 		}
+	case x.needsNewSnapshot():
+		if err := x.advanceSnapshot(); err != nil {
+			return err
+		}
 	}
-	x.snapshot = s.transaction.snapshot
+	s.transaction.followsDirectWrite = false
+	if x.snapshot, x.hasSnapshot = s.transaction.snapshot, true; x.pinned != nil {
+		x.snapshot = x.pinned.catalog
+	}
 	s.transaction.buffer.Transaction.ReplicaRead = x.settings.ReplicaRead
 	return x.refreshPrivileges(x.settings.ReadTimestamp != 0)
 }
@@ -126,10 +148,9 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 	cluster := x.Cluster()
 	switch conflict := x.takeRetriedConflict(); {
 	case x.settings.ReadTimestamp != 0:
-		return cluster.Transactions.BeginAt(x.settings.ReadTimestamp)
-	case x.settings.MaxStaleness > 0 && x.isTransactionReadOnly():
-		// A bound beyond the retention window would yield snapshots that are too old.
-		readTS, err := cluster.Meta.GetStaleTimestamp(x.ctx, min(x.settings.MaxStaleness, cluster.Meta.Retention()/2))
+		return cluster.Transactions.BeginInPast(x.ctx, x.settings.ReadTimestamp)
+	case x.mayReadStale():
+		readTS, err := x.getStaleTimestamp()
 		if err != nil {
 			return nil, err
 		}
@@ -147,6 +168,13 @@ func (x *execution) openTransaction() (*txn.Transaction, error) {
 		}
 	}
 	return cluster.Transactions.Begin(x.ctx)
+}
+
+// mayReadStale reports whether tessel.max_staleness applies, and will after the end of each savepoint.
+func (x *execution) mayReadStale() bool {
+	return x.settings.MaxStaleness > 0 && x.isTransactionReadOnly() && !slices.ContainsFunc(x.session.transaction.savepoints, func(open savepoint) bool {
+		return open.settings.MaxStaleness < x.settings.MaxStaleness || open.settings.IsReadOnly != x.settings.IsReadOnly
+	})
 }
 
 // isTransactionReadOnly reports whether the transaction is declared read-only, or ends within the pipeline without a write.

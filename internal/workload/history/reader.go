@@ -139,7 +139,8 @@ func (s *session) runReader(ctx context.Context) {
 	}
 }
 
-// readSnapshot runs first. With isTransaction, it waits and runs a second query, which must see the same snapshot.
+// readSnapshot runs first. With isTransaction, it waits and runs a second query, which must see the same snapshot
+// at REPEATABLE READ, and be as fresh as a first one at READ COMMITTED.
 func (s *session) readSnapshot(ctx context.Context, mode readMode, isTransaction bool, first query) (err error) {
 	running := s.recorder.beginOperation(mode.age)
 	defer s.recorder.endOperation(running)
@@ -167,13 +168,21 @@ func (s *session) readSnapshot(ctx context.Context, mode readMode, isTransaction
 	if !isTransaction {
 		return recordQuery(first)
 	}
-	if err := s.execute(ctx, "BEGIN READ ONLY"); err != nil {
+	isolation := "REPEATABLE READ"
+	isReadCommitted := s.random.IntN(2) == 0
+	if isReadCommitted {
+		isolation = "READ COMMITTED"
+	}
+	if err := s.execute(ctx, "BEGIN READ ONLY, ISOLATION LEVEL "+isolation); err != nil {
 		return err
 	}
 	if err := recordQuery(first); err != nil {
 		return err
 	}
 	timeutil.Sleep(ctx, time.Duration(s.random.Int64N(int64(maxSnapshotIdleTime))))
+	if isReadCommitted && !mode.isAtTimestamp {
+		snapshotTS, freshTime = 0, s.recorder.getTime()-mode.age
+	}
 	if err := recordQuery(newAggregateQuery(allIDs)); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/txn"
 )
 
@@ -19,14 +20,14 @@ type Buffer struct {
 	// DefersChecks leaves the existence of inserted and incremented rows to the commit, which saves their reads.
 	// The session sets it when the client cannot see a statement's result before the commit.
 	DefersChecks bool
+	// HasUncheckedWrites is set once DefersChecks has saved a read, so a statement's result may be wrong.
+	HasUncheckedWrites bool
 	// Memory is nil if the writes are not charged to a budget.
 	Memory *MemoryBudget
 	// chargedBytes is the part of Memory that Close returns.
 	chargedBytes int64
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
 	prefetched map[string][]byte
-	// presumedAbsent holds keys that may be inserted, because the commit checks them again. A write removes its key.
-	presumedAbsent map[string]bool
 }
 
 // Close discards the transaction, if there is one, and returns its memory.
@@ -54,37 +55,28 @@ func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
 	if err != nil {
 		return err
 	}
-	if b.prefetched == nil {
-		b.prefetched = make(map[string][]byte, len(rowKeys))
-	}
 	for i, key := range rowKeys {
-		b.prefetched[string(key)] = values[i]
+		b.setPrefetched(key, values[i])
 	}
 	return nil
 }
 
-// prefetchInserted is Prefetch for keys that are about to be inserted. It is cheaper if none has a row.
-func (b *Buffer) prefetchInserted(ctx context.Context, rowKeys []keys.Key) error {
-	if len(rowKeys) == 0 || len(b.prefetched) > 0 {
-		return b.Prefetch(ctx, rowKeys)
+func (b *Buffer) setPrefetched(key keys.Key, value []byte) {
+	if b.prefetched == nil {
+		b.prefetched = map[string][]byte{}
 	}
-	areAbsent, err := b.Transaction.ExpectRows(ctx, rowKeys, false)
-	if err != nil {
-		return err
-	}
-	if !areAbsent {
-		return b.Prefetch(ctx, rowKeys)
-	}
-	b.presumedAbsent = make(map[string]bool, len(rowKeys))
-	for _, key := range rowKeys {
-		b.presumedAbsent[string(key)] = true
-	}
-	return nil
+	b.prefetched[string(key)] = value
+}
+
+// AdvanceSnapshot makes later statements read at readTS.
+func (b *Buffer) AdvanceSnapshot(readTS protocol.Timestamp) {
+	b.prefetched = nil
+	b.Transaction.AdvanceSnapshot(readTS)
 }
 
 // RollbackTo undoes the writes since savepoint.
 func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
-	b.prefetched, b.presumedAbsent = nil, nil
+	b.prefetched = nil
 	b.Transaction.RollbackTo(savepoint)
 }
 
@@ -97,33 +89,21 @@ func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
 	return b.Transaction.Get(ctx, key)
 }
 
-// checkPresence reports whether key has a row. The commit verifies the expected answer again, so
-// only the other one makes the transaction depend on its snapshot.
-func (b *Buffer) checkPresence(ctx context.Context, key keys.Key, isExpected bool) (isPresent bool, err error) {
-	value, isPrefetched := b.prefetched[string(key)]
-	switch {
-	case isPrefetched:
-		isPresent = value != nil
-	case isExpected:
-		return b.Transaction.ExpectRows(ctx, []keys.Key{key}, true)
-	case b.presumedAbsent[string(key)]:
-		return false, nil
-	default:
-		values, err := b.Transaction.Peek(ctx, []keys.Key{key})
-		if err != nil {
-			return false, err
-		}
-		isPresent = values[0] != nil
+// peek is get for a caller that expects key to have a row, or with isExpected false to have none. The commit
+// verifies the expected answer again, so only the other one makes the transaction depend on its snapshot.
+func (b *Buffer) peek(ctx context.Context, key keys.Key, isExpected bool) ([]byte, error) {
+	if err := b.Prefetch(ctx, []keys.Key{key}); err != nil {
+		return nil, err
 	}
-	if isPresent != isExpected {
+	value := b.prefetched[string(key)]
+	if (value != nil) != isExpected {
 		b.Transaction.MarkRead()
 	}
-	return isPresent, nil
+	return value, nil
 }
 
 // beginWrite returns the transaction, in which the caller writes key.
 func (b *Buffer) beginWrite(key keys.Key) *txn.Transaction {
 	delete(b.prefetched, string(key))
-	delete(b.presumedAbsent, string(key))
 	return b.Transaction
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tessel/internal/keys"
+	"tessel/internal/rowcodec"
 	"tessel/internal/sql/planner"
 	"tessel/internal/types"
 )
@@ -55,11 +56,22 @@ func signAmount(amount types.Datum, columnType types.Type, isSubtraction bool) (
 }
 
 func (w *Writer) incrementRow(ctx context.Context, key keys.Key, deltas []byte) error {
-	if !w.Buffer.DefersChecks {
-		if isPresent, err := w.Buffer.checkPresence(ctx, key, true); !isPresent {
-			return err
-		}
+	if w.Buffer.DefersChecks {
+		w.Buffer.HasUncheckedWrites = true
+		w.RowCount++
+		return w.Buffer.beginWrite(key).Increment(key, deltas)
+	}
+	value, err := w.Buffer.peek(ctx, key, true)
+	if value == nil {
+		return err
+	}
+	if value, err = rowcodec.AddDeltas(nil, value, deltas); err != nil {
+		return err
 	}
 	w.RowCount++
-	return w.Buffer.beginWrite(key).Increment(key, deltas)
+	if err := w.Buffer.Transaction.Increment(key, deltas); err != nil {
+		return err
+	}
+	w.Buffer.setPrefetched(key, value)
+	return nil
 }

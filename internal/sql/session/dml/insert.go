@@ -37,10 +37,7 @@ func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []ke
 
 func (w *Writer) prefetchCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
 	uniqueKeys = slices.DeleteFunc(uniqueKeys, func(key keys.Key) bool { return !w.needsCheck(keys.DecodeTableID(key)) })
-	if w.Write.OnConflict != nil {
-		return w.Buffer.Prefetch(ctx, uniqueKeys)
-	}
-	return w.Buffer.prefetchInserted(ctx, uniqueKeys)
+	return w.Buffer.Prefetch(ctx, uniqueKeys)
 }
 
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
@@ -94,17 +91,19 @@ func (w *Writer) insertRow(ctx context.Context, row []types.Datum) error {
 // insertUnique writes a row or an index entry whose key must be unused.
 func (w *Writer) insertUnique(ctx context.Context, key keys.Key, value []byte) error {
 	if w.needsCheck(keys.DecodeTableID(key)) {
-		isPresent, err := w.Buffer.checkPresence(ctx, key, false)
+		stored, err := w.Buffer.peek(ctx, key, false)
 		if err != nil {
 			return err
 		}
-		if isPresent {
+		if stored != nil {
 			return NewUniqueViolation(w.Table, key)
 		}
 		if w.Write.OnConflict != nil {
 			// With Put, a concurrent insert is a conflict and not a unique violation.
 			return w.Buffer.beginWrite(key).Put(key, value)
 		}
+	} else if w.Buffer.DefersChecks {
+		w.Buffer.HasUncheckedWrites = true
 	}
 	err := w.Buffer.beginWrite(key).Insert(key, value)
 	if _, isDuplicate := errors.AsType[*txn.DuplicateKeyError](err); isDuplicate {

@@ -1,8 +1,7 @@
 // Package settings defines the configuration parameters of a session.
 //
 // A Values is immutable, and With returns a changed copy. A transaction or a
-// savepoint therefore restores its settings by keeping a pointer, and a rerun
-// statement runs with the settings of its first run.
+// savepoint therefore restores its settings by keeping a pointer, and so does a rerun.
 package settings
 
 import (

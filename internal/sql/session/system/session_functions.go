@@ -67,12 +67,7 @@ func defineSessionFunctions() []*expr.Function {
 		defineFunctions("pg_is_in_recovery() bool", returnConstant(false)),
 		defineFunctions("pg_encoding_to_char(int4) name; pg_client_encoding() name; getdatabaseencoding() name", returnConstant("UTF8")),
 		defineFunctions("current_setting(text) text; current_setting(text, bool) text", getCurrentSetting),
-		defineFunctions("set_config(text, text, bool) text!", func(state State, arguments []types.Datum) (any, error) {
-			if err := state.ChangeSetting(arguments[0].Text(), arguments[1].Text(), arguments[2].Bool()); err != nil {
-				return nil, err
-			}
-			return getCurrentSetting(state, arguments[:1])
-		}),
+		defineSetConfig(),
 		defineFunctions("pg_sleep(float8) void!", func(state State, arguments []types.Datum) (any, error) {
 			const maxSeconds = 1e9
 			timeutil.Sleep(state.Context(), time.Duration(min(arguments[0].Float(), maxSeconds)*float64(time.Second)))
@@ -93,6 +88,26 @@ func defineSessionFunctions() []*expr.Function {
 				return arguments[0], state.SetValue(sequence, arguments[0].Int(), len(arguments) == 1 || arguments[1].Bool())
 			})),
 	)
+}
+
+// defineSetConfig takes a NULL value for RESET, and a NULL is_local for false.
+func defineSetConfig() []*expr.Function {
+	functions := defineFunctions("set_config(text, text, bool) text!", func(state State, arguments []types.Datum) (_ any, err error) {
+		switch name, value, isLocal := arguments[0], arguments[1], !arguments[2].IsNull() && arguments[2].Bool(); {
+		case name.IsNull():
+			err = sqlerror.New(sqlerror.NullValueNotAllowed, "SET requires parameter name")
+		case value.IsNull():
+			err = state.ResetSetting(name.Text(), isLocal)
+		default:
+			err = state.ChangeSetting(name.Text(), value.Text(), isLocal)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return getCurrentSetting(state, arguments[:1])
+	})
+	functions[0].AcceptsNull = true
+	return functions
 }
 
 func getCurrentSetting(state State, arguments []types.Datum) (any, error) {

@@ -46,6 +46,7 @@ type State interface {
 	Settings() *settings.Values
 	GetSetting(name string) (settings.Setting, error)
 	ChangeSetting(name, value string, isLocal bool) error
+	ResetSetting(name string, isLocal bool) error
 	ProcessID() uint32
 	RoleID() catalog.RoleID
 	// A table must hide keys, row values and the queries of other roles unless IsSuperuser.

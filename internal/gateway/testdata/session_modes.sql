@@ -1,0 +1,23 @@
+CREATE TABLE modes (id int PRIMARY KEY)
+SELECT set_config('app.user', 'ann', false), set_config('TimeZone', 'Asia/Tokyo', NULL)
+SELECT current_setting('app.user'), current_setting('TimeZone')
+SELECT set_config('app.user', NULL, false)
+SELECT current_setting('app.user')
+SELECT set_config('statement_timeout', '1h', false)
+BEGIN
+SELECT set_config('statement_timeout', NULL, true)
+COMMIT
+SHOW statement_timeout
+SELECT set_config(NULL, 'a', false)
+BEGIN
+SAVEPOINT s
+SET TRANSACTION READ ONLY
+RELEASE s
+INSERT INTO modes VALUES (1)
+COMMIT
+BEGIN READ ONLY
+SAVEPOINT s
+SET TRANSACTION READ WRITE
+ROLLBACK TO s
+SET TRANSACTION ISOLATION LEVEL REPEATABLE READ
+ROLLBACK

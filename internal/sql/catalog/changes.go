@@ -1,0 +1,67 @@
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"tessel/internal/keys"
+)
+
+// DescribeChanges returns a sorted text for each relation and role in which s differs from previous, an earlier state of
+// the same transaction. Two runs of a statement have the same texts only if they have changed the same committed objects,
+// with the same definitions, and have given relations the same columns. The IDs of new objects are left out.
+func (s *Snapshot) DescribeChanges(previous *Snapshot) (changes []string) {
+	committed := s.WithoutUncommittedChanges()
+	for _, id := range listChangedIDs(previous.byID, s.byID) {
+		var definition string
+		if relation := committed.byID[id]; relation != nil {
+			definition = relation.encoded
+		}
+		changes = append(changes, fmt.Sprintf("relation %q %q", definition, s.byID[id].ListColumnBindings()))
+	}
+	for _, id := range listChangedIDs(previous.roles, s.roles) {
+		var committedID RoleID
+		if committed.roles[id] != nil {
+			committedID = id
+		}
+		var relationIDs []keys.TableID
+		if previous.roles[id] != nil && s.roles[id] != nil {
+			relationIDs = slices.DeleteFunc(listChangedIDs(previous.roles[id].Grants, s.roles[id].Grants),
+				func(id keys.TableID) bool { return committed.byID[id] == nil })
+		}
+		changes = append(changes, fmt.Sprint("role ", committedID, relationIDs))
+	}
+	slices.Sort(changes)
+	return changes
+}
+
+// listChangedIDs returns the sorted keys whose values differ between previous and next.
+func listChangedIDs[ID ~uint32, Value comparable](previous, next map[ID]Value) (ids []ID) {
+	all := maps.Clone(previous)
+	if all == nil {
+		return slices.Sorted(maps.Keys(next))
+	}
+	maps.Copy(all, next)
+	for id := range all {
+		if previous[id] != next[id] {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+// ListColumnBindings returns, in order, what the column names and positions of r refer to. r may be nil.
+func (r *Relation) ListColumnBindings() (bindings []string) {
+	switch {
+	case r == nil:
+	case r.Table != nil:
+		for _, column := range r.Table.Columns {
+			bindings = append(bindings, fmt.Sprintf("%d %q %v", column.ID, column.Name, column.Type))
+		}
+	case r.View != nil:
+		bindings = append(bindings, fmt.Sprintf("%q %v", r.View.Query, r.View.Columns))
+	}
+	return bindings
+}

@@ -1,0 +1,96 @@
+package session
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/settings"
+)
+
+// maxLoggedStatementCount is the length beyond which a transaction is not rerun.
+const maxLoggedStatementCount = 10_000
+
+// loggedStatement is what a rerun needs to repeat a statement, and to tell whether the client could notice.
+type loggedStatement struct {
+	call
+	outcome
+	writer ResultWriter
+	tag    CommandTag
+}
+
+// outcome is what a statement has told its client, or has let it assume, apart from its command tag.
+type outcome struct {
+	// hasRows is set once the statement has described a result that texts lacks.
+	hasRows bool
+	// texts holds the notices, the rows of SHOW and the changes of the catalog.
+	texts []string
+	// plan is that of the statement's query, or nil.
+	plan *cachedPlan
+}
+
+// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first.
+func (o outcome) matches(first outcome, snapshot *catalog.Snapshot) bool {
+	if !slices.Equal(o.texts, first.texts) || (o.plan == nil) != (first.plan == nil) {
+		return false
+	}
+	return o.plan == first.plan || slices.EqualFunc(o.plan.listRelations(), first.plan.listRelations(), func(current, previous *catalog.Relation) bool {
+		// A relation that the transaction creates has another ID in each run.
+		if current.ID != previous.ID && snapshot.WithoutUncommittedChanges().LookupID(current.ID) != nil {
+			return false
+		}
+		bindings, previousBindings := current.ListColumnBindings(), previous.ListColumnBindings()
+		if o.plan.Query == nil {
+			// Without a query, no name, position or star can refer to an added column.
+			bindings = bindings[:min(len(bindings), len(previousBindings))]
+		}
+		return slices.Equal(bindings, previousBindings)
+	})
+}
+
+// listRelations returns the stored relations that the plan uses.
+func (p *cachedPlan) listRelations() (relations []*catalog.Relation) {
+	for _, dependency := range p.Dependencies {
+		if dependency.IsStored {
+			relations = append(relations, p.snapshot.Lookup(dependency.Name))
+		}
+	}
+	return relations
+}
+
+// isLogged is false for the statements that end the log, and for those whose effects are outside of the transaction.
+func (s *statement) isLogged() bool {
+	switch s.Node.GetNode().(type) {
+	case *pg.Node_PrepareStmt, *pg.Node_DeallocateStmt, *pg.Node_ClosePortalStmt, *pg.Node_CallStmt, *pg.Node_VacuumStmt:
+		return false
+	default:
+		kind := s.getTransactionKind()
+		return kind != pg.TransactionStmtKind_TRANS_STMT_COMMIT && kind != pg.TransactionStmtKind_TRANS_STMT_ROLLBACK
+	}
+}
+
+// logStatement records x, which has succeeded with inputs, unless it precedes the transaction's first snapshot.
+func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
+	if len(t.log) == maxLoggedStatementCount {
+		t.forbidRerun()
+	}
+	if t.snapshot != nil && !t.isRerunForbidden {
+		inputs.executed = x.executed
+		t.log = append(t.log, loggedStatement{inputs, x.outcome, x.writer, tag})
+	}
+}
+
+// forbidRerun records that the transaction has done something that the log cannot repeat.
+func (t *transaction) forbidRerun() { t.log, t.isRerunForbidden = nil, true }
+
+func (t *transaction) canRerun() bool {
+	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool {
+		return logged.writer.IsSent() && (logged.hasRows || promisesSnapshot(logged.settings.Isolation))
+	})
+}
+
+// promisesSnapshot reports whether the client may rely on the time of its first statement.
+func promisesSnapshot(isolation settings.Isolation) bool {
+	return isolation == settings.RepeatableRead || isolation == settings.Serializable
+}

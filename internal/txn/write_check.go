@@ -1,0 +1,123 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+)
+
+// Buffered writes take no locks, so a snapshot that AdvanceSnapshot has moved may have a commit on one of their keys. The
+// transaction then cannot commit, and a query that merged both would show a part of that commit, or two rows with one unique value.
+
+const (
+	// checkChunkKeyCount bounds the keys of one request.
+	checkChunkKeyCount = 16 << 10
+	// A query checks all writes if there are at most minCheckedWriteCount, or checkedWritesPerRead for each one that it
+	// reads. Otherwise it checks those that it reads, so that the cost of a long transaction is not quadratic.
+	minCheckedWriteCount, checkedWritesPerRead = 1024, 16
+)
+
+// writeCheck finds the conflicts between the writes of a frozen view and its snapshot. A nil one finds none.
+type writeCheck struct {
+	view   *Transaction
+	writer attempt
+	// isComplete is set once all writes have passed.
+	isComplete atomic.Bool
+}
+
+// checkKeys precedes a read of rowKeys.
+func (c *writeCheck) checkKeys(ctx context.Context, rowKeys []keys.Key) error {
+	if c == nil {
+		return nil
+	}
+	var mutations []mvcc.Mutation
+	for _, key := range rowKeys {
+		if mutation, isBuffered := c.view.buffer.get(key); isBuffered {
+			mutations = append(mutations, mutation)
+		}
+	}
+	return c.checkMutations(ctx, mutations)
+}
+
+// checkMutations precedes a read that meets mutations.
+func (c *writeCheck) checkMutations(ctx context.Context, mutations []mvcc.Mutation) error {
+	if c == nil || c.isComplete.Load() {
+		return nil
+	}
+	isComplete := c.view.buffer.mutations.Len() <= max(minCheckedWriteCount, checkedWritesPerRead*len(mutations))
+	if isComplete {
+		mutations = c.view.buffer.listMutations(keys.FullSpan())
+	}
+	// An increment applies to the row of any snapshot.
+	err := c.view.findConflict(ctx, c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement })
+	if isComplete && err == nil {
+		c.isComplete.Store(true)
+	}
+	return err
+}
+
+// CheckWrites fails with a *ConflictError if the current snapshot has a commit, after the first one, on a row that the
+// transaction has updated, deleted or locked.
+func (t *Transaction) CheckWrites(ctx context.Context) error {
+	return t.findConflict(ctx, t.attempt, t.buffer.listMutations(keys.FullSpan()), dependsOnSnapshot)
+}
+
+// findConflict fails if the snapshot of t has a commit, after the start of writer, on the key of a selected mutation.
+func (t *Transaction) findConflict(ctx context.Context, writer attempt, mutations []mvcc.Mutation, isSelected func(mvcc.Mutation) bool) error {
+	if t.GetStatementTS() == writer.startTS {
+		return nil
+	}
+	for spans := range slices.Chunk(listPointSpans(mutations, isSelected), checkChunkKeyCount) {
+		changed, err := t.requestRows(ctx, spans, writer.startTS)
+		if err != nil {
+			return err
+		}
+		if len(changed) > 0 {
+			return &ConflictError{
+				Key: changed[0].Key, priority: writer.priority, status: mvcc.StatusWriteConflict, abortedStartTimestamps: writer.abortedStartTimestamps,
+			}
+		}
+	}
+	return nil
+}
+
+func listPointSpans(mutations []mvcc.Mutation, isSelected func(mvcc.Mutation) bool) (spans []keys.Span) {
+	for _, mutation := range mutations {
+		if isSelected(mutation) {
+			spans = append(spans, keys.PointSpan(mutation.Key))
+		}
+	}
+	return spans
+}
+
+// ListDuplicateKeys returns all inserted keys that have a row, for a commit that has reported one of them with duplicate.
+// A commit reports the first failure of any store, so this fails with a *ConflictError if the transaction also has a
+// write conflict: it may have computed the keys from rows that are out of date.
+func (c *Client) ListDuplicateKeys(ctx context.Context, duplicate *DuplicateKeyError) (duplicateKeys []keys.Key, err error) {
+	reader, err := c.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	if err := reader.findConflict(ctx, duplicate.writer, duplicate.mutations, dependsOnSnapshot); err != nil {
+		return nil, err
+	}
+	inserted := listPointSpans(duplicate.mutations, func(mutation mvcc.Mutation) bool { return mutation.MustNotExist })
+	for spans := range slices.Chunk(inserted, checkChunkKeyCount) {
+		rows, err := reader.readRows(ctx, spans)
+		if err != nil {
+			return nil, err
+		}
+		for _, row := range rows {
+			duplicateKeys = append(duplicateKeys, slices.Clone(row.Key))
+		}
+	}
+	if duplicateKeys == nil {
+		// The row has been deleted since.
+		return nil, &ConflictError{Key: duplicate.Key, priority: duplicate.writer.priority, status: mvcc.StatusWriteConflict}
+	}
+	return duplicateKeys, nil
+}
