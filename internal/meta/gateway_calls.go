@@ -58,7 +58,7 @@ func (l *leader) callGateways(ctx context.Context, request *protocol.GatewayCall
 			case node.Role != protocol.NodeRole_NODE_ROLE_GATEWAY || cmp.Or(request.GatewayIndex, node.GatewayIndex) != node.GatewayIndex:
 			case node.IsLive:
 				call.awaited[id] = node.Name
-			case !node.IsStopping:
+			case !node.IsStopping && !node.IsReplaced:
 				call.answers = append(call.answers, &protocol.GatewayAnswer{GatewayName: node.Name, IsMissing: true})
 			}
 		}

@@ -3,6 +3,7 @@ package meta
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -26,16 +27,18 @@ const (
 // makeInitialGroupKey returns the key of the group's first descriptor on the nodes that are in it.
 func makeInitialGroupKey() []byte { return []byte{storage.NodeLocalPrefix, 'g'} }
 
+// resolvePeer prefers a polled address, because the state gets a new one only once the group has a leader.
 func (s *Service) resolvePeer(id protocol.NodeID) (string, bool) {
-	address, ok := s.peerAddresses.Load(id)
-	if !ok {
-		return "", false
+	for _, addresses := range []*sync.Map{&s.polledAddresses, &s.peerAddresses} {
+		if address, ok := addresses.Load(id); ok {
+			return address.(string), true
+		}
 	}
-	return address.(string), true
+	return "", false
 }
 
 func (s *Service) recordPeer(id protocol.NodeID, address string) {
-	s.peerAddresses.Store(id, address)
+	s.polledAddresses.Store(id, address)
 	s.currentPeers.Store(address, id)
 }
 
@@ -95,6 +98,10 @@ func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, er
 		return nil, err
 	}
 	for lastLogTime := time.Now(); ; {
+		voters, err := s.readVoters()
+		if err != nil {
+			return nil, err
+		}
 		statuses, silent := s.pollPeers(ctx)
 		var nodeIDs []protocol.NodeID
 		var initialGroup *protocol.RegionDescriptor
@@ -107,13 +114,20 @@ func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, er
 				initialGroup = status.InitialGroup
 			}
 			groupExists = groupExists || status.HasState || status.InitialGroup != nil
-			nodeIDs = append(nodeIDs, protocol.NodeID(status.NodeId))
+			if id := protocol.NodeID(status.NodeId); !slices.Contains(nodeIDs, id) {
+				nodeIDs = append(nodeIDs, id)
+			}
+		}
+		if !groupExists && len(nodeIDs) < len(statuses) {
+			return nil, fmt.Errorf("two of the addresses to join, %v, reach the same meta node", s.config.Addresses)
 		}
 		// One silent node may hold the only trace of an existing group, so a new one needs all.
 		if !groupExists && len(silent) == 0 && s.config.Node.Address == slices.Min(s.config.Addresses) {
 			initialGroup, groupExists = newFirstDescriptor(nodeIDs), true
 		}
-		if groupExists && len(statuses) > len(silent) {
+		if hasQuorum, err := s.hasStartQuorum(ctx, voters, nodeIDs); err != nil {
+			return nil, err
+		} else if groupExists && hasQuorum {
 			return initialGroup, s.saveInitialGroup(initialGroup)
 		}
 		if time.Since(lastLogTime) >= waitLogInterval {

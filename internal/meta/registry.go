@@ -79,6 +79,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 	}
 	knownLimit := protocol.Timestamp(request.KnownTimestampLimit)
 	request.Usage, request.Activity, request.KnownTimestampLimit = nil, nil, 0
+	request.ReceiveTimeMicroseconds = uint64(time.Now().UnixMicro())
 	verdict, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_Heartbeat{Heartbeat: request}})
 	if verdict == protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED {
 		err = l.checkKnownLimit(ctx, id, knownLimit)

@@ -61,6 +61,15 @@ func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegio
 }
 
 func (l *leader) allocateRegionIDs(ctx context.Context, request *protocol.AllocateRegionIDsRequest) (*protocol.AllocateRegionIDsResponse, error) {
+	var hasLostState bool
+	l.state.inspect(func() { hasLostState = request.HighestSeenRegionId > l.state.cluster.LastRegionId })
+	// The request can precede the heartbeat that shows the loss.
+	if hasLostState {
+		lastID := skipLostValues(request.HighestSeenRegionId, uint64(time.Now().UnixMicro()))
+		if _, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseLastRegionId{RaiseLastRegionId: lastID}}); err != nil {
+			return nil, err
+		}
+	}
 	first, err := l.propose(ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_AllocateRegionIds{AllocateRegionIds: request.Count}})
 	if err != nil {
 		return nil, err

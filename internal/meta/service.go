@@ -59,8 +59,9 @@ type Service struct {
 	// openedHost is host, for the handlers that may run before that is set.
 	openedHost atomic.Pointer[replication.Host]
 	metrics    metrics
-	// peerAddresses maps the protocol.NodeID of a meta node to its address.
-	peerAddresses sync.Map
+	// peerAddresses maps the protocol.NodeID of a meta node to its address in the state, and polledAddresses
+	// to the one in its last poll or answer to a poll.
+	peerAddresses, polledAddresses sync.Map
 	// currentPeers maps an address to the protocol.NodeID of the meta node that was last heard from it.
 	currentPeers sync.Map
 
@@ -77,7 +78,7 @@ type metrics struct {
 	operators  *prometheus.CounterVec
 }
 
-// Open waits for a majority of the meta nodes, or for all if the group is new, and starts this node's
+// Open waits for a majority of the addresses or of the voters, or for all if the group is new, and starts this node's
 // replica. It returns membership.ErrOldDisk if one of them has recorded a higher disk counter.
 func Open(ctx context.Context, config Config) (*Service, error) {
 	factory := promauto.With(config.Registerer)

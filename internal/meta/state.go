@@ -176,6 +176,8 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 	case *protocol.MetaCommand_AllocateRegionIds:
 		result = protocol.RegionID(s.cluster.LastRegionId + 1)
 		s.cluster.LastRegionId += uint64(kind.AllocateRegionIds)
+	case *protocol.MetaCommand_RaiseLastRegionId:
+		s.cluster.LastRegionId = max(s.cluster.LastRegionId, kind.RaiseLastRegionId)
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
 	case *protocol.MetaCommand_SetStoreMode:

@@ -15,16 +15,22 @@ import (
 // lostCounterMargin is assumed to exceed the region IDs and versions that a lost state had used.
 const lostCounterMargin = 1 << 30
 
+// skipLostValues returns where a counter continues after a loss of state. With the margin alone, two starts
+// from one old disk would continue at the same value.
+func skipLostValues(counter, nowMicroseconds uint64) uint64 {
+	return max(counter+lostCounterMargin, nowMicroseconds)
+}
+
 // endpoint is what only one node can have at a time.
 type endpoint struct {
 	address string
-	// gatewayName tells apart gateways, which need not advertise a unique address.
-	gatewayName string
+	// gatewayName and listener tell apart gateways, which need not advertise a unique address.
+	gatewayName, listener string
 }
 
 func getEndpoint(node *protocol.Node) endpoint {
 	if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
-		return endpoint{address: node.Address, gatewayName: node.Name}
+		return endpoint{address: node.Address, gatewayName: node.Name, listener: node.Listener}
 	}
 	return endpoint{address: node.Address}
 }
@@ -43,15 +49,18 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	// A node raises its counter only after the last one was recorded. So this group has lost state:
 	// its only node, or all of them, returned with old disks. The stores will report their regions again.
 	if request.DiskCounter > known.GetDiskCounter()+1 && request.Node.Role == protocol.NodeRole_NODE_ROLE_STORE {
-		s.cluster.LastRegionId += lostCounterMargin
-		s.cluster.LastVersion += lostCounterMargin
+		s.cluster.LastRegionId = skipLostValues(s.cluster.LastRegionId, request.ReceiveTimeMicroseconds)
+		s.cluster.LastVersion = skipLostValues(s.cluster.LastVersion, request.ReceiveTimeMicroseconds)
 	}
-	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id {
+	// Gateways on cloned machines can share an endpoint. So only a gateway's first heartbeat replaces
+	// another, which holds the safe point until its lease ends, and returns with its next heartbeat.
+	isGateway := request.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY
+	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id && (!isGateway || known == nil) {
 		s.updateNode(previousID, func(record *protocol.NodeRecord) {
-			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, true
+			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, !isGateway
 		})
 	}
-	if request.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+	if isGateway {
 		request.Node.GatewayIndex = s.chooseGatewayIndex(request.Node)
 	}
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()

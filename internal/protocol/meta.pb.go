@@ -311,7 +311,9 @@ type Node struct {
 	// Whether the disk has less than its minimum of free space. The store's regions then refuse new rows.
 	IsDiskFull bool `protobuf:"varint,11,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// For a gateway, the high bits of its sessions' process IDs. Meta assigns it when the gateway joins.
-	GatewayIndex  uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
+	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
+	// For a gateway, its host name and the address that it listens on.
+	Listener      string `protobuf:"bytes,20,opt,name=listener,proto3" json:"listener,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -428,6 +430,13 @@ func (x *Node) GetGatewayIndex() uint32 {
 		return x.GatewayIndex
 	}
 	return 0
+}
+
+func (x *Node) GetListener() string {
+	if x != nil {
+		return x.Listener
+	}
+	return ""
 }
 
 // NodeUsage is the resource use of a process.
@@ -1096,8 +1105,10 @@ type HeartbeatRequest struct {
 	Activity *StoreActivity `protobuf:"bytes,12,opt,name=activity,proto3" json:"activity,omitempty"`
 	// The highest timestamp_limit of any response to the node. Meta does not record it.
 	KnownTimestampLimit uint64 `protobuf:"varint,15,opt,name=known_timestamp_limit,json=knownTimestampLimit,proto3" json:"known_timestamp_limit,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The meta leader sets this to its wall clock, in microseconds since 1970.
+	ReceiveTimeMicroseconds uint64 `protobuf:"varint,20,opt,name=receive_time_microseconds,json=receiveTimeMicroseconds,proto3" json:"receive_time_microseconds,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1182,6 +1193,13 @@ func (x *HeartbeatRequest) GetActivity() *StoreActivity {
 func (x *HeartbeatRequest) GetKnownTimestampLimit() uint64 {
 	if x != nil {
 		return x.KnownTimestampLimit
+	}
+	return 0
+}
+
+func (x *HeartbeatRequest) GetReceiveTimeMicroseconds() uint64 {
+	if x != nil {
+		return x.ReceiveTimeMicroseconds
 	}
 	return 0
 }
@@ -1654,10 +1672,12 @@ func (x *ReportRegionsRequest) GetRegions() []*RegionStatus {
 }
 
 type AllocateRegionIDsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// The highest ID that the store knows to have been allocated.
+	HighestSeenRegionId uint64 `protobuf:"varint,20,opt,name=highest_seen_region_id,json=highestSeenRegionId,proto3" json:"highest_seen_region_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *AllocateRegionIDsRequest) Reset() {
@@ -1693,6 +1713,13 @@ func (*AllocateRegionIDsRequest) Descriptor() ([]byte, []int) {
 func (x *AllocateRegionIDsRequest) GetCount() uint32 {
 	if x != nil {
 		return x.Count
+	}
+	return 0
+}
+
+func (x *AllocateRegionIDsRequest) GetHighestSeenRegionId() uint64 {
+	if x != nil {
+		return x.HighestSeenRegionId
 	}
 	return 0
 }
@@ -2703,7 +2730,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xea\x02\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\x86\x03\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -2720,7 +2747,8 @@ const file_meta_proto_rawDesc = "" +
 	"isStopping\x12 \n" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
 	"isDiskFull\x12#\n" +
-	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\"\x9f\x01\n" +
+	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
+	"\blistener\x18\x14 \x01(\tR\blistener\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
@@ -2765,7 +2793,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xcc\x02\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x88\x03\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -2776,7 +2804,8 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"is_joining\x18\x06 \x01(\bR\tisJoining\x121\n" +
 	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\x122\n" +
-	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\"\xf5\x03\n" +
+	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\x12:\n" +
+	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\"\xf5\x03\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2807,9 +2836,10 @@ const file_meta_proto_rawDesc = "" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12\x19\n" +
 	"\bhas_more\x18\x02 \x01(\bR\ahasMore\"F\n" +
 	"\x14ReportRegionsRequest\x12.\n" +
-	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\"0\n" +
+	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\"e\n" +
 	"\x18AllocateRegionIDsRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\"C\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x123\n" +
+	"\x16highest_seen_region_id\x18\x14 \x01(\x04R\x13highestSeenRegionId\"C\n" +
 	"\x19AllocateRegionIDsResponse\x12&\n" +
 	"\x0ffirst_region_id\x18\x01 \x01(\x04R\rfirstRegionId\"Z\n" +
 	"\x0fDropSpanRequest\x12 \n" +

@@ -35,6 +35,9 @@ var (
 // LoadReportInterval is how often a busy store calls ReportLoad.
 const LoadReportInterval = 3 * time.Second
 
+// GetNodeIdentity returns the identity on a store's disk.
+var GetNodeIdentity = transport.NewMethod[MetaAck, NodeIdentity]("membership.GetNodeIdentity", transport.ClassControl)
+
 // PingStore tells a caller with slow requests whether the store still responds.
 var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)
 

@@ -541,6 +541,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseSafePoint
 	//	*MetaCommand_RaiseOutcomeHorizon
 	//	*MetaCommand_SetStoreMode
+	//	*MetaCommand_RaiseLastRegionId
 	Kind          isMetaCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -691,6 +692,15 @@ func (x *MetaCommand) GetSetStoreMode() *SetStoreModeRequest {
 	return nil
 }
 
+func (x *MetaCommand) GetRaiseLastRegionId() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_RaiseLastRegionId); ok {
+			return x.RaiseLastRegionId
+		}
+	}
+	return 0
+}
+
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -745,6 +755,10 @@ type MetaCommand_SetStoreMode struct {
 	SetStoreMode *SetStoreModeRequest `protobuf:"bytes,12,opt,name=set_store_mode,json=setStoreMode,proto3,oneof"`
 }
 
+type MetaCommand_RaiseLastRegionId struct {
+	RaiseLastRegionId uint64 `protobuf:"varint,20,opt,name=raise_last_region_id,json=raiseLastRegionId,proto3,oneof"`
+}
+
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -768,6 +782,8 @@ func (*MetaCommand_RaiseSafePoint) isMetaCommand_Kind() {}
 func (*MetaCommand_RaiseOutcomeHorizon) isMetaCommand_Kind() {}
 
 func (*MetaCommand_SetStoreMode) isMetaCommand_Kind() {}
+
+func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 var File_meta_state_proto protoreflect.FileDescriptor
 
@@ -817,7 +833,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xcc\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xff\x05\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -831,7 +847,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x10raise_safe_point\x18\n" +
 	" \x01(\x04H\x00R\x0eraiseSafePoint\x124\n" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
-	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreModeB\x06\n" +
+	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
+	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionIdB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
@@ -907,6 +924,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseSafePoint)(nil),
 		(*MetaCommand_RaiseOutcomeHorizon)(nil),
 		(*MetaCommand_SetStoreMode)(nil),
+		(*MetaCommand_RaiseLastRegionId)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

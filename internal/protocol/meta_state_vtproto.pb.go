@@ -319,6 +319,15 @@ func (m *MetaCommand_SetStoreMode) CloneVT() isMetaCommand_Kind {
 	return r
 }
 
+func (m *MetaCommand_RaiseLastRegionId) CloneVT() isMetaCommand_Kind {
+	if m == nil {
+		return (*MetaCommand_RaiseLastRegionId)(nil)
+	}
+	r := new(MetaCommand_RaiseLastRegionId)
+	r.RaiseLastRegionId = m.RaiseLastRegionId
+	return r
+}
+
 func (m *NodeIdentity) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1004,6 +1013,20 @@ func (m *MetaCommand_SetStoreMode) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_RaiseLastRegionId) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_RaiseLastRegionId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaiseLastRegionId))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
 func (m *NodeIdentity) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1323,6 +1346,15 @@ func (m *MetaCommand_SetStoreMode) SizeVT() (n int) {
 		l = m.SetStoreMode.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *MetaCommand_RaiseLastRegionId) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseLastRegionId))
 	return n
 }
 func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
@@ -2919,6 +2951,26 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &MetaCommand_SetStoreMode{SetStoreMode: v}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RaiseLastRegionId", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &MetaCommand_RaiseLastRegionId{RaiseLastRegionId: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

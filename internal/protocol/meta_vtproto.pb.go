@@ -38,6 +38,7 @@ func (m *Node) CloneVT() *Node {
 	r.IsStopping = m.IsStopping
 	r.IsDiskFull = m.IsDiskFull
 	r.GatewayIndex = m.GatewayIndex
+	r.Listener = m.Listener
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +284,7 @@ func (m *HeartbeatRequest) CloneVT() *HeartbeatRequest {
 	r.IsJoining = m.IsJoining
 	r.Activity = m.Activity.CloneVT()
 	r.KnownTimestampLimit = m.KnownTimestampLimit
+	r.ReceiveTimeMicroseconds = m.ReceiveTimeMicroseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -479,6 +481,7 @@ func (m *AllocateRegionIDsRequest) CloneVT() *AllocateRegionIDsRequest {
 	}
 	r := new(AllocateRegionIDsRequest)
 	r.Count = m.Count
+	r.HighestSeenRegionId = m.HighestSeenRegionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -882,6 +885,15 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Listener) > 0 {
+		i -= len(m.Listener)
+		copy(dAtA[i:], m.Listener)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listener)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
 	}
 	if m.GatewayIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
@@ -1562,6 +1574,13 @@ func (m *HeartbeatRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReceiveTimeMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiveTimeMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.KnownTimestampLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownTimestampLimit))
 		i--
@@ -2068,6 +2087,13 @@ func (m *AllocateRegionIDsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HighestSeenRegionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestSeenRegionId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Count != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Count))
@@ -3003,6 +3029,10 @@ func (m *Node) SizeVT() (n int) {
 	if m.GatewayIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
 	}
+	l = len(m.Listener)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3242,6 +3272,9 @@ func (m *HeartbeatRequest) SizeVT() (n int) {
 	if m.KnownTimestampLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownTimestampLimit))
 	}
+	if m.ReceiveTimeMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiveTimeMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3413,6 +3446,9 @@ func (m *AllocateRegionIDsRequest) SizeVT() (n int) {
 	_ = l
 	if m.Count != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Count))
+	}
+	if m.HighestSeenRegionId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestSeenRegionId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4063,6 +4099,38 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Listener", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Listener = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5498,6 +5566,25 @@ func (m *HeartbeatRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiveTimeMicroseconds", wireType)
+			}
+			m.ReceiveTimeMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiveTimeMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6464,6 +6551,25 @@ func (m *AllocateRegionIDsRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Count |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestSeenRegionId", wireType)
+			}
+			m.HighestSeenRegionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestSeenRegionId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

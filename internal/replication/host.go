@@ -101,6 +101,7 @@ func Open(config Config) (*Host, error) {
 	protocol.AbandonPeer.Handle(config.Server, h.handleAbandonPeer)
 	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
 	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
+	h.registerIdentityHandlers()
 	for range config.WorkerCount {
 		h.startTask(h.runWorker)
 	}

@@ -44,8 +44,10 @@ func (r *Replica) startRemovalLocked(isMerged bool) {
 	r.isRemovalStarted = true
 	h := r.host
 	h.startTask(func() {
-		if err := h.removeReplica(h.ctx, r, isMerged); err != nil && h.ctx.Err() == nil {
-			h.config.Logger.Error("cannot remove a stale replica", "region_id", r.regionID, "error", err)
+		if !isMerged || h.hasProofOfMerge(r.Region()) {
+			if err := h.removeReplica(h.ctx, r, isMerged); err != nil && h.ctx.Err() == nil {
+				h.config.Logger.Error("cannot remove a stale replica", "region_id", r.regionID, "error", err)
+			}
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

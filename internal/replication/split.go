@@ -25,7 +25,8 @@ type SplitPoint struct {
 }
 
 // Split cuts a region that this node leads at ascending points, in one log entry. The leftmost part
-// keeps the region's ID. This node leads all parts. It returns their descriptors in key order.
+// keeps the region's ID. This node leads all parts. It returns their descriptors in key order. Points with IDs
+// that may have been used before must have passed CheckNewRegionIDs.
 //
 // measuredSizeBytes is the region's size when the points' sizes were measured. Later growth counts toward the
 // last part, where increasing keys and the remaining rows of a large transaction arrive.
@@ -48,7 +49,7 @@ func (h *Host) Split(
 	for _, point := range points {
 		if !last.Span().ContainsKey(point.Key) || bytes.Equal(point.Key, last.StartKey) {
 			return nil, fmt.Errorf("split key %s is not inside %s", keys.Format(point.Key), last.Span())
-		} else if point.RegionID == 0 || h.GetReplica(point.RegionID) != nil {
+		} else if point.RegionID == 0 || h.hasSeenRegion(point.RegionID) {
 			return nil, fmt.Errorf("split of region %d cannot create region %d", regionID, point.RegionID)
 		}
 		next := last.CloneVT()
@@ -81,8 +82,9 @@ func (a *applier) applySplit(command *protocol.AdminCommand) {
 			attributes.SizeBytes = command.Sizes[i]
 		}
 		a.batch.Attributes.SizeBytes = max(a.batch.Attributes.SizeBytes-attributes.SizeBytes, 0)
-		if r.replicaID < h.index.getMinReplicaID(region.ID()) {
-			// This replica came from a delayed snapshot, after the child had been created and removed here.
+		if r.replicaID < h.index.getMinReplicaID(region.ID()) || h.GetReplica(region.ID()) != nil {
+			// This replica came from a delayed snapshot, after the child had been created and removed here. Or
+			// the ID is a reused one. Either way the child owns the rows: a quorum passed CheckNewRegionIDs.
 			mustSucceed(machines[i].Discard(), "discard the state machine")
 			h.clearData(a.batch.Batch, a.batch.Batch, region.Span())
 			continue

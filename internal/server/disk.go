@@ -61,11 +61,11 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 		return nil, nil, err
 	}
 	n.cleanups = append(n.cleanups, engine.Close)
-	clusterID, err := membership.ReadClusterID(engine)
+	identity, err := membership.ReadIdentity(engine)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)
 	}
-	n.startMetaClient(ctx, clusterID)
+	n.startMetaClient(ctx, identity.ClusterId)
 	member, err := membership.Open(n.description, engine, n.meta, n.config.Logger)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)

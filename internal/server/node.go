@@ -96,10 +96,14 @@ func (n *node) open(ctx context.Context, role protocol.NodeRole) (err error) {
 		address = n.listener.Addr().String()
 	}
 	name := role.Label() + "-" + address
-	if hostname, err := os.Hostname(); err == nil && isWildcard(address) {
+	hostname, err := os.Hostname()
+	if err == nil && isWildcard(address) {
 		name += "-" + hostname
 	}
 	n.description = &protocol.Node{Role: role, Name: cmp.Or(n.config.Name, name), Address: address, Zone: n.config.Zone, Machine: n.config.Machine}
+	if role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+		n.description.Listener = hostname + " " + n.listener.Addr().String()
+	}
 
 	n.registerNodeMetrics()
 

@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"tessel/internal/exec/spill"
+	"tessel/internal/membership"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -37,6 +38,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	// Until the replicas are open, calls fail at once and go to other stores.
 	server := node.serveTransport(ctx)
+	membership.ServeIdentity(server, engine)
 	joined, err := member.Join(ctx)
 	if err != nil {
 		return err

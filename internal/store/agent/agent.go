@@ -36,6 +36,8 @@ type Agent struct {
 	goroutines sync.WaitGroup
 
 	regionSizeBytes atomic.Int64
+	// highestAllocatedID and highestLocalID are the highest region IDs of any heartbeat response and of any local replica. Each has one writer.
+	highestAllocatedID, highestLocalID atomic.Uint64
 	// reports and splits hold the regions to report, and to check for a split.
 	reports, splits *regionQueue
 	// unsplittableSizes maps a protocol.RegionID to the size at which the region had no split key.
@@ -83,6 +85,7 @@ func (a *Agent) Close() {
 // HandleHeartbeat acts on a heartbeat response. Calls must not be concurrent.
 func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
 	a.regionSizeBytes.Store(int64(response.RegionSizeBytes))
+	a.highestAllocatedID.Store(max(a.highestAllocatedID.Load(), response.LastRegionId))
 	a.compareFingerprint(response.ReplicaFingerprint)
 	if first := response.BootstrapRegion; first != nil && a.Host.GetReplica(first.ID()) == nil {
 		return a.Host.Bootstrap(first)
@@ -100,6 +103,7 @@ func (a *Agent) followChanges(ctx context.Context) {
 		}
 		for _, change := range a.Host.TakeChanges() {
 			id := change.Region.ID()
+			a.highestLocalID.Store(max(a.highestLocalID.Load(), uint64(id)))
 			previous := descriptors[id]
 			// The change may be that of a handle which a snapshot has replaced.
 			if replica := a.Host.GetReplica(id); replica != nil {

@@ -103,7 +103,8 @@ func (a *Agent) splitOffLaterTable(ctx context.Context, status replication.Statu
 
 // splitRegion makes a new region of each of the ascending pieces, which were measured just after status was taken.
 func (a *Agent) splitRegion(ctx context.Context, status replication.Status, pieces []mvcc.Piece) error {
-	allocated, err := metaclient.Call(ctx, a.Meta, protocol.AllocateRegionIDs, &protocol.AllocateRegionIDsRequest{Count: uint32(len(pieces))})
+	request := &protocol.AllocateRegionIDsRequest{Count: uint32(len(pieces)), HighestSeenRegionId: max(a.highestAllocatedID.Load(), a.highestLocalID.Load())}
+	allocated, err := metaclient.Call(ctx, a.Meta, protocol.AllocateRegionIDs, request)
 	if err != nil {
 		return err
 	}
@@ -113,6 +114,9 @@ func (a *Agent) splitRegion(ctx context.Context, status replication.Status, piec
 		points[i] = replication.SplitPoint{
 			Key: piece.StartKey, RegionID: protocol.RegionID(allocated.FirstRegionId + uint64(i)), SizeBytes: max(piece.SizeBytes, 1),
 		}
+	}
+	if err := a.Host.CheckNewRegionIDs(ctx, status.Region, points); err != nil {
+		return err
 	}
 	parts, err := a.Host.Split(ctx, status.Region.ID(), protocol.Epoch(status.Region.Epoch), points, status.Attributes.SizeBytes)
 	for _, part := range parts {
