@@ -121,6 +121,9 @@ func isRelabeling(source, target types.Type) bool {
 
 // castValue evaluates the KindCast node cast on a value that is not NULL.
 func castValue(environment *Environment, cast *Expr, value types.Datum) (types.Datum, error) {
+	if environment.Literals != nil && isUnknown(cast.Arguments[0].Type) {
+		environment = environment.Literals
+	}
 	source, value := convertPadding(cast.Arguments[0].Type, cast.Type, value)
 	value, err := convertValue(environment, source.WithoutModifier(), cast.Type.WithoutModifier(), value)
 	if err != nil {

@@ -16,6 +16,8 @@ type Environment struct {
 	// StatementTime is the timestamptz that statement_timestamp() returns.
 	StatementTime int64    `cbor:"3,keyasint,omitempty"`
 	TimeZone      TimeZone `cbor:"4,keyasint"`
+	// Literals, if not nil, is the environment in which the statement was prepared, and in which its literals are read.
+	Literals *Environment `cbor:"5,keyasint,omitempty"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
 	// Monitor may be nil.

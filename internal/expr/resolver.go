@@ -156,7 +156,8 @@ func (r *Resolver) CoerceToBool(construct string, e *Expr) (*Expr, error) {
 func (r *Resolver) CoerceToColumn(e *Expr, columnName string, columnType types.Type) (*Expr, error) {
 	if source := r.getType(e); !CanCast(source, columnType, Assignment) {
 		return nil, sqlerror.New(sqlerror.DatatypeMismatch, "column %q is of type %s but expression is of type %s",
-			columnName, columnType.WithoutModifier(), source.WithoutModifier()).WithHint("Cast the expression to the type of the column.")
+			columnName, columnType.WithoutModifier(), source.WithoutModifier()).WithHint("Cast the expression to the type of the column.").
+			WithRoutine("transformAssignedExpr")
 	}
 	return r.Coerce(e, columnType, Assignment)
 }

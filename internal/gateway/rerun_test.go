@@ -20,13 +20,9 @@ import (
 // listResponses sends messages, of which only the last ends an exchange, and returns the rows, command tags and errors.
 func (c client) listResponses(parts ...any) (responses []string) {
 	c.t.Helper()
-	frontend := c.PgConn().Frontend()
-	for _, message := range listMessages(parts...) {
-		frontend.Send(message)
-	}
-	require.NoError(c.t, frontend.Flush())
+	c.sendMessages(parts...)
 	for {
-		message, err := frontend.Receive()
+		message, err := c.PgConn().Frontend().Receive()
 		require.NoError(c.t, err)
 		switch message := message.(type) {
 		case *pgproto3.ReadyForQuery:

@@ -155,3 +155,30 @@ func TestWriteOnlyStatementSeesTheLatestSchemaAndRows(t *testing.T) {
 		require.Equal(t, sqlerror.UndefinedTable, code)
 	})
 }
+
+func TestForUpdateCoversTheRowsThatOffsetSkips(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const query = "SELECT id FROM accounts ORDER BY id "
+		for _, c := range []struct {
+			clause, rows string
+			lastLockedID int
+		}{
+			{"OFFSET 1 LIMIT 1", "2", 2},
+			{"OFFSET (SELECT 1) FETCH FIRST ROW WITH TIES", "2", 2},
+			{"OFFSET 1 + (random() * 0)::int LIMIT 1", "2", 2},
+			{"OFFSET 2 LIMIT 9223372036854775807", "3", 3},
+			{"OFFSET 5", "SELECT 0", 3},
+			{"OFFSET NULL LIMIT 1", "1", 1},
+			{"OFFSET 1 LIMIT 0", "SELECT 0", 0},
+		} {
+			for id := 1; id <= 3; id++ {
+				f.first.requireResult("BEGIN; "+query+c.clause+" FOR UPDATE", c.rows)
+				f.second.run(fmt.Sprint("UPDATE accounts SET balance = 0 WHERE id = ", id))
+				expected := map[bool]string{true: "error 40001", false: "COMMIT"}[id <= c.lastLockedID]
+				require.Equal(t, []string{expected}, f.first.listResponses(newQuery("COMMIT")), "%s, id %d", c.clause, id)
+			}
+		}
+		f.first.requireError(query+"OFFSET -1 LIMIT 1 FOR UPDATE", "2201X")
+		f.first.requireError(query+"OFFSET 2 LIMIT -1 FOR UPDATE", "2201W")
+	})
+}

@@ -56,8 +56,12 @@ func (s *Server) serveConnection(ctx context.Context, socket net.Conn) {
 
 	if err := c.serve(ctx); err != nil && sqlerror.GetCode(err) != sqlerror.ConnectionFailure {
 		s.logger.Info("closing SQL connection", "client", socket.RemoteAddr().String(), "sqlstate", sqlerror.GetCode(err))
-		// Queued statements have not run, so no response after them is valid.
-		c.output = output{socket: c.socket}
+		if c.output.err != nil {
+			c.output = output{socket: c.socket}
+		} else if len(c.queue) > 0 {
+			// Queued statements have not run, so only the responses before them, such as that of a COMMIT, are valid.
+			c.queue[0].Writer.DiscardFollowing()
+		}
 		c.output.send(newErrorResponse("FATAL", err))
 		_ = socket.SetWriteDeadline(time.Now().Add(fatalWriteTimeout))
 		_ = c.output.flush()
@@ -87,7 +91,7 @@ func (c *connection) serve(ctx context.Context) (err error) {
 	c.output.send(&pgproto3.BackendKeyData{ProcessID: key.ProcessID, SecretKey: key.Secret[:]})
 	c.sendReadyForQuery()
 	for c.fatalError == nil && c.output.err == nil && !c.isTerminated() {
-		message, err := c.receiveMessage()
+		message, err := c.receiveMessage(c.session.GetIdleTimeout())
 		if c.isTerminated() {
 			break
 		}
@@ -123,18 +127,14 @@ func (c *connection) interrupt() {
 }
 
 // receiveMessage returns the next message, which is valid until the next call. An error is fatal.
-func (c *connection) receiveMessage() (pgproto3.FrontendMessage, error) {
-	timeout := c.session.GetIdleTimeout()
-	if timeout > 0 {
-		c.reader.stopWatching()
-		_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
-		defer func() { _ = c.socket.SetReadDeadline(time.Time{}) }()
-	}
+// Unless idleTimeout is 0, it bounds the time without input.
+func (c *connection) receiveMessage(idleTimeout time.Duration) (pgproto3.FrontendMessage, error) {
+	c.reader.idleTimeout = idleTimeout
 	message, err := c.backend.Receive()
 	switch {
 	case err == nil:
 		return message, nil
-	case timeout > 0 && errors.Is(err, os.ErrDeadlineExceeded):
+	case idleTimeout > 0 && errors.Is(err, os.ErrDeadlineExceeded):
 		c.fatalError = sqlerror.New(sqlerror.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
 	default:
 		c.fatalError = convertReceiveError(err)

@@ -141,6 +141,7 @@ func newErrorResponse(severity string, err error) *pgproto3.ErrorResponse {
 		TableName:           details.TableName,
 		ColumnName:          details.ColumnName,
 		ConstraintName:      details.ConstraintName,
+		Routine:             details.Routine,
 	}
 }
 

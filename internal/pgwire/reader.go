@@ -1,10 +1,15 @@
 package pgwire
 
 import (
+	"context"
 	"errors"
 	"net"
 	"os"
 	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"tessel/internal/timeutil"
 )
 
 const (
@@ -13,6 +18,8 @@ const (
 	watchDelay = 100 * time.Millisecond
 	// maxReadAheadBytes bounds the input that the watcher buffers.
 	maxReadAheadBytes = 1 << 20
+	// probeInterval is the time between two writes of sendProbes.
+	probeInterval = 250 * time.Millisecond
 )
 
 // socketReader reads a socket. While a slow statement runs and nobody else reads,
@@ -23,13 +30,16 @@ type socketReader struct {
 	onDisconnect func()
 	// beforeRead, if not nil, is called at the start of each Read.
 	beforeRead func()
-	timer      *time.Timer
-	isWatching bool
+	// idleTimeout, if not 0, bounds each Read.
+	idleTimeout time.Duration
+	timer       *time.Timer
+	isWatching  bool
 	// watcherDone receives one value from each run of readAhead.
 	watcherDone chan struct{}
-	// buffered and err belong to the watcher while isWatching.
-	buffered []byte
-	err      error
+	// The fields below belong to the watcher while isWatching. stopProbes is nil before the first sendProbes.
+	stopProbes context.CancelFunc
+	buffered   []byte
+	err        error
 }
 
 func newSocketReader(onDisconnect func()) *socketReader {
@@ -49,6 +59,10 @@ func (r *socketReader) Read(buffer []byte) (int, error) {
 	}
 	if r.err != nil {
 		return 0, r.err
+	}
+	if r.idleTimeout > 0 {
+		_ = r.socket.SetReadDeadline(time.Now().Add(r.idleTimeout))
+		defer func() { _ = r.socket.SetReadDeadline(time.Time{}) }()
 	}
 	return r.socket.Read(buffer)
 }
@@ -80,6 +94,9 @@ func (r *socketReader) stopWatching() {
 	// SetReadDeadline fails only on a closed socket, whose Read returns anyway.
 	_ = r.socket.SetReadDeadline(time.Unix(1, 0))
 	<-r.watcherDone
+	if r.stopProbes != nil {
+		r.stopProbes()
+	}
 	_ = r.socket.SetReadDeadline(time.Time{})
 }
 
@@ -94,6 +111,21 @@ func (r *socketReader) readAhead() {
 		}
 		if err != nil {
 			r.err = err
+			r.onDisconnect()
+			return
+		}
+	}
+	var ctx context.Context
+	ctx, r.stopProbes = context.WithCancel(context.Background())
+	go r.sendProbes(ctx)
+}
+
+// sendProbes detects a disconnection that is queued behind unread input: writes to a closed socket fail. The protocol
+// allows ParameterStatus at any time, and every other write holds whole messages.
+func (r *socketReader) sendProbes(ctx context.Context) {
+	probe, _ := (&pgproto3.ParameterStatus{Name: "server_encoding", Value: "UTF8"}).Encode(nil) // Only an oversized message fails.
+	for timeutil.Sleep(ctx, probeInterval) {
+		if _, err := r.socket.Write(probe); err != nil {
 			r.onDisconnect()
 			return
 		}

@@ -68,11 +68,13 @@ func describeRows(columns []planner.Column, formats formatCodes) pgproto3.Backen
 	fields := make([]pgproto3.FieldDescription, len(columns))
 	for i, column := range columns {
 		fields[i] = pgproto3.FieldDescription{
-			Name:         []byte(column.Name),
-			DataTypeOID:  column.Type.OID(),
-			DataTypeSize: column.Type.Size(),
-			TypeModifier: column.Type.Typmod(),
-			Format:       formats.get(i),
+			Name:                 []byte(column.Name),
+			TableOID:             column.Origin.RelationOID,
+			TableAttributeNumber: column.Origin.AttributeNumber,
+			DataTypeOID:          column.Type.OID(),
+			DataTypeSize:         column.Type.Size(),
+			TypeModifier:         column.Type.Typmod(),
+			Format:               formats.get(i),
 		}
 	}
 	return &pgproto3.RowDescription{Fields: fields}
@@ -226,7 +228,7 @@ func (r *copyReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *copyReader) receiveMessage() error {
-	message, err := r.connection.receiveMessage()
+	message, err := r.connection.receiveMessage(0)
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,8 @@ type Error struct {
 	TableName      string `cbor:",omitempty"`
 	ColumnName     string `cbor:",omitempty"`
 	ConstraintName string `cbor:",omitempty"`
+	// Routine is the function of PostgreSQL that raises the error. It is set only where drivers depend on it.
+	Routine string `cbor:",omitempty"`
 
 	cause error
 }
@@ -76,6 +78,12 @@ func (e Error) WithDetail(format string, arguments ...any) *Error {
 // WithHint returns a copy of e with Hint set.
 func (e Error) WithHint(format string, arguments ...any) *Error {
 	e.Hint = fmt.Sprintf(format, arguments...)
+	return &e
+}
+
+// WithRoutine returns a copy of e with Routine set.
+func (e Error) WithRoutine(name string) *Error {
+	e.Routine = name
 	return &e
 }
 

@@ -21,3 +21,6 @@ SET TRANSACTION READ WRITE
 ROLLBACK TO s
 SET TRANSACTION ISOLATION LEVEL REPEATABLE READ
 ROLLBACK
+SELECT set_config('app.step', 'first', false), current_setting('app.step')
+SELECT current_setting('app.step'), set_config('app.step', 'second', false), current_setting('app.step')
+SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL

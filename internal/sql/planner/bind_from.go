@@ -94,7 +94,7 @@ func (b *binder) bindRangeVar(outer *scope, name *pg.RangeVar) source {
 	}
 	found := b.lookupRelation(name, privilege.Select)
 	if found.ViewQuery != "" {
-		return b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias)
+		return b.recordOrigins(found, b.newSource(b.bindView(found), rangeEntry{schemaName: found.Schema, name: found.Name}, name.Alias))
 	}
 	return b.bindTable(found, name.Alias)
 }
@@ -142,7 +142,7 @@ func (b *binder) bindTable(found *Relation, alias *pg.Alias) source {
 		return namedValue{column.Name, b.columns.NewColumn(column.Type), column.IsHidden}
 	})
 	entry := rangeEntry{schemaName: found.Schema, name: found.Name, columns: columns, table: found.Table}
-	return source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)}
+	return b.recordOrigins(found, source{logical.New(scan, listValues(columns)), newNamespace(entry, alias)})
 }
 
 func (b *binder) bindView(view *Relation) relation {

@@ -180,6 +180,7 @@ func (b *binder) projectGroupKeys(state *queryState, input *logical.Node) *logic
 func (b *binder) rewriteOverGroups(state *queryState, e *expr.Expr) *expr.Expr {
 	return e.Rewrite(func(node *expr.Expr) *expr.Expr {
 		if index := slices.IndexFunc(state.groupKeys, node.Equal); index >= 0 && node.Kind != expr.KindConstant {
+			b.copyOrigin(state.keyColumns[index], node)
 			return state.keyColumns[index]
 		}
 		if node.Kind != expr.KindColumn {

@@ -298,6 +298,9 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 	if statement.LimitOption == pg.LimitOption_LIMIT_OPTION_WITH_TIES {
 		input, limit.Count = b.keepTies(input, limit, sortKeys), nil
 	}
+	if len(statement.LockingClause) > 0 && limit.Offset != nil {
+		limit = b.keepSkippedRows(limit)
+	}
 	if counts.Size > 1 {
 		return logical.NewJoin(plan.InnerJoin, counts, logical.New(limit, nil, input))
 	}

@@ -140,6 +140,6 @@ func (b *binder) bindReturning(s *scope, row []*expr.Expr, targets []*pg.Node, r
 	if len(targets) > 0 {
 		returned := b.bindTargets(s.enterClause("RETURNING", 0), targets)
 		values := mapSlice(listValues(returned), b.resolveUnknown)
-		result.Columns, result.Write.Returning = describeColumns(returned, values), toRowExpressions(row, values)
+		result.Columns, result.Write.Returning = b.describeColumns(returned, values), toRowExpressions(row, values)
 	}
 }

@@ -42,6 +42,10 @@ type binder struct {
 	dependencies    []*Relation
 	accesses        []Access
 	changesSettings bool
+	// origins has the columns of tables and views, by the index of their expression.
+	origins map[int]Origin
+	// lockedOffset is the OFFSET of a SELECT ... FOR UPDATE, or nil.
+	lockedOffset *expr.Expr
 	// expandingViews holds the views whose definitions are being bound, outermost first.
 	expandingViews []*Relation
 	// hidesRows is set once a view that may discard rows has been bound. With addsBarriers, a barrier covers each.

@@ -20,6 +20,8 @@ type Catalog interface {
 // Relation is a stored table, a virtual table or a view.
 type Relation struct {
 	Schema, Name string
+	// OID is that of pg_class.
+	OID uint32
 	// IsStored is false for the relations that the system defines.
 	IsStored bool
 	// Table is set for a stored table.
@@ -39,4 +41,6 @@ type Relation struct {
 type Column struct {
 	Name string
 	Type types.Type
+	// Origin is set only in a result.
+	Origin Origin
 }

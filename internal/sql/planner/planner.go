@@ -116,13 +116,16 @@ func (b *binder) bindStatement(node *pg.Node) boundStatement {
 func (b *binder) bindSelectStatement(statement *pg.SelectStmt) boundStatement {
 	query, state := b.bindQuery(nil, statement)
 	result := boundStatement{root: query.node, outputs: mapSlice(listValues(query.columns), b.resolveOutput)}
-	result.Columns = describeColumns(query.columns, result.outputs)
+	result.Columns = b.describeColumns(query.columns, result.outputs)
 	for _, entry := range listLockedEntries(statement, state) {
 		lock := Lock{Table: entry.table}
 		for _, ordinal := range entry.table.PrimaryKey {
 			lock.KeyColumns, result.outputs = append(lock.KeyColumns, len(result.outputs)), append(result.outputs, entry.columns[ordinal].value)
 		}
 		result.Locks = append(result.Locks, lock)
+	}
+	if b.lockedOffset != nil {
+		result.OffsetColumn, result.outputs = new(len(result.outputs)), append(result.outputs, b.lockedOffset)
 	}
 	return result
 }
@@ -133,10 +136,10 @@ func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
 }
 
 // describeColumns returns the names of columns with the types of values.
-func describeColumns(columns []namedValue, values []*expr.Expr) []Column {
+func (b *binder) describeColumns(columns []namedValue, values []*expr.Expr) []Column {
 	described := make([]Column, len(columns))
 	for i, column := range columns {
-		described[i] = Column{column.name, values[i].Type.WithoutPadding()}
+		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value)}
 	}
 	return described
 }

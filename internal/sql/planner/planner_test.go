@@ -42,7 +42,7 @@ func (c testCatalog) addTable(name string, rowCount float64, keyLength int, colu
 
 func newTestCatalog() testCatalog {
 	c := testCatalog{
-		"nodes":   {Schema: "tessel", Name: "nodes", Columns: []Column{{"name", types.Text}, {"is_live", types.Bool}}},
+		"nodes":   {Schema: "tessel", Name: "nodes", Columns: []Column{{Name: "name", Type: types.Text}, {Name: "is_live", Type: types.Bool}}},
 		"debits":  {Schema: "public", Name: "debits", ViewQuery: "SELECT account_id, -amount FROM entries WHERE amount < 0", Columns: []Column{{Name: "id"}, {Name: "debit"}}},
 		"endless": {Schema: "public", Name: "endless", ViewQuery: "SELECT * FROM endless"},
 	}

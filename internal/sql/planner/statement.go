@@ -31,6 +31,8 @@ type Statement struct {
 	Query *plan.Node
 	// Locks is set for SELECT ... FOR UPDATE.
 	Locks []Lock
+	// OffsetColumn is set for FOR UPDATE with OFFSET. That column of Query has the number of first rows that are locked but not returned.
+	OffsetColumn *int
 	// Write is nil for a SELECT.
 	Write *Write
 }

@@ -109,6 +109,23 @@ func (x *execution) restrictPlan(planned *cachedPlan) *cachedPlan {
 	return &restricted
 }
 
+// authorizeFetch checks the query of a cursor, which source runs, against the current privileges.
+func (x *execution) authorizeFetch(source *execution) error {
+	if err := x.refreshPrivileges(true); err != nil || source.plan == nil || x.privileges == source.privileges {
+		return err
+	}
+	wasSuperuser, wasRestricted := source.privileges.IsSuperuser, source.restrictPlan(source.plan).isRestricted
+	source.privileges = x.privileges
+	if err := source.requirePrivileges(source.plan.requirements...); err != nil {
+		return err
+	}
+	readsSystemTable := slices.ContainsFunc(source.plan.Dependencies, func(relation *planner.Relation) bool { return !relation.IsStored })
+	if (readsSystemTable && wasSuperuser && !x.privileges.IsSuperuser) || (!wasRestricted && source.restrictPlan(source.plan).isRestricted) {
+		return sqlerror.New(sqlerror.InsufficientPrivilege, "permission denied: the cursor was opened with privileges that have been revoked")
+	}
+	return nil
+}
+
 // requireSequencePrivilege passes with any of accepted, or with INSERT on the table that owns the sequence.
 func (x *execution) requireSequencePrivilege(sequence *catalog.Relation, accepted privilege.Set) error {
 	ownerID := sequence.Sequence.OwnerID

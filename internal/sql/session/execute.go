@@ -112,6 +112,7 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 		TransactionTime: s.transaction.startTime,
 		StatementTime:   types.TimestampFromTime(time.Now()),
 		TimeZone:        expr.TimeZone{Location: inputs.settings.TimeZone},
+		Literals:        s.getLiteralEnvironment(inputs.prepared),
 		Session:         x,
 	}
 	return x
@@ -129,6 +130,9 @@ func (x *execution) runStatement() (CommandTag, error) {
 		return CommandTag{Command: "SHOW"}, x.runShow(node.VariableShowStmt)
 	case *pg.Node_DiscardStmt:
 		return x.runDiscard(node.DiscardStmt)
+	case *pg.Node_UnlistenStmt:
+		// No session can listen, but connection pools send this.
+		return CommandTag{Command: "UNLISTEN"}, nil
 	case *pg.Node_PrepareStmt:
 		return CommandTag{Command: "PREPARE"}, x.runPrepare(node.PrepareStmt)
 	case *pg.Node_ExecuteStmt:
@@ -160,7 +164,7 @@ func (x *execution) runStatement() (CommandTag, error) {
 
 // checkColumns fails if the client was told of other result columns.
 func (x *execution) checkColumns(columns []planner.Column) error {
-	if x.prepared.isDescribed && !slices.Equal(x.prepared.Columns, columns) {
+	if x.prepared.isDescribed && !hasSameResultType(x.prepared.Columns, columns) {
 		return errChangedResultType
 	}
 	return nil

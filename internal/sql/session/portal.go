@@ -51,6 +51,8 @@ type cursor struct {
 	query       *exec.Cursor
 	cancelQuery context.CancelCauseFunc
 	tag         CommandTag
+	// source is the execution that computes the rows.
+	source *execution
 }
 
 // Bind creates a portal. It replaces the one with the empty name.
@@ -196,6 +198,10 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 		if err := x.openCursor(portal.cursor, x.runStatement); err != nil {
 			return err
 		}
+	default:
+		if err := x.authorizeFetch(portal.cursor.source); err != nil {
+			return err
+		}
 	}
 	limit := cmp.Or(int64(rowLimit), math.MaxInt64)
 	x.writer.BeginRows(portal.cursor.columns, x.settings.TimeZone)
@@ -216,7 +222,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 // openCursor directs the rows of run to opened. A SELECT only starts; anything else runs to completion.
 func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
 	x.session.transaction.forbidRerun()
-	x.cursor = opened
+	x.cursor, opened.source = opened, x
 	opened.tag, err = run()
 	return err
 }
@@ -250,6 +256,9 @@ func (x *execution) runFetch(node *pg.FetchStmt) (_ CommandTag, err error) {
 		return CommandTag{}, sqlerror.Unsupported("a FETCH or MOVE that does not go forward")
 	}
 	defer func() { portal.hasFailed = err != nil }()
+	if err := x.authorizeFetch(portal.cursor.source); err != nil {
+		return CommandTag{}, err
+	}
 	if node.Ismove {
 		rowCount, err := portal.cursor.fetch(x.ctx, node.HowMany, discardRows)
 		return newCountTag("MOVE", rowCount), err

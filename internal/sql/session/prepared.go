@@ -28,6 +28,8 @@ type Prepared struct {
 	isDescribed bool
 	// checkedPlan is the last plan that matched the description.
 	checkedPlan *cachedPlan
+	// literals has the time zone and the time of the preparation. It is nil except for a described SELECT, INSERT, UPDATE or DELETE.
+	literals *expr.Environment
 }
 
 // ParseQuery returns a portal for each statement of a simple query, which ends the unnamed statement and portal.
@@ -70,11 +72,25 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxNamedObjectCount)
 	}
 	prepared := &Prepared{ParameterTypes: statement.declaredTypes, statement: statement, isDescribed: true}
+	if statement.isData() {
+		prepared.literals = &expr.Environment{TransactionTime: s.transaction.startTime, TimeZone: expr.TimeZone{Location: s.settings.TimeZone}}
+	}
 	if err := s.describe(ctx, prepared); err != nil {
 		return err
 	}
 	s.prepared[name] = prepared
 	return nil
+}
+
+// getLiteralEnvironment returns prepared.literals. A statement that was prepared outside a transaction gets the time of its first use.
+func (s *Session) getLiteralEnvironment(prepared *Prepared) *expr.Environment {
+	if prepared == nil {
+		return nil
+	}
+	if prepared.literals != nil && prepared.literals.TransactionTime == 0 {
+		prepared.literals.TransactionTime = s.transaction.startTime
+	}
+	return prepared.literals
 }
 
 // describe sets the parameter types and result columns of prepared.
@@ -148,15 +164,23 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snaps
 			return nil, err
 		}
 	}
-	if prepared.statement.isData() && !slices.Equal(planned.Columns, prepared.Columns) {
-		return nil, errChangedResultType
+	if prepared.statement.isData() {
+		if !hasSameResultType(planned.Columns, prepared.Columns) {
+			return nil, errChangedResultType
+		}
+		prepared.Columns = planned.Columns
 	}
 	prepared.checkedPlan = planned
 	return planned, nil
 }
 
-// errChangedResultType has the message by which drivers know to prepare the statement again.
-var errChangedResultType = sqlerror.New(sqlerror.FeatureNotSupported, "cached plan must not change result type")
+// hasSameResultType ignores the origins, which change when a table is created again.
+func hasSameResultType(first, second []planner.Column) bool {
+	return slices.EqualFunc(first, second, func(a, b planner.Column) bool { return a.Name == b.Name && a.Type == b.Type })
+}
+
+// errChangedResultType has the message and the routine by which drivers know to prepare the statement again.
+var errChangedResultType = sqlerror.New(sqlerror.FeatureNotSupported, "cached plan must not change result type").WithRoutine("RevalidateCachedQuery")
 
 // LookupPrepared returns the prepared statement called name.
 func (s *Session) LookupPrepared(name string) (*Prepared, error) {
@@ -232,7 +256,7 @@ func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
 	if err := x.checkColumns(target.Columns); err != nil {
 		return CommandTag{}, err
 	}
-	x.prepared, x.parameters, x.environment.Parameters = target, parameters, parameters
+	x.prepared, x.parameters, x.environment.Parameters, x.environment.Literals = target, parameters, parameters, x.session.getLiteralEnvironment(target)
 	return x.runQuery()
 }
 

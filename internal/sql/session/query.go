@@ -77,7 +77,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		// The query outlives this execution, so it gets a copy with a context of its own.
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
-		suspended.environment.Session, suspended.isSuspendable = &suspended, true
+		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
 		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(nil))
 		return tag, nil
 	}
@@ -89,11 +89,16 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		}
 	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
+	var skippedCount int64
 	err := exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error {
 		for i, lock := range planned.Locks {
 			if err := dml.LockRows(x.ctx, &x.session.transaction.buffer, lockedTables[i].Codec(), lock, batch); err != nil {
 				return err
 			}
+		}
+		if planned.OffsetColumn != nil && batch.RowCount > 0 {
+			count := min(batch.Columns[*planned.OffsetColumn].Get(0).Int()-skippedCount, int64(batch.RowCount))
+			batch, skippedCount = batch.Slice(int(count), batch.RowCount), skippedCount+count
 		}
 		tag.RowCount += int64(batch.RowCount)
 		return x.emitRows(batch)

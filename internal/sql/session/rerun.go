@@ -168,8 +168,8 @@ func (s *Session) rerun(ctx context.Context, cause error) (hasStatementFailed bo
 
 // rerunStatement replaces the result of logged, or if that was sent, checks that it is the same.
 func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) error {
-	if len(logged.parameters) > 0 && s.settings.TimeZone.String() != logged.settings.TimeZone.String() {
-		return errResultChanged // Bind has read the parameters in the other zone.
+	if (len(logged.parameters) > 0 || logged.prepared.literals != nil || logged.executed != nil) && s.settings.TimeZone.String() != logged.settings.TimeZone.String() {
+		return errResultChanged // The parameters and literals may have been read in the other zone.
 	}
 	isSent, inputs := logged.writer.IsSent(), logged.call
 	inputs.settings = s.settings

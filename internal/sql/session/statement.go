@@ -140,7 +140,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 	if stored == nil || (schemaName != "" && schemaName != system.UserSchema) {
 		return nil, nil
 	}
-	relation := &planner.Relation{Schema: system.UserSchema, Name: name, IsStored: true, Table: stored.Table}
+	relation := &planner.Relation{Schema: system.UserSchema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, Table: stored.Table}
 	switch {
 	case stored.Table != nil:
 		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)

@@ -43,6 +43,9 @@ const (
 
 func getOID(relation *catalog.Relation) int64 { return int64(relation.ID) << partBits }
 
+// GetRelationOID returns the pg_class.oid of relation.
+func GetRelationOID(relation *catalog.Relation) uint32 { return uint32(getOID(relation)) }
+
 // findOwner returns the stored relation that the object with the ID oid is or belongs to, or nil.
 func findOwner(state State, oid int64) *catalog.Relation {
 	return state.Snapshot().LookupID(keys.TableID(oid >> partBits))
@@ -103,7 +106,7 @@ func (c *class) addColumn(column schema.Column) {
 func (c *class) isVisible() bool { return c.schemaName == UserSchema || c.schemaName == catalogSchema }
 
 func describeVirtualTable(table *Table) class {
-	described := class{oid: table.oid, schemaName: table.Schema, name: table.Name, kind: "v"}
+	described := class{oid: int64(table.OID), schemaName: table.Schema, name: table.Name, kind: "v"}
 	for _, column := range table.Columns {
 		described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
 	}

@@ -74,7 +74,7 @@ func NewRegistry() *Registry {
 	registry.tables = slices.Concat(defineClusterTables(), defineCatalogTables(), defineEmptyTables(), defineInformationSchema(),
 		defineRoleTables(), []*Table{defineStatisticsTable(), defineActivityTable()})
 	for i, table := range registry.tables {
-		table.oid = firstSystemTableOID + int64(i)
+		table.OID = firstSystemTableOID + uint32(i)
 	}
 	for _, function := range slices.Concat(defineSessionFunctions(), defineCatalogFunctions(), defineRoleFunctions(), defineSignalFunctions()) {
 		registry.functions[function.Name] = append(registry.functions[function.Name], function)
@@ -102,7 +102,6 @@ type row map[string]any
 // Table is a virtual table.
 type Table struct {
 	planner.Relation
-	oid int64
 	// defaults holds the value of each column in a row that lacks it.
 	defaults []types.Datum
 	// listRows is nil for a table that is always empty.
