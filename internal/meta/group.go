@@ -42,12 +42,16 @@ func (s *Service) recordPeer(id protocol.NodeID, address string) {
 	s.currentPeers.Store(address, id)
 }
 
-// isPeerReplaced reports whether other nodes have answered at all addresses of the group.
+// isPeerReplaced reports whether another node has answered at each address of the group. A member that has
+// moved to the peer's address counts only once.
 func (s *Service) isPeerReplaced(id protocol.NodeID) bool {
-	return !slices.ContainsFunc(s.config.Addresses, func(address string) bool {
-		current, isKnown := s.currentPeers.Load(address)
-		return !isKnown || current == id
-	})
+	others := map[any]bool{}
+	for _, address := range s.config.Addresses {
+		if current, isKnown := s.currentPeers.Load(address); isKnown && current != id {
+			others[current] = true
+		}
+	}
+	return len(others) == len(s.config.Addresses)
 }
 
 // getPeerStatus reads the engine directly, because peers ask before this node has started its replica.

@@ -84,7 +84,9 @@ func (l *leader) prepare() error {
 	if identity.SetClusterID(clusterID); identity.GetClusterID() != clusterID {
 		return &transport.ForeignClusterError{ClusterID: clusterID, PeerClusterID: identity.GetClusterID()}
 	}
-	l.stateCheck.isPending.Store(l.host.MayHaveLostCommits())
+	if err := l.beginStateCheck(); err != nil {
+		return err
+	}
 	return l.reserveTimestamps()
 }
 

@@ -178,6 +178,8 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.cluster.LastRegionId += uint64(kind.AllocateRegionIds)
 	case *protocol.MetaCommand_RaiseLastRegionId:
 		s.cluster.LastRegionId = max(s.cluster.LastRegionId, kind.RaiseLastRegionId)
+	case *protocol.MetaCommand_MarkCountersUnverified:
+		s.markCountersUnverified()
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
 	case *protocol.MetaCommand_SetStoreMode:

@@ -35,6 +35,23 @@ type stateCheck struct {
 	reporters sync.Map
 }
 
+// beginStateCheck does nothing if this node can rule out a loss.
+func (l *leader) beginStateCheck() error {
+	if !l.host.MayHaveLostCommits() {
+		return nil
+	}
+	l.stateCheck.isPending.Store(true)
+	_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_MarkCountersUnverified{MarkCountersUnverified: true}})
+	return err
+}
+
+// markCountersUnverified records that an old disk of any store may pass the check of its counter.
+func (s *state) markCountersUnverified() {
+	for _, store := range s.storesByVersion.Values() {
+		s.updateNode(store.ID(), func(record *protocol.NodeRecord) { record.IsCounterUnverified = true })
+	}
+}
+
 // checkKnownTimestamp returns nil once the oracle may serve a client that has received known.
 func (l *leader) checkKnownTimestamp(ctx context.Context, known protocol.Timestamp) error {
 	if l.stateCheck.isPending.Load() {
@@ -98,7 +115,7 @@ func (l *leader) hasHalfOfStoresReported() bool {
 	storeCount, reporterCount := 0, 0
 	l.state.inspect(func() {
 		for id, record := range l.state.nodes {
-			if l.state.fingerprints[id] != 0 && !record.Node.IsReplaced {
+			if l.state.fingerprints[id] != 0 && !record.Node.IsDiskLost {
 				storeCount++
 				if _, hasReported := l.stateCheck.reporters.Load(id); hasReported {
 					reporterCount++

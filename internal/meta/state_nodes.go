@@ -48,7 +48,8 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	}
 	// A node raises its counter only after the last one was recorded. So this group has lost state:
 	// its only node, or all of them, returned with old disks. The stores will report their regions again.
-	if request.DiskCounter > known.GetDiskCounter()+1 && request.Node.Role == protocol.NodeRole_NODE_ROLE_STORE {
+	hasLostState := request.DiskCounter > known.GetDiskCounter()+1 && request.Node.Role == protocol.NodeRole_NODE_ROLE_STORE
+	if hasLostState {
 		s.cluster.LastRegionId = skipLostValues(s.cluster.LastRegionId, request.ReceiveTimeMicroseconds)
 		s.cluster.LastVersion = skipLostValues(s.cluster.LastVersion, request.ReceiveTimeMicroseconds)
 	}
@@ -58,6 +59,8 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	if previousID, ok := s.endpoints[getEndpoint(request.Node)]; ok && previousID != id && (!isGateway || known == nil) {
 		s.updateNode(previousID, func(record *protocol.NodeRecord) {
 			record.Node.IsLive, record.Node.IsReplaced, record.IsDown = false, true, !isGateway
+			// An address alone can pass to any other node, while its previous owner is down with an intact disk.
+			record.Node.IsDiskLost = known == nil && request.DiskCounter == 0 && record.Node.Name == request.Node.Name
 		})
 	}
 	if isGateway {
@@ -66,6 +69,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
+		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()),
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }

@@ -313,7 +313,9 @@ type Node struct {
 	// For a gateway, the high bits of its sessions' process IDs. Meta assigns it when the gateway joins.
 	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	// For a gateway, its host name and the address that it listens on.
-	Listener      string `protobuf:"bytes,20,opt,name=listener,proto3" json:"listener,omitempty"`
+	Listener string `protobuf:"bytes,20,opt,name=listener,proto3" json:"listener,omitempty"`
+	// Whether that node has the same name, and joined with an empty disk.
+	IsDiskLost    bool `protobuf:"varint,13,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Node) GetListener() string {
 		return x.Listener
 	}
 	return ""
+}
+
+func (x *Node) GetIsDiskLost() bool {
+	if x != nil {
+		return x.IsDiskLost
+	}
+	return false
 }
 
 // NodeUsage is the resource use of a process.
@@ -1223,8 +1232,10 @@ type HeartbeatResponse struct {
 	GatewayIndex uint32 `protobuf:"varint,12,opt,name=gateway_index,json=gatewayIndex,proto3" json:"gateway_index,omitempty"`
 	// Every timestamp that has been issued is below it.
 	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the node's NodeRecord.
+	IsCounterUnverified bool `protobuf:"varint,16,opt,name=is_counter_unverified,json=isCounterUnverified,proto3" json:"is_counter_unverified,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1332,6 +1343,13 @@ func (x *HeartbeatResponse) GetTimestampLimit() uint64 {
 		return x.TimestampLimit
 	}
 	return 0
+}
+
+func (x *HeartbeatResponse) GetIsCounterUnverified() bool {
+	if x != nil {
+		return x.IsCounterUnverified
+	}
+	return false
 }
 
 type WatchNodesRequest struct {
@@ -2730,7 +2748,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\x86\x03\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xa8\x03\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -2748,7 +2766,9 @@ const file_meta_proto_rawDesc = "" +
 	"\fis_disk_full\x18\v \x01(\bR\n" +
 	"isDiskFull\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
-	"\blistener\x18\x14 \x01(\tR\blistener\"\x9f\x01\n" +
+	"\blistener\x18\x14 \x01(\tR\blistener\x12 \n" +
+	"\fis_disk_lost\x18\r \x01(\bR\n" +
+	"isDiskLost\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
@@ -2805,7 +2825,7 @@ const file_meta_proto_rawDesc = "" +
 	"is_joining\x18\x06 \x01(\bR\tisJoining\x121\n" +
 	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\x122\n" +
 	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\x12:\n" +
-	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\"\xf5\x03\n" +
+	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\"\xa9\x04\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2819,7 +2839,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rgateway_count\x18\b \x01(\rR\fgatewayCount\x12$\n" +
 	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12'\n" +
-	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\"8\n" +
+	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x122\n" +
+	"\x15is_counter_unverified\x18\x10 \x01(\bR\x13isCounterUnverified\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +

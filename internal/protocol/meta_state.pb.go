@@ -269,9 +269,11 @@ type NodeRecord struct {
 	HeldTimestamp uint64                 `protobuf:"varint,4,opt,name=held_timestamp,json=heldTimestamp,proto3" json:"held_timestamp,omitempty"`
 	Copyset       uint32                 `protobuf:"varint,5,opt,name=copyset,proto3" json:"copyset,omitempty"`
 	// Whether the node has been silent for so long that its replicas are rebuilt.
-	IsDown        bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDown bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// Whether the group may have lost a higher disk_counter. The node's next heartbeat after its start ends that.
+	IsCounterUnverified bool `protobuf:"varint,7,opt,name=is_counter_unverified,json=isCounterUnverified,proto3" json:"is_counter_unverified,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -342,6 +344,13 @@ func (x *NodeRecord) GetCopyset() uint32 {
 func (x *NodeRecord) GetIsDown() bool {
 	if x != nil {
 		return x.IsDown
+	}
+	return false
+}
+
+func (x *NodeRecord) GetIsCounterUnverified() bool {
+	if x != nil {
+		return x.IsCounterUnverified
 	}
 	return false
 }
@@ -542,6 +551,7 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseOutcomeHorizon
 	//	*MetaCommand_SetStoreMode
 	//	*MetaCommand_RaiseLastRegionId
+	//	*MetaCommand_MarkCountersUnverified
 	Kind          isMetaCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -701,6 +711,15 @@ func (x *MetaCommand) GetRaiseLastRegionId() uint64 {
 	return 0
 }
 
+func (x *MetaCommand) GetMarkCountersUnverified() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_MarkCountersUnverified); ok {
+			return x.MarkCountersUnverified
+		}
+	}
+	return false
+}
+
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -759,6 +778,11 @@ type MetaCommand_RaiseLastRegionId struct {
 	RaiseLastRegionId uint64 `protobuf:"varint,20,opt,name=raise_last_region_id,json=raiseLastRegionId,proto3,oneof"`
 }
 
+type MetaCommand_MarkCountersUnverified struct {
+	// Sets is_counter_unverified for each store.
+	MarkCountersUnverified bool `protobuf:"varint,21,opt,name=mark_counters_unverified,json=markCountersUnverified,proto3,oneof"`
+}
+
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -784,6 +808,8 @@ func (*MetaCommand_RaiseOutcomeHorizon) isMetaCommand_Kind() {}
 func (*MetaCommand_SetStoreMode) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
+
+func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
 var File_meta_state_proto protoreflect.FileDescriptor
 
@@ -811,7 +837,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"\xc5\x01\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"\xf9\x01\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -819,7 +845,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x03 \x01(\x04R\vdiskCounter\x12%\n" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12\x18\n" +
 	"\acopyset\x18\x05 \x01(\rR\acopyset\x12\x17\n" +
-	"\ais_down\x18\x06 \x01(\bR\x06isDown\"|\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\x122\n" +
+	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\"|\n" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -833,7 +860,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xff\x05\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbb\x06\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -848,7 +875,8 @@ const file_meta_state_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x0eraiseSafePoint\x124\n" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
-	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionIdB\x06\n" +
+	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
+	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverifiedB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
@@ -925,6 +953,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_RaiseOutcomeHorizon)(nil),
 		(*MetaCommand_SetStoreMode)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
+		(*MetaCommand_MarkCountersUnverified)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

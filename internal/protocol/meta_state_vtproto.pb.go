@@ -105,6 +105,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.HeldTimestamp = m.HeldTimestamp
 	r.Copyset = m.Copyset
 	r.IsDown = m.IsDown
+	r.IsCounterUnverified = m.IsCounterUnverified
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -325,6 +326,15 @@ func (m *MetaCommand_RaiseLastRegionId) CloneVT() isMetaCommand_Kind {
 	}
 	r := new(MetaCommand_RaiseLastRegionId)
 	r.RaiseLastRegionId = m.RaiseLastRegionId
+	return r
+}
+
+func (m *MetaCommand_MarkCountersUnverified) CloneVT() isMetaCommand_Kind {
+	if m == nil {
+		return (*MetaCommand_MarkCountersUnverified)(nil)
+	}
+	r := new(MetaCommand_MarkCountersUnverified)
+	r.MarkCountersUnverified = m.MarkCountersUnverified
 	return r
 }
 
@@ -550,6 +560,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCounterUnverified {
+		i--
+		if m.IsCounterUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsDown {
 		i--
@@ -1027,6 +1047,25 @@ func (m *MetaCommand_RaiseLastRegionId) MarshalToSizedBufferVT(dAtA []byte) (int
 	dAtA[i] = 0xa0
 	return len(dAtA) - i, nil
 }
+func (m *MetaCommand_MarkCountersUnverified) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *MetaCommand_MarkCountersUnverified) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.MarkCountersUnverified {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0xa8
+	return len(dAtA) - i, nil
+}
 func (m *NodeIdentity) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1132,6 +1171,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Copyset))
 	}
 	if m.IsDown {
+		n += 2
+	}
+	if m.IsCounterUnverified {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1355,6 +1397,15 @@ func (m *MetaCommand_RaiseLastRegionId) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 2 + protohelpers.SizeOfVarint(uint64(m.RaiseLastRegionId))
+	return n
+}
+func (m *MetaCommand_MarkCountersUnverified) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
 	return n
 }
 func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
@@ -2003,6 +2054,26 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDown = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCounterUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCounterUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2971,6 +3042,27 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Kind = &MetaCommand_RaiseLastRegionId{RaiseLastRegionId: v}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkCountersUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &MetaCommand_MarkCountersUnverified{MarkCountersUnverified: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,7 @@ func (m *Node) CloneVT() *Node {
 	r.IsDiskFull = m.IsDiskFull
 	r.GatewayIndex = m.GatewayIndex
 	r.Listener = m.Listener
+	r.IsDiskLost = m.IsDiskLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -312,6 +313,7 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.LastRegionId = m.LastRegionId
 	r.GatewayIndex = m.GatewayIndex
 	r.TimestampLimit = m.TimestampLimit
+	r.IsCounterUnverified = m.IsCounterUnverified
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -894,6 +896,16 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.IsDiskLost {
+		i--
+		if m.IsDiskLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.GatewayIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GatewayIndex))
@@ -1673,6 +1685,18 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCounterUnverified {
+		i--
+		if m.IsCounterUnverified {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.TimestampLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLimit))
@@ -3029,6 +3053,9 @@ func (m *Node) SizeVT() (n int) {
 	if m.GatewayIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GatewayIndex))
 	}
+	if m.IsDiskLost {
+		n += 2
+	}
 	l = len(m.Listener)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3318,6 +3345,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	}
 	if m.TimestampLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
+	}
+	if m.IsCounterUnverified {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4099,6 +4129,26 @@ func (m *Node) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskLost = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Listener", wireType)
@@ -5862,6 +5912,26 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCounterUnverified", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCounterUnverified = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

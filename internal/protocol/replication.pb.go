@@ -460,10 +460,11 @@ type LogPositionsRequest struct {
 	// That of the sender's HostState.
 	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The region IDs from prefetch_start_id to before prefetch_end_id are reported too.
-	PrefetchStartId uint64 `protobuf:"varint,5,opt,name=prefetch_start_id,json=prefetchStartId,proto3" json:"prefetch_start_id,omitempty"`
-	PrefetchEndId   uint64 `protobuf:"varint,6,opt,name=prefetch_end_id,json=prefetchEndId,proto3" json:"prefetch_end_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	PrefetchStartId    uint64 `protobuf:"varint,5,opt,name=prefetch_start_id,json=prefetchStartId,proto3" json:"prefetch_start_id,omitempty"`
+	PrefetchEndId      uint64 `protobuf:"varint,6,opt,name=prefetch_end_id,json=prefetchEndId,proto3" json:"prefetch_end_id,omitempty"`
+	NeedsRegionIdLimit bool   `protobuf:"varint,7,opt,name=needs_region_id_limit,json=needsRegionIdLimit,proto3" json:"needs_region_id_limit,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LogPositionsRequest) Reset() {
@@ -538,12 +539,21 @@ func (x *LogPositionsRequest) GetPrefetchEndId() uint64 {
 	return 0
 }
 
+func (x *LogPositionsRequest) GetNeedsRegionIdLimit() bool {
+	if x != nil {
+		return x.NeedsRegionIdLimit
+	}
+	return false
+}
+
 // LogPositionsResponse has one report for each of the request's region_ids.
 type LogPositionsResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Reports []*LogPositionReport   `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
 	// The reports of the regions in the prefetched range that have a replica or a tombstone on the node, by region ID.
-	Prefetched    map[uint64]*LogPositionReport `protobuf:"bytes,2,rep,name=prefetched,proto3" json:"prefetched,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Prefetched map[uint64]*LogPositionReport `protobuf:"bytes,2,rep,name=prefetched,proto3" json:"prefetched,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// If the request needs it, above the ID of each replica and tombstone on the node.
+	RegionIdLimit uint64 `protobuf:"varint,3,opt,name=region_id_limit,json=regionIdLimit,proto3" json:"region_id_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +600,13 @@ func (x *LogPositionsResponse) GetPrefetched() map[uint64]*LogPositionReport {
 		return x.Prefetched
 	}
 	return nil
+}
+
+func (x *LogPositionsResponse) GetRegionIdLimit() uint64 {
+	if x != nil {
+		return x.RegionIdLimit
+	}
+	return 0
 }
 
 // AbandonPeerRequest makes a node's replicas stop waiting for the report of a peer.
@@ -1129,8 +1146,12 @@ type HostState struct {
 	IsKnownOld bool `protobuf:"varint,9,opt,name=is_known_old,json=isKnownOld,proto3" json:"is_known_old,omitempty"`
 	// See Host.MayHaveLostCommits.
 	MayHaveLostCommits bool `protobuf:"varint,10,opt,name=may_have_lost_commits,json=mayHaveLostCommits,proto3" json:"may_have_lost_commits,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The run that the mirror had at this run's start.
+	MirroredRunId uint64 `protobuf:"fixed64,11,opt,name=mirrored_run_id,json=mirroredRunId,proto3" json:"mirrored_run_id,omitempty"`
+	// Raises lost_region_id_limit to what the peers have seen.
+	ReportedRegionIdLimit uint64 `protobuf:"varint,12,opt,name=reported_region_id_limit,json=reportedRegionIdLimit,proto3" json:"reported_region_id_limit,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -1231,6 +1252,20 @@ func (x *HostState) GetMayHaveLostCommits() bool {
 		return x.MayHaveLostCommits
 	}
 	return false
+}
+
+func (x *HostState) GetMirroredRunId() uint64 {
+	if x != nil {
+		return x.MirroredRunId
+	}
+	return 0
+}
+
+func (x *HostState) GetReportedRegionIdLimit() uint64 {
+	if x != nil {
+		return x.ReportedRegionIdLimit
+	}
+	return 0
 }
 
 // RecoveryState marks a replica that may lack entries or votes which it has promised.
@@ -1782,7 +1817,7 @@ const file_replication_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\x04R\aanswers\x12!\n" +
 	"\flast_indexes\x18\x02 \x03(\x04R\vlastIndexes\x12\x1f\n" +
 	"\vterm_stamps\x18\x03 \x03(\x06R\n" +
-	"termStamps\"\xea\x01\n" +
+	"termStamps\"\x9d\x02\n" +
 	"\x13LogPositionsRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1792,12 +1827,14 @@ const file_replication_proto_rawDesc = "" +
 	"fromNodeId\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12*\n" +
 	"\x11prefetch_start_id\x18\x05 \x01(\x04R\x0fprefetchStartId\x12&\n" +
-	"\x0fprefetch_end_id\x18\x06 \x01(\x04R\rprefetchEndId\"\xf3\x01\n" +
+	"\x0fprefetch_end_id\x18\x06 \x01(\x04R\rprefetchEndId\x121\n" +
+	"\x15needs_region_id_limit\x18\a \x01(\bR\x12needsRegionIdLimit\"\x9b\x02\n" +
 	"\x14LogPositionsResponse\x123\n" +
 	"\areports\x18\x01 \x03(\v2\x19.tessel.LogPositionReportR\areports\x12L\n" +
 	"\n" +
 	"prefetched\x18\x02 \x03(\v2,.tessel.LogPositionsResponse.PrefetchedEntryR\n" +
-	"prefetched\x1aX\n" +
+	"prefetched\x12&\n" +
+	"\x0fregion_id_limit\x18\x03 \x01(\x04R\rregionIdLimit\x1aX\n" +
 	"\x0fPrefetchedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12/\n" +
 	"\x05value\x18\x02 \x01(\v2\x19.tessel.LogPositionReportR\x05value:\x028\x01\"(\n" +
@@ -1844,7 +1881,7 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
 	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
-	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xee\x02\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xcf\x03\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -1858,7 +1895,9 @@ const file_replication_proto_rawDesc = "" +
 	"\fis_known_old\x18\t \x01(\bR\n" +
 	"isKnownOld\x121\n" +
 	"\x15may_have_lost_commits\x18\n" +
-	" \x01(\bR\x12mayHaveLostCommits\"7\n" +
+	" \x01(\bR\x12mayHaveLostCommits\x12&\n" +
+	"\x0fmirrored_run_id\x18\v \x01(\x06R\rmirroredRunId\x127\n" +
+	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimit\"7\n" +
 	"\rRecoveryState\x12&\n" +
 	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"V\n" +
 	"\x10PendingIngestion\x12\x1d\n" +

@@ -155,6 +155,7 @@ func (m *LogPositionsRequest) CloneVT() *LogPositionsRequest {
 	r.Incarnation = m.Incarnation
 	r.PrefetchStartId = m.PrefetchStartId
 	r.PrefetchEndId = m.PrefetchEndId
+	r.NeedsRegionIdLimit = m.NeedsRegionIdLimit
 	if rhs := m.RegionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -176,6 +177,7 @@ func (m *LogPositionsResponse) CloneVT() *LogPositionsResponse {
 		return (*LogPositionsResponse)(nil)
 	}
 	r := new(LogPositionsResponse)
+	r.RegionIdLimit = m.RegionIdLimit
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*LogPositionReport, len(rhs))
 		for k, v := range rhs {
@@ -362,6 +364,8 @@ func (m *HostState) CloneVT() *HostState {
 	r.LostRegionIdLimit = m.LostRegionIdLimit
 	r.IsKnownOld = m.IsKnownOld
 	r.MayHaveLostCommits = m.MayHaveLostCommits
+	r.MirroredRunId = m.MirroredRunId
+	r.ReportedRegionIdLimit = m.ReportedRegionIdLimit
 	if rhs := m.FencedNodeIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -959,6 +963,16 @@ func (m *LogPositionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsRegionIdLimit {
+		i--
+		if m.NeedsRegionIdLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.PrefetchEndId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrefetchEndId))
 		i--
@@ -1036,6 +1050,11 @@ func (m *LogPositionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RegionIdLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RegionIdLimit))
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Prefetched) > 0 {
 		for k := range m.Prefetched {
@@ -1541,6 +1560,17 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReportedRegionIdLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedRegionIdLimit))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MirroredRunId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MirroredRunId))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.MayHaveLostCommits {
 		i--
@@ -2270,6 +2300,9 @@ func (m *LogPositionsRequest) SizeVT() (n int) {
 	if m.PrefetchEndId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefetchEndId))
 	}
+	if m.NeedsRegionIdLimit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2298,6 +2331,9 @@ func (m *LogPositionsResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.RegionIdLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RegionIdLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2511,6 +2547,12 @@ func (m *HostState) SizeVT() (n int) {
 	}
 	if m.MayHaveLostCommits {
 		n += 2
+	}
+	if m.MirroredRunId != 0 {
+		n += 9
+	}
+	if m.ReportedRegionIdLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedRegionIdLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3972,6 +4014,26 @@ func (m *LogPositionsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsRegionIdLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsRegionIdLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4172,6 +4234,25 @@ func (m *LogPositionsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Prefetched[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RegionIdLimit", wireType)
+			}
+			m.RegionIdLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RegionIdLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5514,6 +5595,35 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveLostCommits = bool(v != 0)
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MirroredRunId", wireType)
+			}
+			m.MirroredRunId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MirroredRunId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReportedRegionIdLimit", wireType)
+			}
+			m.ReportedRegionIdLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReportedRegionIdLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -46,7 +46,10 @@ type Config struct {
 	// RecordDiskCounter, if not nil, syncs a higher disk counter and returns once meta has recorded it durably.
 	// Meta must have accepted the counter that the node found at its start. Only then do seals and fences count.
 	RecordDiskCounter func(context.Context) error
-	Mirror            MirrorDirectory
+	// IsCounterUnverified means that meta may have lost state since the node's last run. Its acceptance of the
+	// counter then proves nothing, and FirstNewRegionID may be too low.
+	IsCounterUnverified bool
+	Mirror              MirrorDirectory
 	// SaveRows, if not nil, durably copies the data of a replica that may have diverged, before that is deleted.
 	SaveRows func(*protocol.RegionDescriptor) (path string, err error)
 	// GetTimestamp returns an oracle timestamp issued after the call began. It may be nil if no

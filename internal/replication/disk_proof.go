@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,7 @@ import (
 	"tessel/internal/storage"
 )
 
-// mirrorState is the copy of a host's sync count outside its disk. The zero value stands for none.
+// mirrorState is the copy of a host's sync count outside its disk. A syncCount of 0 stands for none.
 type mirrorState struct{ runID, syncCount uint64 }
 
 // startProof is what a starting node knows about the writes that its last run had synced.
@@ -34,7 +35,9 @@ type startProof struct {
 // findProof examines the stored state of a host. isCounterChecked tells whether meta has accepted the disk counter.
 func findProof(stored *protocol.HostState, mirror mirrorState, isCounterChecked bool) startProof {
 	isNew := stored.Incarnation == 0
-	hasReachedMirror := stored.RunId != 0 && mirror.runID == stored.RunId && stored.SyncCount >= mirror.syncCount
+	// A run that has ended before its first write to the mirror has promised nothing.
+	hasEndedInStart := mirror.runID != 0 && mirror.runID == stored.MirroredRunId && stored.SyncCount == 1
+	hasReachedMirror := hasEndedInStart || stored.RunId != 0 && mirror.runID == stored.RunId && stored.SyncCount >= mirror.syncCount
 	if !isCounterChecked {
 		return startProof{isComplete: isNew || hasReachedMirror}
 	}
@@ -58,11 +61,17 @@ type diskProof struct {
 	state *protocol.HostState
 	// mirror is nil if the node has none.
 	mirror vfs.File
+	// isRegionIDLimitUnverified means that LostRegionIdLimit may come from a meta group that has lost state.
+	isRegionIDLimitUnverified bool
+	// reportedRegionIDLimit is the next value of ReportedRegionIdLimit. Its writers hold logWriter.mutex.
+	reportedRegionIDLimit atomic.Uint64
 }
 
 const mirrorSize = 16
 
 func makeHostStateKey() []byte { return []byte{hostPrefix, hostStateTag} }
+
+func generateRunID() uint64 { return 1 + rand.Uint64()>>1 }
 
 // load reads the state of the last run, and derives that of the new one.
 func (d *diskProof) load(config *Config) (startProof, error) {
@@ -79,15 +88,15 @@ func (d *diskProof) load(config *Config) (startProof, error) {
 		d.close()
 		config.Logger.Warn("the node cannot mirror its sync count, so a crash of its process counts as a power loss", "error", err)
 	}
-	proof := findProof(stored, mirror, config.RecordDiskCounter != nil)
+	proof := findProof(stored, mirror, config.RecordDiskCounter != nil && !config.IsCounterUnverified)
 	d.state = &protocol.HostState{
-		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: 1 + rand.Uint64()>>1,
-		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: stored.LostRegionIdLimit, IsKnownOld: stored.IsKnownOld,
+		FormatVersion: formatVersion, NodeId: uint64(config.NodeID), Incarnation: stored.Incarnation + 1, RunId: generateRunID(), MirroredRunId: mirror.runID,
+		FencedNodeIds: proof.fencedNodeIDs, LostRegionIdLimit: max(stored.LostRegionIdLimit, stored.ReportedRegionIdLimit), IsKnownOld: stored.IsKnownOld,
 		MayHaveLostCommits: stored.MayHaveLostCommits,
 	}
 	if !proof.isComplete {
-		proof.isKnownOld, d.state.MayHaveLostCommits = mirror.runID != 0, true
-		d.state.LostRegionIdLimit = max(stored.LostRegionIdLimit, cmp.Or(uint64(config.FirstNewRegionID), math.MaxUint64))
+		proof.isKnownOld, d.state.MayHaveLostCommits = mirror.syncCount != 0, true
+		d.state.LostRegionIdLimit = max(d.state.LostRegionIdLimit, cmp.Or(uint64(config.FirstNewRegionID), math.MaxUint64))
 		config.Logger.Info("the node has no proof that its disk is current, so its replicas ask the other voters", "fenced_node_ids", proof.fencedNodeIDs)
 	}
 	return proof, nil
@@ -103,6 +112,9 @@ func (d *diskProof) openMirror(config *Config) (mirror mirrorState, err error) {
 	if _, err := d.mirror.ReadAt(content[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return mirror, err
 	}
+	if content == [mirrorSize]byte{} {
+		binary.BigEndian.PutUint64(content[:], generateRunID())
+	}
 	// This allocates the file's memory, so that no later write fails.
 	_, err = d.mirror.WriteAt(content[:], 0)
 	return mirrorState{runID: binary.BigEndian.Uint64(content[:]), syncCount: binary.BigEndian.Uint64(content[8:])}, err
@@ -111,6 +123,7 @@ func (d *diskProof) openMirror(config *Config) (mirror mirrorState, err error) {
 // countSync adds the state to a batch that is about to be synced, and returns the count for writeMirror.
 func (d *diskProof) countSync(batch *pebble.Batch) (syncCount uint64) {
 	d.state.SyncCount++
+	d.state.ReportedRegionIdLimit = d.reportedRegionIDLimit.Load()
 	putRecord(batch, makeHostStateKey(), d.state)
 	return d.state.SyncCount
 }
@@ -149,7 +162,14 @@ func (d *diskProof) close() {
 
 // mayHaveLostReplica reports whether the node may have had a replica of the region on a disk state that was lost.
 func (d *diskProof) mayHaveLostReplica(regionID protocol.RegionID) bool {
-	return uint64(regionID) < d.state.LostRegionIdLimit
+	return uint64(regionID) < max(d.state.LostRegionIdLimit, d.reportedRegionIDLimit.Load())
+}
+
+// raiseReportedRegionIDLimit is durable with the next sync.
+func (h *Host) raiseReportedRegionIDLimit(limit uint64) {
+	h.logWriter.mutex.Lock()
+	defer h.logWriter.mutex.Unlock()
+	h.disk.reportedRegionIDLimit.Store(max(h.disk.reportedRegionIDLimit.Load(), limit))
 }
 
 // MayHaveLostCommits reports whether the node has started without a proof, or has seen a region enter a new timeline,

@@ -140,6 +140,7 @@ func (h *Host) loadReplicas() error {
 	h.logWriter.initialize(h, sequences)
 	hasUnfinishedRecovery := slices.ContainsFunc(storedReplicas, func(stored *storedReplica) bool { return stored.vote.Recovery != nil })
 	h.disk.state.IsKnownOld = proof.isKnownOld || h.disk.state.IsKnownOld && hasUnfinishedRecovery
+	h.disk.isRegionIDLimitUnverified = h.config.IsCounterUnverified && !proof.isComplete || hasUnfinishedRecovery
 	batch := engine.NewBatch()
 	for _, stored := range storedReplicas {
 		machine, err := h.config.StateMachine.Load(stored.state.Region, stored.applied.MachineState)

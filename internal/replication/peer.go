@@ -32,6 +32,8 @@ type peer struct {
 	isReportRequested atomic.Bool
 	// isPrefetchRequested is true unless prefetchReports has yet to run, or has failed.
 	isPrefetchRequested atomic.Bool
+	// hasReportedRegionIDLimit is true once a response has had a region_id_limit.
+	hasReportedRegionIDLimit atomic.Bool
 	// prefetchedReports is nil until it has succeeded.
 	prefetchedReports atomic.Pointer[protocol.LogPositionsResponse]
 

@@ -93,9 +93,14 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 
 // fetchReports returns a report for each region, or nil if the call fails.
 func (p *peer) fetchReports(regionIDs []uint64) []*protocol.LogPositionReport {
-	response, err := p.callForReports(&protocol.LogPositionsRequest{RegionIds: regionIDs})
+	needsLimit := p.host.disk.isRegionIDLimitUnverified && !p.hasReportedRegionIDLimit.Load()
+	response, err := p.callForReports(&protocol.LogPositionsRequest{RegionIds: regionIDs, NeedsRegionIdLimit: needsLimit})
 	if err != nil || len(response.Reports) != len(regionIDs) {
 		return nil
+	}
+	if needsLimit {
+		p.host.raiseReportedRegionIDLimit(response.RegionIdLimit)
+		p.hasReportedRegionIDLimit.Store(true)
 	}
 	return response.Reports
 }
@@ -113,6 +118,9 @@ func (h *Host) handleReportLogPositions(
 	ctx context.Context, request *protocol.LogPositionsRequest,
 ) (*protocol.LogPositionsResponse, error) {
 	response := &protocol.LogPositionsResponse{Reports: h.makeReports(request.RegionIds), Prefetched: h.makePrefetchedReports(request)}
+	if request.NeedsRegionIdLimit {
+		response.RegionIdLimit = uint64(h.index.findHighestRegionID()) + 1
+	}
 	return response, h.witnessIncarnation(ctx, protocol.NodeID(request.FromNodeId), request.Incarnation)
 }
 

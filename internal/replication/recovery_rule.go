@@ -22,7 +22,8 @@ import (
 //   - A fence, for one peer: the disk has a record that A had stopped taking that peer's messages.
 //
 // Before A resumes after a seal or a fence, it deletes the record and has meta store a higher disk counter. So meta
-// refuses every copy of the disk whose record is no longer true. Meta's own nodes have only the mirror.
+// refuses every copy of the disk whose record is no longer true. Neither counts if meta may have lost that counter,
+// and meta's own nodes have only the mirror.
 //
 // A also resumes without B if an operator abandons B, or if B's disk was replaced and the mirror does not show
 // that A's is old. Entries may then be lost, so A moves to a new timeline: a range of terms above any that B can
@@ -39,7 +40,7 @@ const (
 	peerLive peerState = iota
 	// peerSilent means that it does not, and may return.
 	peerSilent
-	// peerReplaced means that a node with another disk has taken its address.
+	// peerReplaced means that it has returned as a new node, with an empty disk.
 	peerReplaced
 	// peerAbandoned means that an operator has accepted the loss of all that only the peer holds.
 	peerAbandoned

@@ -204,3 +204,16 @@ func (h *Host) FindRoutes(span keys.Span) []*protocol.RegionRoute {
 	}
 	return routes
 }
+
+// findHighestRegionID includes the tombstones.
+func (x *replicaIndex) findHighestRegionID() (highest protocol.RegionID) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	for id := range x.byRegion {
+		highest = max(highest, id)
+	}
+	for id := range x.tombstones {
+		highest = max(highest, id)
+	}
+	return highest
+}

@@ -75,9 +75,10 @@ func startStore(ctx context.Context, node *node) error {
 			defer context.AfterFunc(ctx, cancel)()
 			return member.RecordCounter(callCtx)
 		},
-		Observer:   segments,
-		Registerer: node.registry,
-		Logger:     config.Logger,
+		IsCounterUnverified: joined.IsCounterUnverified,
+		Observer:            segments,
+		Registerer:          node.registry,
+		Logger:              config.Logger,
 	})
 	if err != nil {
 		return err

@@ -32,10 +32,11 @@ type Config struct {
 	Client *transport.Client
 	Meta   *metaclient.Client
 	Router *routing.Router
-	// FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
-	FirstNewRegionID  protocol.RegionID
-	RecordDiskCounter func(context.Context) error
-	Mirror            replication.MirrorDirectory
+	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
+	IsCounterUnverified bool
+	FirstNewRegionID    protocol.RegionID
+	RecordDiskCounter   func(context.Context) error
+	Mirror              replication.MirrorDirectory
 	// AwaitLearner is that of replication.Config. It, Observer and Registerer may be nil.
 	AwaitLearner func(ctx context.Context, span keys.Span)
 	Observer     mvcc.Observer
@@ -115,18 +116,19 @@ func (m metrics) countPrewrite(status mvcc.Status) {
 func Open(config Config) (*Store, error) {
 	rows := mvcc.NewEngine(config.Engine.DB, config.Observer)
 	host, err := replication.Open(replication.Config{
-		NodeID:            config.NodeID,
-		Address:           config.Address,
-		Engine:            config.Engine,
-		AwaitLearner:      config.AwaitLearner,
-		StateMachine:      rows,
-		Server:            config.Server,
-		Client:            config.Client,
-		ResolveAddress:    config.Meta.ResolveStore,
-		IsReplaced:        func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsReplaced() },
-		FirstNewRegionID:  config.FirstNewRegionID,
-		RecordDiskCounter: config.RecordDiskCounter,
-		Mirror:            config.Mirror,
+		NodeID:              config.NodeID,
+		Address:             config.Address,
+		Engine:              config.Engine,
+		AwaitLearner:        config.AwaitLearner,
+		StateMachine:        rows,
+		Server:              config.Server,
+		Client:              config.Client,
+		ResolveAddress:      config.Meta.ResolveStore,
+		IsReplaced:          func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
+		IsCounterUnverified: config.IsCounterUnverified,
+		FirstNewRegionID:    config.FirstNewRegionID,
+		RecordDiskCounter:   config.RecordDiskCounter,
+		Mirror:              config.Mirror,
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},

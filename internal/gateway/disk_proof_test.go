@@ -1,0 +1,61 @@
+package gateway_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/server"
+	"tessel/internal/testcluster"
+)
+
+func (f fixture) requireWaitForSecondStore() {
+	time.Sleep(10 * time.Second)
+	var sum int
+	err := f.first.QueryRow(f.first.t.Context(), "SELECT sum(id) FROM events").Scan(&sum)
+	require.ErrorContains(f.first.t, err, "tessel node abandon", "sum is %d", sum)
+}
+
+func TestOldStoreDiskWaitsForVoterWhoseAddressWasTaken(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{})
+		f.loseRowsOnOldDisk()
+		for _, address := range []string{"store-2:7000", ""} {
+			f.EditConfig("store-3", func(config *server.Config) { config.Advertise = address })
+			f.Restart("store-3")
+			time.Sleep(time.Second)
+		}
+		f.requireWaitForSecondStore()
+		f.Restart("store-2")
+		f.first.requireResult("SELECT sum(id) FROM events", "202")
+	})
+}
+
+func TestSealedCopyIsNoProofBesideOldMetaDisk(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+		time.Sleep(time.Second)
+		f.Stop("store-1")
+		oldStoreDisk, oldMetaDisk := f.CopyDisk("store-1"), f.CopyDisk("meta-1")
+		f.Restart("store-1")
+		time.Sleep(time.Second)
+		f.Stop("store-3")
+		f.first.run("INSERT INTO events VALUES (100)")
+		for _, name := range []string{"store-1", "store-2", "meta-1"} {
+			f.Crash(name)
+		}
+		f.ReplaceDisk("store-1", oldStoreDisk)
+		f.ReplaceDisk("meta-1", oldMetaDisk)
+		for _, name := range []string{"store-1", "store-3", "meta-1"} {
+			f.Restart(name)
+		}
+		f.requireWaitForSecondStore()
+		f.Restart("store-2")
+		f.first.requireResult("SELECT sum(id) FROM events", "101")
+	})
+}
