@@ -1132,6 +1132,120 @@ func (*ReserveResponse) Descriptor() ([]byte, []int) {
 	return file_store_proto_rawDescGZIP(), []int{15}
 }
 
+// ReserveSpansRequest adds sorted, disjoint spans to the reservation with the ID, which it creates if necessary.
+type ReserveSpansRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Priority      uint64                 `protobuf:"varint,2,opt,name=priority,proto3" json:"priority,omitempty"`
+	Spans         []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReserveSpansRequest) Reset() {
+	*x = ReserveSpansRequest{}
+	mi := &file_store_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReserveSpansRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReserveSpansRequest) ProtoMessage() {}
+
+func (x *ReserveSpansRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReserveSpansRequest.ProtoReflect.Descriptor instead.
+func (*ReserveSpansRequest) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ReserveSpansRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReserveSpansRequest) GetPriority() uint64 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *ReserveSpansRequest) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+// ReservationNotice renews or releases a reservation of spans.
+type ReservationNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	IsReleased    bool                   `protobuf:"varint,2,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationNotice) Reset() {
+	*x = ReservationNotice{}
+	mi := &file_store_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationNotice) ProtoMessage() {}
+
+func (x *ReservationNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationNotice.ProtoReflect.Descriptor instead.
+func (*ReservationNotice) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ReservationNotice) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *ReservationNotice) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
 // ReadRejection lists the parts of a read that a store did not serve.
 type ReadRejection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1144,7 +1258,7 @@ type ReadRejection struct {
 
 func (x *ReadRejection) Reset() {
 	*x = ReadRejection{}
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1270,7 @@ func (x *ReadRejection) String() string {
 func (*ReadRejection) ProtoMessage() {}
 
 func (x *ReadRejection) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[16]
+	mi := &file_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1283,7 @@ func (x *ReadRejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRejection.ProtoReflect.Descriptor instead.
 func (*ReadRejection) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{16}
+	return file_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadRejection) GetSpans() []*Span {
@@ -1201,7 +1315,7 @@ type RowsRequest struct {
 
 func (x *RowsRequest) Reset() {
 	*x = RowsRequest{}
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1327,7 @@ func (x *RowsRequest) String() string {
 func (*RowsRequest) ProtoMessage() {}
 
 func (x *RowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[17]
+	mi := &file_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1340,7 @@ func (x *RowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsRequest.ProtoReflect.Descriptor instead.
 func (*RowsRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{17}
+	return file_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RowsRequest) GetReadTs() uint64 {
@@ -1270,7 +1384,7 @@ type RowsResponse struct {
 
 func (x *RowsResponse) Reset() {
 	*x = RowsResponse{}
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1396,7 @@ func (x *RowsResponse) String() string {
 func (*RowsResponse) ProtoMessage() {}
 
 func (x *RowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[18]
+	mi := &file_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1409,7 @@ func (x *RowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RowsResponse.ProtoReflect.Descriptor instead.
 func (*RowsResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{18}
+	return file_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RowsResponse) GetRows() []byte {
@@ -1330,7 +1444,7 @@ type OutcomesRequest struct {
 
 func (x *OutcomesRequest) Reset() {
 	*x = OutcomesRequest{}
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1456,7 @@ func (x *OutcomesRequest) String() string {
 func (*OutcomesRequest) ProtoMessage() {}
 
 func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[19]
+	mi := &file_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1469,7 @@ func (x *OutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesRequest.ProtoReflect.Descriptor instead.
 func (*OutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{19}
+	return file_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutcomesRequest) GetReadTs() uint64 {
@@ -1385,7 +1499,7 @@ type OutcomesResponse struct {
 
 func (x *OutcomesResponse) Reset() {
 	*x = OutcomesResponse{}
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1511,7 @@ func (x *OutcomesResponse) String() string {
 func (*OutcomesResponse) ProtoMessage() {}
 
 func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[20]
+	mi := &file_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1524,7 @@ func (x *OutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomesResponse.ProtoReflect.Descriptor instead.
 func (*OutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{20}
+	return file_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutcomesResponse) GetStatuses() []CommandStatus {
@@ -1445,7 +1559,7 @@ type LocksRequest struct {
 
 func (x *LocksRequest) Reset() {
 	*x = LocksRequest{}
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1571,7 @@ func (x *LocksRequest) String() string {
 func (*LocksRequest) ProtoMessage() {}
 
 func (x *LocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[21]
+	mi := &file_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1584,7 @@ func (x *LocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksRequest.ProtoReflect.Descriptor instead.
 func (*LocksRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{21}
+	return file_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LocksRequest) GetReadTs() uint64 {
@@ -1498,7 +1612,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1624,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[22]
+	mi := &file_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1637,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{22}
+	return file_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LockInfo) GetKey() []byte {
@@ -1557,7 +1671,7 @@ type LocksResponse struct {
 
 func (x *LocksResponse) Reset() {
 	*x = LocksResponse{}
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1683,7 @@ func (x *LocksResponse) String() string {
 func (*LocksResponse) ProtoMessage() {}
 
 func (x *LocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[23]
+	mi := &file_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1696,7 @@ func (x *LocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocksResponse.ProtoReflect.Descriptor instead.
 func (*LocksResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{23}
+	return file_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LocksResponse) GetLocks() []*LockInfo {
@@ -1616,7 +1730,7 @@ type CollectGarbageRequest struct {
 
 func (x *CollectGarbageRequest) Reset() {
 	*x = CollectGarbageRequest{}
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1742,7 @@ func (x *CollectGarbageRequest) String() string {
 func (*CollectGarbageRequest) ProtoMessage() {}
 
 func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[24]
+	mi := &file_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1755,7 @@ func (x *CollectGarbageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageRequest.ProtoReflect.Descriptor instead.
 func (*CollectGarbageRequest) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{24}
+	return file_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CollectGarbageRequest) GetSpans() []*Span {
@@ -1681,7 +1795,7 @@ type CollectGarbageResponse struct {
 
 func (x *CollectGarbageResponse) Reset() {
 	*x = CollectGarbageResponse{}
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1807,7 @@ func (x *CollectGarbageResponse) String() string {
 func (*CollectGarbageResponse) ProtoMessage() {}
 
 func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[25]
+	mi := &file_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1820,7 @@ func (x *CollectGarbageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectGarbageResponse.ProtoReflect.Descriptor instead.
 func (*CollectGarbageResponse) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{25}
+	return file_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CollectGarbageResponse) GetRejection() *ReadRejection {
@@ -1790,7 +1904,15 @@ const file_store_proto_rawDesc = "" +
 	"\x0eReserveRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\bpriority\x18\x02 \x01(\x04R\bpriority\"\x11\n" +
-	"\x0fReserveResponse\"`\n" +
+	"\x0fReserveResponse\"e\n" +
+	"\x13ReserveSpansRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
+	"\bpriority\x18\x02 \x01(\x04R\bpriority\x12\"\n" +
+	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\"D\n" +
+	"\x11ReservationNotice\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1f\n" +
+	"\vis_released\x18\x02 \x01(\bR\n" +
+	"isReleased\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
 	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xac\x01\n" +
@@ -1859,7 +1981,7 @@ func file_store_proto_rawDescGZIP() []byte {
 }
 
 var file_store_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_store_proto_goTypes = []any{
 	(CommandStatus)(0),             // 0: tessel.CommandStatus
 	(*TransactionRef)(nil),         // 1: tessel.TransactionRef
@@ -1878,20 +2000,22 @@ var file_store_proto_goTypes = []any{
 	(*WriteResponse)(nil),          // 14: tessel.WriteResponse
 	(*ReserveRequest)(nil),         // 15: tessel.ReserveRequest
 	(*ReserveResponse)(nil),        // 16: tessel.ReserveResponse
-	(*ReadRejection)(nil),          // 17: tessel.ReadRejection
-	(*RowsRequest)(nil),            // 18: tessel.RowsRequest
-	(*RowsResponse)(nil),           // 19: tessel.RowsResponse
-	(*OutcomesRequest)(nil),        // 20: tessel.OutcomesRequest
-	(*OutcomesResponse)(nil),       // 21: tessel.OutcomesResponse
-	(*LocksRequest)(nil),           // 22: tessel.LocksRequest
-	(*LockInfo)(nil),               // 23: tessel.LockInfo
-	(*LocksResponse)(nil),          // 24: tessel.LocksResponse
-	(*CollectGarbageRequest)(nil),  // 25: tessel.CollectGarbageRequest
-	(*CollectGarbageResponse)(nil), // 26: tessel.CollectGarbageResponse
-	(*Span)(nil),                   // 27: tessel.Span
-	(*RegionError)(nil),            // 28: tessel.RegionError
-	(*RegionRoute)(nil),            // 29: tessel.RegionRoute
-	(ReplicaRead)(0),               // 30: tessel.ReplicaRead
+	(*ReserveSpansRequest)(nil),    // 17: tessel.ReserveSpansRequest
+	(*ReservationNotice)(nil),      // 18: tessel.ReservationNotice
+	(*ReadRejection)(nil),          // 19: tessel.ReadRejection
+	(*RowsRequest)(nil),            // 20: tessel.RowsRequest
+	(*RowsResponse)(nil),           // 21: tessel.RowsResponse
+	(*OutcomesRequest)(nil),        // 22: tessel.OutcomesRequest
+	(*OutcomesResponse)(nil),       // 23: tessel.OutcomesResponse
+	(*LocksRequest)(nil),           // 24: tessel.LocksRequest
+	(*LockInfo)(nil),               // 25: tessel.LockInfo
+	(*LocksResponse)(nil),          // 26: tessel.LocksResponse
+	(*CollectGarbageRequest)(nil),  // 27: tessel.CollectGarbageRequest
+	(*CollectGarbageResponse)(nil), // 28: tessel.CollectGarbageResponse
+	(*Span)(nil),                   // 29: tessel.Span
+	(*RegionError)(nil),            // 30: tessel.RegionError
+	(*RegionRoute)(nil),            // 31: tessel.RegionRoute
+	(ReplicaRead)(0),               // 32: tessel.ReplicaRead
 }
 var file_store_proto_depIdxs = []int32{
 	1,  // 0: tessel.Commit.transaction:type_name -> tessel.TransactionRef
@@ -1899,7 +2023,7 @@ var file_store_proto_depIdxs = []int32{
 	1,  // 2: tessel.ExtendLock.transaction:type_name -> tessel.TransactionRef
 	6,  // 3: tessel.Resolve.resolutions:type_name -> tessel.Resolution
 	6,  // 4: tessel.ResolutionBatch.resolutions:type_name -> tessel.Resolution
-	27, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
+	29, // 5: tessel.Collect.dropped_spans:type_name -> tessel.Span
 	2,  // 6: tessel.Command.prewrite:type_name -> tessel.Prewrite
 	3,  // 7: tessel.Command.commit:type_name -> tessel.Commit
 	4,  // 8: tessel.Command.rollback:type_name -> tessel.Rollback
@@ -1907,30 +2031,31 @@ var file_store_proto_depIdxs = []int32{
 	7,  // 10: tessel.Command.resolve:type_name -> tessel.Resolve
 	9,  // 11: tessel.Command.collect:type_name -> tessel.Collect
 	0,  // 12: tessel.CommandResult.status:type_name -> tessel.CommandStatus
-	28, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
+	30, // 13: tessel.CommandResult.region_error:type_name -> tessel.RegionError
 	10, // 14: tessel.RegionCommand.command:type_name -> tessel.Command
-	27, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
+	29, // 15: tessel.RegionCommand.span:type_name -> tessel.Span
 	12, // 16: tessel.WriteRequest.commands:type_name -> tessel.RegionCommand
 	11, // 17: tessel.WriteResponse.results:type_name -> tessel.CommandResult
-	27, // 18: tessel.ReadRejection.spans:type_name -> tessel.Span
-	29, // 19: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
-	30, // 20: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
-	27, // 21: tessel.RowsRequest.spans:type_name -> tessel.Span
-	17, // 22: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
-	1,  // 23: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
-	0,  // 24: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
-	17, // 25: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
-	27, // 26: tessel.LocksRequest.spans:type_name -> tessel.Span
-	23, // 27: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
-	17, // 28: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
-	27, // 29: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
-	27, // 30: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
-	17, // 31: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	29, // 18: tessel.ReserveSpansRequest.spans:type_name -> tessel.Span
+	29, // 19: tessel.ReadRejection.spans:type_name -> tessel.Span
+	31, // 20: tessel.ReadRejection.routes:type_name -> tessel.RegionRoute
+	32, // 21: tessel.RowsRequest.replica_read:type_name -> tessel.ReplicaRead
+	29, // 22: tessel.RowsRequest.spans:type_name -> tessel.Span
+	19, // 23: tessel.RowsResponse.rejection:type_name -> tessel.ReadRejection
+	1,  // 24: tessel.OutcomesRequest.transactions:type_name -> tessel.TransactionRef
+	0,  // 25: tessel.OutcomesResponse.statuses:type_name -> tessel.CommandStatus
+	19, // 26: tessel.OutcomesResponse.rejection:type_name -> tessel.ReadRejection
+	29, // 27: tessel.LocksRequest.spans:type_name -> tessel.Span
+	25, // 28: tessel.LocksResponse.locks:type_name -> tessel.LockInfo
+	19, // 29: tessel.LocksResponse.rejection:type_name -> tessel.ReadRejection
+	29, // 30: tessel.CollectGarbageRequest.spans:type_name -> tessel.Span
+	29, // 31: tessel.CollectGarbageRequest.dropped_spans:type_name -> tessel.Span
+	19, // 32: tessel.CollectGarbageResponse.rejection:type_name -> tessel.ReadRejection
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -1953,7 +2078,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 	prewrite.CheckedIndex = 0
 	s.loads.recordPrewrite(regionID, prewrite)
 	for s.isLeader(regionID) {
-		if key := s.reservations.findOlder(prewrite); key != nil {
+		if key := s.findReservedKey(prewrite); key != nil {
 			return mvcc.Result{Status: mvcc.StatusWriteConflict, Key: key}, nil
 		}
 		check, err := s.rows.CheckPrewrite(regionID, prewrite)

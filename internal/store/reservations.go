@@ -43,21 +43,37 @@ func (s *Store) handleReserve(ctx context.Context, request *protocol.ReserveRequ
 	if replica == nil || !replica.Status().IsLeader {
 		return &protocol.ReserveResponse{}, nil
 	}
-	reserved := s.reservations.add(request.GetKey(), protocol.Timestamp(request.GetPriority()))
-	defer s.reservations.startExpiry(reserved)
 	waitCtx, cancel := context.WithTimeout(ctx, maxLockWait)
 	defer cancel()
+	priority := protocol.Timestamp(request.GetPriority())
+	s.spanReservations.waitForOlder(waitCtx, request.GetKey(), priority)
+	reserved := s.reservations.add(request.GetKey(), priority)
+	defer s.reservations.startExpiry(reserved)
 	select {
 	case <-reserved.turn:
 	case <-waitCtx.Done():
 	}
 	// A snapshot taken before the current holder commits would conflict with it.
-	for waiter := s.newLockWaiter(replica.Region().ID()); ; {
-		blockers, released := s.rows.WatchKey(waiter.regionID, request.GetKey())
-		if len(blockers) == 0 || !s.isLeader(waiter.regionID) || !waiter.waitForRelease(waitCtx, blockers, released) {
-			return &protocol.ReserveResponse{}, ctx.Err()
+	s.waitForKey(waitCtx, replica.Region().ID(), request.GetKey(), func(mvcc.Blocker) bool { return true })
+	return &protocol.ReserveResponse{}, ctx.Err()
+}
+
+// waitForKey returns once key has no lock that isAwaited selects, the store no longer leads the region, or ctx has ended.
+func (s *Store) waitForKey(ctx context.Context, regionID protocol.RegionID, key keys.Key, isAwaited func(mvcc.Blocker) bool) {
+	for waiter := s.newLockWaiter(regionID); ; {
+		blockers, released := s.rows.WatchKey(regionID, key)
+		if !slices.ContainsFunc(blockers, isAwaited) || !s.isLeader(regionID) || !waiter.waitForRelease(ctx, blockers, released) {
+			return
 		}
 	}
+}
+
+// findReservedKey returns a key of the prewrite that is reserved for an older transaction, or nil.
+func (s *Store) findReservedKey(prewrite *protocol.Prewrite) keys.Key {
+	if key := s.reservations.findOlder(prewrite); key != nil {
+		return key
+	}
+	return s.spanReservations.findOlder(prewrite)
 }
 
 func (t *reservationTable) add(key keys.Key, priority protocol.Timestamp) *reservation {

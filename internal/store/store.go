@@ -46,18 +46,19 @@ type Config struct {
 
 // Store serves the regions of one node. It is safe for concurrent use.
 type Store struct {
-	host         *replication.Host
-	engine       *storage.Engine
-	bulkSlots    syncutil.Semaphore
-	rows         *mvcc.Engine
-	meta         *metaclient.Client
-	transactions *txn.Client
-	reservations reservationTable
-	liveWriters  liveWriterTable
-	loads        loadTracker
-	logger       *slog.Logger
-	metrics      metrics
-	collections  collectionQueue
+	host             *replication.Host
+	engine           *storage.Engine
+	bulkSlots        syncutil.Semaphore
+	rows             *mvcc.Engine
+	meta             *metaclient.Client
+	transactions     *txn.Client
+	reservations     reservationTable
+	spanReservations spanReservationTable
+	liveWriters      liveWriterTable
+	loads            loadTracker
+	logger           *slog.Logger
+	metrics          metrics
+	collections      collectionQueue
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -156,6 +157,8 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)
 	protocol.StoreResolutions.Handle(config.Server, s.handleResolutions)
 	protocol.StoreReserve.Handle(config.Server, s.handleReserve)
+	protocol.StoreReserveSpans.Handle(config.Server, s.handleReserveSpans)
+	protocol.StoreReservationNotices.Handle(config.Server, s.spanReservations.handleNotice)
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
 	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)

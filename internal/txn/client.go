@@ -119,8 +119,8 @@ func (c *Client) BeginInPast(ctx context.Context, readTS protocol.Timestamp) (*T
 
 // BeginRerun starts the next attempt of a transaction that failed with conflict. It first waits until
 // the older reruns on the contended key have finished, and the attempt keeps the first one's priority.
-// So every transaction on a contended key commits after a bounded number of others.
-func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Transaction, error) {
+// So every transaction on a contended key commits after a bounded number of others. See also span_reservation.go.
+func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (transaction *Transaction, err error) {
 	if conflict.Key != nil && conflict.status != mvcc.StatusMissingRow {
 		request := &protocol.ReserveRequest{Key: conflict.Key, Priority: uint64(conflict.priority)}
 		err := routing.DispatchKeys(ctx, c.router, toLeader, []keys.Key{conflict.Key}, getKey,
@@ -132,11 +132,22 @@ func (c *Client) BeginRerun(ctx context.Context, conflict *ConflictError) (*Tran
 			return nil, err
 		}
 	}
-	transaction, err := c.Begin(ctx)
-	if err == nil && conflict.priority != 0 {
+	var reservation *spanReservation
+	if !conflict.reservation.spans.IsEmpty() {
+		reservation, err = c.reserveSpans(ctx, conflict.reservation, conflict.priority)
+	}
+	if err == nil {
+		transaction, err = c.Begin(ctx)
+	}
+	if err != nil {
+		reservation.release()
+		return nil, err
+	}
+	transaction.reservation, transaction.reservedSpans = reservation, conflict.reservation.spans
+	if conflict.priority != 0 {
 		transaction.priority, transaction.abortedStartTimestamps = conflict.priority, conflict.abortedStartTimestamps
 	}
-	return transaction, err
+	return transaction, nil
 }
 
 func getKey(key keys.Key) keys.Key { return key }

@@ -49,6 +49,9 @@ func (t *Transaction) Commit(ctx context.Context, beforeCommit BeforeCommit) (_ 
 		if duplicate, isDuplicate := errors.AsType[*DuplicateKeyError](err); isDuplicate {
 			// The members of a commit group may share an error.
 			err = &DuplicateKeyError{Key: duplicate.Key, writer: t.attempt, mutations: mutations}
+		} else if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
+			conflict = new(*conflict)
+			conflict.reservation, err = t.planReservation(conflict.Key, mutations), conflict
 		}
 	}()
 	if t.hasRead.Load() || t.AfterPrewrite != nil || slices.ContainsFunc(mutations, dependsOnSnapshot) {

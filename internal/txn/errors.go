@@ -25,6 +25,7 @@ type ConflictError struct {
 	status   mvcc.Status
 	// abortedStartTimestamps is that of the next attempt.
 	abortedStartTimestamps []uint64
+	reservation            reservationPlan
 }
 
 func (e *ConflictError) Error() string {

@@ -21,6 +21,8 @@ type Transaction struct {
 	client *Client
 	hold   metaclient.Hold
 	buffer writeBuffer
+	// reservation is nil if reservedSpans is empty.
+	reservation *spanReservation
 	// statementTS is the timestamp of the reads once AdvanceSnapshot has moved it above startTS.
 	statementTS protocol.Timestamp
 	// writeCheck is nil except in the result of Freeze, if its snapshot is newer than its writes.
@@ -44,7 +46,9 @@ type attempt struct {
 	startTime time.Time
 	// abortedStartTimestamps has the latest earlier attempts that can never commit. It is replaced, never modified.
 	abortedStartTimestamps []uint64
-	CommitFault            CommitFault
+	// reservedSpans holds the keys that the attempt has reserved.
+	reservedSpans keys.SpanSet
+	CommitFault   CommitFault
 }
 
 // Row is a key and its value.
@@ -76,7 +80,8 @@ func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
 // Close discards the buffered writes. It sends no message, and does nothing after Commit.
 func (t *Transaction) Close() {
 	t.hold.Release()
-	t.buffer, t.isFinished = writeBuffer{}, true
+	t.reservation.release()
+	t.buffer, t.reservation, t.isFinished = writeBuffer{}, nil, true
 }
 
 // Get returns the value of key, or nil if it has no row. The value of a row is never nil.

@@ -78,6 +78,7 @@ func (t *Transaction) findConflict(ctx context.Context, writer attempt, mutation
 		if len(changed) > 0 {
 			return &ConflictError{
 				Key: changed[0].Key, priority: writer.priority, status: mvcc.StatusWriteConflict, abortedStartTimestamps: writer.abortedStartTimestamps,
+				reservation: writer.planReservation(changed[0].Key, mutations),
 			}
 		}
 	}

@@ -23,8 +23,8 @@ type failedAttempt struct {
 
 // recordFailedAttempt takes the result of a statement or of the commit of the current transaction.
 func (s *Session) recordFailedAttempt(err error) {
-	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && len(s.transaction.log) > 0 {
-		s.failedAttempt = &failedAttempt{conflict: conflict, firstCall: s.transaction.log[0].call, endTime: time.Now()}
+	if conflict, isConflict := errors.AsType[*txn.ConflictError](err); isConflict && s.transaction.firstCall.prepared != nil {
+		s.failedAttempt = &failedAttempt{conflict: conflict, firstCall: s.transaction.firstCall, endTime: time.Now()}
 	}
 }
 

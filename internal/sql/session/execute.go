@@ -52,7 +52,12 @@ type execution struct {
 func (s *Session) Execute(requests []Request, isFinal bool) error {
 	ctx := s.beginWork()
 	defer s.endWork()
-	defer func() { s.transaction.pipelineState, s.transaction.buffer.DefersChecks = pipelineState{}, false }()
+	t := &s.transaction
+	t.buffer.Transaction.SetIdle(false)
+	defer func() {
+		t.pipelineState, t.buffer.DefersChecks = pipelineState{}, false
+		t.buffer.Transaction.SetIdle(true)
+	}()
 	for i, request := range requests {
 		if err := s.executeRequest(ctx, requests[i:], isFinal); err != nil {
 			request.Writer.DiscardFollowing()

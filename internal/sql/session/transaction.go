@@ -42,6 +42,8 @@ type transaction struct {
 	// buffer.Transaction and snapshot are nil until the first statement that reads.
 	buffer   dml.Buffer
 	snapshot *catalog.Snapshot
+	// firstCall is that statement.
+	firstCall call
 	// isProvisional is set while the snapshot may be slightly stale. See provisional.go.
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
@@ -122,6 +124,7 @@ func (x *execution) acquireSnapshot() error {
 	case s.transaction.rerunError != nil:
 		return s.transaction.rerunError
 	case s.transaction.snapshot == nil:
+		s.transaction.firstCall = x.call
 		s.saveInitialState()
 		opened, err := x.openTransaction()
 		if err != nil {

@@ -1,0 +1,107 @@
+package gateway_test
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+// runBesideWriters calls body while other clients run the statements of getSQL, none of which may fail. It returns their count.
+func (f fixture) runBesideWriters(getSQL func(index int64) string, body func()) (writeCount int64) {
+	t := f.first.t
+	f.Network.SetDelay(func(string, string) time.Duration { return time.Millisecond })
+	f.first.run("SET statement_timeout = '10s'")
+	var writers sync.WaitGroup
+	var isStopped atomic.Bool
+	var count atomic.Int64
+	defer func() {
+		isStopped.Store(true)
+		writers.Wait()
+		writeCount = count.Load()
+	}()
+	for range 4 {
+		connection := f.Connect("gateway-2")
+		writers.Go(func() {
+			for !isStopped.Load() {
+				_, err := connection.Exec(t.Context(), getSQL(count.Add(1)))
+				assert.NoError(t, err)
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+	}
+	body()
+	return 0
+}
+
+func TestLargeUpdateCommitsBesideSmallOnes(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		const rowCount = 2000
+		f.first.run(fmt.Sprintf("INSERT INTO accounts SELECT i, 100 FROM generate_series(4, %d) i", rowCount))
+		f.first.run("CALL tessel.split_at('accounts', 1000)")
+		// Each writer also adds a row, and updates a recent one, which earlier attempts of the large update have not seen.
+		writeCount := f.runBesideWriters(func(index int64) string {
+			return fmt.Sprintf(`UPDATE accounts SET balance = balance - 1 WHERE id = %d AND balance > 0; INSERT INTO accounts VALUES (%d, 0);
+				UPDATE accounts SET balance = 0 WHERE id = %d`, 1+index*617%rowCount, -100-index, -95-index)
+		}, func() {
+			f.first.run("UPDATE accounts SET balance = balance + (id > 0)::int; SELECT pg_sleep(0.3)")
+		})
+		f.first.requireResult(sumBalances, fmt.Sprint(101*rowCount-writeCount))
+	})
+}
+
+func TestSlowTransactionCommitsOnAHotRow(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		writeCount := f.runBesideWriters(func(int64) string { return addToBalance }, func() {
+			f.first.run(addToBalance + " AND balance > 0; SELECT pg_sleep(1.5)")
+			// The client has rows, so it must retry the transaction itself.
+			for attemptCount := 1; ; attemptCount++ {
+				err := pgx.BeginFunc(t.Context(), f.first, func(tx pgx.Tx) error {
+					f.first.run("DECLARE c CURSOR FOR " + readBalance + " FOR UPDATE; FETCH c")
+					time.Sleep(300 * time.Millisecond)
+					_, err := tx.Exec(t.Context(), sumBalances+"; "+addToBalance)
+					return err
+				})
+				if err == nil {
+					break
+				}
+				require.Equal(t, sqlerror.SerializationFailure, getCode(err))
+				require.Less(t, attemptCount, 10)
+			}
+		})
+		f.first.requireResult(readBalance, fmt.Sprint(102+writeCount))
+	})
+}
+
+func TestReservationOfIdleClientOrLostGatewayExpires(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, isGatewayLost := range []bool{false, true} {
+			for range 2 {
+				f.first.run("BEGIN; " + readBalance + " FOR UPDATE; SELECT pg_sleep(5)")
+				f.second.run(addToBalance)
+				f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+			}
+			f.first.run("BEGIN; " + readBalance + " FOR UPDATE")
+			start := time.Now()
+			f.second.run("UPDATE accounts SET balance = 0 WHERE id = 2")
+			require.Less(t, time.Since(start), 500*time.Millisecond, "other rows are not reserved")
+			if isGatewayLost {
+				f.first.sendMessages(newQuery("SELECT pg_sleep(5)"))
+				f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
+			}
+			f.second.run(doubleBalance)
+			require.Less(t, time.Since(start), 2*time.Second)
+			if f.Network.Heal(); isGatewayLost {
+				f.first.listResponses()
+			}
+			f.first.run("ROLLBACK")
+		}
+	})
+}
