@@ -60,6 +60,9 @@ type Check struct {
 	IsValidating bool
 	// NotNullColumnID, if not 0, is the column that becomes NotNull in place of the constraint once it is valid.
 	NotNullColumnID ColumnID
+	// AddedVersion is the version of the table that has added the constraint, or 0 if release 0.1.0 has.
+	// It tells the constraint from an equal one that was dropped while it was being validated.
+	AddedVersion Version `cbor:",omitempty"`
 }
 
 // Table is one version of a table's definition.

@@ -78,12 +78,7 @@ func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsReques
 }
 
 func (s *Store) handleListLocks(ctx context.Context, request *protocol.LocksRequest) (*protocol.LocksResponse, error) {
-	spans, err := decodeSpans(request.GetSpans())
-	if err != nil {
-		return nil, err
-	}
-	result, err := s.takeViews(ctx, ReadRequest{ReadTS: protocol.Timestamp(request.GetReadTs()), Spans: spans},
-		replication.BarrierOptions{IgnoreSafeTimestamp: true})
+	result, err := s.takeLockViews(ctx, request.GetReadTs(), request.GetSpans())
 	if err != nil {
 		return nil, err
 	}

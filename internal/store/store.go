@@ -162,6 +162,8 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreReadRows.Handle(config.Server, s.handleReadRows)
 	protocol.StoreReadOutcomes.Handle(config.Server, s.handleReadOutcomes)
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
+	protocol.StoreListTableLocks.Handle(config.Server, s.handleListLocks)
+	protocol.StoreFindWrite.Handle(config.Server, s.handleFindWrite)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)
 	s.goroutines.Go(func() { s.runSweeper(ctx) })
 	s.goroutines.Go(func() { s.runCollector(ctx) })

@@ -68,6 +68,15 @@ func (e *UnknownOutcomeError) Error() string {
 	return fmt.Sprintf("the outcome of the commit is unknown: %v", e.Cause)
 }
 
+// HideUnknownOutcome replaces an *UnknownOutcomeError by its cause. It is for an auxiliary transaction,
+// whose outcome says nothing about the client's.
+func HideUnknownOutcome(err error) error {
+	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+		return unknown.Cause
+	}
+	return err
+}
+
 // SnapshotTooOldError reports a timestamp whose versions may have been garbage collected.
 type SnapshotTooOldError struct {
 	Timestamp protocol.Timestamp

@@ -11,6 +11,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/transport"
 )
 
 // readRows returns the stored rows of spans, which may overlap, in key order.
@@ -76,11 +77,17 @@ type Lock struct {
 // ListLocks returns the locks in span with start_ts <= readTS, in key order. It resolves none.
 // readTS must not be above the oracle's last timestamp.
 func (c *Client) ListLocks(ctx context.Context, span keys.Span, readTS protocol.Timestamp) ([]Lock, error) {
+	return c.listLocks(ctx, protocol.StoreListLocks, span, readTS)
+}
+
+func (c *Client) listLocks(
+	ctx context.Context, method transport.Method[protocol.LocksRequest, protocol.LocksResponse], span keys.Span, readTS protocol.Timestamp,
+) ([]Lock, error) {
 	var mutex sync.Mutex
 	var locks []Lock
 	err := c.router.DispatchSpans(ctx, toLeader, []keys.Span{span}, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
 		request := &protocol.LocksRequest{ReadTs: uint64(readTS), Spans: protocol.NewSpans(batch.Spans)}
-		response, err := routing.Call(ctx, batch.Store, protocol.StoreListLocks, request)
+		response, err := routing.Call(ctx, batch.Store, method, request)
 		if err != nil {
 			return nil, err
 		}

@@ -29,6 +29,11 @@ const (
 // ErrTableChanged fails the commit of a transaction whose table has a newer definition.
 var ErrTableChanged = clustererror.NewSerializationFailure("A concurrent transaction has dropped or altered a table that this one has written.")
 
+// newConflict returns a serialization failure with detail, which is also ErrTableChanged.
+func newConflict(detail string) error {
+	return errors.Join(clustererror.NewSerializationFailure(detail), ErrTableChanged)
+}
+
 // Catalog is a gateway's access to the catalog. It is safe for concurrent use.
 type Catalog struct {
 	meta         *metaclient.Client
@@ -41,6 +46,9 @@ type Catalog struct {
 	mu       sync.Mutex
 	// loadPermit lets one caller at a time read all relations. The others then find its result.
 	loadPermit syncutil.Semaphore
+	// observation is replaced by the holder of observationPermit.
+	observation       atomic.Pointer[observation]
+	observationPermit syncutil.Semaphore
 
 	// watermarkTime is when the last answered request of TrackWatermark began, in nanoseconds since startTime.
 	watermarkTime atomic.Int64
@@ -63,10 +71,11 @@ type cachedVersion struct {
 func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, logger *slog.Logger) *Catalog {
 	c := &Catalog{
 		meta: meta, router: router, transactions: transactions, logger: logger, startTime: time.Now(),
-		loadPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
+		loadPermit: syncutil.NewSemaphore(1), observationPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}
 	c.versions.Store(&[]cachedVersion{})
+	c.observation.Store(&observation{})
 	return c
 }
 
@@ -161,29 +170,10 @@ func (c *Catalog) loadSnapshot(ctx context.Context, reader *txn.Transaction, ver
 	return snapshot, snapshot.loadRoles(ctx, reader)
 }
 
-// CheckTablesUnchanged fails with ErrTableChanged if one of the tables that a transaction has
-// written, as defined in snapshot, is dropped or altered at commitTS.
-func (c *Catalog) CheckTablesUnchanged(ctx context.Context, snapshot *Snapshot, tables []*Relation, commitTS protocol.Timestamp) error {
-	if snapshot.HasUncommittedChanges() {
-		// The transaction holds the lock of the version key.
-		return nil
-	}
-	current, err := c.GetSnapshot(ctx, commitTS)
-	if err != nil || current.version == snapshot.version {
-		return err
-	}
-	for _, table := range tables {
-		if found := current.byID[table.ID]; found == nil || found.encoded != table.encoded {
-			return ErrTableChanged
-		}
-	}
-	return nil
-}
-
-// CheckUnchanged fails with ErrTableChanged unless snapshot is the catalog at commitTS.
+// CheckUnchanged fails with ErrTableChanged if a change has committed after snapshot and by commitTS.
 func (c *Catalog) CheckUnchanged(ctx context.Context, snapshot *Snapshot, commitTS protocol.Timestamp) error {
 	current, err := c.GetSnapshot(ctx, commitTS)
-	if err == nil && current.version != snapshot.version {
+	if err == nil && current.version > snapshot.version {
 		return ErrTableChanged
 	}
 	return err

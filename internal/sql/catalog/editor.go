@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -31,6 +32,24 @@ func (e *Editor) Snapshot() *Snapshot { return e.snapshot }
 func (e *Editor) AllocateID(ctx context.Context) (keys.TableID, error) {
 	index, err := e.catalog.reserveValues(ctx, relationIDCounter, 1)
 	return keys.FirstUserTableID + keys.TableID(index), err
+}
+
+// ReserveStorage returns a new key prefix that other transactions may write. Its rows are deleted
+// unless the editor's transaction commits a definition that refers to it.
+func (e *Editor) ReserveStorage(ctx context.Context) (keys.TableID, error) {
+	id, err := e.AllocateID(ctx)
+	if err != nil {
+		return 0, err
+	}
+	record := restorationRecord{HeldTS: e.transaction.ReadTS(), StorageIDs: []keys.TableID{id}}
+	err = e.catalog.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		return writeValue(transaction, newSystemKey(restorationsTableID, id), record)
+	})
+	if err != nil {
+		return 0, txn.HideUnknownOutcome(err)
+	}
+	// This conflicts with the abandonment of the record.
+	return id, e.transaction.Delete(newSystemKey(droppedTableID, id))
 }
 
 // Put creates the relation, or replaces the one with its ID.
@@ -81,6 +100,7 @@ func subtractStorage(relation, other *Relation) []keys.TableID {
 }
 
 // RunChange commits what edit changes, in a transaction of its own. It calls edit again after a conflict.
+// It locks no table, so a write under the previous definitions must remain valid after the change.
 func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Editor) error) error {
 	var editor *Editor
 	err := c.runTransaction(ctx, func(transaction *txn.Transaction) error {
@@ -92,7 +112,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 		if err := edit(ctx, editor); err != nil {
 			return err
 		}
-		return c.PrepareCommit(transaction)
+		return c.PrepareCommit(transaction, &TableLock{})
 	})
 	if err == nil {
 		c.FinishCommit(ctx, editor.snapshot)
@@ -100,11 +120,17 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 	return err
 }
 
-// PrepareCommit must directly precede the commit of a transaction that has used an Editor.
-func (c *Catalog) PrepareCommit(transaction *txn.Transaction) error {
+// PrepareCommit must directly precede the commit of a transaction that has used an Editor. That fails if lock expires before its prewrite.
+func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lock *TableLock) error {
+	version := max(transaction.ReadTS(), lock.watermark)
 	transaction.HasLowestKeyAsPrimary = true // That is the version key.
-	transaction.AfterPrewrite = func(ctx context.Context) error { return c.meta.RaiseCatalogWatermark(ctx, transaction.ReadTS()) }
-	return writeValue(transaction, getVersionKey(), transaction.ReadTS())
+	transaction.AfterPrewrite = func(ctx context.Context) error {
+		if err := c.checkLockHeld(ctx, lock); err != nil {
+			return err
+		}
+		return c.meta.RaiseCatalogWatermark(ctx, version)
+	}
+	return errors.Join(extendLock(transaction, lock), writeValue(transaction, getVersionKey(), version))
 }
 
 // FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of

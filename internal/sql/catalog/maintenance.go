@@ -56,7 +56,11 @@ func (c *Catalog) Run(ctx context.Context) {
 // preloadSnapshots keeps the cache of an idle gateway current, so that its next statement needs no region of the catalog.
 func (c *Catalog) preloadSnapshots(ctx context.Context) {
 	for timeutil.Sleep(ctx, watermarkInterval) {
-		if _, err := c.GetCurrentSnapshot(ctx); err != nil && ctx.Err() == nil {
+		_, err := c.GetCurrentSnapshot(ctx)
+		if err == nil {
+			_, err = c.refreshObservation(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
 			c.logger.Debug("cannot load the current catalog", "error", err)
 		}
 	}
@@ -65,12 +69,15 @@ func (c *Catalog) preloadSnapshots(ctx context.Context) {
 // repairVersion commits an empty change if the one that raised the watermark has not committed.
 // Until the version equals the watermark again, every transaction reads the version key.
 func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestamp) error {
+	if isLocked, err := c.refreshObservation(ctx); isLocked || err != nil {
+		return err // The holder of the lock is still working on its change.
+	}
 	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
 		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
 		if err != nil || snapshot.version >= watermark {
 			return err
 		}
-		return c.PrepareCommit(transaction)
+		return c.PrepareCommit(transaction, &TableLock{})
 	})
 }
 

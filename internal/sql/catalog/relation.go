@@ -24,8 +24,10 @@ const (
 	statisticsHeadersTableID
 	statisticsTableID
 	rolesTableID
-	// restorationsTableID lists the restores that are writing rows.
+	// restorationsTableID lists the restores and index builds that write rows before the catalog refers to them.
 	restorationsTableID
+	// tableLocksTableID has no rows, only the locks of TableLock.
+	tableLocksTableID
 )
 
 // formatVersion starts every value of the system tables.

@@ -209,6 +209,13 @@ func (c *Catalog) abandonFailedRestorations(ctx context.Context, transaction *tx
 		}
 		hold, holdErr := c.meta.HoldSafePoint(record.HeldTS)
 		if hold.Release(); errors.Is(holdErr, metaclient.ErrBelowSafePoint) {
+			// The record of Editor.ReserveStorage outlasts the commit that uses its key prefix.
+			snapshot, snapshotErr := c.GetSnapshot(ctx, transaction.ReadTS())
+			if snapshotErr != nil {
+				return snapshotErr
+			}
+			tables := snapshot.MapKeyPrefixes()
+			record.StorageIDs = slices.DeleteFunc(record.StorageIDs, func(id keys.TableID) bool { return tables[id] != nil })
 			err = errors.Join(err, record.abandon(transaction, row.Key))
 		}
 	}

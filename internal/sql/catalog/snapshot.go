@@ -12,7 +12,7 @@ import (
 
 // Snapshot is one state of the catalog. It is immutable.
 type Snapshot struct {
-	// version is the start timestamp of the last committed change, or 0 before the first.
+	// version is a timestamp between the start and the commit of the last change, or 0 before the first.
 	version protocol.Timestamp
 	byName  map[string]*Relation
 	byID    map[keys.TableID]*Relation
@@ -73,6 +73,27 @@ func (s *Snapshot) IsNewTable(relation *Relation) bool {
 	}
 	committed := s.base.byID[relation.ID]
 	return committed == nil || committed.Table.ID != relation.Table.ID
+}
+
+// ListChangedTables returns the committed definitions of the tables that the uncommitted changes alter or drop, sorted by ID.
+func (s *Snapshot) ListChangedTables() []*Relation {
+	return slices.DeleteFunc(s.WithoutUncommittedChanges().ListRelations(), func(committed *Relation) bool {
+		return committed.Table == nil || s.byID[committed.ID] == committed
+	})
+}
+
+// HasDefinitions reports whether s defines each of relations in the same way.
+func (s *Snapshot) HasDefinitions(relations []*Relation) bool {
+	return !slices.ContainsFunc(relations, func(relation *Relation) bool {
+		found := s.byID[relation.ID]
+		return found == nil || found != relation && found.encoded != relation.encoded
+	})
+}
+
+// ChangesOnly reports whether the uncommitted changes leave everything but the relation with the ID id as it is.
+func (s *Snapshot) ChangesOnly(id keys.TableID) bool {
+	committed := s.WithoutUncommittedChanges()
+	return maps.Equal(s.roles, committed.roles) && maps.Equal(s.without(id).byID, committed.without(id).byID)
 }
 
 func (s *Snapshot) add(relation *Relation) {

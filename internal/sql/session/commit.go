@@ -26,10 +26,10 @@ func (s *Session) commit(ctx context.Context) error {
 	if hasStatementFailed {
 		return err
 	}
-	snapshot, isOnlyStatement := t.snapshot, len(t.log) == 1
+	snapshot := t.snapshot
 	s.endTransaction(err == nil)
 	if err == nil && snapshot.HasUncommittedChanges() {
-		return s.buildCommitted(ctx, snapshot, isOnlyStatement)
+		return s.buildCommitted(ctx, snapshot)
 	}
 	return err
 }
@@ -39,36 +39,42 @@ func observeDuration(histogram prometheus.Observer, startTime time.Time) {
 }
 
 func (s *Session) commitWrites(ctx context.Context) error {
-	t, definitions := &s.transaction, s.engine.config.Catalog
+	t := &s.transaction
 	if err := s.checkCommitFault(s.settings); err != nil {
 		return err
 	}
 	t.buffer.Transaction.CommitFault = s.settings.CommitFault
-	// The check may run on another goroutine, also after a canceled Commit has returned.
-	snapshot, writtenTables, isProvisional := t.snapshot, t.writtenTables, t.isProvisional
+	commitTransaction := s.commitRows
 	if t.snapshot.HasUncommittedChanges() {
-		if err := definitions.PrepareCommit(t.buffer.Transaction); err != nil {
-			return err
-		}
+		commitTransaction = s.commitChange
 	}
-	commitTS, err := t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
-		if isProvisional {
-			return definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS)
-		}
-		return definitions.CheckTablesUnchanged(ctx, snapshot, writtenTables, oracleCommitTS)
-	})
+	commitTS, err := commitTransaction(ctx)
 	if err != nil {
 		return err
 	}
 	s.lastCommitTS = cmp.Or(commitTS, s.lastCommitTS)
-	if isProvisional {
+	if t.isProvisional {
 		// The transaction is equivalent to one that started just before its commit.
 		s.lastReadTS = commitTS - 1
 	}
-	if t.snapshot.HasUncommittedChanges() {
-		definitions.FinishCommit(ctx, t.snapshot)
-	}
 	return nil
+}
+
+// commitRows commits a transaction that has not changed the catalog.
+func (s *Session) commitRows(ctx context.Context) (protocol.Timestamp, error) {
+	t, definitions := &s.transaction, s.engine.config.Catalog
+	s.tableLock.Release() // A rerun may lack the change of an earlier attempt.
+	// The check may run on another goroutine, also after a canceled Commit has returned.
+	snapshot, writtenTables, isProvisional := t.snapshot, t.writtenTables, t.isProvisional
+	if err := definitions.WaitForTables(ctx, writtenTables); err != nil {
+		return 0, err
+	}
+	return t.buffer.Transaction.Commit(ctx, func(ctx context.Context, oracleCommitTS protocol.Timestamp) error {
+		if err := definitions.CheckTablesUnchanged(ctx, writtenTables, oracleCommitTS); err != nil || !isProvisional {
+			return err
+		}
+		return definitions.CheckUnchanged(ctx, snapshot, oracleCommitTS)
+	})
 }
 
 // checkCommitFault refuses the settings that leave locks behind, unless the gateway's operator has allowed them.

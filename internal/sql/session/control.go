@@ -20,6 +20,8 @@ type savepoint struct {
 	// snapshot is nil if the transaction had not read yet.
 	snapshot    *catalog.Snapshot
 	portalCount int
+	// writtenTableCount is the length of transaction.writtenTables.
+	writtenTableCount int
 }
 
 func isBegin(kind pg.TransactionStmtKind) bool {
@@ -95,7 +97,7 @@ func (s *Session) addSavepoint(name string) error {
 	}
 	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot, portalCount: t.portalCount}
 	if t.snapshot != nil {
-		added.writes = t.buffer.Transaction.Savepoint()
+		added.writes, added.writtenTableCount = t.buffer.Transaction.Savepoint(), len(t.writtenTables)
 	}
 	t.savepoints = append(t.savepoints, added)
 	return nil
@@ -147,8 +149,7 @@ func (s *Session) rollBackToSavepoint(name string) error {
 	if t.snapshot != nil {
 		t.buffer.RollbackTo(target.writes)
 		t.snapshot = cmp.Or(target.snapshot, t.snapshot.WithoutUncommittedChanges())
-		// A table that was created after the savepoint has no committed definition to check.
-		t.writtenTables = slices.DeleteFunc(t.writtenTables, func(table *catalog.Relation) bool { return t.snapshot.LookupID(table.ID) != table })
+		t.writtenTables = t.writtenTables[:target.writtenTableCount]
 	}
 	return nil
 }

@@ -101,7 +101,7 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	if err := x.runPortal(portal, request.RowLimit); err != nil {
 		return err
 	}
-	if (isFinal || s.transaction.commitsEarly) && len(pipeline) == 1 && s.transaction.state == stateImplicit {
+	if isFinal && len(pipeline) == 1 && s.transaction.state == stateImplicit {
 		// The commit belongs to the last statement: it shares its timeout, and a failure replaces its result.
 		if err = s.commit(ctx); err != nil {
 			request.Writer.Reset()

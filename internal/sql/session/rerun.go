@@ -115,6 +115,7 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
 // commitWithReruns commits the writes. hasStatementFailed is that of the last rerun.
 func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool, err error) {
 	t := &s.transaction
+	defer s.tableLock.Release()
 	err = s.commitWrites(ctx)
 	for attempt := 1; err != nil && attempt < maxAttemptCount && t.canRerun(); attempt++ {
 		if !isConflict(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) && (!t.buffer.HasUncheckedWrites || !mayHideEarlierFailure(ctx, err)) {

@@ -47,6 +47,7 @@ func (x *execution) newDDLExecutor(ctx context.Context, editor *catalog.Editor) 
 		RoleID:      x.session.roleID,
 		Catalog:     &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
 		Environment: &x.environment,
+		FinishBuild: func(ctx context.Context, pending ddl.Pending) error { return x.newBuilder().FinishBuild(ctx, pending) },
 		SendNotice:  func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
 	}
 }
@@ -62,8 +63,14 @@ func (x *execution) runDDL() (CommandTag, error) {
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
 	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
+		earlier := editor.Snapshot()
 		if err := x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement); err != nil {
 			return err
+		}
+		// The commit validates the older rows, which is too late for a transaction block to learn of a violation.
+		if table := ddl.FindConstrainedTable(earlier, editor.Snapshot()); table != nil && (x.session.transaction.state != stateImplicit || !x.isLast) {
+			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
+				"inside a transaction block", table.Name).WithHint("Send the statement by itself.")
 		}
 		return x.buildPending(editor)
 	})
@@ -73,41 +80,18 @@ func (x *execution) newBuilder() *ddl.Builder {
 	engine := x.session.engine
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
-		NewNames: engine.newNameResolver, NewExecutor: x.newDDLExecutor, Environment: &x.environment,
+		NewNames: engine.newNameResolver, Environment: &x.environment,
 	}
 }
 
 // buildPending builds the new indexes and constraints of tables that only this transaction has written.
-// The others are built after the commit, so they must not be able to fail it unless they are all there is.
+// The commit builds the others.
 func (x *execution) buildPending(editor *catalog.Editor) error {
-	t := &x.session.transaction
 	for _, pending := range ddl.ListPending(editor.Snapshot()) {
-		switch {
-		case editor.Snapshot().IsNewTable(pending.Relation):
-			if err := x.newBuilder().BuildInTransaction(x.ctx, t.buffer.Transaction, editor, pending); err != nil {
+		if editor.Snapshot().IsNewTable(pending.Relation) {
+			if err := x.newBuilder().BuildInTransaction(x.ctx, x.session.transaction.buffer.Transaction, editor, pending); err != nil {
 				return err
 			}
-		case !pending.CanBeViolated():
-		case t.state == stateImplicit && x.isLast && len(t.log) == 0 && !t.isRerunForbidden:
-			t.commitsEarly = true
-		default:
-			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
-				"inside a transaction block", pending.Relation.Name).WithHint("Send the statement by itself.")
-		}
-	}
-	return nil
-}
-
-// buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending.
-func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot, isOnlyStatement bool) error {
-	x := s.newExecution(ctx, call{settings: s.settings}, nil)
-	x.snapshot, x.isSuspendable, x.environment.TransactionTime = snapshot, true, x.environment.StatementTime
-	for _, pending := range ddl.ListPending(snapshot) {
-		if err := x.newBuilder().BuildOnline(ctx, pending); err != nil && isOnlyStatement {
-			return err
-		} else if err != nil {
-			return sqlerror.New(sqlerror.StatementCompletionUnknown, "the transaction has committed, but an index on %q was not built: %v",
-				pending.Relation.Name, convertError(ctx, err))
 		}
 	}
 	return nil

@@ -40,6 +40,8 @@ type Session struct {
 	// spare is the transaction whose timestamp Prepare has used, or nil. It began after every message
 	// that the session has been given, and after its last commit, so the next statement may run in it.
 	spare *txn.Transaction
+	// tableLock is held during the commit of a schema change, across its reruns.
+	tableLock catalog.TableLock
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
 	lastStatementEnd time.Time

@@ -38,11 +38,15 @@ func (x *execution) advanceSnapshot() error {
 	// The commit would fail these checks too.
 	if t.snapshot.HasUncommittedChanges() {
 		err = definitions.CheckUnchanged(x.ctx, t.snapshot, readTS)
-	} else if err = definitions.CheckTablesUnchanged(x.ctx, t.snapshot, t.writtenTables, readTS); err == nil {
-		var current *catalog.Snapshot
-		if current, err = definitions.GetSnapshot(x.ctx, readTS); err == nil {
-			t.snapshot = current
+	} else {
+		current, err := definitions.GetSnapshot(x.ctx, readTS)
+		if err != nil {
+			return err
 		}
+		if !current.HasDefinitions(t.writtenTables) {
+			return catalog.ErrTableChanged
+		}
+		t.snapshot = current
 	}
 	if err == nil {
 		t.buffer.AdvanceSnapshot(readTS)

@@ -48,6 +48,8 @@ type transaction struct {
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
+	// tableReads must still be current if the transaction replaces their data.
+	tableReads []catalog.TableRead
 
 	// initial is the state before the first snapshot, and log holds the statements since then, unless isRerunForbidden.
 	initial          *initialState
@@ -56,8 +58,6 @@ type transaction struct {
 	// rerunError is set once a failed rerun has discarded the writes. It fails every later statement, and the commit.
 	rerunError error
 	pipelineState
-	// commitsEarly makes an implicit transaction commit after its first statement, without waiting for Sync.
-	commitsEarly bool
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
 }
@@ -98,7 +98,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 
 func (t *transaction) releaseSnapshot() {
 	t.buffer.Close()
-	t.snapshot, t.writtenTables, t.isProvisional = nil, nil, false
+	t.snapshot, t.writtenTables, t.tableReads, t.isProvisional = nil, nil, nil, false
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.

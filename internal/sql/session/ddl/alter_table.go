@@ -40,6 +40,7 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 	if statement.Objtype != pg.ObjectType_OBJECT_TABLE {
 		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
 	}
+	earlier := e.Editor.Snapshot()
 	for _, node := range statement.Cmds {
 		command := node.GetAlterTableCmd()
 		err := e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
@@ -48,11 +49,7 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 			return err
 		}
 	}
-	// The existing rows are checked after the commit, and only additions can be undone then.
-	snapshot := e.Editor.Snapshot()
-	if slices.ContainsFunc(statement.Cmds, isIrreversible) && slices.ContainsFunc(ListPending(snapshot), func(pending Pending) bool {
-		return pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation)
-	}) {
+	if slices.ContainsFunc(statement.Cmds, isIrreversible) && FindConstrainedTable(earlier, e.Editor.Snapshot()) != nil {
 		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
 			WithHint("Send the actions as separate statements.")
 	}

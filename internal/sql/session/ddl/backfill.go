@@ -23,7 +23,7 @@ import (
 	"tessel/internal/vector"
 )
 
-// An online backfill reads the table in passes. It cuts the entries of a pass into runs with disjoint
+// A backfill reads the table in passes. It cuts the entries of a pass into runs with disjoint
 // key ranges, and commits each run separately. A store checks and inserts adjacent keys several
 // times faster than scattered ones.
 const (
@@ -104,45 +104,59 @@ func (b *Builder) runPass(ctx context.Context, pending Pending, indexID keys.Tab
 	if err != nil {
 		return nil, err
 	}
+	return resumeKey, b.commitRuns(ctx, entries, span, func(ctx context.Context, runIndex int, run []rowcodec.Entry) error {
+		err := commitRun(ctx, transactions[runIndex], run)
+		if isRepeatable(err) || clustererror.HasType[*txn.DuplicateKeyError](err) {
+			return b.repeatRun(ctx, pending, indexID, run)
+		}
+		return err
+	})
+}
+
+// commitRuns cuts the entries of the pass that begins at span into runs, and calls commit for them concurrently.
+func (b *Builder) commitRuns(
+	ctx context.Context, entries []rowcodec.Entry, span keys.Span, commit func(ctx context.Context, runIndex int, run []rowcodec.Entry) error,
+) error {
 	runs, boundaries := cutRuns(entries)
-	if bytes.Equal(span.Start, keys.TablePrefix(pending.Relation.Table.ID)) {
+	if len(span.Start) == keys.TablePrefixLength {
 		b.splitIndex(ctx, boundaries)
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(backfillWorkerCount)
 	for offset := range runsPerRegion {
 		for i := offset; i < len(runs); i += runsPerRegion {
-			workers.Go(func() error {
-				err := commitRun(ctx, transactions[i], runs[i])
-				if isRepeatable(err) || clustererror.HasType[*txn.DuplicateKeyError](err) {
-					return b.repeatRun(ctx, pending, indexID, runs[i])
-				}
-				return err
-			})
+			workers.Go(func() error { return commit(ctx, i, runs[i]) })
 		}
 	}
-	return resumeKey, workers.Wait()
+	return workers.Wait()
 }
 
-// readEntries returns the entries of the first rows of span in a new snapshot, and the key at which the rest starts.
+// readEntries is collectEntries in a new snapshot.
 func (b *Builder) readEntries(
 	ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span,
 ) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
-	resumeKey, sizeBytes := span.End, 0
-	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
-		relation := pending.findTable(snapshot)
-		index := relation.FindIndex(indexID)
-		return b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
-			for _, row := range rows {
-				entry := index.EncodeEntry(row)
-				entries = append(entries, entry)
-				if sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes; sizeBytes > maxPassBytes {
-					resumeKey = keys.Next(relation.Codec().AppendKey(nil, row))
-					return errPassFull
-				}
+	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
+		entries, resumeKey, err = b.collectEntries(ctx, transaction, pending.findTable(snapshot), indexID, span)
+		return err
+	})
+	return entries, resumeKey, err
+}
+
+// collectEntries returns the entries of the first rows of span, and the key at which the rest starts.
+func (b *Builder) collectEntries(
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, span keys.Span,
+) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
+	index, resumeKey, sizeBytes := relation.FindIndex(indexID), span.End, 0
+	err = b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
+		for _, row := range rows {
+			entry := index.EncodeEntry(row)
+			entries = append(entries, entry)
+			if sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes; sizeBytes > maxPassBytes {
+				resumeKey = keys.Next(relation.Codec().AppendKey(nil, row))
+				return errPassFull
 			}
-			return nil
-		})
+		}
+		return nil
 	})
 	if errors.Is(err, errPassFull) {
 		err = nil

@@ -14,20 +14,16 @@ import (
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
-	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 	"tessel/internal/vector"
 )
 
-const (
-	lockPollInterval = 20 * time.Millisecond
-	// discardTimeout bounds the removal of what a failed or canceled build leaves.
-	discardTimeout = 5 * time.Second
-)
+// discardTimeout bounds the removal of what a failed or canceled build leaves.
+const discardTimeout = 5 * time.Second
 
 // Builder checks existing rows against pending constraints and adds them to pending indexes.
 //
-// It blocks no writer. Once the pending definition has committed, every commit that began to check
+// An online build blocks no writer. Once the pending definition has committed, every commit that began to check
 // the catalog later enforces it. A commit that checked earlier already holds its locks, so the
 // builder waits for those locks to go. Any later snapshot then has every row that was written
 // without the definition. A writer that changes an entry conflicts with the backfill on that
@@ -39,7 +35,6 @@ type Builder struct {
 	Catalog      *catalog.Catalog
 	// NewNames returns the planner's view of a snapshot.
 	NewNames    func(context.Context, *catalog.Snapshot) planner.Catalog
-	NewExecutor func(context.Context, *catalog.Editor) *Executor
 	Environment *expr.Environment
 }
 
@@ -64,9 +59,16 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), discardTimeout)
 	defer cancel()
+	var isValid bool
 	discardErr := b.Catalog.RunChange(ctx, func(ctx context.Context, editor *catalog.Editor) error {
-		return pending.discard(ctx, b.NewExecutor(ctx, editor))
+		if isValid = pending.isValid(editor.Snapshot()); isValid {
+			return nil
+		}
+		return pending.discard(ctx, editor)
 	})
+	if discardErr == nil && isValid {
+		return nil
+	}
 	if discardErr != nil {
 		return sqlerror.New(sqlerror.StatementCompletionUnknown, "the build failed (%v), and its index or constraint could not be removed (%v)", err, discardErr).
 			WithHint("Drop it before you retry.")
@@ -74,9 +76,13 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 	return err
 }
 
+// FinishBuild builds pending, which another statement has committed and may still be building. A failure leaves it as it is.
+func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
+	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending))
+}
+
 func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
-	span := keys.TableSpan(pending.Relation.Table.ID)
-	if err := b.waitForLocks(ctx, span); err != nil {
+	if _, err := b.Catalog.WaitForCommits(ctx, []keys.TableID{pending.Relation.Table.ID}); err != nil {
 		return err
 	}
 	err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
@@ -91,21 +97,6 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
 		}
 	}
 	return b.Catalog.RunChange(ctx, pending.publish)
-}
-
-// waitForLocks returns once the transactions that have started have no lock in span.
-func (b *Builder) waitForLocks(ctx context.Context, span keys.Span) error {
-	now, err := b.Meta.GetTimestamp(ctx)
-	for err == nil {
-		var locks []txn.Lock
-		if locks, err = b.Transactions.ListLocks(ctx, span, now); len(locks) == 0 {
-			break
-		}
-		if !timeutil.Sleep(ctx, lockPollInterval) {
-			return ctx.Err()
-		}
-	}
-	return err
 }
 
 // runTransaction commits what body writes, in one attempt.

@@ -289,7 +289,7 @@ func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string)
 	}
 	text, err := b.excerpter.ExtractExpression(constraint.RawExpr)
 	name := cmp.Or(constraint.Conname, chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), "check", b.hasConstraint))
-	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text, IsValidating: b.mayHaveRows})
+	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text, IsValidating: b.mayHaveRows, AddedVersion: b.table.Version})
 	return err
 }
 
@@ -302,6 +302,6 @@ func (b *tableBuilder) setNotNull(ordinal int) {
 	}
 	b.table.Checks = append(b.table.Checks, schema.Check{
 		Name:       chooseName(b.table.Name+"_"+column.Name, "not_null", b.hasConstraint),
-		Expression: expr.QuoteIdentifier(column.Name) + " IS NOT NULL", IsValidating: true, NotNullColumnID: column.ID,
+		Expression: expr.QuoteIdentifier(column.Name) + " IS NOT NULL", IsValidating: true, NotNullColumnID: column.ID, AddedVersion: b.table.Version,
 	})
 }

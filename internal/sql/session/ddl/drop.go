@@ -70,8 +70,9 @@ func (e *Executor) truncateTables(ctx context.Context, statement *pg.TruncateStm
 			if index.ID, err = e.Editor.AllocateID(ctx); err != nil {
 				return err
 			}
-			index.IsBuilding = false
 		}
+		// Without rows, whatever is being built is complete.
+		Pending{Indexes: builder.table.Indexes, Checks: slices.Clone(builder.table.Checks)}.markValid(builder.table)
 		if err := builder.finish(); err != nil {
 			return err
 		}

@@ -34,6 +34,8 @@ type Executor struct {
 	SendNotice  func(*sqlerror.Error)
 	// excerpter has the statement that Execute runs.
 	excerpter *parser.Excerpter
+	// FinishBuild is Builder.FinishBuild.
+	FinishBuild func(context.Context, Pending) error
 }
 
 // GetCommand returns the command tag of node, or "" if this package does not run it.

@@ -41,12 +41,30 @@ func (e *Executor) createIndex(ctx context.Context, statement *pg.IndexStmt) err
 		}
 		columnNames = append(columnNames, element.Name)
 	}
-	if isFree, err := e.checkNewName(&pg.RangeVar{Relname: statement.Idxname}, statement.IfNotExists); !isFree {
+	if isFree, err := e.checkNewName(&pg.RangeVar{Relname: statement.Idxname}, statement.IfNotExists); err != nil {
 		return err
+	} else if !isFree {
+		return e.finishExistingIndex(ctx, statement.Idxname)
 	}
 	return e.changeTable(ctx, statement.Relation, false, false, func(builder *tableBuilder) error {
 		return builder.addIndex(ctx, schema.Index{Name: statement.Idxname, IsUnique: statement.Unique}, columnNames)
 	})
+}
+
+// finishExistingIndex builds the index called name if another statement has left it building, because that one may
+// fail or have failed. The client of CREATE INDEX IF NOT EXISTS relies on the index.
+func (e *Executor) finishExistingIndex(ctx context.Context, name string) error {
+	snapshot := e.Editor.Snapshot()
+	owner := snapshot.WithoutUncommittedChanges().FindIndexOwner(name)
+	if owner == nil {
+		return nil
+	}
+	for _, index := range owner.Table.Indexes {
+		if index.Name == name && index.IsBuilding && index.Origin != schema.OriginPrimaryKey && snapshot.MapKeyPrefixes()[index.ID] != nil {
+			return e.FinishBuild(ctx, Pending{Relation: owner, Indexes: []schema.Index{index}})
+		}
+	}
+	return nil
 }
 
 // resolveKeyColumns returns the ordinals of the columns of a primary key or index.

@@ -2,9 +2,8 @@ package ddl
 
 import (
 	"context"
+	"reflect"
 	"slices"
-
-	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
@@ -17,15 +16,26 @@ type Pending struct {
 	Relation *catalog.Relation
 	Indexes  []schema.Index
 	Checks   []schema.Check
-	// addedColumns holds the new columns of a statement that existing rows can make fail.
-	addedColumns []schema.Column
 }
 
 // ListPending returns what the uncommitted changes of snapshot leave to a Builder.
-func ListPending(snapshot *catalog.Snapshot) (all []Pending) {
-	committed := snapshot.WithoutUncommittedChanges()
+func ListPending(snapshot *catalog.Snapshot) []Pending {
+	return listPendingSince(snapshot.WithoutUncommittedChanges(), snapshot)
+}
+
+// FindConstrainedTable returns a table with older rows that has a pending constraint in snapshot and lacks it in earlier, or nil.
+func FindConstrainedTable(earlier, snapshot *catalog.Snapshot) *catalog.Relation {
+	for _, pending := range listPendingSince(earlier, snapshot) {
+		if pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation) {
+			return pending.Relation
+		}
+	}
+	return nil
+}
+
+func listPendingSince(earlier, snapshot *catalog.Snapshot) (all []Pending) {
 	for _, relation := range snapshot.ListRelations() {
-		previous := committed.LookupID(relation.ID)
+		previous := earlier.LookupID(relation.ID)
 		if relation.Table == nil || previous == relation {
 			continue
 		}
@@ -40,20 +50,28 @@ func ListPending(snapshot *catalog.Snapshot) (all []Pending) {
 			}
 		}
 		for _, check := range relation.Table.Checks {
-			if check.IsValidating && !slices.Contains(previousTable.Checks, check) {
+			if check.IsValidating && !containsCheck(previousTable.Checks, check) {
 				pending.Checks = append(pending.Checks, check)
 			}
-		}
-		if pending.CanBeViolated() {
-			pending.addedColumns = slices.DeleteFunc(slices.Clone(relation.Table.Columns), func(column schema.Column) bool {
-				return column.ID <= previousTable.LastColumnID
-			})
 		}
 		if len(pending.Indexes)+len(pending.Checks) > 0 {
 			all = append(all, pending)
 		}
 	}
 	return all
+}
+
+// CanBuildOnline reports whether the uncommitted changes of snapshot only add pending indexes and constraints to
+// one table. They can then commit before their build, because a failure can undo them.
+func CanBuildOnline(snapshot *catalog.Snapshot) bool {
+	all := ListPending(snapshot)
+	if len(all) != 1 || snapshot.IsNewTable(all[0].Relation) || !snapshot.ChangesOnly(all[0].Relation.ID) {
+		return false
+	}
+	committed, undone := snapshot.WithoutUncommittedChanges().LookupID(all[0].Relation.ID).Table, all[0].Relation.Table.Clone()
+	all[0].removeFrom(undone)
+	return undone.Name == committed.Name && undone.LastColumnID == committed.LastColumnID && reflect.DeepEqual(undone.Columns, committed.Columns) &&
+		slices.Equal(undone.Checks, committed.Checks) && slices.Equal(undone.ListStorageIDs(), committed.ListStorageIDs())
 }
 
 // CanBeViolated reports whether existing rows can make the build fail.
@@ -71,10 +89,26 @@ func (p Pending) findTable(snapshot *catalog.Snapshot) *catalog.Relation {
 		return nil
 	}
 	if slices.ContainsFunc(p.Indexes, func(index schema.Index) bool { return !slices.Contains(relation.Table.ListStorageIDs(), index.ID) }) ||
-		slices.ContainsFunc(p.Checks, func(check schema.Check) bool { return !slices.Contains(relation.Table.Checks, check) }) {
+		slices.ContainsFunc(p.Checks, func(check schema.Check) bool { return !containsCheck(relation.Table.Checks, check) }) {
 		return nil
 	}
 	return relation
+}
+
+// isValid reports whether another transaction has made all that is pending valid: a TRUNCATE, or a second build.
+func (p Pending) isValid(snapshot *catalog.Snapshot) bool {
+	relation := snapshot.LookupID(p.Relation.ID)
+	if relation == nil {
+		return false
+	}
+	table := relation.Table
+	return table.ID != p.Relation.Table.ID || !slices.ContainsFunc(p.Indexes, func(index schema.Index) bool {
+		found := relation.FindIndex(index.ID)
+		return found == nil || found.Index.IsBuilding
+	}) && !slices.ContainsFunc(p.Checks, func(check schema.Check) bool {
+		return !slices.ContainsFunc(table.Checks, func(found schema.Check) bool { return isSameCheck(found, check) && !found.IsValidating }) &&
+			!slices.ContainsFunc(table.Columns, func(column schema.Column) bool { return column.ID == check.NotNullColumnID && column.NotNull })
+	})
 }
 
 // publish makes the pending indexes and constraints ordinary ones.
@@ -83,11 +117,28 @@ func (p Pending) publish(ctx context.Context, editor *catalog.Editor) error {
 	if relation == nil {
 		return errChangedDuringBuild
 	}
+	return editTable(ctx, editor, relation, p.markValid)
+}
+
+// discard removes what is left of the pending indexes and constraints.
+func (p Pending) discard(ctx context.Context, editor *catalog.Editor) error {
+	if relation := editor.Snapshot().LookupID(p.Relation.ID); relation != nil {
+		return editTable(ctx, editor, relation, p.removeFrom)
+	}
+	return nil
+}
+
+// editTable stores the next version of relation, with a change that nothing else depends on.
+func editTable(ctx context.Context, editor *catalog.Editor, relation *catalog.Relation, edit func(*schema.Table)) error {
 	builder, err := (&Executor{Editor: editor}).beginChange(ctx, relation)
 	if err != nil {
 		return err
 	}
-	table := builder.table
+	edit(builder.table)
+	return editor.Put(builder.relation)
+}
+
+func (p Pending) markValid(table *schema.Table) {
 	for i := range table.Indexes {
 		table.Indexes[i].IsBuilding = table.Indexes[i].IsBuilding && !p.hasIndex(table.Indexes[i])
 	}
@@ -99,32 +150,21 @@ func (p Pending) publish(ctx context.Context, editor *catalog.Editor) error {
 	for i := range table.Checks {
 		table.Checks[i].IsValidating = table.Checks[i].IsValidating && !p.hasCheck(table.Checks[i])
 	}
-	return editor.Put(builder.relation)
 }
 
-// discard removes what is left of the pending indexes and constraints, and the columns that came with them.
-func (p Pending) discard(ctx context.Context, executor *Executor) error {
-	relation := executor.Editor.Snapshot().LookupID(p.Relation.ID)
-	if relation == nil {
-		return nil
-	}
-	return executor.changeTable(ctx, &pg.RangeVar{Relname: relation.Name}, false, false, func(builder *tableBuilder) error {
-		table := builder.table
-		table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding && p.hasIndex(index) })
-		table.Checks = slices.DeleteFunc(table.Checks, p.hasCheck)
-		for _, added := range p.addedColumns {
-			if ordinal := slices.IndexFunc(table.Columns, func(column schema.Column) bool { return column.ID == added.ID }); ordinal >= 0 {
-				if err := builder.dropColumn(ordinal); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	})
+func (p Pending) removeFrom(table *schema.Table) {
+	table.Indexes = slices.DeleteFunc(table.Indexes, func(index schema.Index) bool { return index.IsBuilding && p.hasIndex(index) })
+	table.Checks = slices.DeleteFunc(table.Checks, p.hasCheck)
 }
 
 func (p Pending) hasIndex(index schema.Index) bool {
 	return slices.ContainsFunc(p.Indexes, func(pending schema.Index) bool { return pending.ID == index.ID })
 }
 
-func (p Pending) hasCheck(check schema.Check) bool { return slices.Contains(p.Checks, check) }
+func (p Pending) hasCheck(check schema.Check) bool { return containsCheck(p.Checks, check) }
+
+func containsCheck(checks []schema.Check, check schema.Check) bool {
+	return slices.ContainsFunc(checks, func(other schema.Check) bool { return isSameCheck(other, check) })
+}
+
+func isSameCheck(a, b schema.Check) bool { return a.Name == b.Name && a.AddedVersion == b.AddedVersion }

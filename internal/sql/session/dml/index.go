@@ -3,7 +3,9 @@ package dml
 import (
 	"bytes"
 	"context"
+	"fmt"
 
+	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/rowcodec"
 	"tessel/internal/types"
@@ -35,12 +37,21 @@ func (w *Writer) insertEntry(ctx context.Context, entry rowcodec.Entry) error {
 // the entry of a newer row with the same values, which must stay.
 func (w *Writer) deleteEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
 	if entry.IsUnique && index.Index.IsBuilding {
-		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); isTaken || err != nil {
+		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); err != nil {
 			return err
+		} else if isTaken {
+			// If that row goes first, the backfill can write the entry of this one, which must conflict.
+			return w.Buffer.beginWrite(entry.Key).Lock(ctx, []keys.Key{entry.Key})
 		}
 	}
 	// Deleting an absent entry still conflicts with a backfill that has read the row.
 	return w.Buffer.beginWrite(entry.Key).Delete(entry.Key)
+}
+
+// newBuildingArbiterError is the result of ON CONFLICT for a row that only a building index refuses.
+// To skip the row would lose it if the build fails.
+func newBuildingArbiterError(index *rowcodec.IndexCodec) error {
+	return clustererror.NewSerializationFailure(fmt.Sprintf("The row conflicts in the unique index %q, whose build has not finished.", index.Index.Name))
 }
 
 // findEntryOwner returns the key of the row that has the entry with entryKey, or nil.

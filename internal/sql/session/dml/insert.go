@@ -132,6 +132,8 @@ func (w *Writer) findConflictingRow(ctx context.Context, proposed []types.Datum)
 		}
 		if key, err = w.findEntryOwner(ctx, index, entry.Key); err != nil {
 			return nil, nil, err
+		} else if key != nil && index.Index.IsBuilding {
+			return nil, nil, newBuildingArbiterError(index)
 		} else if key != nil {
 			value, err = w.Buffer.get(ctx, key)
 			return key, value, err

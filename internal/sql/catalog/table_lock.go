@@ -1,0 +1,175 @@
+package catalog
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tessel/internal/clustererror"
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn"
+)
+
+var errLockExpired = newConflict("The lock on a table that this transaction changes has expired.")
+
+// TableLock keeps the writers of some tables from committing. It blocks no reader. The zero value holds no lock.
+//
+// It is the prewrite of a transaction that never commits. So it is replicated, its gateway extends it, and
+// the sweeper removes it after that gateway has failed. All table locks have the same primary key, so there
+// is one at a time, and its holder waits for no other.
+type TableLock struct {
+	// storageIDs has the key prefixes of the locked tables.
+	storageIDs []keys.TableID
+	// startTS names the prewrite. watermark was issued after it, and drainedTS after the last commit to the tables.
+	startTS, watermark, drainedTS protocol.Timestamp
+	// release returns once the prewrite is rolled back.
+	release func()
+}
+
+// DrainedTS returns a timestamp whose snapshot has every write of the locked tables.
+func (l *TableLock) DrainedTS() protocol.Timestamp { return l.drainedTS }
+
+// Release removes the lock, if there is one.
+func (l *TableLock) Release() {
+	if l.release != nil {
+		l.release()
+	}
+	*l = TableLock{}
+}
+
+// getTableLockKey returns the key that a TableLock prewrites for a table. Its primary key has the ID 0.
+func getTableLockKey(storageID keys.TableID) keys.Key {
+	return newSystemKey(tableLocksTableID, storageID)
+}
+
+// LockChangedTables makes lock cover the committed tables that snapshot changes, and waits for the commits in flight on them.
+// Without such a table it waits until no transaction holds a lock, whose work the commit of snapshot would undo.
+func (c *Catalog) LockChangedTables(ctx context.Context, lock *TableLock, snapshot *Snapshot) error {
+	var storageIDs []keys.TableID
+	for _, table := range snapshot.ListChangedTables() {
+		storageIDs = append(storageIDs, table.Table.ID)
+	}
+	if len(storageIDs) == 0 {
+		return c.WaitForSchemaChanges(ctx, lock)
+	}
+	if !slices.Equal(lock.storageIDs, storageIDs) {
+		if err := c.lockTables(ctx, lock, storageIDs); err != nil {
+			lock.Release()
+			return err
+		}
+	}
+	return c.CheckUnchanged(ctx, snapshot, lock.drainedTS)
+}
+
+func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, storageIDs []keys.TableID) (err error) {
+	for isLocked := false; !isLocked; {
+		if err := c.WaitForSchemaChanges(ctx, lock); err != nil {
+			return err
+		}
+		// This first wait blocks no writer while a commit is slow, or a region of a table is unavailable.
+		if _, err := c.WaitForCommits(ctx, storageIDs); err != nil {
+			return err
+		}
+		err := c.prewriteLock(ctx, lock, storageIDs)
+		if isLocked = err == nil; !isLocked && !clustererror.HasType[*txn.ConflictError](err) {
+			return err
+		}
+		if !isLocked && !timeutil.Sleep(ctx, lockPollInterval) {
+			return ctx.Err()
+		}
+	}
+	lock.drainedTS, err = c.WaitForCommits(ctx, storageIDs)
+	return err
+}
+
+// prewriteLock places the lock and raises the watermark.
+func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs []keys.TableID) error {
+	holder, err := c.transactions.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	for _, id := range append([]keys.TableID{0}, storageIDs...) {
+		// A store accepts a deletion even if its disk is nearly full.
+		if err := holder.Delete(getTableLockKey(id)); err != nil {
+			holder.Close()
+			return err
+		}
+	}
+	raised := make(chan protocol.Timestamp, 1)
+	holder.HasLowestKeyAsPrimary = true
+	holder.AfterPrewrite = func(ctx context.Context) error {
+		watermark, err := c.meta.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		if err := c.meta.RaiseCatalogWatermark(ctx, watermark); err != nil {
+			return err
+		}
+		raised <- watermark
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	holderCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	done := make(chan struct{})
+	*lock = TableLock{storageIDs: storageIDs, startTS: holder.ReadTS(), release: func() {
+		cancel()
+		<-done
+	}}
+	var holderErr error
+	go func() {
+		defer close(done)
+		_, holderErr = holder.Commit(holderCtx, nil)
+	}()
+	select {
+	case lock.watermark = <-raised:
+		return nil
+	case <-done:
+		return holderErr
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// WaitForCommits returns once the transactions that have started have no lock under the key prefixes
+// storageIDs. Their commit timestamps are at most the result.
+func (c *Catalog) WaitForCommits(ctx context.Context, storageIDs []keys.TableID) (protocol.Timestamp, error) {
+	spans := make([]keys.Span, len(storageIDs))
+	for i, id := range storageIDs {
+		spans[i] = keys.TableSpan(id)
+	}
+	now, err := c.meta.GetTimestamp(ctx)
+	for err == nil {
+		var hasLocks bool
+		if hasLocks, err = c.transactions.HasLocks(ctx, spans, now); err == nil && !hasLocks {
+			return c.meta.GetTimestamp(ctx)
+		}
+		if err == nil && !timeutil.Sleep(ctx, lockPollInterval) {
+			err = ctx.Err()
+		}
+	}
+	return 0, err
+}
+
+// extendLock makes the prewrite of transaction lock the tables too, with keys of its own that last until its outcome.
+func extendLock(transaction *txn.Transaction, lock *TableLock) (err error) {
+	for _, id := range lock.storageIDs {
+		err = errors.Join(err, transaction.Delete(keys.Next(getTableLockKey(id))))
+	}
+	return err
+}
+
+// checkLockHeld releases lock and fails if it has expired. A primary lock is present until its transaction
+// has an outcome, and the other locks are not removed before that.
+func (c *Catalog) checkLockHeld(ctx context.Context, lock *TableLock) error {
+	if lock.release == nil {
+		return nil
+	}
+	found, err := c.transactions.ListTableLocks(ctx, keys.PointSpan(getTableLockKey(0)), lock.drainedTS)
+	if err != nil || slices.ContainsFunc(found, func(other txn.Lock) bool { return other.StartTS == lock.startTS }) {
+		return err
+	}
+	lock.Release()
+	return errLockExpired
+}

@@ -1,0 +1,84 @@
+package session
+
+import (
+	"context"
+	"slices"
+
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/ddl"
+)
+
+// An index or constraint of an existing table is built in one of two ways. If the transaction does nothing
+// else, the definition commits first, the build blocks no writer, and a failure removes the definition.
+// Otherwise nothing may commit before the build has succeeded, so it runs under the table's lock.
+
+// recordTableReads notes the tables that planned may scan, in case the transaction changes them.
+// A write by primary key is left out, because it conflicts with every other write of its row.
+func (t *transaction) recordTableReads(planned *cachedPlan) {
+	if planned.Query == nil {
+		return
+	}
+	for _, dependency := range planned.Dependencies {
+		if table := dependency.Table; table != nil && dependency.IsStored &&
+			!slices.ContainsFunc(t.tableReads, func(read catalog.TableRead) bool { return read.StorageID == table.ID }) {
+			t.tableReads = append(t.tableReads, catalog.TableRead{StorageID: table.ID, ReadTS: t.buffer.Transaction.GetStatementTS()})
+		}
+	}
+}
+
+// commitChange commits a transaction that has changed the catalog. It conflicts with every concurrent
+// change, so the tables that it has written need no check. After a failure, its rerun finds the tables locked.
+func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp, err error) {
+	t, definitions := &s.transaction, s.engine.config.Catalog
+	if len(t.writtenTables) == 0 && ddl.CanBuildOnline(t.snapshot) {
+		err = definitions.WaitForSchemaChanges(ctx, &s.tableLock)
+	} else {
+		err = s.lockAndBuild(ctx)
+	}
+	if err == nil {
+		err = definitions.PrepareCommit(t.buffer.Transaction, &s.tableLock)
+	}
+	if err == nil {
+		commitTS, err = t.buffer.Transaction.Commit(ctx, nil)
+	}
+	if err == nil {
+		s.tableLock.Release()
+		definitions.FinishCommit(ctx, t.snapshot)
+	}
+	return commitTS, err
+}
+
+// lockAndBuild locks the changed tables, verifies the reads of them, and builds their new indexes and constraints.
+func (s *Session) lockAndBuild(ctx context.Context) error {
+	t, definitions := &s.transaction, s.engine.config.Catalog
+	if err := definitions.LockChangedTables(ctx, &s.tableLock, t.snapshot); err != nil {
+		return err
+	}
+	if err := definitions.CheckReads(ctx, &s.tableLock, t.snapshot, t.tableReads); err != nil {
+		return err
+	}
+	editor := definitions.NewEditor(t.buffer.Transaction, t.snapshot)
+	for _, pending := range ddl.ListPending(t.snapshot) {
+		if err := s.newCommitBuilder(ctx, t.snapshot).BuildLocked(ctx, t.buffer.Transaction, editor, pending, s.tableLock.DrainedTS()); err != nil {
+			return err
+		}
+	}
+	t.snapshot = editor.Snapshot()
+	return nil
+}
+
+// buildCommitted builds the indexes and constraints that the committed changes of snapshot have left pending, which are those of one table.
+func (s *Session) buildCommitted(ctx context.Context, snapshot *catalog.Snapshot) error {
+	if all := ddl.ListPending(snapshot); len(all) > 0 {
+		return s.newCommitBuilder(ctx, snapshot).BuildOnline(ctx, all[0])
+	}
+	return nil
+}
+
+// newCommitBuilder returns a builder that runs outside of any statement.
+func (s *Session) newCommitBuilder(ctx context.Context, snapshot *catalog.Snapshot) *ddl.Builder {
+	x := s.newExecution(ctx, call{settings: s.settings}, nil)
+	x.snapshot, x.isSuspendable, x.environment.TransactionTime = snapshot, true, x.environment.StatementTime
+	return x.newBuilder()
+}

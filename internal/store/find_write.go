@@ -1,0 +1,38 @@
+package store
+
+import (
+	"context"
+	"errors"
+
+	"tessel/internal/protocol"
+	"tessel/internal/replication"
+)
+
+func (s *Store) handleFindWrite(ctx context.Context, request *protocol.FindWriteRequest) (response *protocol.FindWriteResponse, err error) {
+	result, err := s.takeLockViews(ctx, request.GetReadTs(), request.GetSpans())
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, result.Close()) }()
+	afterTS := protocol.Timestamp(request.GetAfterTs())
+	isFound := afterTS == 0 && result.LockCount > 0
+	for i := 0; afterTS != 0 && i < len(result.Views) && !isFound && err == nil; i++ {
+		// Garbage collection may have removed a deletion at or below the safe point.
+		if isFound = afterTS < result.Views[i].read.Attributes.GCSafePoint; !isFound {
+			isFound, err = result.Views[i].View.HasVersionAfter(ctx, afterTS)
+		}
+	}
+	if isFound {
+		return &protocol.FindWriteResponse{IsFound: true}, err
+	}
+	return &protocol.FindWriteResponse{Rejection: result.Rejection}, err
+}
+
+// takeLockViews returns views with every lock and resolution that was acknowledged before the request.
+func (s *Store) takeLockViews(ctx context.Context, readTS uint64, messages []*protocol.Span) (*ReadResult, error) {
+	spans, err := decodeSpans(messages)
+	if err != nil {
+		return nil, err
+	}
+	return s.takeViews(ctx, ReadRequest{ReadTS: protocol.Timestamp(readTS), Spans: spans}, replication.BarrierOptions{IgnoreSafeTimestamp: true})
+}
