@@ -2,8 +2,8 @@
 //
 // It wraps libpg_query, PostgreSQL's own grammar. That C code recurses over the
 // tree without checking its stack, so a chain such as 1+1+...+1 can terminate the
-// process. Parse therefore bounds the depth of the tree from the token stream
-// before it parses, and every consumer of a tree may recurse over it freely.
+// process. Parse therefore measures the depth of the tree before the library
+// serializes it, and every consumer of a tree may recurse over it freely.
 package parser
 
 import (
@@ -127,6 +127,9 @@ func ConvertLocation(source string, location int32) int {
 }
 
 func convertError(err error) error {
+	if strings.HasPrefix(err.Error(), "memory exhausted") { // The stack of the generated parser is full.
+		return NewDepthError()
+	}
 	converted := sqlerror.New(sqlerror.SyntaxError, "%s", err.Error())
 	if parseError, ok := errors.AsType[*pgparser.Error](err); ok {
 		converted.Position = parseError.Cursorpos

@@ -232,6 +232,11 @@ func (b *binder) bindValueFunction(node *pg.SQLValueFunction) *expr.Expr {
 }
 
 func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
+	// The steps are a flat list in the syntax tree, but become nested calls.
+	if b.subscriptDepth += len(node.Indirection); b.subscriptDepth > parser.MaxDepth {
+		panic(bindFailure{parser.NewDepthError()})
+	}
+	defer func() { b.subscriptDepth -= len(node.Indirection) }()
 	value := b.bindTyped(s, node.Arg)
 	for _, step := range node.Indirection {
 		indices := step.GetAIndices()

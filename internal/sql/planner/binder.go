@@ -52,6 +52,7 @@ type binder struct {
 	hidesRows, addsBarriers bool
 	expansionSize           int
 	relationCount           int
+	subscriptDepth          int
 }
 
 type bindFailure struct{ err error }
