@@ -6,7 +6,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
+	"tessel/internal/types"
 )
 
 func (b *binder) bindOperator(s *scope, node *pg.A_Expr) *expr.Expr {
@@ -87,12 +90,50 @@ func (b *binder) compareRows(operator string, left, right []*expr.Expr) *expr.Ex
 func (b *binder) bindInList(s *scope, operand *pg.Node, items []*pg.Node) *expr.Expr {
 	left := b.bindRow(s, operand)
 	if operand.GetRowExpr() == nil {
-		return must(b.resolver.In(left[0], b.bindExpressions(s, items)...))
+		return b.compareWithList(s, left[0], b.bindExpressions(s, items))
 	}
 	for _, field := range left {
 		b.chargeCopies(field, len(items)-1)
 	}
 	return expr.NewOr(mapSlice(items, func(item *pg.Node) *expr.Expr { return b.compareRows("=", left, b.bindRow(s, item)) })...)
+}
+
+// compareWithList binds operand IN (list). As in PostgreSQL, several items without columns of their own
+// query first get a common type with operand. Each item is then compared as by =, whatever the types of the others.
+func (b *binder) compareWithList(s *scope, operand *expr.Expr, list []*expr.Expr) *expr.Expr {
+	var indexes []int
+	values := []*expr.Expr{operand}
+	for i, item := range list {
+		if !b.usesLocalColumns(s, item) {
+			indexes, values = append(indexes, i), append(values, item)
+		}
+	}
+	if _, err := expr.SelectCommonType("IN", plan.ListTypes(values)...); err == nil && len(indexes) > 1 {
+		coerced, _, err := b.resolver.CoerceToCommonType("IN", values...)
+		for i, item := range must(coerced, err)[1:] {
+			list[indexes[i]] = item
+		}
+	}
+	var listTypes []types.Type
+	itemsByType := map[types.Type][]*expr.Expr{}
+	for _, item := range list {
+		itemType := item.Type.WithoutModifier()
+		if itemsByType[itemType] == nil {
+			listTypes = append(listTypes, itemType)
+		}
+		itemsByType[itemType] = append(itemsByType[itemType], item)
+	}
+	b.chargeCopies(operand, len(listTypes)-1)
+	return expr.NewOr(mapSlice(listTypes, func(itemType types.Type) *expr.Expr { return must(b.resolver.In(operand, itemsByType[itemType]...)) })...)
+}
+
+// usesLocalColumns reports whether e refers to a column other than those of enclosing queries and uncorrelated subqueries.
+func (b *binder) usesLocalColumns(s *scope, e *expr.Expr) bool {
+	used := logical.CollectColumns(e).Subtract(b.initPlanColumns)
+	for outer := s.parent; outer != nil && !used.IsEmpty(); outer = outer.parent {
+		used = used.Subtract(outer.collectColumns())
+	}
+	return !used.IsEmpty()
 }
 
 func (b *binder) bindBetween(s *scope, node *pg.A_Expr) *expr.Expr {
