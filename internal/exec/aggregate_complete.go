@@ -107,6 +107,7 @@ func (r *rowRouter) add(batch *vector.Batch) error {
 	}
 	if r.writer == nil {
 		r.writer, r.gathered = a.partitions.newWriter(), vector.NewBatch(a.node.Inputs[0].Types)
+		r.writer.startPartitioning() // Rows that are partitioned later would lose their order within a group.
 		r.keys = expr.CompileAll(a.node.Aggregate.GroupBy, a.execution.environment)
 	}
 	keys, err := r.keys.Evaluate(batch)

@@ -45,7 +45,7 @@ func (t *topN) spillRun() error {
 
 // mergeRuns is visitSorted for spilled rows. Each step finds the block whose last row
 // is the least. No unread row precedes that row, so the step can sort and output the
-// rows up to it from all blocks, which reuses the radix sort and needs no heap.
+// rows up to it from all blocks, which reuses the radix sort and needs no heap. Ties keep their order.
 func (t *topN) mergeRuns(visit func(rows *vector.Batch, order []uint32) error) error {
 	t.execution.statistics.addNote(t.layout.Inputs[0], fmt.Sprintf("Sorted on disk in %d runs", len(t.runs)))
 	merged := t.buffer.rows
@@ -54,14 +54,19 @@ func (t *topN) mergeRuns(visit func(rows *vector.Batch, order []uint32) error) e
 			return err
 		}
 		var bound []types.Datum
-		for _, run := range t.runs {
+		boundIndex := 0
+		for i, run := range t.runs {
 			if last := run.block.RowCount - 1; bound == nil || t.compareToKeys(run.block, last, bound) < 0 {
-				bound = t.getKeys(run.block, last)
+				bound, boundIndex = t.getKeys(run.block, last), i
 			}
 		}
 		merged.Reset()
-		for _, run := range t.runs {
-			end := sort.Search(run.block.RowCount, func(row int) bool { return t.compareToKeys(run.block, row, bound) > 0 })
+		for i, run := range t.runs {
+			// The next block of the run at boundIndex may have ties of bound, which precede those of later runs.
+			end := sort.Search(run.block.RowCount, func(row int) bool {
+				order := t.compareToKeys(run.block, row, bound)
+				return order > 0 || order == 0 && i > boundIndex
+			})
 			merged.Append(run.block.Slice(run.position, end))
 			run.position = end
 		}

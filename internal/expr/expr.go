@@ -125,6 +125,14 @@ func NewCompare(comparison Comparison, left, right *Expr) *Expr {
 	return &Expr{Kind: KindCompare, Comparison: comparison, Type: types.Bool, Arguments: []*Expr{left, right}}
 }
 
+// NewGuarded returns CASE WHEN guard THEN value END, or value if guard is nil.
+func NewGuarded(guard, value *Expr) *Expr {
+	if guard == nil {
+		return value
+	}
+	return &Expr{Kind: KindCase, Type: value.Type, Arguments: []*Expr{guard, value, NewConstant(types.Null, value.Type)}}
+}
+
 // NewIsNull returns operand IS NULL.
 func NewIsNull(operand *Expr) *Expr { return newPredicate(KindIsNull, operand) }
 

@@ -94,7 +94,8 @@ func (a *Aggregate) ListExpressions() []*expr.Expr {
 	return expressions
 }
 
-// Split returns a partial aggregate for any part of the input, and the aggregate
+// Split copies and merges the expressions of calls, which must therefore not be volatile.
+// It returns a partial aggregate for any part of the input, and the aggregate
 // that computes the result of a from the partial results. The arguments of
 // DISTINCT calls become grouping keys of partial:
 //
@@ -135,12 +136,8 @@ func (a *Aggregate) Split() (partial, final Aggregate, canSplit bool) {
 func (a *Aggregate) addDistinctKeys(call AggregateCall) AggregateCall {
 	call.Arguments = slices.Clone(call.Arguments)
 	for i, argument := range call.Arguments {
-		if call.Filter != nil {
-			// The argument must not be evaluated for rows that the filter rejects.
-			null := expr.NewConstant(types.Null, argument.Type)
-			argument = &expr.Expr{Kind: expr.KindCase, Type: argument.Type, Arguments: []*expr.Expr{call.Filter, argument, null}}
-		}
-		call.Arguments[i] = a.addKey(argument)
+		// The argument must not be evaluated for rows that the filter rejects.
+		call.Arguments[i] = a.addKey(expr.NewGuarded(call.Filter, argument))
 	}
 	if call.Filter != nil {
 		call.Filter = a.addKey(call.Filter)
@@ -183,6 +180,10 @@ func (c AggregateCall) listStates() (states []AggregateCall, merge AggregateFunc
 	case Avg:
 		return []AggregateCall{sum, count}, MergeAvg
 	case VarPop, VarSamp, StddevPop, StddevSamp, Spread:
+		if isMerge := len(c.Arguments) == 3; isMerge {
+			sum.Arguments = c.Arguments[1:2]
+			count.Function, count.Arguments = MergeCount, c.Arguments[2:]
+		}
 		return []AggregateCall{spread, sum, count}, c.Function
 	default:
 		return nil, ""

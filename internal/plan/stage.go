@@ -130,7 +130,9 @@ func (n *Node) IsUnordered() bool {
 		return !n.FindScan().IsOrdered && !n.FindScan().IsReverse
 	case KindUnionAll:
 		return !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.IsUnordered() })
-	case KindFilter, KindProject, KindJoin, KindApply, KindInitPlan, KindDistinct:
+	case KindApply:
+		return !n.Join.KeepsRightOrder && n.Inputs[0].IsUnordered()
+	case KindFilter, KindProject, KindJoin, KindInitPlan, KindDistinct:
 		return n.Inputs[0].IsUnordered()
 	default:
 		return false

@@ -115,7 +115,21 @@ const aggregateArguments = "the arguments of an aggregate function"
 func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.Expr {
 	inner := s.enterClause(aggregateArguments, s.clause.allows&subqueries)
 	arguments := b.bindExpressions(inner, node.Args)
-	orderBy := b.bindSortKeys(node.AggOrder, func(key *pg.Node) *expr.Expr { return b.bindTyped(inner, key) })
+	filter := b.bindAggregateFilter(s.enterClause("FILTER", inner.clause.allows), node.AggFilter)
+	// Partial states, sort keys and grouping sets repeat the inputs, so each volatile one is computed beforehand.
+	original := arguments
+	if !node.AggWithinGroup {
+		arguments = mapSlice(arguments, func(argument *expr.Expr) *expr.Expr { return b.deferFilteredVolatile(filter, argument) })
+	}
+	orderBy := b.bindSortKeys(node.AggOrder, func(keyNode *pg.Node) *expr.Expr {
+		return s.bindSharedClause(keyNode, func() *expr.Expr {
+			key := b.bindTyped(inner, keyNode)
+			if index := slices.IndexFunc(original, key.Equal); index >= 0 && !node.AggWithinGroup {
+				return arguments[index]
+			}
+			return b.deferFilteredVolatile(filter, key)
+		})
+	})
 	if node.AggWithinGroup != plan.AggregateFunction(name).IsOrderedSet() {
 		fail(sqlerror.WrongObjectType, "WITHIN GROUP is required for ordered-set aggregates and not allowed for others, such as in this call of %s", name)
 	}
@@ -134,9 +148,32 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 	if call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
 		rejectComparisonKeys(name, call.Arguments)
 	}
-	call.IsDistinct, call.OrderBy = node.AggDistinct, orderBy
-	call.Filter = b.bindCondition(s.enterClause("FILTER", inner.clause.allows), "FILTER", node.AggFilter)
+	call.IsDistinct, call.OrderBy, call.Filter = node.AggDistinct, orderBy, filter
 	return convertResult(b.addAggregate(s, call))
+}
+
+// bindAggregateFilter binds a FILTER clause, which may be nil, to a condition that is not volatile.
+func (b *binder) bindAggregateFilter(s *scope, node *pg.Node) *expr.Expr {
+	return s.bindSharedClause(node, func() *expr.Expr { return b.deferVolatile(b.bindCondition(s, "FILTER", node)) })
+}
+
+// deferFilteredVolatile is deferVolatile for a value that only the rows that pass filter, which may be nil, evaluate.
+func (b *binder) deferFilteredVolatile(filter, value *expr.Expr) *expr.Expr {
+	if value.IsVolatile() {
+		return b.deferVolatile(expr.NewGuarded(filter, value))
+	}
+	return value
+}
+
+// bindSharedClause returns the result of bind, or with sharedClauses its first result for node.
+func (s *scope) bindSharedClause(node *pg.Node, bind func() *expr.Expr) *expr.Expr {
+	if s.sharedClauses == nil {
+		return bind()
+	}
+	if s.sharedClauses[node] == nil {
+		s.sharedClauses[node] = bind()
+	}
+	return s.sharedClauses[node]
 }
 
 // resolveAggregate returns the call of a plain or window aggregate, and the conversion that its result column needs.
@@ -165,6 +202,8 @@ func isArrayAggregate(name string) bool {
 func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *expr.Expr {
 	b.chargeExpansion(proto.Size(call))
 	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
+	s = new(*s)
+	s.sharedClauses = map[*pg.Node]*expr.Expr{}
 	return must(b.resolver.CallInternal(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {
 		return b.bindFunction(s, replaceFunction(call, plan.ArrayAgg, argument))
 	})...))

@@ -289,9 +289,7 @@ func (b *binder) addLimit(outer *scope, input *logical.Node, statement *pg.Selec
 	// The stores and the gateway each evaluate a limit, so a volatile one is computed once beforehand.
 	counts := logical.NewSingleRow()
 	limit = limit.MapExpressions(func(count *expr.Expr) *expr.Expr {
-		if count.IsVolatile() {
-			count = b.deferColumn(count.Type, deferredColumn{value: count})
-		}
+		count = b.deferVolatile(count)
 		counts = b.attachDeferred(counts, logical.CollectColumns(count))
 		return count
 	}).(logical.Limit)

@@ -28,11 +28,19 @@ func (b *binder) deferColumn(columnType types.Type, definition deferredColumn) *
 	return column
 }
 
+// deferVolatile returns a column for one evaluation of value per row if it is volatile, and otherwise value.
+func (b *binder) deferVolatile(value *expr.Expr) *expr.Expr {
+	if !value.IsVolatile() {
+		return value
+	}
+	return b.deferColumn(value.Type, deferredColumn{value: value})
+}
+
 // shareValue returns an expression to use useCount times for one evaluation of value.
 func (b *binder) shareValue(s *scope, value *expr.Expr, useCount int) *expr.Expr {
 	if useCount > 1 && value.IsVolatile() {
 		rejectIf(!s.allows(subqueries), "a volatile CASE operand in "+s.clause.name)
-		return b.deferColumn(value.Type, deferredColumn{value: value})
+		return b.deferVolatile(value)
 	}
 	b.chargeCopies(value, useCount-1)
 	return value
@@ -166,11 +174,7 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		}
 		left := b.bindRow(s, link.Testexpr)
 		subquery, right := b.bindSubqueryColumns(s, link, len(left))
-		for i, field := range left {
-			if field.IsVolatile() {
-				left[i] = b.deferColumn(field.Type, deferredColumn{value: field})
-			}
-		}
+		left = mapSlice(left, b.deferVolatile)
 		// x op ALL (q) is NOT (NOT (x op y) for ANY y in q).
 		isAll := link.SubLinkType == pg.SubLinkType_ALL_SUBLINK
 		test := negateIf(isAll, must(b.resolver.CoerceToBool("ANY", b.compareRows(operator, left, right))))

@@ -95,7 +95,7 @@ func (b *binder) bindWindowCall(s *scope, name string, node *pg.FuncCall) *expr.
 	} else {
 		call = must(plan.ResolveWindowCall(b.resolver, name, arguments))
 	}
-	call.Filter = b.bindCondition(inner, "FILTER", node.AggFilter)
+	call.Filter = b.bindAggregateFilter(inner, node.AggFilter)
 
 	definition := s.query.inheritWindow(node.Over)
 	if definition.Name != "" {
@@ -126,8 +126,9 @@ func (w *windowing) addWindowCall(columns *logical.ColumnAllocator, operator log
 	}
 	shared := &w.windows[index]
 	isSameBound := func(a, b plan.FrameBound) bool { return a.Kind == b.Kind && a.Offset.Equal(b.Offset) }
+	isVolatile := slices.ContainsFunc(call.Arguments, (*expr.Expr).IsVolatile)
 	for i, other := range shared.operator.Calls {
-		if call.WindowFunction == other.WindowFunction && isSameCall(call.AggregateCall, other.AggregateCall) &&
+		if !isVolatile && call.WindowFunction == other.WindowFunction && isSameCall(call.AggregateCall, other.AggregateCall) &&
 			call.Frame.Unit == other.Frame.Unit && call.Frame.Exclusion == other.Frame.Exclusion &&
 			isSameBound(call.Frame.Start, other.Frame.Start) && isSameBound(call.Frame.End, other.Frame.End) {
 			return shared.columns[i]

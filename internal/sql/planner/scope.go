@@ -72,6 +72,8 @@ type scope struct {
 	isConditional bool
 	// jsonRow and countedRow are nil, or the function argument that may be a row.
 	jsonRow, countedRow *pg.Node
+	// sharedClauses is nil, or holds the FILTER and the sort keys of an aggregate that is bound as several calls.
+	sharedClauses map[*pg.Node]*expr.Expr
 }
 
 // clause is a syntactic position, which restricts what an expression may contain.

@@ -205,6 +205,9 @@ func hasOrder(node *logical.Node) bool {
 	switch node.Operator.(type) {
 	case logical.Sort, logical.WorkTable:
 		return true
+	case logical.Join:
+		// A computed LIMIT is the right input of a join with the row that computes it.
+		return hasOrder(node.Inputs[0]) || node.Inputs[0].HasAtMostOneRow && hasOrder(node.Inputs[1])
 	default:
 		return len(node.Inputs) > 0 && hasOrder(node.Inputs[0])
 	}
@@ -241,6 +244,7 @@ func (l *lowering) lowerApply(j joinInputs, r request) stream {
 	}
 	right := l.lower(j.right, request{columns: r.columns}).gather(r.columns)
 	l.parameters = enclosing
+	j.join.KeepsRightOrder = j.left.HasAtMostOneRow && hasOrder(j.right)
 	join, layout := l.compileJoin(j, left, right)
 	left.node, left.layout = plan.NewApply(left.node, right.node, join, firstParameter, l.newCompiler(left.layout).ApplyAll(arguments)), layout
 	return left

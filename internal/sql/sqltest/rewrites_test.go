@@ -1,0 +1,41 @@
+package sqltest
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sql/parser"
+	"tessel/internal/sqlerror"
+)
+
+func TestOrderSurvivesJoinsPartitioningAndSpilling(t *testing.T) {
+	t.Parallel()
+	reference, subject := startReference(t), startCluster(t).withSegments
+	runScript(t, "testdata/sessions/row_order.sql", reference, subject)
+	mustExecute(t, reference, "CREATE INDEX ON entries (account_id)")
+	mustExecute(t, reference, "CREATE INDEX ON entries (amount)")
+	const countEntries = "SELECT id, (SELECT count(*) FROM entries WHERE amount = score) FROM accounts ORDER BY score LIMIT "
+	for _, test := range []struct{ name, memoryLimit, sql string }{
+		{"aggregate after join", "1MB", "SELECT id, (SELECT max(tier) FROM tiers WHERE min_score <= score) FROM accounts ORDER BY score"},
+		{"row numbers", "1MB", "SELECT id, row_number() OVER () FROM (SELECT id FROM entries ORDER BY amount LIMIT ALL) s ORDER BY 2"},
+		{"volatile limit", "256MB", countEntries + "1000 + floor(random())"},
+		{"limit with subquery", "256MB", countEntries + "CASE WHEN 1 IN (SELECT id FROM accounts) THEN 1000 END"},
+		{"array subquery", "256MB", "SELECT id, ARRAY(SELECT amount FROM entries WHERE account_id = a.id ORDER BY amount) FROM accounts a ORDER BY id"},
+		{"sorted input of groups", "4MB", "SELECT account_id, array_agg(amount) FROM (SELECT * FROM entries ORDER BY amount) s GROUP BY 1 ORDER BY 1"},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			mustExecute(t, subject, "SET tessel.query_memory_limit = '"+test.memoryLimit+"'")
+			query := statement{sql: test.sql}
+			// PostgreSQL may group by a sort, which is not stable.
+			expected := mustExecute(t, reference, strings.Replace(test.sql, "array_agg(amount", "array_agg(amount ORDER BY amount", 1))
+			require.Empty(t, describeDifference(query, expected, subject.execute(t.Context(), query)))
+		})
+	}
+}
+
+func TestSubscriptsCountAsNesting(t *testing.T) {
+	query := statement{sql: "SELECT ('[]'::jsonb)" + strings.Repeat("[0]", parser.MaxDepth+1)}
+	require.Equal(t, "error "+string(sqlerror.StatementTooComplex), newMemoryEngine(1).execute(t.Context(), query).format(false))
+}
