@@ -86,6 +86,9 @@ func listProtocolSequences() map[string]messageList {
 	return map[string]messageList{
 		"query after a failed execution":   listMessages(divisionByZero, query("INSERT INTO t VALUES (1)"), "INSERT INTO t VALUES (2)", sync),
 		"query commits earlier executions": listMessages("INSERT INTO t VALUES (1)", query("SELECT 1"), "INSERT INTO t VALUES (1)", sync),
+		"outdated statement fails at its Bind": listMessages("CREATE TABLE widened (id int)", &parse{Name: "all", Query: "SELECT * FROM widened"}, sync,
+			query("ALTER TABLE widened ADD note text"), "SELECT 1", &bind{PreparedStatement: "all"}, &pgproto3.Describe{ObjectType: 'P'}, &execute{}, sync,
+			query("DROP TABLE widened"), &bind{PreparedStatement: "all"}, &execute{MaxRows: 1}, sync),
 		"query drops the unnamed statement": listMessages(&parse{Query: "INSERT INTO t VALUES (1)"}, sync, query("SELECT 1"),
 			&bind{}, &execute{}, sync),
 		"query drops the unnamed portal": listMessages("BEGIN", &parse{Query: "INSERT INTO t VALUES (1)"}, &bind{}, sync,

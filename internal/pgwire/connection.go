@@ -32,8 +32,8 @@ type connection struct {
 	queue []session.Request
 	// queuedBytes is the size of the parameters that were bound since queue was last empty.
 	queuedBytes int
-	// boundQueryName names the portal of a SELECT, from its Bind until the next message other than Describe.
-	boundQueryName *string
+	// lastBind is set from a Bind until the next message other than Describe has been handled.
+	lastBind *boundPortal
 	// isSkipping is set from an error in the extended protocol until the next Sync.
 	isSkipping bool
 	// isIdle is set from a ReadyForQuery outside a transaction until the next message.
@@ -165,4 +165,8 @@ func (c *connection) sendReadyForQuery() {
 }
 
 // flushOutput sends all responses. A failure stays in output.err and ends the connection.
-func (c *connection) flushOutput() { _ = c.output.flush() }
+func (c *connection) flushOutput() {
+	if _ = c.output.flush(); c.lastBind != nil {
+		c.lastBind.isSent = true
+	}
+}

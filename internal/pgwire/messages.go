@@ -15,7 +15,7 @@ const (
 )
 
 func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
-	c.pinBoundQuery(message)
+	c.finishBind(message)
 	if _, isSync := message.(*pgproto3.Sync); isSync {
 		c.finishExchange()
 		return
@@ -96,25 +96,6 @@ func (c *connection) savePrepared(name string) {
 	}
 }
 
-// pinBoundQuery takes the snapshot of the query that the last Bind has created, unless message leads to its execution.
-func (c *connection) pinBoundQuery(message pgproto3.FrontendMessage) {
-	if c.boundQueryName == nil {
-		return
-	}
-	if _, isDescribe := message.(*pgproto3.Describe); isDescribe {
-		return
-	}
-	name := *c.boundQueryName
-	c.boundQueryName = nil
-	if execute, isExecute := message.(*pgproto3.Execute); c.isSkipping || (isExecute && execute.Portal == name) || !c.runQueue(false) {
-		return
-	}
-	c.reader.startWatching()
-	if err := c.session.PinSnapshot(name); err != nil {
-		c.reportError(err)
-	}
-}
-
 // finishExchange ends a simple query or an extended one.
 func (c *connection) finishExchange() {
 	c.runQueue(true)
@@ -125,7 +106,7 @@ func (c *connection) finishExchange() {
 }
 
 func (c *connection) enqueue(portal *session.Portal, rowLimit int, isSimpleQuery bool) {
-	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats}
+	writer := &result{connection: c, isSimpleQuery: isSimpleQuery, formats: portal.ResultFormats, bindResponseBytes: c.takeBindResponseBytes()}
 	c.output.reserve(writer)
 	c.queue = append(c.queue, session.Request{Portal: portal, RowLimit: rowLimit, Writer: writer})
 }
@@ -182,9 +163,7 @@ func (c *connection) handleBind(message *pgproto3.Bind) error {
 	if err := c.session.Bind(message.DestinationPortal, prepared, parameters, message.ResultFormatCodes); err != nil {
 		return err
 	}
-	if prepared.IsQuery() {
-		c.boundQueryName = new(message.DestinationPortal)
-	}
+	c.lastBind = &boundPortal{name: message.DestinationPortal, isQuery: prepared.IsQuery(), responseOffset: len(c.output.tail)}
 	c.output.send(&pgproto3.BindComplete{})
 	return nil
 }

@@ -97,7 +97,11 @@ func (o *output) gatherResults(count int) {
 }
 
 func (o *output) gatherResult(r *result) {
-	o.writeBuffer = append(append(o.writeBuffer, r.preceding...), r.own...)
+	preceding := r.preceding
+	if r.hasBindFailed && !r.isSent {
+		preceding = preceding[:len(preceding)-r.bindResponseBytes]
+	}
+	o.writeBuffer = append(append(o.writeBuffer, preceding...), r.own...)
 	o.resultBytes -= len(r.preceding) + len(r.own)
 	r.preceding, r.own, r.isSent = r.preceding[:0], r.own[:0], true
 }

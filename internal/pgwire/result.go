@@ -20,6 +20,9 @@ type result struct {
 	connection *connection
 	// preceding holds the unsent responses between the previous result and this one.
 	preceding []byte
+	// The last bindResponseBytes of preceding answer the Bind of the statement, and are omitted if hasBindFailed.
+	bindResponseBytes int
+	hasBindFailed     bool
 	// own holds this result's unsent messages.
 	own []byte
 	// isSent is set once any part of the result has left the output.
@@ -157,7 +160,12 @@ func (r *result) Flush() { _ = r.connection.output.flushThrough(r) }
 
 func (r *result) IsSent() bool { return r.isSent }
 
-func (r *result) Reset() { r.setOwn(r.own[:0]) }
+func (r *result) Reset() {
+	r.setOwn(r.own[:0])
+	r.hasBindFailed = false
+}
+
+func (r *result) FailBind() { r.hasBindFailed = true }
 
 func (r *result) DiscardFollowing() {
 	output := &r.connection.output

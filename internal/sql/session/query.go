@@ -26,6 +26,8 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 	}
 	planned, err := x.session.getPreparedPlan(x.ctx, x.prepared, x.snapshot)
 	if err != nil {
+		// Some drivers prepare an outdated statement again only if it fails where it does in PostgreSQL.
+		x.writer.FailBind()
 		return nil, err
 	}
 	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
