@@ -5,18 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
-	"slices"
-	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
 	// Quantum is how long a step should take at most, and how long a thread runs steps before it chooses again.
 	Quantum = time.Millisecond
-	// A task's deadline is delayFactor times the time that its job has used after it was queued, and at most maxDelay.
-	delayFactor = 10
-	maxDelay    = time.Second
 	// maxJobCount bounds the jobs that are running or waiting.
 	maxJobCount = 1024
 )
@@ -36,19 +32,23 @@ type Config struct {
 type Scheduler struct {
 	threadCount int
 	threads     sync.WaitGroup
+	// directCount is the number of running calls of RunDirectly.
+	directCount atomic.Int64
 
 	mutex sync.Mutex
-	// queue is sorted by deadline. It is empty if idleThreads is not.
-	queue []*task
+	// queue is empty if idleThreads is not.
+	queue runQueue[*task]
 	// idleThreads is a stack, so that a light load stays on threads with warm caches.
 	idleThreads []chan *task
-	jobCount    int
-	isClosed    bool
+	// jobCount may be read without the mutex.
+	jobCount atomic.Int64
+	isClosed bool
 }
 
 // Job is the work of one request.
 type Job struct {
 	scheduler *Scheduler
+	startTime time.Time
 	// The scheduler's mutex guards these fields.
 	usedTime   time.Duration
 	taskCount  int
@@ -57,11 +57,10 @@ type Job struct {
 
 // task is one call of Job.Run.
 type task struct {
-	ctx      context.Context
-	job      *Job
-	step     func() (hasMore bool, err error)
-	deadline time.Time
-	result   chan error
+	ctx    context.Context
+	job    *Job
+	step   func() (hasMore bool, err error)
+	result chan error
 }
 
 // NewScheduler starts the threads.
@@ -99,8 +98,26 @@ func (s *Scheduler) Close() {
 // ThreadCount returns the largest number of steps that run at once.
 func (s *Scheduler) ThreadCount() int { return s.threadCount }
 
-// NewJob returns a job that has used no time. It needs no cleanup.
-func (s *Scheduler) NewJob() *Job { return &Job{scheduler: s} }
+// NewJob returns a job that has used no time, for a statement that began at startTime. It needs no cleanup.
+func (s *Scheduler) NewJob(startTime time.Time) *Job { return &Job{scheduler: s, startTime: startTime} }
+
+// IsOverloaded reports whether so many jobs wait that only some of them advance.
+func (s *Scheduler) IsOverloaded() bool {
+	return s.jobCount.Load() > int64(overloadFactor*s.threadCount)
+}
+
+// RunDirectly calls step on the calling goroutine for up to a quantum, so that a look-up needs no other thread. A
+// step can take far longer, so it calls none while as many calls are running as the scheduler has threads.
+func (s *Scheduler) RunDirectly(step func() (hasMore bool, err error)) (hasMore bool, err error) {
+	defer s.directCount.Add(-1)
+	if hasMore = true; s.directCount.Add(1) > int64(s.threadCount) {
+		return true, nil
+	}
+	for startTime := time.Now(); hasMore && err == nil && time.Since(startTime) < Quantum; {
+		hasMore, err = step()
+	}
+	return hasMore, err
+}
 
 // Run calls step, on any of the scheduler's threads, until it has no more work, fails or panics, or ctx
 // ends. No step is running when Run returns. A step must not wait for another step or for the network.
@@ -126,42 +143,34 @@ func (j *Job) RunOnce(ctx context.Context, step func() error) error {
 func (s *Scheduler) submit(t *task) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !t.job.isAdmitted && s.jobCount >= maxJobCount {
+	if !t.job.isAdmitted && s.jobCount.Load() >= maxJobCount {
 		return ErrOverloaded
 	}
 	t.job.isAdmitted = true
 	if t.job.taskCount++; t.job.taskCount == 1 {
-		s.jobCount++
+		s.jobCount.Add(1)
 	}
 	if last := len(s.idleThreads) - 1; last >= 0 {
 		s.idleThreads[last] <- t
 		s.idleThreads = s.idleThreads[:last]
 	} else {
-		s.enqueueLocked(t)
+		s.queue.push(t, t.job.startTime, t.job.usedTime)
 	}
 	return nil
-}
-
-func (s *Scheduler) enqueueLocked(t *task) {
-	t.deadline = time.Now().Add(min(delayFactor*t.job.usedTime, maxDelay))
-	// Equal deadlines stay in the order of their arrival.
-	index := sort.Search(len(s.queue), func(i int) bool { return s.queue[i].deadline.After(t.deadline) })
-	s.queue = slices.Insert(s.queue, index, t)
 }
 
 // cancel finishes t if it is queued. Otherwise its thread does so after the current step.
 func (s *Scheduler) cancel(t *task) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if index := slices.Index(s.queue, t); index >= 0 {
-		s.queue = slices.Delete(s.queue, index, index+1)
+	if s.queue.remove(t) {
 		s.finishLocked(t, t.ctx.Err())
 	}
 }
 
 func (s *Scheduler) finishLocked(t *task, err error) {
 	if t.job.taskCount--; t.job.taskCount == 0 {
-		s.jobCount--
+		s.jobCount.Add(-1)
 	}
 	t.result <- err
 }
@@ -178,14 +187,13 @@ func (s *Scheduler) runQuantum(t *task, threadTasks chan *task) (next *task) {
 		err = t.ctx.Err()
 	}
 	if hasMore && err == nil {
-		s.enqueueLocked(t)
+		s.queue.push(t, t.job.startTime, t.job.usedTime)
 	} else {
 		s.finishLocked(t, err)
 	}
 	switch {
-	case len(s.queue) > 0:
-		next = s.queue[0]
-		s.queue = slices.Delete(s.queue, 0, 1)
+	case len(s.queue.entries) > 0:
+		next = s.queue.pop(s.IsOverloaded())
 	case s.isClosed:
 		close(threadTasks)
 	default:

@@ -17,6 +17,9 @@ const (
 	maxResidentGroupCount = 1 << 13
 	// residentFilterBitCount makes about 1% of the further keys resident by accident.
 	residentFilterBitCount = 1 << 20
+	// The resident table is partitioned at 1/residentTablesPerBudget of the budget. It checks that after at most
+	// as many rows as would fill that share with groups of estimatedGroupBytes, and at least minCheckedRowCount.
+	residentTablesPerBudget, estimatedGroupBytes, minCheckedRowCount = 8, 128, 256
 )
 
 // residentFilter is a Bloom filter with one hash function.
@@ -101,6 +104,13 @@ func (a *completeAggregation) newSink() sink {
 func (r *rowRouter) add(batch *vector.Batch) error {
 	a := r.aggregation
 	if a.filter.Load() == nil {
+		maxRowCount := int(max(a.execution.budget.limit/residentTablesPerBudget/estimatedGroupBytes, minCheckedRowCount))
+		if middle := batch.RowCount / 2; batch.RowCount > maxRowCount && a.canPartition {
+			if err := r.add(batch.Slice(0, middle)); err != nil {
+				return err
+			}
+			return r.add(batch.Slice(middle, batch.RowCount))
+		}
 		if isAdded, err := a.addUnlessPartitioned(batch); isAdded {
 			return err
 		}
@@ -153,7 +163,7 @@ func (a *completeAggregation) addUnlessPartitioned(batch *vector.Batch) (isAdded
 	// A single group is never partitioned, however large it is.
 	groupCount, isInPartition := a.resident.GroupCount(), a.execution.partition != nil
 	isLarge := groupCount >= maxResidentGroupCount && !isInPartition ||
-		groupCount > 1 && (a.memory.size > a.memory.budget.limit/8 || a.memory.shouldSpill(nil))
+		groupCount > 1 && (a.memory.size > a.memory.budget.limit/residentTablesPerBudget || a.memory.shouldSpill(nil))
 	if a.filter.Load() == nil && a.canPartition && isLarge {
 		a.filter.Store(a.buildFilter())
 	}

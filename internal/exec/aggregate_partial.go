@@ -14,6 +14,8 @@ const (
 	// in the cache and a store's memory does not grow with the number of groups.
 	maxPartialGroupCount = 1 << 17
 	maxPartialTableSize  = 32 << 20
+	// A table that filled the budget would make a join below it fail.
+	partialTablesPerBudget = 4
 	// minSampledGroupCount is the table size from which a worker checks whether keys recur.
 	minSampledGroupCount = 1 << 10
 	// minRowsPerAddedGroup is the ratio in one batch that shows without a sample that keys recur.
@@ -100,7 +102,7 @@ func (a *partialAggregator) addToTable(batch *vector.Batch) error {
 		a.runTable, a.recurrence = a.shared.newTable(), new(recurrenceSample)
 	}
 	size := table.MemorySize()
-	if isOverBudget := a.memory.resize(size) != nil; isOverBudget || size > maxPartialTableSize {
+	if isOverBudget := a.memory.resize(size) != nil; isOverBudget || size > min(maxPartialTableSize, a.memory.budget.limit/partialTablesPerBudget) {
 		a.table = nil
 		a.memory.release()
 		return table.Emit(a.emit)

@@ -79,7 +79,7 @@ func runPage(ctx context.Context, request *exec.GatherRequest, batches []*vector
 	for range max(runtime.GOMAXPROCS(0)/benchmarkStoreCount, 1) {
 		workers.Go(func() error {
 			worker := fragment.NewWorker()
-			for fragment.OutputSize() < benchmarkPageSize && int(nextBatch.Load()) < len(batches) {
+			for !fragment.IsPageFull(benchmarkPageSize) && int(nextBatch.Load()) < len(batches) {
 				end := int(nextBatch.Add(batchesPerMorsel))
 				for index := end - batchesPerMorsel; index < min(end, len(batches)); index++ {
 					if err := worker.Push(batches[index]); err != nil {

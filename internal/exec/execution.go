@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"runtime/debug"
+	"time"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -133,11 +134,34 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	}
 }
 
+// checkCanceled is called between batches. In an overload, it is where a long query waits for a processor.
 func (x *execution) checkCanceled() error {
-	if x.ctx.Err() == nil {
-		return nil
+	switch x.budget.processors.Yield(x.ctx); {
+	case x.ctx.Err() != nil:
+		return context.Cause(x.ctx)
+	case x.budget.isRefused.Load():
+		return ErrNotAdmitted
 	}
-	return context.Cause(x.ctx)
+	return nil
+}
+
+// getStartTime returns when the statement began, by its gateway's clock. Work without a statement begins now.
+func (x *execution) getStartTime() time.Time {
+	if x.environment.StatementTime == 0 {
+		return time.Now()
+	}
+	return types.TimestampToTime(x.environment.StatementTime)
+}
+
+// emitInParts passes batch to next in parts of at most vector.MaxBatchBytes. Each operator that
+// can repeat a long value emits through it, so that no consumer copies gigabytes for one batch.
+func (x *execution) emitInParts(batch *vector.Batch, next sink) error {
+	return batch.VisitParts(func(part *vector.Batch, _ int64) error {
+		if err := x.checkCanceled(); err != nil {
+			return err
+		}
+		return next(part)
+	})
 }
 
 // withParameters returns a scope in which the parameters from firstIndex on are values.

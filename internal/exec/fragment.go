@@ -2,6 +2,7 @@ package exec
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -38,6 +39,9 @@ type Fragment struct {
 	topN        *topN
 	limit       *sharedLimit
 
+	// evaluatorSize is the bytes of the compiled expressions of one worker, or 0 if they are few.
+	evaluatorSize int64
+
 	keyFilters []keyFilter
 	// filterTable is nil unless outputFilter is set and prepared.
 	outputFilter outputFilter
@@ -47,7 +51,15 @@ type Fragment struct {
 	// output is nil once it is retained.
 	output     *PartitionSet
 	outputSize atomic.Int64
+	// MaxOutputSize, if positive, bounds the bytes of the page. It is set before the first worker.
+	MaxOutputSize int64
 }
+
+// memoryBytesPerPlanByte estimates a decoded plan from its encoding.
+const memoryBytesPerPlanByte = 16
+
+// ErrOutputTooLarge is the cause of the error of a fragment whose page exceeds MaxOutputSize.
+var ErrOutputTooLarge = errors.New("a few rows of the table yield more output than a store can return at once")
 
 // decodeFragment returns a fragment whose operators are not prepared.
 func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragment, error) {
@@ -55,16 +67,22 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 	if err := message.decode(encoded); err != nil {
 		return nil, err
 	}
+	x := &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts}
+	budget.StartTime = x.getStartTime()
+	if err := budget.AddBuffer(int64(len(encoded)) + memoryBytesPerPlanByte*int64(len(message.Plan))); err != nil {
+		return nil, err
+	}
 	root, err := plan.DecodeFragment(message.Plan)
 	if err != nil {
 		return nil, err
 	}
 	f := &Fragment{
-		execution:    &execution{ctx: ctx, environment: message.Environment, budget: budget, broadcasts: message.Broadcasts},
+		execution:    x,
 		nodes:        []*plan.Node{root},
 		partitioning: message.Output.Partitioning, outputFilter: message.Output.Filter, output: newPartitionSet(budget),
 	}
-	f.execution.startMonitor() // Closing the budget releases the results.
+	f.evaluatorSize = x.limitEvaluators(root.CountVectorNodes())
+	x.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
 		f.nodes = append(f.nodes, node.Inputs[0])
 	}
@@ -144,9 +162,16 @@ func (f *Fragment) IsSatisfied() bool {
 	return f.limit != nil && f.limit.rowCount.Load() >= f.limit.selected.end
 }
 
-// OutputSize returns the bytes that the page has so far. A store that stops
-// scanning at some size bounds its memory and the size of its response.
-func (f *Fragment) OutputSize() int64 { return f.outputSize.Load() }
+// IsPageFull reports whether a store must stop scanning to keep its response near pageSize bytes.
+func (f *Fragment) IsPageFull(pageSize int64) bool {
+	// A top-N loses its threshold with each page, so its pages are larger.
+	const topNPageFactor = 8
+	if f.topN == nil {
+		return f.outputSize.Load() >= pageSize
+	}
+	size := f.topN.retainedSize.Load()
+	return size >= topNPageFactor*pageSize || f.MaxOutputSize > 0 && size >= f.MaxOutputSize/2
+}
 
 // GetBound returns a condition that a scanned row must meet to enter the fragment's
 // top-N. The scan may omit other rows. It is safe for concurrent use.
@@ -190,7 +215,9 @@ func (f *Fragment) newOutput() (*chunkWriter, sink) {
 
 // addChunks retains chunks of the output. It is safe for concurrent use.
 func (f *Fragment) addChunks(chunks []byte) error {
-	f.outputSize.Add(int64(len(chunks)))
+	if size := f.outputSize.Add(int64(len(chunks))); f.MaxOutputSize > 0 && size > f.MaxOutputSize {
+		return sqlerror.Wrap(sqlerror.OutOfMemory, ErrOutputTooLarge).WithDetail("The limit is %d bytes.", f.MaxOutputSize)
+	}
 	return f.output.Add(chunks)
 }
 
@@ -233,6 +260,20 @@ func (f *Fragment) NewWorker() *Worker {
 	return worker
 }
 
+// ReserveWorkers charges the evaluators of up to workerCount workers, and returns their number. A plan
+// with large expressions gets fewer, down to one.
+func (f *Fragment) ReserveWorkers(workerCount int) (int, error) {
+	if f.evaluatorSize == 0 {
+		return workerCount, nil
+	}
+	budget := f.execution.budget
+	workerCount = max(min(workerCount, int(budget.getAvailable()/2/f.evaluatorSize)), 1)
+	if err := budget.AddBuffer(int64(workerCount) * f.evaluatorSize); err != nil {
+		return 0, err
+	}
+	return workerCount, nil
+}
+
 // Push processes one batch of the scan, and does not retain it.
 func (w *Worker) Push(batch *vector.Batch) (err error) {
 	defer recoverAsError(&err)
@@ -265,6 +306,10 @@ func (f *Fragment) FinishOrRetain(minRetainedSize int64) (page []byte, rows *Par
 		return nil, nil, err
 	}
 	if f.output.Size() < minRetainedSize {
+		// The page is a second copy of the rows, including those that have spilled.
+		if err := f.execution.budget.AddBuffer(2*f.output.Size() - f.output.memory.size); err != nil {
+			return nil, nil, err
+		}
 		page, err = f.output.AppendChunks(f.newPageHeader(), AllPartitions())
 		return page, nil, err
 	}

@@ -210,7 +210,11 @@ func (p *joinProber) emitPairs(pairs rowPairs) error {
 			p.isMatched[row] = true
 		}
 	}
-	return p.next(p.gatherPairs(pairs))
+	output := p.gatherPairs(pairs)
+	if p.hasLongValue || p.offsets != nil {
+		return p.execution.emitInParts(output, p.next)
+	}
+	return p.next(output)
 }
 
 // padUntil pairs the left rows from nextLeftRow to end with the right row of NULLs.

@@ -33,6 +33,8 @@ type joinTable struct {
 
 	keys       *keytable.Table
 	hasNullKey bool
+	// hasLongValue is that of columns.
+	hasLongValue bool
 	// offsets is nil if the keys are unique; an ID is then also a row. Otherwise the
 	// rows of an ID are rowsByKey[offsets[id]:offsets[id+1]].
 	offsets, rowsByKey []uint32
@@ -115,6 +117,7 @@ func (t *joinTable) build() error {
 	for i, column := range t.columns.Columns {
 		t.columns.Columns[i] = encodeIfRepetitive(column)
 	}
+	t.hasLongValue = t.columns.HasLongValue()
 	return nil
 }
 

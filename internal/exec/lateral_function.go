@@ -87,7 +87,7 @@ func (x *execution) newLateralFunctionSink(f *lateralFunction, left *plan.Node, 
 		if err != nil {
 			return err
 		}
-		return next(&vector.Batch{Columns: columns, RowCount: joined.RowCount})
+		return x.emitInParts(&vector.Batch{Columns: columns, RowCount: joined.RowCount}, next)
 	}
 	flush := func(batch *vector.Batch) error {
 		defer results.Reset()

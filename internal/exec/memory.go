@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec/spill"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
@@ -14,66 +15,77 @@ import (
 // DefaultMemoryLimit is the budget in bytes of a query or fragment that sets none.
 const DefaultMemoryLimit = 1 << 30
 
-// smallQueriesPerPool sets the size up to which a query runs even in an exhausted pool,
-// so that large queries cannot make look-ups fail.
-const smallQueriesPerPool = 256
-
 // minSpillsPerBudget keeps writes large even when other queries have exhausted the pool.
 const minSpillsPerBudget = 256
 
-// MemoryPool bounds the sum of the budgets in use on one node.
-type MemoryPool struct {
-	Limit int64
-	used  atomic.Int64
-}
-
-// Budget is the memory account of one query or fragment.
+// Budget is the memory of one query or fragment.
 type Budget struct {
 	limit int64
-	used  atomic.Int64
-	// pool is nil, or includes used.
-	pool *MemoryPool
+	// used counts against limit. account has used, and the buffers whose size the query cannot influence.
+	used    atomic.Int64
+	account admission.MemoryAccount
 	// SpillDirectory is nil if nothing may be written to disk. It is set before the first use.
 	SpillDirectory *spill.Directory
 	// spilledSize is the number of bytes that have been written there.
 	spilledSize atomic.Int64
+
+	admissionState
+	// processors is the query's share of a gateway's CPU time.
+	processors admission.ThrottledStatement
 }
 
 // NewBudget returns a budget of limit bytes, where 0 means DefaultMemoryLimit. If pool
 // is not nil, the budget must be closed.
-func NewBudget(limit int64, pool *MemoryPool) *Budget {
+func NewBudget(limit int64, pool *admission.MemoryPool) *Budget {
 	if limit <= 0 {
 		limit = DefaultMemoryLimit
 	}
 	if pool != nil {
-		limit = min(limit, pool.Limit)
+		limit = min(limit, pool.GetMaxAccountSize())
 	}
-	return &Budget{limit: limit, pool: pool}
+	return &Budget{limit: limit, account: admission.MemoryAccount{Pool: pool}}
 }
 
-// Close returns the memory that is still reserved to the pool.
-func (b *Budget) Close() { _ = b.add(-b.used.Load()) } // Only growth fails.
+// Close returns the budget's memory to the pool.
+func (b *Budget) Close() {
+	b.account.Clear()
+	b.processors.Close()
+}
+
+// AddBuffer records the growth of memory that counts against the pool, but not against the query's limit.
+func (b *Budget) AddBuffer(growth int64) *sqlerror.Error {
+	err := b.account.Add(growth)
+	switch {
+	case growth <= 0:
+		return nil
+	case b.TryAdmit(b.account.GetUsed()):
+	case b.waitCtx == nil:
+		b.isRefused.Store(true)
+		return sqlerror.Wrap(sqlerror.OutOfMemory, ErrNotAdmitted)
+	default:
+		_ = b.Admit(b.waitCtx, 0) // The next check reports the end of waitCtx.
+	}
+	if err != nil {
+		return b.account.Settle()
+	}
+	return nil
+}
 
 // add records growth, which may be negative, and fails if that exceeds a limit.
 func (b *Budget) add(growth int64) *sqlerror.Error {
-	used := b.used.Add(growth)
-	isPoolExhausted := b.pool != nil && b.pool.used.Add(growth) > b.pool.Limit && used > b.pool.Limit/smallQueriesPerPool
-	switch {
-	case growth <= 0:
-	case used > b.limit:
+	used, err := b.used.Add(growth), b.AddBuffer(growth)
+	if growth > 0 && used > b.limit {
 		return sqlerror.New(sqlerror.OutOfMemory, "query exceeds its memory budget of %d bytes", b.limit).
 			WithHint("Increase tessel.query_memory_limit.")
-	case isPoolExhausted:
-		return sqlerror.New(sqlerror.OutOfMemory, "concurrent queries exceed the node's %d bytes of query memory", b.pool.Limit)
 	}
-	return nil
+	return err
 }
 
 // getAvailable returns the bytes that can still be reserved.
 func (b *Budget) getAvailable() int64 {
 	available := b.limit - b.used.Load()
-	if b.pool != nil {
-		available = min(available, b.pool.Limit-b.pool.used.Load())
+	if b.account.Pool != nil {
+		available = min(available, b.account.GetAvailable())
 	}
 	return available
 }
@@ -110,7 +122,7 @@ func (r *reservation) resize(size int64) error {
 func (r *reservation) shouldSpill(growthErr error) bool {
 	used := r.budget.used.Load()
 	isLarge := 2*used > r.budget.getAvailable() && r.size > max(used/8, r.budget.limit/minSpillsPerBudget)
-	return r.budget.SpillDirectory != nil && (isLarge || growthErr != nil)
+	return r.budget.SpillDirectory != nil && !r.budget.isRefused.Load() && (isLarge || growthErr != nil)
 }
 
 func (r *reservation) grow(size int64) error { return r.resize(r.size + size) }

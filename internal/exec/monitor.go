@@ -2,7 +2,7 @@ package exec
 
 import "sync/atomic"
 
-// expressionMonitor implements expr.Monitor with the context and the budget of a scope.
+// expressionMonitor implements types.Monitor with the context and the budget of a scope.
 type expressionMonitor struct {
 	scope *execution
 	// size is the number of bytes that the scope's expressions have added to the budget.
@@ -24,5 +24,11 @@ func (m *expressionMonitor) Report(growth int64) error {
 func (x *execution) startMonitor() (release func()) {
 	monitor := &expressionMonitor{scope: x}
 	x.environment.Monitor = monitor
-	return func() { _ = x.budget.add(-monitor.size.Load()) } // Only growth fails.
+	return func() { _ = x.budget.add(-monitor.size.Swap(0)) } // Only growth fails.
+}
+
+// limitEvaluators makes the expressions of a large plan run on a few rows at a time, and returns their bytes for each goroutine.
+func (x *execution) limitEvaluators(vectorNodeCount int) int64 {
+	const evaluatorsPerBudget = 8
+	return x.environment.LimitRows(vectorNodeCount, x.budget.limit/evaluatorsPerBudget)
 }

@@ -22,6 +22,8 @@ const (
 	// partition at once. They keep the buffer in the cache and the chunks long.
 	maxBufferedRowCount = 1 << 15
 	maxBufferedSize     = 4 << 20
+	// bufferedValueSize is the bytes of a buffered value apart from its text.
+	bufferedValueSize = 8
 	// minMeanRunLength is the length from which rows that are already together are not buffered.
 	minMeanRunLength = 32
 )
@@ -37,6 +39,7 @@ type partitioner struct {
 	*partitionBuffers
 	// bufferedSize estimates the bytes of buffered, which is flushed at maxSize.
 	bufferedSize, maxSize int64
+	budget                *Budget
 }
 
 // partitionBuffers is pooled, because first touching its memory costs more than filling it.
@@ -61,12 +64,12 @@ func (x *execution) newPartitioner(columnTypes []types.Type, output partitioning
 	buffers.partitions = buffers.partitions[:0]
 	return &partitioner{
 		partitioning: output, keys: expr.CompileAll(output.Keys, x.environment), shift: uint(64 - partitionBitCount*(x.partitionLevel+1)), emit: emit,
-		partitionBuffers: buffers, maxSize: min(maxBufferedSize, x.budget.limit/4),
+		partitionBuffers: buffers, maxSize: min(maxBufferedSize, x.budget.limit/4), budget: x.budget,
 	}
 }
 
-// add buffers every row of batch.
-func (p *partitioner) add(batch *vector.Batch) error {
+// add buffers every row of batch, whose MeasureValues is valueBytes.
+func (p *partitioner) add(batch *vector.Batch, valueBytes int64) error {
 	keys, err := p.keys.Evaluate(batch)
 	if err != nil {
 		return err
@@ -79,7 +82,7 @@ func (p *partitioner) add(batch *vector.Batch) error {
 	partitions, dictionary := p.partitions[start:], keys[0].Dictionary
 	if len(keys) > 1 || dictionary == nil || dictionary.Length > batch.RowCount/2 {
 		p.computePartitions(partitions, keys)
-		return p.buffer(batch)
+		return p.buffer(batch, valueBytes)
 	}
 	p.entryPartitions = vector.ResizeSlice(p.entryPartitions, dictionary.Length)
 	entryPartitions := p.entryPartitions
@@ -87,7 +90,7 @@ func (p *partitioner) add(batch *vector.Batch) error {
 	for row, code := range keys[0].Codes[:len(partitions)] {
 		partitions[row] = entryPartitions[code]
 	}
-	return p.buffer(batch)
+	return p.buffer(batch, valueBytes)
 }
 
 // computePartitions fills partitions with the hash partition of each row of keys.
@@ -118,14 +121,17 @@ func (p *partitioner) addByRange(batch *vector.Batch, key *vector.Vector) error 
 	if err := p.emit(slices.Clone(p.encoded)); err != nil || len(p.partitions) == bufferedCount {
 		return err
 	}
-	return p.buffer(batch.Slice(batch.RowCount-(len(p.partitions)-bufferedCount), batch.RowCount))
+	rest := batch.Slice(batch.RowCount-(len(p.partitions)-bufferedCount), batch.RowCount)
+	return p.buffer(rest, rest.MeasureValues())
 }
 
 // buffer adds rows whose partitions have been appended.
-func (p *partitioner) buffer(batch *vector.Batch) error {
+func (p *partitioner) buffer(batch *vector.Batch, valueBytes int64) error {
 	// A dictionary is encoded with each chunk, which pays only if it is short.
 	p.buffered.AppendCoded(batch, maxBufferedRowCount/PartitionCount)
-	if p.bufferedSize += batch.MemorySize(); p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
+	growth := valueBytes + int64(batch.RowCount*len(batch.Columns))*bufferedValueSize
+	p.bufferedSize += growth
+	if p.budget.AddBuffer(growth) == nil && p.buffered.RowCount < maxBufferedRowCount && p.bufferedSize < p.maxSize {
 		return nil
 	}
 	return p.flush()
@@ -144,6 +150,7 @@ func (p *partitioner) flush() error {
 		}
 	}
 	p.buffered.Reset()
+	_ = p.budget.AddBuffer(-p.bufferedSize) // Only growth fails.
 	p.partitions, p.bufferedSize = p.partitions[:0], 0
 	return p.emit(slices.Clone(p.encoded))
 }

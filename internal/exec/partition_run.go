@@ -74,7 +74,7 @@ func listRuns(inputs []partitionedRows, budget *Budget) (runs []PartitionRange, 
 func (x *execution) runPartitions(root *plan.Node, inputs []partitionedRows, out consumer) error {
 	runs, maxSize := listRuns(inputs, x.budget)
 	memoryLimitedCount := int(x.budget.getAvailable() / 2 / (memoryBytesPerEncodedByte*maxSize + minRunMemory))
-	workerCount := min(cmp.Or(x.scheduledWorkerCount, getMaxWorkerCount()), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), memoryLimitedCount)
+	workerCount := min(cmp.Or(x.scheduledWorkerCount, GetMaxWorkerCount()), len(runs), int(measureInputs(inputs, AllPartitions())/minSizePerWorker), memoryLimitedCount)
 	if workerCount <= 1 || x.partition != nil {
 		runRange := x.newPartitionRunner(root, inputs, out.newSink())
 		for _, partitions := range runs {
@@ -150,6 +150,8 @@ type exchangeReader struct {
 	coalesced  *vector.Batch
 	readChunks func(chunks []byte) error
 	next       sink
+	// valueBytes is the MeasureValues of coalesced.
+	valueBytes int64
 }
 
 func (x *execution) runExchange(node *plan.Node, next sink) error {
@@ -158,7 +160,7 @@ func (x *execution) runExchange(node *plan.Node, next sink) error {
 		reader.readChunks = x.newChunksReader(node, reader.add)
 		return reader
 	})
-	r.next = next
+	r.next, r.valueBytes = next, 0
 	r.coalesced.Reset()
 	for _, input := range x.partition.inputs {
 		if input.leaf != node {
@@ -175,7 +177,8 @@ func (r *exchangeReader) add(batch *vector.Batch) error {
 	if r.coalesced.RowCount == 0 && batch.RowCount >= vector.BatchSize/2 {
 		return r.next(batch)
 	}
-	if r.coalesced.AppendCoded(batch, vector.BatchSize); r.coalesced.RowCount < vector.BatchSize/2 {
+	r.coalesced.AppendCoded(batch, vector.BatchSize)
+	if r.valueBytes += batch.MeasureValues(); r.coalesced.RowCount < vector.BatchSize/2 && r.valueBytes < vector.MaxBatchBytes {
 		return nil
 	}
 	return r.flush()
@@ -186,6 +189,7 @@ func (r *exchangeReader) flush() error {
 		return nil
 	}
 	defer r.coalesced.Reset()
+	r.valueBytes = 0
 	return r.next(r.coalesced)
 }
 

@@ -28,7 +28,7 @@ func TestPartitionsDoNotDependOnADictionary(t *testing.T) {
 		}
 		p := x.newPartitioner([]types.Type{keyType}, partitioning{Keys: []*expr.Expr{expr.NewColumn(0, keyType)}}, nil)
 		for _, key := range []*vector.Vector{coded.Flatten(vector.New(keyType)), coded} {
-			require.NoError(t, p.add(&vector.Batch{Columns: []*vector.Vector{key}, RowCount: rowCount}))
+			require.NoError(t, p.add(&vector.Batch{Columns: []*vector.Vector{key}, RowCount: rowCount}, 0))
 		}
 		require.Equal(t, p.partitions[:rowCount], p.partitions[rowCount:], "key of type %s", keyType)
 	}

@@ -114,8 +114,12 @@ func (w *chunkWriter) add(batch *vector.Batch) error {
 	if w.rowCount += batch.RowCount; w.rowCount >= vector.BatchSize {
 		w.startPartitioning()
 	}
+	return batch.VisitParts(w.addPart)
+}
+
+func (w *chunkWriter) addPart(batch *vector.Batch, valueBytes int64) error {
 	if w.partitioner != nil {
-		return w.partitioner.add(batch)
+		return w.partitioner.add(batch, valueBytes)
 	}
 	w.scratch = appendChunk(w.scratch[:0], notPartitioned, batch)
 	return w.emit(bytes.Clone(w.scratch))

@@ -9,7 +9,7 @@ import (
 	"tessel/internal/vector"
 )
 
-// workerPool runs tasks on up to getMaxWorkerCount goroutines. One goroutine submits
+// workerPool runs tasks on up to GetMaxWorkerCount goroutines. One goroutine submits
 // tasks and then must call wait.
 type workerPool[T any] struct {
 	ctx   context.Context
@@ -22,11 +22,11 @@ type workerPool[T any] struct {
 
 func newWorkerPool[T any](ctx context.Context, queueLength int, newWorker func() func(T) error) *workerPool[T] {
 	group, ctx := errgroup.WithContext(ctx)
-	return &workerPool[T]{ctx: ctx, group: group, tasks: make(chan T, queueLength), newWorker: newWorker, maxWorkerCount: getMaxWorkerCount()}
+	return &workerPool[T]{ctx: ctx, group: group, tasks: make(chan T, queueLength), newWorker: newWorker, maxWorkerCount: GetMaxWorkerCount()}
 }
 
-// getMaxWorkerCount leaves a quarter of the processors, rounded up, to other requests.
-func getMaxWorkerCount() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
+// GetMaxWorkerCount leaves a quarter of the processors, rounded up, to other requests.
+func GetMaxWorkerCount() int { return max(runtime.GOMAXPROCS(0)*3/4, 1) }
 
 // submit blocks while the queue is full, and fails once a task has failed.
 func (p *workerPool[T]) submit(task T) error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -21,8 +22,8 @@ type TableReader interface {
 	// each result of Fragment.Finish to deliver, one call at a time. deliver
 	// retains page. If deliver fails, Gather stops and returns that error.
 	Gather(ctx context.Context, request *GatherRequest, deliver func(page []byte) error) error
-	// Get returns the value of each key, or nil if it has none.
-	Get(ctx context.Context, rowKeys []keys.Key) ([][]byte, error)
+	// Get returns the value of each key, or nil if it has none. It adds their size to memory as they arrive.
+	Get(ctx context.Context, rowKeys []keys.Key, memory *admission.MemoryAccount) ([][]byte, error)
 }
 
 // GatherRequest is one execution of a Gather node.
@@ -38,14 +39,26 @@ type GatherRequest struct {
 	RowLimit int64
 	// IsRepeatable is the counterpart of StageRequest.IsRepeatable, for Exchange.Scatter.
 	IsRepeatable bool
+	// Budget is nil, or admits the query before it holds a large page.
+	Budget *Budget
 	// Annotate adds a line to the node in EXPLAIN ANALYZE, and is nil otherwise.
 	Annotate func(line string)
 }
 
 // VirtualTableReader computes the rows of virtual tables.
 type VirtualTableReader interface {
-	// ReadVirtualTable returns every row, with one datum per column of the table.
-	ReadVirtualTable(ctx context.Context, schemaName, tableName string) ([][]types.Datum, error)
+	// ReadVirtualTable passes every row to visit, with one datum per column of the table. It returns the first error of visit.
+	ReadVirtualTable(ctx context.Context, schemaName, tableName string, visit func(row []types.Datum) error) error
+}
+
+// VisitRows is ReadVirtualTable for rows that are in memory.
+func VisitRows[Row any](rows []Row, visit func(Row) error) error {
+	for _, row := range rows {
+		if err := visit(row); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Options holds the inputs of one execution of a plan.
@@ -59,7 +72,15 @@ type Options struct {
 	// MemoryLimit is the budget in bytes. 0 means DefaultMemoryLimit.
 	MemoryLimit int64
 	// MemoryPool is nil, or is shared with the other queries of the node.
-	MemoryPool *MemoryPool
+	MemoryPool *admission.MemoryPool
+	// History is nil, or describes the plan's last execution. Run updates it.
+	History *History
+	// Throttle is nil, or is shared with the other queries of the node.
+	Throttle *admission.Throttle
+	// VectorNodeCount is the plan's CountVectorNodes, or 0 if it has no large expressions.
+	VectorNodeCount int
+	// IsAdmitted is set if the statement already has an admission from MemoryPool.
+	IsAdmitted bool
 	// SpillDirectory is nil, or lets aggregates, sorts and joins exceed the budget on disk.
 	SpillDirectory *spill.Directory
 	// Statistics is nil, or receives the figures of EXPLAIN ANALYZE.
@@ -81,21 +102,37 @@ func Run(ctx context.Context, root *plan.Node, options Options, emit func(*vecto
 		return emit(batch)
 	}
 	// An operator whose order matters uses one sink, so the client never requires that.
-	return runRoot(ctx, root, options, newConcurrentConsumer(emitInTurn))
+	return runRoot(ctx, root, options, emitInTurn, true)
 }
 
-func runRoot(ctx context.Context, root *plan.Node, options Options, out consumer) (err error) {
+func runRoot(ctx context.Context, root *plan.Node, options Options, emit sink, isConcurrent bool) (err error) {
 	defer recoverAsError(&err)
 	x := &execution{
 		ctx: ctx, environment: new(*options.Environment), budget: NewBudget(options.MemoryLimit, options.MemoryPool),
 		tables: options.Tables, exchanger: options.Exchanger, virtualTables: options.VirtualTables, statistics: options.Statistics,
 	}
 	defer x.budget.Close()
-	x.budget.SpillDirectory = options.SpillDirectory
+	x.budget.SpillDirectory, x.budget.StartTime, x.budget.waitCtx = options.SpillDirectory, x.getStartTime(), ctx
+	if x.budget.processors.Throttle = options.Throttle; options.IsAdmitted {
+		x.budget.SkipAdmission()
+	}
+	if history := options.History; history != nil {
+		history.waitForTurn(ctx, x.budget)
+		defer func() { history.record(x.budget, err == nil) }()
+	}
+	if err := x.budget.AddBuffer(x.limitEvaluators(options.VectorNodeCount)); err != nil {
+		return err
+	}
 	x.startMonitor() // Closing the budget releases the results.
 	if x.statistics != nil {
 		defer func() { x.statistics.getNode(root).spilledSize.Add(x.budget.spilledSize.Load()) }()
 	}
+	out := newSerialConsumer(func(batch *vector.Batch) error {
+		// The client may take any time to read, during which the query keeps only what it uses.
+		x.budget.account.EndReservation()
+		return emit(batch)
+	})
+	out.isConcurrent = isConcurrent
 	return x.run(root, out)
 }
 
@@ -112,12 +149,12 @@ var errCursorClosed = errors.New("cursor is closed")
 func Open(ctx context.Context, root *plan.Node, options Options) *Cursor {
 	cursor := &Cursor{}
 	cursor.next, cursor.stop = iter.Pull(func(yield func(*vector.Batch) bool) {
-		cursor.err = runRoot(ctx, root, options, newSerialConsumer(func(batch *vector.Batch) error {
+		cursor.err = runRoot(ctx, root, options, func(batch *vector.Batch) error {
 			if !yield(batch) {
 				return errCursorClosed
 			}
 			return nil
-		}))
+		}, false)
 	})
 	return cursor
 }

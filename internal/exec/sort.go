@@ -40,6 +40,8 @@ type topN struct {
 	runs      []*sortedRun
 	file      spillFile
 	threshold atomic.Pointer[[]types.Datum]
+	// retainedSize estimates the bytes of the rows, including those of runs.
+	retainedSize atomic.Int64
 }
 
 // newSorter returns a topN that retains all rows of input, with additional columns.
@@ -184,7 +186,10 @@ func (t *topN) add(batch *vector.Batch) error {
 		return nil
 	}
 	// The memory that sorting will take is reserved together with the rows.
-	err := getFirstError(t.buffer.add(batch), t.buffer.grow(sortEntrySize*int64(batch.RowCount)))
+	previousSize := t.buffer.size
+	err := t.buffer.add(batch)
+	t.retainedSize.Add(t.buffer.size - previousSize)
+	err = getFirstError(err, t.buffer.grow(sortEntrySize*int64(batch.RowCount)))
 	if t.buffer.shouldSpill(err) {
 		return t.spillRun()
 	}
@@ -203,7 +208,8 @@ func (t *topN) discardSurplus() error {
 	t.buffer.rows = retained
 	threshold := t.getKeys(retained, retained.RowCount-1)
 	t.threshold.Store(&threshold)
-	return t.buffer.resize(retained.MemorySize() + sortEntrySize*int64(retained.RowCount))
+	t.retainedSize.Store(retained.MemorySize())
+	return t.buffer.resize(t.retainedSize.Load() + sortEntrySize*int64(retained.RowCount))
 }
 
 func (t *topN) listKeyColumns(rows *vector.Batch) []*vector.Vector {

@@ -50,18 +50,15 @@ func (x *execution) runValues(node *plan.Node, out consumer) error {
 
 func (x *execution) runVirtualScan(node *plan.Node, out consumer) error {
 	scan := node.VirtualScan
-	rows, err := x.virtualTables.ReadVirtualTable(x.ctx, scan.SchemaName, scan.Table.Name)
-	if err != nil {
-		return err
-	}
 	writer, selected := x.newRowWriter(node, out), make([]types.Datum, len(scan.Columns))
-	for _, row := range rows {
+	err := x.virtualTables.ReadVirtualTable(x.ctx, scan.SchemaName, scan.Table.Name, func(row []types.Datum) error {
 		for i, ordinal := range scan.Columns {
 			selected[i] = row[ordinal]
 		}
-		if err := writer.write(selected...); err != nil {
-			return err
-		}
+		return writer.write(selected...)
+	})
+	if err != nil {
+		return err
 	}
 	return writer.flush()
 }

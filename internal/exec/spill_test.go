@@ -2,9 +2,11 @@ package exec_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/exec/exectest"
 	"tessel/internal/expr"
@@ -65,7 +67,7 @@ func TestSpillingDoesNotChangeResults(t *testing.T) {
 }
 
 func TestQueriesShareTheMemoryOfTheirNode(t *testing.T) {
-	database, pool := exectest.NewDatabase(1), &exec.MemoryPool{Limit: 8 << 20}
+	database, pool := exectest.NewDatabase(1), admission.NewMemoryPool(9<<20, time.Millisecond)
 	options, large := exec.Options{Environment: &expr.Environment{}, MemoryPool: pool}, sortByAllColumns(newSeries(1, 120_000))
 	suspended := exec.Open(t.Context(), large, options)
 	require.NotNil(t, requireValue(suspended.Next()))

@@ -2,7 +2,9 @@ package exec_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -85,7 +87,10 @@ func TestStagesDoNotChangeResults(t *testing.T) {
 	left := loadClusteredTable(database, newTable(100, 2, columnTypes...), 9000, random)
 	right := loadClusteredTable(database, newTable(101, 2, columnTypes...), 6000, random)
 	var notes strings.Builder
-	for name, root := range listStagedPlans(left, right) {
+	plans := listStagedPlans(left, right)
+	// The plans share the database's random source, so their order decides the draws.
+	for _, name := range slices.Sorted(maps.Keys(plans)) {
+		root := plans[name]
 		expected := formatRows(root.Types, sortRows(requireValue(database.Query(t.Context(), root, exec.Options{}))))
 		staged := plan.Distribute(root)
 		for _, memoryLimit := range []int64{0, 0, 1 << 20, 512 << 10} {

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"math"
+	"slices"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -44,6 +45,9 @@ func (x *execution) newFilterStage(node *plan.Node) stage {
 }
 
 func (x *execution) newProjectStage(node *plan.Node) stage {
+	computesLongValues := slices.ContainsFunc(node.Expressions, func(e *expr.Expr) bool {
+		return e.Kind != expr.KindColumn && e.Type.Class() != types.ClassInt && e.Type.Class() != types.ClassFloat
+	})
 	return func(next sink) sink {
 		evaluators := reuseOperator(x, node, func() expr.Evaluators { return expr.CompileAll(node.Expressions, x.environment) })
 		var output vector.Batch
@@ -51,7 +55,9 @@ func (x *execution) newProjectStage(node *plan.Node) stage {
 			if output.Columns, err = evaluators.Evaluate(batch); err != nil {
 				return err
 			}
-			output.RowCount = batch.RowCount
+			if output.RowCount = batch.RowCount; computesLongValues {
+				return x.emitInParts(&output, next)
+			}
 			return next(&output)
 		}
 	}

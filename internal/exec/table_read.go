@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"slices"
 
+	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
+	"tessel/internal/sqlerror"
 	"tessel/internal/vector"
 )
 
@@ -15,8 +17,9 @@ import (
 // for decoding and for the operators above it.
 const bytesPerWorker = 512 << 10
 
-// chunkQueueLength bounds the chunks that wait for a goroutine.
-const chunkQueueLength = 64
+// The size of rows is unknown until they arrive. A Get of more than maxGetSize bytes, which exceeds
+// the largest row, is abandoned and repeated with 1/getShrinkFactor of its keys.
+const maxGetSize, getShrinkFactor = 16 << 20, 16
 
 func (x *execution) runTableRead(node *plan.Node, out consumer) error {
 	spans, err := x.evaluateRanges(node.FindScan())
@@ -45,17 +48,41 @@ func (x *execution) runGet(node *plan.Node, spans []keys.Span, next sink) error 
 		slices.Reverse(rowKeys)
 	}
 	decoder, next := x.newRowDecoder(node, next)
-	for chunk := range slices.Chunk(rowKeys, vector.BatchSize) {
-		values, err := x.tables.Get(x.ctx, chunk)
-		if err != nil {
+	memory := &admission.MemoryAccount{Pool: x.budget.account.Pool, Limit: maxGetSize}
+	defer memory.Clear()
+	for keyCount, isReserved := vector.BatchSize, false; len(rowKeys) > 0; {
+		chunk := rowKeys[:min(keyCount, len(rowKeys))]
+		values, err := x.tables.Get(x.ctx, chunk, memory)
+		switch {
+		case sqlerror.GetCode(err) == sqlerror.OutOfMemory && (len(chunk) > 1 || !isReserved):
+			keyCount = max(len(chunk)/getShrinkFactor, 1)
+			if _ = memory.Resize(0); !isReserved {
+				// After a stall, the query gets what the pool still has.
+				isReserved, _ = true, memory.Reserve(x.ctx, admission.Demand{SizeBytes: 2 * maxGetSize, StartTime: x.budget.StartTime})
+			}
+			continue
+		case err != nil:
+			return err
+		case memory.GetUsed() < vector.MaxBatchBytes:
+			keyCount = min(2*keyCount, vector.BatchSize)
+		}
+		if err := x.emitStoredRows(decoder, chunk, values, next); err != nil {
 			return err
 		}
+		rowKeys, _ = rowKeys[len(chunk):], memory.Resize(0) // Only growth fails.
+	}
+	return nil
+}
+
+// emitStoredRows passes the rows whose values are not nil to next.
+func (x *execution) emitStoredRows(decoder *rowcodec.Decoder, rowKeys []keys.Key, values [][]byte, next sink) error {
+	for index := 0; index < len(values); {
 		decoder.Reset()
-		for i, value := range values {
-			if value == nil {
+		for size := 0; index < len(values) && size < vector.MaxBatchBytes; index++ {
+			if size += len(values[index]); values[index] == nil {
 				continue
 			}
-			if err := decoder.AppendRow(chunk[i], value); err != nil {
+			if err := decoder.AppendRow(rowKeys[index], values[index]); err != nil {
 				return err
 			}
 		}
@@ -86,18 +113,24 @@ func (x *execution) newRowDecoder(node *plan.Node, next sink) (*rowcodec.Decoder
 }
 
 func (x *execution) runGather(node *plan.Node, spans []keys.Span, out consumer) error {
+	scan := node.FindScan()
+	out.isConcurrent = out.isConcurrent && !scan.IsOrdered && !scan.IsReverse
+	return x.readChunks(node, out, func(receive func([]byte) error) error { return x.gatherChunks(node, spans, receive) })
+}
+
+// readChunks passes to out the output of node, which produce hands over as sequences of chunks that it does not reuse.
+func (x *execution) readChunks(node *plan.Node, out consumer, produce func(receive func(chunks []byte) error) error) error {
 	newChunkReader := func() func([]byte) error { return x.newChunkReader(node, out.newSink()) }
-	readChunk, scan := newChunkReader(), node.FindScan()
-	canRunInParallel := out.isConcurrent && !scan.IsOrdered && !scan.IsReverse
-	var pool *workerPool[[]byte]
+	readChunk := newChunkReader()
+	var pool *chunkPool
 	byteCount := 0
-	err := x.gatherChunks(node, spans, func(chunks []byte) error {
-		if byteCount += len(chunks); pool == nil && byteCount >= bytesPerWorker && canRunInParallel {
-			pool = newWorkerPool(x.ctx, chunkQueueLength, newChunkReader)
-			readChunk = pool.submit
+	err := produce(func(chunks []byte) error {
+		if byteCount += len(chunks); pool == nil && byteCount >= bytesPerWorker && out.isConcurrent {
+			pool = x.newChunkPool(newChunkReader)
 		}
 		if pool != nil {
-			pool.maxWorkerCount = min(byteCount/bytesPerWorker, getMaxWorkerCount())
+			pool.maxWorkerCount = min(byteCount/bytesPerWorker, GetMaxWorkerCount())
+			return pool.submitPage(chunks)
 		}
 		return visitChunks(chunks, func(c chunk) error { return readChunk(c.batches) })
 	})
@@ -146,7 +179,7 @@ func (x *execution) newGatherRequest(node *plan.Node, spans []keys.Span, output 
 	scan, root := node.FindScan(), node.Inputs[0]
 	request = &GatherRequest{
 		Table: scan.Table, Spans: spans, IsOrdered: scan.IsOrdered || scan.IsReverse, IsReverse: scan.IsReverse,
-		Annotate: x.statistics.newAnnotator(node),
+		Annotate: x.statistics.newAnnotator(node), Budget: x.budget,
 	}
 	if root.Kind == plan.KindLimit {
 		selected, err := x.evaluateLimit(root.Limit)

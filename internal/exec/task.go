@@ -54,6 +54,9 @@ func (t *Task) AddInput(index int, chunks []byte) error {
 // Run processes the inputs on up to workerCount goroutines. schedule calls its argument, which takes milliseconds, when a core is free.
 func (t *Task) Run(workerCount int, schedule func(run func() error) error) (err error) {
 	defer recoverAsError(&err)
+	if workerCount, err = t.ReserveWorkers(workerCount); err != nil {
+		return err
+	}
 	x, source := t.execution, t.nodes[0]
 	if x.schedule, x.scheduledWorkerCount = schedule, workerCount; t.counters != nil {
 		x.statistics = &Statistics{}

@@ -162,7 +162,7 @@ var relativeDays = map[string]int64{"yesterday": -1, "today": 0, "tomorrow": 1}
 
 // parseValue extends types.ParseText by the words that refer to the transaction time.
 func parseValue(environment *Environment, target types.Type, text string) (types.Datum, error) {
-	value, err := types.ParseText(target, text, environment.getLocation())
+	value, err := types.ParseMonitoredText(target, text, environment.getLocation(), environment.Monitor)
 	if err == nil || target.Category() != types.CategoryDateTime {
 		return value, err
 	}

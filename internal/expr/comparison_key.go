@@ -100,7 +100,7 @@ func computeJSONKey(document datum) (datum, error) {
 	if document.Text() == "[]" {
 		return types.NewString(string(jsonRankEmptyDocument)), nil
 	}
-	value, err := types.DecodeJSON(document.Text())
+	value, err := types.DecodeJSON(document.Text(), nil)
 	return types.NewString(string(appendJSONKey(nil, value))), err
 }
 

@@ -18,6 +18,8 @@ type Evaluator struct {
 	// hasRun is set after the first batch. If that has one row, as that of a point
 	// read or of a subquery has, it is interpreted, which is cheaper than compiling.
 	hasRun bool
+	// parts is nil until a batch exceeds Environment.MaxRowCount.
+	parts *partResults
 }
 
 // interpretFirstRow returns the value of the only row of the first batch. isInterpreted is false for other batches.
@@ -26,15 +28,19 @@ func (e *Evaluator) interpretFirstRow(batch *vector.Batch) (value types.Datum, i
 	if !isInterpreted {
 		return types.Null, false, nil
 	}
-	row := make([]types.Datum, len(batch.Columns))
+	value, err = e.interpretRow(batch, 0, make([]types.Datum, len(batch.Columns)))
+	return value, true, err
+}
+
+// interpretRow returns the value for one row of batch. buffer has an element for each of its columns.
+func (e *Evaluator) interpretRow(batch *vector.Batch, row int, buffer []types.Datum) (types.Datum, error) {
 	e.expr.Walk(func(node *Expr) bool {
 		if node.Kind == KindColumn {
-			row[node.Index] = batch.Columns[node.Index].Get(0)
+			buffer[node.Index] = batch.Columns[node.Index].Get(row)
 		}
 		return true
 	})
-	value, err = e.expr.Evaluate(e.compiler.environment, row)
-	return value, true, err
+	return e.expr.Evaluate(e.compiler.environment, buffer)
 }
 
 // Compile returns an evaluator of e. environment must not change while it is in use.
@@ -57,7 +63,11 @@ func (e *Evaluator) Evaluate(batch *vector.Batch) (*vector.Vector, error) {
 	if e.root == nil {
 		e.root = e.compiler.compile(e.expr)
 	}
-	return e.root.evaluate(input{batch: batch})
+	all := input{batch: batch}
+	if _, isConstant := e.root.(*constantNode); !isConstant && e.prepareParts(all) {
+		return e.evaluateInParts(all)
+	}
+	return e.root.evaluate(all)
 }
 
 // Select returns, in ascending order and never nil, the indexes in rows for which
@@ -72,6 +82,9 @@ func (e *Evaluator) Select(batch *vector.Batch, rows []uint32) ([]uint32, error)
 	}
 	if e.filter == nil {
 		e.filter = e.compiler.compilePredicate(e.expr)
+	}
+	if e.prepareParts(candidates) {
+		return e.selectInParts(candidates)
 	}
 	return e.filter.selectRows(candidates)
 }
@@ -292,7 +305,7 @@ func (n *callNode) applyCall() (types.Datum, error) {
 	if err != nil {
 		return types.Null, err
 	}
-	return value, n.meter.add(n.call.Environment, value)
+	return value, n.meter.addCall(n.call.Environment, n.call.arguments, value)
 }
 
 func isConstantNull(values *vector.Vector) bool { return values.IsConstant && values.IsNull(0) }

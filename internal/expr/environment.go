@@ -20,8 +20,10 @@ type Environment struct {
 	Literals *Environment `cbor:"5,keyasint,omitempty"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
-	// Monitor may be nil.
-	Monitor Monitor `cbor:"-"`
+	// Monitor may be nil. Each row of a batch may be a call such as repeat(name, 1000000).
+	Monitor types.Monitor `cbor:"-"`
+	// MaxRowCount, if positive, bounds the rows that an Evaluator computes at once. See LimitRows.
+	MaxRowCount int `cbor:"-"`
 }
 
 // TimeZone is a time zone that serializes as its name. The zero value is UTC.

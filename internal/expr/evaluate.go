@@ -47,7 +47,7 @@ func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datu
 		call.arguments = append(call.arguments, value)
 	}
 	value, err := call.apply(call.arguments)
-	if size := int64(value.MemorySize()); err == nil && size >= reservationUnit {
+	if size := int64(value.MemorySize()); err == nil && size >= minMeteredBytes {
 		err = environment.report(size)
 	}
 	return value, err
@@ -116,9 +116,8 @@ func (e *Expr) isStrict() bool {
 	return e.Kind == KindCast || e.Kind == KindCompare || e.Kind == KindNot || (e.Kind == KindCall && !e.Function.AcceptsNull)
 }
 
-// apply computes a node that needs all of its arguments. It is the one
-// definition of these kinds for both rows and vectors.
-func (c *Call) apply(arguments []types.Datum) (types.Datum, error) {
+// compute is the one definition, for both rows and vectors, of the kinds that need all of their arguments.
+func (c *Call) compute(arguments []types.Datum) (types.Datum, error) {
 	e := c.Expr
 	if e.isStrict() && slices.ContainsFunc(arguments, types.Datum.IsNull) {
 		return types.Null, nil

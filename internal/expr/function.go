@@ -53,6 +53,9 @@ type Function struct {
 	// key identifies a built-in function on the wire. It is empty for others.
 	key    string
 	kernel kernel
+	// isInPlace and countResultElements, which may be nil, refine the estimate of a call's memory.
+	isInPlace           bool
+	countResultElements func(arguments []types.Datum) int
 }
 
 // kernel fills the flat vector result, which already has its length and its
@@ -67,6 +70,10 @@ type Call struct {
 	Expr *Expr
 
 	arguments []types.Datum
+	// reservedBytes have been reported for the current call.
+	reservedBytes int64
+	// uncheckedWork is the sum of addWork since the last check for a cancellation.
+	uncheckedWork int
 	// cachedValue was derived from the argument cachedKey, for example a compiled
 	// regular expression from its pattern.
 	cachedKey   string

@@ -47,11 +47,11 @@ func liftBound(getBound func(length int) int) implementation {
 }
 
 func (r *registry) defineArrays() {
-	r.define("array_length array_upper(anyarray, int4) int4", liftBound(func(length int) int { return length }))
-	r.define("array_lower(anyarray, int4) int4; array_ndims(anyarray) int4", liftBound(func(int) int { return 1 }))
+	r.define("array_length array_upper(anyarray, int4) int4", liftBound(func(length int) int { return length }), inPlace)
+	r.define("array_lower(anyarray, int4) int4; array_ndims(anyarray) int4", liftBound(func(int) int { return 1 }), inPlace)
 	r.define("cardinality(anyarray) int4", func(_ *Call, arguments []datum) (datum, error) {
 		return types.NewInt(int64(arguments[0].ArrayLength())), nil
-	})
+	}, inPlace)
 	r.define("subscript(anyarray, int8) anyelement", func(_ *Call, arguments []datum) (datum, error) {
 		if position := arguments[1].Int(); position >= 1 {
 			return getOptional(arguments[0].Elements(), int(position-1), types.Null), nil
@@ -88,7 +88,7 @@ func (r *registry) defineArrays() {
 		return types.NewBool(countCommonElements(arguments[0], arguments[1]) > 0), nil
 	})
 	r.define("array_to_string(anyarray, text, text?) text", joinArray, acceptingNull)
-	r.define("string_to_array(text, text, text?) _text", splitString, acceptingNull)
+	r.define("string_to_array(text, text, text?) _text", splitString, acceptingNull, splittingAtDelimiter)
 }
 
 func listPositions(call *Call, arguments []datum) (datum, error) {
@@ -143,7 +143,7 @@ func joinArray(call *Call, arguments []datum) (datum, error) {
 		return types.Null, nil
 	}
 	nullText := getOptional(arguments, 2, types.Null)
-	if err := checkStringLength(arguments[0].ArrayLength() * (len(arguments[1].Text()) + len(nullText.Text()))); err != nil {
+	if err := call.reserveResult(arguments[0].ArrayLength() * (len(arguments[1].Text()) + len(nullText.Text()))); err != nil {
 		return types.Null, err
 	}
 	var parts []string

@@ -172,11 +172,11 @@ func convertJSONMember(member string, target types.Type) datum {
 
 func liftJSONPair(compute func(left, right any) (datum, error)) implementation {
 	return func(call *Call, arguments []datum) (datum, error) {
-		left, err := types.DecodeJSON(arguments[0].Text())
+		left, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 		if err != nil {
 			return types.Null, err
 		}
-		right, err := getCached(call, arguments[1].Text(), types.DecodeJSON)
+		right, err := getCached(call, arguments[1].Text(), func(text string) (any, error) { return types.DecodeJSON(text, call.Environment.Monitor) })
 		if err != nil {
 			return types.Null, err
 		}
@@ -239,7 +239,7 @@ func decodeWithKeys(call *Call, arguments []datum) (document any, keys []datum, 
 	if keys = arguments[1:]; call.Expr.Arguments[1].Type.IsArray {
 		keys = slices.DeleteFunc(arguments[1].Elements(), datum.IsNull)
 	}
-	document, err = types.DecodeJSON(arguments[0].Text())
+	document, err = types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 	return document, keys, err
 }
 
@@ -272,8 +272,8 @@ func deleteJSONKeys(call *Call, arguments []datum) (datum, error) {
 	}
 }
 
-func deleteJSONElement(_ *Call, arguments []datum) (datum, error) {
-	document, err := types.DecodeJSON(arguments[0].Text())
+func deleteJSONElement(call *Call, arguments []datum) (datum, error) {
+	document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 	array, isArray := document.([]any)
 	if !isArray {
 		return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot delete by index from a JSON %s", getJSONType(arguments[0].Text()))

@@ -11,13 +11,13 @@ import (
 
 func (r *registry) defineJSONEditing() {
 	r.define("jsonb_set(jsonb, _text, jsonb, bool?) jsonb; #-(jsonb, _text) jsonb", editJSONPath)
-	r.define("jsonb_strip_nulls(jsonb) jsonb", func(_ *Call, arguments []datum) (datum, error) {
-		document, err := types.DecodeJSON(arguments[0].Text())
+	r.define("jsonb_strip_nulls(jsonb) jsonb", func(call *Call, arguments []datum) (datum, error) {
+		document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 		stripJSONNulls(document)
 		return types.NewJSONB(document), err
 	})
-	r.define("jsonb_pretty(jsonb) text", func(_ *Call, arguments []datum) (datum, error) {
-		text, err := appendIndentedJSON(nil, arguments[0].Text(), "\n")
+	r.define("jsonb_pretty(jsonb) text", func(call *Call, arguments []datum) (datum, error) {
+		text, err := appendIndentedJSON(call, nil, arguments[0].Text(), "\n")
 		return types.NewString(string(text)), err
 	})
 }
@@ -37,9 +37,12 @@ func stripJSONNulls(value any) {
 }
 
 // appendIndentedJSON puts each member on a line of its own. lineStart is a line break and the current indentation.
-func appendIndentedJSON(text []byte, document, lineStart string) (_ []byte, err error) {
+func appendIndentedJSON(call *Call, text []byte, document, lineStart string) (_ []byte, err error) {
 	if !strings.ContainsAny(document[:1], "[{") {
-		return append(text, document...), nil
+		return append(text, document...), checkStringLength(len(text))
+	}
+	if err := call.addWork(len(document)); err != nil {
+		return nil, err
 	}
 	text = append(text, document[0])
 	separator, memberStart := "", lineStart+"    "
@@ -47,7 +50,7 @@ func appendIndentedJSON(text []byte, document, lineStart string) (_ []byte, err 
 		if text = append(append(text, separator...), memberStart...); key != "" {
 			text = append(append(text, key...), ": "...)
 		}
-		if text, err = appendIndentedJSON(text, value, memberStart); err != nil {
+		if text, err = appendIndentedJSON(call, text, value, memberStart); err != nil {
 			return nil, err
 		}
 		separator = ","
@@ -61,8 +64,8 @@ type jsonEdit struct {
 	isDeletion, createsLast bool
 }
 
-func editJSONPath(_ *Call, arguments []datum) (datum, error) {
-	document, err := types.DecodeJSON(arguments[0].Text())
+func editJSONPath(call *Call, arguments []datum) (datum, error) {
+	document, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 	if err != nil {
 		return types.Null, err
 	}
@@ -72,7 +75,7 @@ func editJSONPath(_ *Call, arguments []datum) (datum, error) {
 	edit := jsonEdit{isDeletion: len(arguments) == 2}
 	if !edit.isDeletion {
 		edit.createsLast = getOptional(arguments, 3, types.NewBool(true)).Bool()
-		if edit.replacement, err = types.DecodeJSON(arguments[2].Text()); err != nil {
+		if edit.replacement, err = types.DecodeJSON(arguments[2].Text(), call.Environment.Monitor); err != nil {
 			return types.Null, err
 		}
 	}

@@ -13,7 +13,7 @@ func (r *registry) defineRegexp() {
 	r.define("regexp_like(text, text, text?) bool", liftRegexp(matchPattern, optionFlags))
 	r.define("regexp_count(text, text) int4", liftRegexp(countMatches))
 	r.define("regexp_match(text, text, text?) _text", liftRegexp(findGroups, optionFlags))
-	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags))
+	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags), listingMatches)
 	r.define("regexp_substr(text, text) text", liftRegexp(findSubstring))
 	r.define("regexp_instr(text, text) int4", liftRegexp(findPosition))
 	r.define("regexp_replace(text, text, text, text?) text", liftRegexp(replaceMatches, optionReplacement, optionGlobalFlags))

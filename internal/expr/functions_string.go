@@ -137,9 +137,9 @@ func (r *registry) defineStrings() {
 	r.define("split_part(text, text, int4) text", splitPart, returningSubstring)
 	r.define("replace(text, text, text) text", replaceAll)
 	r.define("translate(text, text, text) text", translateCharacters)
-	r.define("repeat(text, int4) text", func(_ *Call, arguments []datum) (datum, error) {
+	r.define("repeat(text, int4) text", func(call *Call, arguments []datum) (datum, error) {
 		text, count := arguments[0].Text(), int(max(arguments[1].Int(), 0))
-		if err := checkStringLength(len(text) * count); err != nil {
+		if err := call.reserveResult(len(text) * count); err != nil {
 			return types.Null, err
 		}
 		return types.NewString(strings.Repeat(text, count)), nil
@@ -198,7 +198,7 @@ func takeEnd(call *Call, arguments []datum) (datum, error) {
 
 func padString(call *Call, arguments []datum) (datum, error) {
 	length, fill := int(arguments[1].Int()), getOptional(arguments, 2, types.NewString(" ")).Text()
-	if err := checkStringLength(length); err != nil {
+	if err := call.reserveResult(length); err != nil {
 		return types.Null, err
 	}
 	text, _ := types.SplitAtCharacter(arguments[0].Text(), length)
@@ -232,12 +232,12 @@ func splitPart(_ *Call, arguments []datum) (datum, error) {
 	return types.NewString(part), nil
 }
 
-func replaceAll(_ *Call, arguments []datum) (datum, error) {
+func replaceAll(call *Call, arguments []datum) (datum, error) {
 	text, target, replacement := arguments[0].Text(), arguments[1].Text(), arguments[2].Text()
 	if target == "" {
 		return arguments[0], nil
 	}
-	if err := checkStringLength(len(text) + strings.Count(text, target)*(len(replacement)-len(target))); err != nil {
+	if err := call.reserveResult(len(text) + strings.Count(text, target)*(len(replacement)-len(target))); err != nil {
 		return types.Null, err
 	}
 	return types.NewString(strings.ReplaceAll(text, target, replacement)), nil

@@ -75,6 +75,7 @@ func countCharacters(text string) int {
 // returningSubstring gives a kernel to a function whose result is a part of its first argument, and so takes no
 // memory. The kernel applies if the other arguments are constant.
 func returningSubstring(function *Function) {
+	inPlace(function)
 	function.kernel = func(call *Call, arguments []*vector.Vector, result *vector.Vector) bool {
 		for i, argument := range arguments {
 			if argument.IsConstant != (i > 0) {

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tessel/internal/admission"
 	"tessel/internal/console"
 	"tessel/internal/credentials"
-	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/metaclient"
 	"tessel/internal/pgwire"
@@ -28,11 +28,12 @@ import (
 	"tessel/internal/txn"
 )
 
-// The shares of the node's memory limit for one query, for all queries, and for the writes of all transactions.
 const (
-	queryMemoryPercent      = 25
-	allQueriesMemoryPercent = 40
-	writeMemoryPercent      = 50
+	// The shares of the node's memory limit for one query, and for the pool of all connections, statements and
+	// transactions. The rest is for routes, caches and the garbage collector.
+	queryMemoryPercent, poolPercent = 25, 60
+	// poolStallTimeout ends the wait for memory that idle clients hold.
+	poolStallTimeout = 5 * time.Second
 )
 
 // Config holds what a gateway needs from its node.
@@ -45,6 +46,8 @@ type Config struct {
 	FS vfs.FS
 	// MemoryLimit is the node's limit in bytes.
 	MemoryLimit int64
+	// Throttle is nil if the node shares its process.
+	Throttle *admission.Throttle
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
@@ -72,9 +75,11 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	memory := admission.NewMemoryPool(config.MemoryLimit/100*poolPercent, poolStallTimeout)
+	memory.RegisterMetrics(config.Registerer)
 	cluster := system.Cluster{
-		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions,
-		Catalog: catalog.New(config.Meta, config.Router, transactions, config.Logger),
+		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
+		Catalog: catalog.New(config.Meta, config.Router, transactions, memory, config.Logger),
 		Activity: activity.NewTracker(activity.Config{
 			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
@@ -87,13 +92,13 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 
 	engine := session.NewEngine(session.Config{
 		Cluster:            cluster,
-		QueryMemory:        &exec.MemoryPool{Limit: config.MemoryLimit / 100 * allQueriesMemoryPercent},
+		Throttle:           config.Throttle,
 		AllowsCommitFaults: config.AllowsCommitFaults,
 		SpillDirectory:     config.SpillDirectory,
 		QueryMemoryLimit:   config.MemoryLimit / 100 * queryMemoryPercent,
-		WriteMemoryLimit:   config.MemoryLimit / 100 * writeMemoryPercent,
 		Logger:             config.Logger,
 		Registerer:         config.Registerer,
 	})
+	defer engine.Close()
 	return pgwire.NewServer(engine, config.Credentials, config.Logger).Serve(ctx, listener, config.Shutdown)
 }

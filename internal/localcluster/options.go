@@ -12,8 +12,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/pbnjay/memory"
-
 	"tessel/internal/server"
 )
 
@@ -112,13 +110,30 @@ func (c *Cluster) countCoresPerStore() int {
 	return (runtime.GOMAXPROCS(0) + c.Options.StoreCount - 1) / c.Options.StoreCount
 }
 
+// getMemoryLimit returns the --memory-limit of node, in bytes.
+func (c *Cluster) getMemoryLimit(node *Node) int64 {
+	totalMemory := c.Options.MemoryLimit
+	if totalMemory == 0 {
+		totalMemory = server.FindAvailableMemory() / 100 * 70
+	}
+	return max(totalMemory/100*memoryPercentages[node.Role]/int64(c.Options.getNodeCounts()[node.Role]), server.MinMemoryLimit)
+}
+
+// limitProcessors lowers count, a number of processors or query threads of node, to what the memory of a store or a gateway can supply.
+func (c *Cluster) limitProcessors(node *Node, count int) int {
+	if node.Role == RoleMeta {
+		return count
+	}
+	return min(count, server.GetMaxProcessorCount(c.getMemoryLimit(node)))
+}
+
 // getEnvironment limits a store or a meta node to twice a store's share of the cores, unless GOMAXPROCS
 // is set. Go's garbage collector occupies every idle processor, so one node could delay all others.
 func (c *Cluster) getEnvironment(node *Node) []string {
 	if node.Role == RoleGateway {
 		return os.Environ()
 	}
-	processorCount := min(max(2*c.countCoresPerStore(), minProcessorCount), runtime.GOMAXPROCS(0))
+	processorCount := c.limitProcessors(node, min(max(2*c.countCoresPerStore(), minProcessorCount), runtime.GOMAXPROCS(0)))
 	return append([]string{"GOMAXPROCS=" + strconv.Itoa(processorCount)}, os.Environ()...) // The last of duplicates counts.
 }
 
@@ -130,15 +145,10 @@ func (c *Cluster) getArguments(node *Node) []string {
 			metaAddresses = append(metaAddresses, other.Address)
 		}
 	}
-	totalMemory := c.Options.MemoryLimit
-	if totalMemory == 0 {
-		totalMemory = int64(memory.TotalMemory()) / 100 * 70
-	}
-	memoryLimit := totalMemory / 100 * memoryPercentages[node.Role] / int64(c.Options.getNodeCounts()[node.Role])
 	arguments := []string{
 		string(node.Role), "--name", node.Name, "--data-dir", node.DataDir, "--listen", node.Address,
 		"--http-listen", node.getHTTPAddress(), "--join", strings.Join(metaAddresses, ","),
-		"--memory-limit", strconv.FormatInt(max(memoryLimit, server.MinMemoryLimit), 10),
+		"--memory-limit", strconv.FormatInt(c.getMemoryLimit(node), 10),
 	}
 	if node.Role == RoleMeta {
 		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),

@@ -111,6 +111,9 @@ func exchangeSASL[Response pgproto3.FrontendMessage](c *connection, request pgpr
 	if err := c.backend.SetAuthType(authType); err != nil {
 		return response, err
 	}
+	if _, err := c.messages.beginMessage(); err != nil {
+		return response, convertReceiveError(err)
+	}
 	message, err := c.backend.Receive()
 	if err != nil {
 		return response, convertReceiveError(err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"tessel/internal/admission"
 	"tessel/internal/sql/session"
 	"tessel/internal/sqlerror"
 )
@@ -21,12 +22,16 @@ const fatalWriteTimeout = time.Second
 
 // connection is the protocol state of one client.
 type connection struct {
-	server  *Server
-	socket  net.Conn
-	reader  *socketReader
-	backend *pgproto3.Backend
-	output  output
-	session *session.Session
+	server   *Server
+	socket   net.Conn
+	reader   *socketReader
+	messages messageReader
+	backend  *pgproto3.Backend
+	output   output
+	session  *session.Session
+
+	// messageMemory holds the last message.
+	messageMemory admission.MemoryAccount
 
 	// queue holds the statements that were received and have not run. Each has a position in output.
 	queue []session.Request
@@ -80,10 +85,18 @@ func (c *connection) serve(ctx context.Context) (err error) {
 	}
 	defer c.session.Close()
 	c.reader.beforeRead = c.session.DiscardSpareSnapshot
+	c.output.getTimeout = c.session.GetStallTimeout
 	if err := c.server.register(c); err != nil {
 		return err
 	}
 	defer c.server.unregister(c)
+	c.messageMemory.Pool = c.server.engine.GetMemoryPool()
+	defer c.messageMemory.Clear()
+	memory := admission.MemoryAccount{Pool: c.messageMemory.Pool}
+	defer memory.Clear()
+	if err := memory.Resize(connectionBytes); err != nil {
+		return err
+	}
 	defer context.AfterFunc(c.session.Context(), c.interrupt)()
 
 	key := c.session.GetKey()
@@ -130,7 +143,7 @@ func (c *connection) interrupt() {
 // Unless idleTimeout is 0, it bounds the time without input.
 func (c *connection) receiveMessage(idleTimeout time.Duration) (pgproto3.FrontendMessage, error) {
 	c.reader.idleTimeout = idleTimeout
-	message, err := c.backend.Receive()
+	message, err := c.receive()
 	switch {
 	case err == nil:
 		return message, nil

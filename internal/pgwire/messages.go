@@ -42,6 +42,8 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) {
 		c.flushOutput()
 	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
 		// The rest of a COPY that has failed.
+	case *refusedMessage:
+		c.handleRefusal(message)
 	case *pgproto3.FunctionCall:
 		c.reportError(sqlerror.Unsupported("the function call sub-protocol"))
 		c.finishExchange()
@@ -116,6 +118,7 @@ func (c *connection) handleQuery(sql string) {
 	if !c.runQueue(false) {
 		return
 	}
+	c.reader.startWatching()
 	portals, err := c.session.ParseQuery(sql)
 	if err != nil {
 		c.reportError(err)
@@ -179,15 +182,11 @@ func (c *connection) decodeParameters(message *pgproto3.Bind, parameterTypes []t
 	}
 	parameters := make([]types.Datum, len(parameterTypes))
 	for i, data := range message.Parameters {
-		var err error
-		switch {
-		case data == nil:
-		case formats.get(i) == pgproto3.BinaryFormat:
-			parameters[i], err = types.ParseBinary(parameterTypes[i], data)
-		default:
-			parameters[i], err = types.ParseText(parameterTypes[i], string(data), c.session.GetTimeZone())
+		if data == nil {
+			continue
 		}
-		if err != nil {
+		var err error
+		if parameters[i], err = c.session.DecodeParameter(parameterTypes[i], data, formats.get(i) == pgproto3.BinaryFormat); err != nil {
 			return nil, sqlerror.From(err).WithContext("parameter $%d", i+1)
 		}
 		c.queuedBytes += len(data)

@@ -1,9 +1,10 @@
 package pgwire
 
 import (
-	"io"
+	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
@@ -21,9 +22,11 @@ const (
 // output holds the responses that have not been sent. In wire order, they are the
 // preceding and then the own bytes of each result, and finally tail.
 type output struct {
-	socket  io.Writer
-	results []*result
-	tail    []byte
+	socket net.Conn
+	// getTimeout is nil, or returns how long a write may wait, or 0 for no limit.
+	getTimeout func() time.Duration
+	results    []*result
+	tail       []byte
 	// resultBytes is the total length of the results' preceding and own bytes.
 	resultBytes int
 	freeBuffers [][]byte
@@ -80,8 +83,19 @@ func (o *output) flush() error {
 // flushThrough sends the responses up to what r holds so far. r may add more.
 func (o *output) flushThrough(r *result) error {
 	o.gatherResults(slices.Index(o.results, r))
+	var longRow []byte
+	if len(r.own) > 2*flushThresholdBytes {
+		// A long row is not copied again, and its buffer is not kept.
+		longRow = r.own
+		r.setOwn(nil)
+	}
 	o.gatherResult(r)
 	o.write()
+	if longRow != nil {
+		o.writeBuffer = longRow
+		o.write()
+		o.writeBuffer = nil
+	}
 	return o.err
 }
 
@@ -108,6 +122,13 @@ func (o *output) gatherResult(r *result) {
 
 func (o *output) write() {
 	if o.err == nil && len(o.writeBuffer) > 0 {
+		if o.getTimeout != nil {
+			if timeout := o.getTimeout(); timeout > 0 {
+				// SetWriteDeadline fails only on a closed socket, whose Write fails too.
+				_ = o.socket.SetWriteDeadline(time.Now().Add(timeout))
+				defer func() { _ = o.socket.SetWriteDeadline(time.Time{}) }()
+			}
+		}
 		if _, err := o.socket.Write(o.writeBuffer); err != nil {
 			o.err = sqlerror.Wrap(sqlerror.ConnectionFailure, err)
 		}

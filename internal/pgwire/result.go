@@ -236,7 +236,7 @@ func (r *copyReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *copyReader) receiveMessage() error {
-	message, err := r.connection.receiveMessage(0)
+	message, err := r.connection.receiveMessage(r.connection.session.GetStallTimeout())
 	if err != nil {
 		return err
 	}
@@ -246,6 +246,8 @@ func (r *copyReader) receiveMessage() error {
 	case *pgproto3.CopyDone:
 		r.connection.reader.startWatching()
 		return io.EOF
+	case *refusedMessage:
+		return message.err
 	case *pgproto3.CopyFail:
 		return sqlerror.New(sqlerror.QueryCanceled, "COPY from stdin failed: %s", message.Message)
 	case *pgproto3.Flush, *pgproto3.Sync:

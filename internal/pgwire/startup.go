@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -53,7 +54,8 @@ func (c *connection) startSession(ctx context.Context) error {
 // which were sent before a TLS handshake cannot pass for encrypted ones.
 func (c *connection) useSocket(socket net.Conn) {
 	c.socket, c.reader.socket, c.output.socket = socket, socket, socket
-	c.backend = pgproto3.NewBackend(c.reader, socket)
+	c.messages = messageReader{input: bufio.NewReaderSize(c.reader, inputBufferBytes)}
+	c.backend = pgproto3.NewBackend(&c.messages, socket)
 	c.backend.SetMaxBodyLen(maxStartupMessageBytes)
 }
 
@@ -98,6 +100,7 @@ func (c *connection) receiveStartupMessage() (pgproto3.FrontendMessage, error) {
 		binary.BigEndian.PutUint32(header[4:], pgproto3.ProtocolVersion32)
 	}
 	c.reader.unread(header)
+	c.messages.remainingBytes = max(int(binary.BigEndian.Uint32(header)), startupHeaderBytes)
 	return c.backend.ReceiveStartupMessage()
 }
 

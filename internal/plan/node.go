@@ -227,6 +227,26 @@ func (n *Node) IsSerializable() bool {
 	return !slices.ContainsFunc(n.ListExpressions(), func(e *expr.Expr) bool { return !e.IsSerializable() })
 }
 
+// CountVectorNodes sums expr.Expr.CountVectorNodes over the subtree of n, which may be nil, without the
+// fragments that only stores run.
+func (n *Node) CountVectorNodes() (count int) {
+	if n == nil {
+		return 0
+	}
+	if n.Scan != nil {
+		count = n.Scan.Filter.CountVectorNodes()
+	}
+	for _, e := range n.ListExpressions() {
+		count += e.CountVectorNodes()
+	}
+	for i, input := range n.Inputs {
+		if n.Kind != KindGather || i > 0 {
+			count += input.CountVectorNodes()
+		}
+	}
+	return count
+}
+
 // ListExpressions returns the expressions that n evaluates for each input row. Some may be nil.
 func (n *Node) ListExpressions() []*expr.Expr {
 	expressions := append(slices.Concat(n.Expressions, ListSortExpressions(n.SortKeys)), n.Filter)

@@ -43,9 +43,11 @@ type FragmentRequest struct {
 	// The size of the output, in bytes, at which the page ends.
 	PageSize int64 `protobuf:"varint,20,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Makes the store a coordinator: it sends the request on to these stores, and combines their pages.
-	Assignments   []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Assignments []*Assignment `protobuf:"bytes,21,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	// An earlier response has reported has_large_output.
+	HasLargeOutput bool `protobuf:"varint,22,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FragmentRequest) Reset() {
@@ -160,6 +162,13 @@ func (x *FragmentRequest) GetAssignments() []*Assignment {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *FragmentRequest) GetHasLargeOutput() bool {
+	if x != nil {
+		return x.HasLargeOutput
+	}
+	return false
 }
 
 // Assignment is the packed spans that a coordinator requests from one store.
@@ -370,9 +379,11 @@ type FragmentResponse struct {
 	Error      *QueryError         `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
 	Statistics *FragmentStatistics `protobuf:"bytes,5,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// If set, the page has no rows, and the store retains them.
-	Output        *RetainedOutput `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Output *RetainedOutput `protobuf:"bytes,6,opt,name=output,proto3" json:"output,omitempty"`
+	// The output of one column segment has exceeded a page by far, so the store has read a few rows at a time.
+	HasLargeOutput bool `protobuf:"varint,7,opt,name=has_large_output,json=hasLargeOutput,proto3" json:"has_large_output,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FragmentResponse) Reset() {
@@ -445,6 +456,13 @@ func (x *FragmentResponse) GetOutput() *RetainedOutput {
 		return x.Output
 	}
 	return nil
+}
+
+func (x *FragmentResponse) GetHasLargeOutput() bool {
+	if x != nil {
+		return x.HasLargeOutput
+	}
+	return false
 }
 
 // QueryError is an error with a SQLSTATE.
@@ -651,7 +669,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xd1\x03\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xfb\x03\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -666,7 +684,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\vmay_decline\x18\t \x01(\bR\n" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +
-	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\"=\n" +
+	"\vassignments\x18\x15 \x03(\v2\x12.tessel.AssignmentR\vassignments\x12(\n" +
+	"\x10has_large_output\x18\x16 \x01(\bR\x0ehasLargeOutput\"=\n" +
 	"\n" +
 	"Assignment\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x14\n" +
@@ -681,7 +700,7 @@ const file_fragment_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\x9a\x02\n" +
+	"is_deleted\x18\x03 \x01(\bR\tisDeleted\"\xc4\x02\n" +
 	"\x10FragmentResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12)\n" +
 	"\x10covered_checksum\x18\x02 \x01(\x06R\x0fcoveredChecksum\x121\n" +
@@ -692,7 +711,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\x05 \x01(\v2\x1a.tessel.FragmentStatisticsR\n" +
 	"statistics\x12.\n" +
-	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\"f\n" +
+	"\x06output\x18\x06 \x01(\v2\x16.tessel.RetainedOutputR\x06output\x12(\n" +
+	"\x10has_large_output\x18\a \x01(\bR\x0ehasLargeOutput\"f\n" +
 	"\n" +
 	"QueryError\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +

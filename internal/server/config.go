@@ -129,7 +129,9 @@ func (c *Config) complete(role protocol.NodeRole) error {
 		c.Network = transport.TCP{}
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
-	c.MemoryLimit = cmp.Or(c.MemoryLimit, findDefaultMemoryLimit())
+	if c.MemoryLimit == 0 {
+		c.MemoryLimit = max(FindAvailableMemory()/2, MinMemoryLimit)
+	}
 	c.RegionSize = cmp.Or(c.RegionSize, DefaultRegionSize)
 	c.Retention = cmp.Or(c.Retention, DefaultRetention)
 	c.StoreDownTime = cmp.Or(c.StoreDownTime, DefaultStoreDownTime)

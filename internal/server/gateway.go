@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"tessel/internal/admission"
+	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/gateway"
 	"tessel/internal/membership"
@@ -50,10 +52,14 @@ func startGateway(ctx context.Context, node *node) error {
 	if config.DataDir != "" {
 		spillDirectory = &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit}
 	}
+	var throttle *admission.Throttle
+	if node.ownsProcess() {
+		throttle = admission.NewThrottle(exec.GetMaxWorkerCount())
+	}
 	return gateway.Serve(ctx, gateway.Config{
 		Shutdown: pgwire.Shutdown{Start: stopping, Delay: config.ShutdownDelay}, FS: config.FS, GroupLimits: config.GroupLimits,
 		SpillDirectory: spillDirectory, Credentials: config.Credentials, AllowsCommitFaults: config.AllowsCommitFaults,
 		AdminHandlers: &node.adminHandlers, Version: config.Version, Node: node.description, SlowQueryThreshold: config.SlowQueryThreshold,
-		Meta: node.meta, Router: router, MemoryLimit: config.MemoryLimit, Logger: config.Logger, Registerer: node.registry,
+		Meta: node.meta, Router: router, MemoryLimit: node.getDivisibleMemory(), Throttle: throttle, Logger: config.Logger, Registerer: node.registry,
 	}, node.listener)
 }

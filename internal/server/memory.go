@@ -1,15 +1,16 @@
 package server
 
 import (
-	"fmt"
 	"os"
 	"runtime"
 	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
-	// fallbackMemoryLimit is the default on a system that does not report its memory.
-	fallbackMemoryLimit = 4 << 30
+	// fallbackMemorySize is assumed of a system that does not report its memory.
+	fallbackMemorySize = 8 << 30
 	// gcPercent trades memory for CPU time. The soft limit makes collections more frequent as needed.
 	gcPercent = 300
 	// The ballast is a sixteenth of the heap's limit, and at most maxBallastBytes.
@@ -19,27 +20,35 @@ const (
 	maxGatewayBallastBytes = 1 << 30
 	// heapPaddingBytes exceeds every free range within the heap of a starting node.
 	heapPaddingBytes = 16 << 20
+	// bytesPerProcessor is the memory limit that a store or gateway needs for each processor. The numbers of workers that
+	// decode pages, build segments, apply entries and compact follow GOMAXPROCS, and their buffers are outside the pool.
+	bytesPerProcessor = 160 << 20
+	// overheadBytes is the memory of a process that no share covers and that does not shrink with the limit: the executable,
+	// and the buffers of segment builds, apply batches and arriving pages. It takes at most 1/overheadDivisor of the limit.
+	overheadBytes, overheadDivisor = 160 << 20, 3
 )
 
-// findDefaultMemoryLimit returns half of the memory of the machine or of the process's control group.
-func findDefaultMemoryLimit() int64 {
-	kibibyteCount, ok := scanFile("/proc/meminfo", "MemTotal: %d")
-	if !ok {
-		return fallbackMemoryLimit
+// FindAvailableMemory returns the bytes of the machine, or the lowest limit of the process's control group and its ancestors.
+func FindAvailableMemory() int64 {
+	available := int64(fallbackMemorySize)
+	if size, err := memlimit.FromSystem(); err == nil {
+		available = int64(size)
 	}
-	available := kibibyteCount << 10
-	if groupLimit, ok := scanFile("/sys/fs/cgroup/memory.max", "%d"); ok {
-		available = min(available, groupLimit)
+	// An error means that the process has no control group, or that none has a limit.
+	if groupLimit, err := memlimit.FromCgroup(); err == nil {
+		available = int64(min(uint64(available), groupLimit))
 	}
-	return max(available/2, MinMemoryLimit)
+	return available
 }
 
-func scanFile(path, format string) (value int64, ok bool) {
-	content, err := os.ReadFile(path)
-	if err == nil {
-		_, err = fmt.Sscanf(string(content), format, &value)
+// GetMaxProcessorCount returns the highest GOMAXPROCS with which a store or gateway stays within limitBytes.
+func GetMaxProcessorCount(limitBytes int64) int { return int(max(limitBytes/bytesPerProcessor, 2)) }
+
+// limitProcessors lowers GOMAXPROCS to what limitBytes can supply, unless the variable sets it.
+func limitProcessors(limitBytes int64) {
+	if count := GetMaxProcessorCount(limitBytes); count < runtime.GOMAXPROCS(0) && os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(count)
 	}
-	return value, err == nil
 }
 
 // limitHeap configures the garbage collector of the process, except for what GOGC and GOMEMLIMIT set.

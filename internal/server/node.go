@@ -20,6 +20,7 @@ import (
 	"tessel/internal/membership"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/server/malloc"
 	"tessel/internal/transport"
 )
 
@@ -59,6 +60,9 @@ func runNode(ctx context.Context, config Config, role protocol.NodeRole, start f
 	}
 	tasks, runCtx := errgroup.WithContext(context.WithoutCancel(ctx))
 	running := &node{config: config, registry: config.NewRegistry(), tasks: tasks}
+	if role != protocol.NodeRole_NODE_ROLE_META && running.ownsProcess() {
+		limitProcessors(config.MemoryLimit)
+	}
 	tasks.Go(func() error {
 		if err := running.open(runCtx, role); err != nil {
 			return err
@@ -177,16 +181,29 @@ func (n *node) checkReadiness() error {
 // ownsProcess reports whether the node may change settings of the Go runtime. One on an in-memory network shares its process.
 func (n *node) ownsProcess() bool { return n.config.Network == (transport.TCP{}) }
 
+// getDivisibleMemory returns the bytes of the memory limit that the node divides among its caches and pools.
+func (n *node) getDivisibleMemory() int64 {
+	if !n.ownsProcess() {
+		return n.config.MemoryLimit
+	}
+	return n.config.MemoryLimit - min(overheadBytes, n.config.MemoryLimit/overheadDivisor)
+}
+
 // limitHeap gives the Go heap what the memory limit leaves beside the engine's cache, which Pebble
 // allocates outside the heap.
 func (n *node) limitHeap(ctx context.Context, cacheBytes int64) {
 	if n.ownsProcess() {
+		malloc.FixThresholds()
 		ballastLimitBytes := int64(maxBallastBytes)
 		if n.description.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			ballastLimitBytes = maxGatewayBallastBytes
 		}
 		ballast, advised, adviceErr := limitHeap(n.config.MemoryLimit-cacheBytes, ballastLimitBytes)
 		n.addCleanup(func() { runtime.KeepAlive(ballast) })
+		if os.Getenv("GOMEMLIMIT") == "" {
+			limiter := heapLimiter{limitBytes: n.config.MemoryLimit, maxHeapBytes: n.config.MemoryLimit - cacheBytes, ballastBytes: int64(len(ballast))}
+			n.tasks.Go(func() error { return limiter.run(ctx) })
+		}
 		if adviceErr != nil {
 			n.config.Logger.Debug("the heap gets no huge pages", "cause", adviceErr)
 			return

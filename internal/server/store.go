@@ -3,7 +3,9 @@ package server
 import (
 	"cmp"
 	"context"
+	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec/spill"
 	"tessel/internal/membership"
 	"tessel/internal/mvcc"
@@ -17,7 +19,7 @@ import (
 	"tessel/internal/store/fragment"
 )
 
-// The shares of a store's memory limit. The rest is for Raft, locks and the garbage collector.
+// The shares of getDivisibleMemory. The rest is for Raft, locks and the garbage collector.
 const (
 	engineCachePercent = 25
 	exchangePercent    = 5
@@ -25,14 +27,17 @@ const (
 	segmentPercent     = 35
 )
 
+// storeStallTimeout is long, because no client can keep a store's memory: each request ends by itself.
+const storeStallTimeout = time.Minute
+
 // RunStore runs a store until ctx ends or the node fails.
 func RunStore(ctx context.Context, config Config) error {
 	return runNodeWithDisk(ctx, config, protocol.NodeRole_NODE_ROLE_STORE, startStore)
 }
 
 func startStore(ctx context.Context, node *node) error {
-	config := node.config
-	engine, member, err := node.openEngine(ctx, config.MemoryLimit/100*engineCachePercent, mvcc.NewComparer())
+	config, divisibleBytes := node.config, node.getDivisibleMemory()
+	engine, member, err := node.openEngine(ctx, divisibleBytes/100*engineCachePercent, mvcc.NewComparer())
 	if err != nil {
 		return err
 	}
@@ -50,13 +55,15 @@ func startStore(ctx context.Context, node *node) error {
 		DB:          engine.DB,
 		FS:          node.newReservingFS(),
 		Directory:   node.getPath(segmentDirectory),
-		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, config.MemoryLimit/100*segmentPercent),
+		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
 		Logger:      config.Logger,
 		Registerer:  node.registry,
 	})
 	if err != nil {
 		return err
 	}
+	memory := admission.NewMemoryPool(divisibleBytes/100*queryPercent, storeStallTimeout)
+	memory.RegisterMetrics(node.registry)
 	regions, err := store.Open(store.Config{
 		NodeID:           node.description.ID(),
 		Address:          node.description.Address,
@@ -76,6 +83,7 @@ func startStore(ctx context.Context, node *node) error {
 			return member.RecordCounter(callCtx)
 		},
 		IsCounterUnverified: joined.IsCounterUnverified,
+		Memory:              memory,
 		Observer:            segments,
 		Registerer:          node.registry,
 		Logger:              config.Logger,
@@ -90,8 +98,8 @@ func startStore(ctx context.Context, node *node) error {
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
 		Scheduler:         node.startScheduler(),
-		QueryMemoryLimit:  config.MemoryLimit / 100 * queryPercent,
-		OutputMemoryLimit: config.MemoryLimit / 100 * exchangePercent,
+		Memory:            memory,
+		OutputMemoryLimit: divisibleBytes / 100 * exchangePercent,
 		SpillDirectory:    &spill.Directory{FS: node.newReservingFS(), Path: config.DataDir, Limit: spillLimit},
 	})
 	export.Register(server, regions, node.newReservingFS())

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -36,7 +38,33 @@ func (s *Store) rejectFrom(result *ReadResult, viewIndex int, startKey keys.Key)
 	return s.newRejection(spans)
 }
 
-func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsRequest) (response *protocol.RowsResponse, err error) {
+// A response above maxUnchargedResponseBytes reserves largeResponseBytes, which allows for the growth of its buffer.
+const maxUnchargedResponseBytes, largeResponseBytes = 64 << 10, 2 * maxResponseBytes
+
+var errResponseNotReserved = errors.New("the response must wait for memory")
+
+func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsRequest) (*protocol.RowsResponse, error) {
+	var memory *admission.MemoryAccount
+	var demand admission.Demand
+	response, err := s.readRows(ctx, request, func() bool {
+		memory = &admission.MemoryAccount{Pool: s.memory}
+		demand = admission.Demand{SizeBytes: min(largeResponseBytes, s.memory.GetLimit()/2), StartTime: time.Now()}
+		return memory.TryReserve(demand)
+	})
+	if errors.Is(err, errResponseNotReserved) {
+		// The first attempt has closed its iterator, so the wait holds no block of the engine.
+		if err = memory.Reserve(ctx, demand); err == nil {
+			response, err = s.readRows(ctx, request, nil)
+		}
+	}
+	if memory != nil {
+		memory.HoldUntil(ctx, int64(cap(response.GetRows())))
+	}
+	return response, err
+}
+
+// readRows calls tryReserve, unless that is nil, before its response becomes large.
+func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, tryReserve func() bool) (response *protocol.RowsResponse, err error) {
 	spans, err := decodeSpans(request.GetSpans())
 	if err != nil {
 		return nil, err
@@ -68,6 +96,12 @@ func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsReques
 				response.Rejection = s.rejectFrom(result, i, bytes.Clone(iterator.Key()))
 				return response, nil
 			}
+			if tryReserve != nil && len(response.Rows)+len(iterator.Value()) > maxUnchargedResponseBytes {
+				if !tryReserve() {
+					return nil, errResponseNotReserved
+				}
+				tryReserve = nil
+			}
 			response.Rows = mvcc.AppendMutation(response.Rows, mvcc.Mutation{Key: iterator.Key(), Value: iterator.Value()})
 		}
 		if err := iterator.Err(); err != nil {
@@ -77,22 +111,27 @@ func (s *Store) handleReadRows(ctx context.Context, request *protocol.RowsReques
 	return response, nil
 }
 
+// lockPageSize is the number of locks after which a LocksResponse rejects the rest of its spans.
+const lockPageSize = 4096
+
 func (s *Store) handleListLocks(ctx context.Context, request *protocol.LocksRequest) (*protocol.LocksResponse, error) {
 	result, err := s.takeLockViews(ctx, request.GetReadTs(), request.GetSpans())
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.LocksResponse{Rejection: result.Rejection}
-	sizeBytes := 0
 	for i, view := range result.Views {
-		if sizeBytes >= maxResponseBytes {
+		if len(response.Locks) >= lockPageSize {
 			response.Rejection = s.rejectFrom(result, i, keys.Min)
 			break
 		}
-		view.View.VisitLocks(func(key keys.Key, holder mvcc.Transaction) {
+		resumeKey := view.View.VisitFirstLocks(lockPageSize, func(key keys.Key, holder mvcc.Transaction) {
 			response.Locks = append(response.Locks, &protocol.LockInfo{Key: key, StartTs: uint64(holder.StartTS), PrimaryKey: holder.PrimaryKey})
-			sizeBytes += len(key) + len(holder.PrimaryKey)
 		})
+		if resumeKey != nil {
+			response.Rejection = s.rejectFrom(result, i, resumeKey)
+			break
+		}
 	}
 	return response, result.Close()
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
@@ -32,6 +33,8 @@ type Config struct {
 	Client *transport.Client
 	Meta   *metaclient.Client
 	Router *routing.Router
+	// Memory is charged for large responses.
+	Memory *admission.MemoryPool
 	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
 	IsCounterUnverified bool
 	FirstNewRegionID    protocol.RegionID
@@ -49,6 +52,7 @@ type Store struct {
 	host             *replication.Host
 	engine           *storage.Engine
 	bulkSlots        syncutil.Semaphore
+	memory           *admission.MemoryPool
 	rows             *mvcc.Engine
 	meta             *metaclient.Client
 	transactions     *txn.Client
@@ -145,6 +149,7 @@ func Open(config Config) (*Store, error) {
 		host:         host,
 		engine:       config.Engine,
 		bulkSlots:    newBulkSlots(),
+		memory:       config.Memory,
 		rows:         rows,
 		meta:         config.Meta,
 		transactions: txn.NewClient(config.Meta, config.Router, txn.GroupLimits{}, config.Logger, nil),

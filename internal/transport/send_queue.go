@@ -13,6 +13,9 @@ import (
 const (
 	// maxQueuedBytes is the size at which a send queue stops accepting frames.
 	maxQueuedBytes = 64 << 20
+	// A response of minLargeResponseBytes waits from maxQueuedResponseBytes on. Its handler's memory is
+	// accounted for until then, and small responses pass it.
+	minLargeResponseBytes, maxQueuedResponseBytes = 64 << 10, 2 << 20
 	// retainedBufferSize is the capacity of the largest buffer that a connection keeps for reuse.
 	retainedBufferSize = 1 << 20
 )
@@ -40,10 +43,14 @@ func (q *sendQueue) tryPush(header frameHeader, payload encoder) (drained <-chan
 	if size > MaxMessageSize {
 		return nil, fmt.Errorf("message of %d bytes exceeds the limit of %d", size, MaxMessageSize)
 	}
+	limit := maxQueuedBytes
+	if header.kind == frameResponse && size >= minLargeResponseBytes {
+		limit = maxQueuedResponseBytes
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	// Frames without a payload always fit: their number is bounded by the calls in flight.
-	if size > 0 && len(q.frames) >= maxQueuedBytes {
+	if size > 0 && len(q.frames) >= limit {
 		if q.drained == nil {
 			q.drained = make(chan struct{})
 		}

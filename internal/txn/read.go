@@ -2,7 +2,6 @@ package txn
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/transport"
 )
 
 // readRows returns the stored rows of spans, which may overlap, in key order.
@@ -43,6 +41,11 @@ func (t *Transaction) requestRows(ctx context.Context, spans []keys.Span, change
 		if response.GetIsTooOld() {
 			return nil, &SnapshotTooOldError{Timestamp: t.GetStatementTS()}
 		}
+		if t.ReadMemory != nil {
+			if err := t.ReadMemory.Add(int64(len(response.GetRows()))); err != nil {
+				return nil, err
+			}
+		}
 		list, err := mvcc.ParseMutationList(response.GetRows())
 		if err != nil {
 			return nil, err
@@ -66,39 +69,4 @@ func (c *Client) acceptRejection(rejection *protocol.ReadRejection) []keys.Span 
 	}
 	c.router.UpdateRoutes(rejection.GetRoutes())
 	return protocol.KeySpans(rejection.GetSpans())
-}
-
-// Lock is an unresolved write of a transaction that is committing, or whose gateway has failed.
-type Lock struct {
-	mvcc.Transaction
-	Key keys.Key
-}
-
-// ListLocks returns the locks in span with start_ts <= readTS, in key order. It resolves none.
-// readTS must not be above the oracle's last timestamp.
-func (c *Client) ListLocks(ctx context.Context, span keys.Span, readTS protocol.Timestamp) ([]Lock, error) {
-	return c.listLocks(ctx, protocol.StoreListLocks, span, readTS)
-}
-
-func (c *Client) listLocks(
-	ctx context.Context, method transport.Method[protocol.LocksRequest, protocol.LocksResponse], span keys.Span, readTS protocol.Timestamp,
-) ([]Lock, error) {
-	var mutex sync.Mutex
-	var locks []Lock
-	err := c.router.DispatchSpans(ctx, toLeader, []keys.Span{span}, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-		request := &protocol.LocksRequest{ReadTs: uint64(readTS), Spans: protocol.NewSpans(batch.Spans)}
-		response, err := routing.Call(ctx, batch.Store, method, request)
-		if err != nil {
-			return nil, err
-		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, lock := range response.GetLocks() {
-			holder := mvcc.Transaction{StartTS: protocol.Timestamp(lock.GetStartTs()), PrimaryKey: lock.GetPrimaryKey()}
-			locks = append(locks, Lock{Transaction: holder, Key: lock.GetKey()})
-		}
-		return c.acceptRejection(response.GetRejection()), nil
-	})
-	slices.SortFunc(locks, func(a, b Lock) int { return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.StartTS, b.StartTS)) })
-	return locks, err
 }

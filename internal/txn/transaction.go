@@ -4,7 +4,9 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/mvcc"
@@ -16,6 +18,8 @@ import (
 type Transaction struct {
 	// ReplicaRead selects the replicas that serve Get, BatchGet and Scan.
 	ReplicaRead protocol.ReplicaRead
+	// ReadMemory, if not nil, is charged for the rows that they receive. Its owner clears it.
+	ReadMemory *admission.MemoryAccount
 
 	attempt
 	client *Client
@@ -74,8 +78,15 @@ func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
 // HasWrites reports whether Commit has anything to write.
 func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
 
-// GetWriteBytes returns the memory that the buffered writes take.
-func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
+// EstimateMemory returns the bytes that the buffered writes take until the commit has ended.
+func (t *Transaction) EstimateMemory() int {
+	if t.buffer.mutations == nil {
+		return 0
+	}
+	// A mutation is in a node of the B-tree, which is about two thirds full, and in the commit's list.
+	const mutationBytes = 5 * int(unsafe.Sizeof(mvcc.Mutation{})) / 2
+	return t.buffer.sizeBytes + t.buffer.mutations.Len()*(mutationBytes-mvcc.Mutation{}.GetChargedSize())
+}
 
 // Close discards the buffered writes. It sends no message, and does nothing after Commit.
 func (t *Transaction) Close() {

@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"strings"
 	"time"
 
@@ -26,7 +27,8 @@ func newMultidimensionalError() error {
 	return sqlerror.Unsupported("an array with several dimensions or explicit bounds")
 }
 
-func parseArray(t Type, text string, zone *time.Location) (Datum, error) {
+func parseArray(t Type, text string, zone *time.Location, monitor Monitor) (Datum, error) {
+	meter := parseMeter{monitor: monitor}
 	body, hasOpeningBrace := strings.CutPrefix(trimSpace(text), "{")
 	if strings.HasPrefix(trimSpace(body), "{") || (strings.HasPrefix(body, "[") && strings.Contains(body, "]={")) {
 		return Null, newMultidimensionalError()
@@ -35,6 +37,9 @@ func parseArray(t Type, text string, zone *time.Location) (Datum, error) {
 	var elements []Datum
 	isValid := hasOpeningBrace && hasClosingBrace
 	for hasMore := trimSpace(body) != ""; isValid && hasMore; {
+		if err := meter.addElement(0, 0); err != nil {
+			return Null, err
+		}
 		var element Datum
 		element, body, isValid = cutArrayElement(trimSpace(body))
 		elements = append(elements, element)
@@ -43,9 +48,17 @@ func parseArray(t Type, text string, zone *time.Location) (Datum, error) {
 	if !isValid || trimSpace(body) != "" {
 		return Null, sqlerror.New(sqlerror.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
 	}
-	return MapElements(NewArray(elements), func(element Datum) (Datum, error) {
-		return parseUnmodifiedText(t.Element(), element.text, zone)
-	})
+	for i, element := range elements {
+		if element.IsNull() {
+			continue
+		}
+		parsed, err := parseUnmodifiedText(t.Element(), element.text, zone, monitor)
+		if err = cmp.Or(err, meter.addElement(len(element.text), len(parsed.text))); err != nil {
+			return Null, err
+		}
+		elements[i] = parsed
+	}
+	return NewArray(elements), nil
 }
 
 // cutArrayElement consumes one quoted or unquoted element, as a string or NULL.

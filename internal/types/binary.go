@@ -1,6 +1,7 @@
 package types
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/big"
@@ -24,6 +25,7 @@ const (
 type binaryReader struct {
 	data      []byte
 	isInvalid bool
+	meter     parseMeter
 }
 
 func (r *binaryReader) readBytes(length int64) []byte {
@@ -51,8 +53,11 @@ func appendInt(buffer []byte, value int64, size int16) []byte {
 
 // ParseBinary parses PostgreSQL's binary format and applies the modifier of t.
 // The result shares no memory with data.
-func ParseBinary(t Type, data []byte) (Datum, error) {
-	reader := binaryReader{data: data}
+func ParseBinary(t Type, data []byte) (Datum, error) { return ParseMonitoredBinary(t, data, nil) }
+
+// ParseMonitoredBinary is the counterpart of ParseMonitoredText.
+func ParseMonitoredBinary(t Type, data []byte, monitor Monitor) (Datum, error) {
+	reader := binaryReader{data: data, meter: parseMeter{monitor: monitor}}
 	d, err := reader.readDatum(t)
 	if err != nil {
 		return Null, err
@@ -82,7 +87,7 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 	case KindUUID:
 		return NewString(string(r.readBytes(uuidLength))), nil
 	case KindInternalChar:
-		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), nil)
+		return parseUnmodifiedText(t, strings.TrimSuffix(string(r.readBytes(1)), "\x00"), nil, nil)
 	case KindJSONB:
 		if r.readInt(1) != jsonbBinaryVersion {
 			r.isInvalid = true
@@ -93,7 +98,7 @@ func (r *binaryReader) readDatum(t Type) (Datum, error) {
 	if t.Kind == KindBytea {
 		return NewString(text), nil
 	}
-	return parseUnmodifiedText(t, text, nil)
+	return parseUnmodifiedText(t, text, nil, r.meter.monitor)
 }
 
 func checkBinaryInt(t Type, value int64) (d Datum, err error) {
@@ -166,7 +171,8 @@ func (r *binaryReader) readArray(elementType Type) (Datum, error) {
 		element := Null
 		if size := r.readInt(4); size != -1 {
 			var err error
-			if element, err = ParseBinary(elementType, r.readBytes(size)); err != nil {
+			element, err = ParseMonitoredBinary(elementType, r.readBytes(size), r.meter.monitor)
+			if err = cmp.Or(err, r.meter.addElement(int(size), len(element.text))); err != nil {
 				return Null, err
 			}
 		}

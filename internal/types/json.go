@@ -14,11 +14,11 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-func parseJSON(t Type, text string) (Datum, error) {
+func parseJSON(t Type, text string, monitor Monitor) (Datum, error) {
 	if t.Kind == KindJSON {
 		return NewString(text), checkJSONSyntax(text)
 	}
-	value, err := DecodeJSON(text)
+	value, err := DecodeJSON(text, monitor)
 	if err != nil {
 		return Null, err
 	}
@@ -61,18 +61,21 @@ func parseCodeUnit(text string) rune {
 	return rune(unit)
 }
 
-// DecodeJSON parses text into nil, bool, string, Numeric, []any and map[string]any.
-func DecodeJSON(text string) (any, error) {
+// DecodeJSON parses text into nil, bool, string, Numeric, []any and map[string]any. monitor may be nil.
+func DecodeJSON(text string, monitor Monitor) (any, error) {
 	if err := checkJSONSyntax(text); err != nil {
 		return nil, err
 	}
-	decoder := jsonDecoder{remaining: text}
+	decoder := jsonDecoder{remaining: text, meter: parseMeter{monitor: monitor}}
 	return decoder.decodeValue()
 }
 
 // jsonDecoder reads valid JSON, whose nesting json.Valid has also bounded. It
 // avoids the buffers and the reflection of encoding/json.
-type jsonDecoder struct{ remaining string }
+type jsonDecoder struct {
+	remaining string
+	meter     parseMeter
+}
 
 // peek returns the first byte of the next token that is not a comma or a colon.
 func (d *jsonDecoder) peek() byte {
@@ -90,7 +93,7 @@ func (d *jsonDecoder) take(length int) (token string) {
 // decodeMembers calls decodeMember for each member of the array or object that starts here.
 func (d *jsonDecoder) decodeMembers(decodeMember func() error) error {
 	for d.take(1); d.peek() != ']' && d.peek() != '}'; {
-		if err := decodeMember(); err != nil {
+		if err := cmp.Or(decodeMember(), d.meter.addElement(0, 0)); err != nil {
 			return err
 		}
 	}
@@ -130,7 +133,9 @@ func (d *jsonDecoder) decodeValue() (any, error) {
 	case "true", "false":
 		return token == "true", nil
 	default:
-		return ParseNumeric(token)
+		number, err := ParseNumeric(token)
+		// A byte of the magnitude has at most 2.5 digits.
+		return number, cmp.Or(err, d.meter.addElement(len(token), max(len(number.magnitude)*5/2, number.Scale())))
 	}
 }
 

@@ -18,19 +18,24 @@ import (
 // string result shares memory with text. zone, which is nil for UTC, applies to
 // a timestamptz without an offset.
 func ParseText(t Type, text string, zone *time.Location) (Datum, error) {
-	d, err := parseUnmodifiedText(t, text, zone)
+	return ParseMonitoredText(t, text, zone, nil)
+}
+
+// ParseMonitoredText is ParseText, except that monitor, which may be nil, can end the parsing of an array or a JSON document.
+func ParseMonitoredText(t Type, text string, zone *time.Location, monitor Monitor) (Datum, error) {
+	d, err := parseUnmodifiedText(t, text, zone, monitor)
 	if err != nil {
 		return Null, err
 	}
 	return ApplyModifier(t, d, false)
 }
 
-func parseUnmodifiedText(t Type, text string, zone *time.Location) (Datum, error) {
+func parseUnmodifiedText(t Type, text string, zone *time.Location, monitor Monitor) (Datum, error) {
 	if t == Int2Vector {
 		text = "{" + strings.Join(strings.Fields(text), ",") + "}"
 	}
 	if t.IsArray {
-		return parseArray(t, text, zone)
+		return parseArray(t, text, zone, monitor)
 	}
 	switch t.Kind {
 	case KindBool:
@@ -68,7 +73,7 @@ func parseUnmodifiedText(t Type, text string, zone *time.Location) (Datum, error
 	}
 	switch t.Kind {
 	case KindJSON, KindJSONB:
-		return parseJSON(t, text)
+		return parseJSON(t, text, monitor)
 	case KindChar:
 		text = strings.TrimRight(text, " ")
 	case KindName:

@@ -113,12 +113,3 @@ func (b *Batch) Slice(start, end int) *Batch {
 	}
 	return view
 }
-
-// MemorySize estimates the bytes that b references, without shared dictionaries.
-func (b *Batch) MemorySize() int64 {
-	var size int64
-	for _, column := range b.Columns {
-		size += column.MemorySize()
-	}
-	return size
-}

@@ -1,8 +1,6 @@
 package vector
 
 import (
-	"unsafe"
-
 	"tessel/internal/types"
 )
 
@@ -131,16 +129,6 @@ func (v *Vector) EnsureNulls() []bool {
 		clear(v.Nulls)
 	}
 	return v.Nulls
-}
-
-// MemorySize estimates the bytes that v references, without a shared dictionary.
-func (v *Vector) MemorySize() int64 {
-	size := len(v.Nulls) + 8*len(v.Ints) + 8*len(v.Floats) + 4*len(v.Codes) +
-		int(unsafe.Sizeof(""))*len(v.Strings) + int(unsafe.Sizeof(types.Datum{}))*len(v.Datums)
-	for _, value := range v.Strings {
-		size += len(value)
-	}
-	return int64(size)
 }
 
 // ResizeSlice returns values with the given length. It retains existing elements,

@@ -60,9 +60,15 @@ type fold struct {
 	withoutInts
 	combine func(state, value types.Datum) (types.Datum, error)
 	states  []types.Datum
+	// textSize is the bytes that states reference.
+	textSize int64
 }
 
-func (a *fold) resize(groupCount int) { a.states = extend(a.states, groupCount, types.Null) }
+func (a *fold) resize(groupCount int) {
+	if a.states = extend(a.states, groupCount, types.Null); groupCount == 0 {
+		a.textSize = 0
+	}
+}
 
 func (a *fold) add(groups []uint32, inputs []*vector.Vector, _ []int64) (err error) {
 	for row := 0; row < len(groups) && err == nil; row++ {
@@ -72,17 +78,19 @@ func (a *fold) add(groups []uint32, inputs []*vector.Vector, _ []int64) (err err
 }
 
 func (a *fold) addValue(group uint32, value types.Datum) (err error) {
-	if state := &a.states[group]; state.IsNull() {
+	state := &a.states[group]
+	oldSize := len(state.Text())
+	if state.IsNull() {
 		*state = value.Clone()
 	} else {
 		*state, err = a.combine(*state, value)
 	}
+	a.textSize += int64(len(state.Text()) - oldSize)
 	return err
 }
 
 func (a *fold) getResult(group int, _ int64) (types.Datum, error) { return a.states[group], nil }
 
-// getMemorySize assumes that a state references as much memory as it occupies.
 func (a *fold) getMemorySize() int64 {
-	return 2 * int64(unsafe.Sizeof(types.Datum{})) * int64(cap(a.states))
+	return int64(unsafe.Sizeof(types.Datum{}))*int64(cap(a.states)) + a.textSize
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
@@ -78,19 +79,22 @@ func (d *Database) Query(ctx context.Context, root *plan.Node, options exec.Opti
 }
 
 // ReadVirtualTable implements exec.VirtualTableReader.
-func (d *Database) ReadVirtualTable(_ context.Context, schemaName, tableName string) ([][]types.Datum, error) {
+func (d *Database) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
 	rows, isPresent := d.VirtualTables[schemaName+"."+tableName]
 	if !isPresent {
-		return nil, fmt.Errorf("virtual table %s.%s does not exist", schemaName, tableName)
+		return fmt.Errorf("virtual table %s.%s does not exist", schemaName, tableName)
 	}
-	return rows, nil
+	return exec.VisitRows(rows, visit)
 }
 
 // Get implements exec.TableReader.
-func (d *Database) Get(_ context.Context, rowKeys []keys.Key) ([][]byte, error) {
+func (d *Database) Get(_ context.Context, rowKeys []keys.Key, memory *admission.MemoryAccount) ([][]byte, error) {
 	values := make([][]byte, len(rowKeys))
 	for i, key := range rowKeys {
 		values[i], _ = d.rows.Get(string(key))
+		if err := memory.Add(int64(len(values[i]))); err != nil {
+			return nil, err
+		}
 	}
 	return values, nil
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
@@ -39,7 +40,9 @@ type Catalog struct {
 	meta         *metaclient.Client
 	router       *routing.Router
 	transactions *txn.Client
-	logger       *slog.Logger
+	// memory is charged for the samples of Analyze.
+	memory *admission.MemoryPool
+	logger *slog.Logger
 
 	// versions holds the cached snapshots, newest first. It is replaced, never modified, under mu.
 	versions atomic.Pointer[[]cachedVersion]
@@ -68,9 +71,9 @@ type cachedVersion struct {
 }
 
 // New returns a catalog with an empty cache. Run does its background work.
-func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, logger *slog.Logger) *Catalog {
+func New(meta *metaclient.Client, router *routing.Router, transactions *txn.Client, memory *admission.MemoryPool, logger *slog.Logger) *Catalog {
 	c := &Catalog{
-		meta: meta, router: router, transactions: transactions, logger: logger, startTime: time.Now(),
+		meta: meta, router: router, transactions: transactions, memory: memory, logger: logger, startTime: time.Now(),
 		loadPermit: syncutil.NewSemaphore(1), observationPermit: syncutil.NewSemaphore(1), dropSignal: syncutil.NewSignal(),
 	}
 	c.estimates.entries = map[keys.TableID]*estimateEntry{}

@@ -24,6 +24,8 @@ const (
 	maxStatisticsAge  = time.Hour
 	// claimDuration is how long the other gateways leave a table to the one that has begun to analyze it.
 	claimDuration = 30 * time.Second
+	// maxSampleBytes bounds the memory of a table's sample.
+	maxSampleBytes = 256 << 20
 )
 
 // storedStatistics is a value of statisticsTableID.
@@ -55,8 +57,10 @@ func (c *Catalog) Analyze(ctx context.Context, table *schema.Table) error {
 	}
 	defer reader.Close()
 	// Reading segments would build them for tables and columns that no query scans.
-	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, BypassesSegments: true}}
-	sample, err := scanner.Sample(ctx, table, statistics.ListOrdinals(table), regions, float64(entry.sizeBytes)/entry.rowBytes)
+	scanner := tablescan.Scanner{Reader: &distributor.Reader{Router: c.router, Transaction: reader, MemoryPool: c.memory, BypassesSegments: true}}
+	memory := c.memory.NewBoundedAccount(maxSampleBytes)
+	defer memory.Clear()
+	sample, err := scanner.Sample(ctx, table, statistics.ListOrdinals(table), regions, float64(entry.sizeBytes)/entry.rowBytes, memory)
 	if err != nil {
 		return err
 	}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
+	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
@@ -25,6 +28,9 @@ type gather struct {
 	exchangeID      uint64
 	minRetainedSize int64
 	relay           *txn.OutcomeRelay
+	startTime       time.Time
+	// hasLargeOutput is set once a response has reported that.
+	hasLargeOutput atomic.Bool
 
 	// pages is unbuffered, so a store's next page is requested only when the consumer has taken the last.
 	pages chan page
@@ -42,6 +48,8 @@ type page struct {
 	response *protocol.FragmentResponse
 	// covered is set only if the request is ordered or the store has retained the rows.
 	covered []keys.Span
+	// memory is charged for the page until releasePage.
+	memory *admission.MemoryAccount
 }
 
 // cover passes pages that cover the sorted spans exactly once to accept, on the calling goroutine.
@@ -64,16 +72,13 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 	}()
 	defer func() {
 		cancel()
-		for range g.pages { // Wait for the goroutine to return.
+		for page := range g.pages { // Wait for the goroutine to return.
+			releasePage(page.response, page.memory)
 		}
 	}()
 	for page := range g.pages {
-		if checksum -= page.response.CoveredChecksum; g.request.IsOrdered {
-			if err := g.markCovered(page.covered); err != nil {
-				return err
-			}
-		}
-		if err := accept(page); err != nil {
+		checksum -= page.response.CoveredChecksum
+		if err := g.consumePage(page, accept); err != nil {
 			return err
 		}
 	}
@@ -81,6 +86,16 @@ func (g *gather) cover(ctx context.Context, spans []keys.Span, accept func(page)
 		return errInexactCoverage
 	}
 	return err
+}
+
+func (g *gather) consumePage(received page, accept func(page) error) error {
+	defer releasePage(received.response, received.memory)
+	if g.request.IsOrdered {
+		if err := g.markCovered(received.covered); err != nil {
+			return err
+		}
+	}
+	return accept(received)
 }
 
 // runUnordered reads spans from the replicas that replicaRead selects. A transaction's own writes
@@ -96,12 +111,15 @@ func (g *gather) runUnordered(ctx context.Context, spans []keys.Span, replicaRea
 // returns the spans that are not covered.
 func (g *gather) readPages(ctx context.Context, group routing.SpanGroup, mayDecline bool) (remaining []keys.Span, err error) {
 	for {
-		answers, err := g.requestHedged(ctx, group, mayDecline)
+		answers, err := g.requestWithinPool(ctx, group, mayDecline)
 		if err != nil {
 			return keys.NewSpanSet(group.ListSpans()...).Spans(), err
 		}
-		for _, result := range answers {
+		for i, result := range answers {
 			if err := g.acceptAnswer(ctx, result); err != nil {
+				for _, dropped := range answers[i+1:] {
+					releasePage(dropped.response, dropped.memory)
+				}
 				return nil, err
 			}
 			remaining = append(remaining, result.rejected...)
@@ -132,14 +150,16 @@ func (g *gather) acceptAnswer(ctx context.Context, result *answer) error {
 // submitPage passes the page of source to the consumer.
 func (g *gather) submitPage(ctx context.Context, source *answer) error {
 	if !source.coversKeys() {
+		releasePage(source.response, source.memory)
 		return nil
 	}
-	result := page{store: source.group.Store, response: source.response}
+	result := page{store: source.group.Store, response: source.response, memory: source.memory}
 	if g.request.IsOrdered || source.response.Output != nil {
 		result.covered = source.listCoveredSpans()
 	}
 	if g.request.IsOrdered {
 		if err := g.waitForPrecedingPages(ctx, getBounds(result.covered)); err != nil {
+			releasePage(source.response, source.memory)
 			return err
 		}
 	}
@@ -147,6 +167,7 @@ func (g *gather) submitPage(ctx context.Context, source *answer) error {
 	case g.pages <- result:
 		return nil
 	case <-ctx.Done():
+		releasePage(source.response, source.memory)
 		return ctx.Err()
 	}
 }

@@ -3,6 +3,7 @@ package distributor
 import (
 	"context"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -16,6 +17,8 @@ type Reader struct {
 	Transaction *txn.Transaction
 	// MemoryLimit is the query's memory budget on each store, in bytes. With 0, exec's default applies.
 	MemoryLimit int64
+	// MemoryPool is nil, or is charged for the pages that have arrived and have not been consumed.
+	MemoryPool *admission.MemoryPool
 	// BypassesSegments makes fragments read only the row store.
 	BypassesSegments bool
 	// ExchangeThreshold is the size of a result, in bytes, from which a store retains it for an
@@ -24,7 +27,9 @@ type Reader struct {
 }
 
 // Get returns the row of each key, or nil where there is none.
-func (r *Reader) Get(ctx context.Context, rowKeys []keys.Key) ([][]byte, error) {
+func (r *Reader) Get(ctx context.Context, rowKeys []keys.Key, memory *admission.MemoryAccount) ([][]byte, error) {
+	defer func(previous *admission.MemoryAccount) { r.Transaction.ReadMemory = previous }(r.Transaction.ReadMemory)
+	r.Transaction.ReadMemory = memory
 	return r.Transaction.BatchGet(ctx, rowKeys)
 }
 

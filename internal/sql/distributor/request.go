@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tessel/internal/admission"
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
@@ -27,12 +28,15 @@ type answer struct {
 	// The page covers the group's spans except for these, which are disjoint.
 	unread             []routing.SpanBatch
 	declined, rejected []keys.Span
+	// memory holds the size of the page until it is consumed.
+	memory *admission.MemoryAccount
 }
 
 // requestPage requests one page for group.
 func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDecline bool) (*answer, error) {
 	ctx = g.relay.Offer(ctx)
-	response, err := routing.Call(ctx, group.Store, protocol.StoreRunFragment, g.newRequest(group, mayDecline))
+	request, deferred := g.newRequest(group, mayDecline)
+	response, err := routing.Call(ctx, group.Store, protocol.StoreRunFragment, request)
 	result := &answer{group: group, response: response}
 	if err == nil && response.Error != nil {
 		if err = convertQueryError(response.Error); sqlerror.GetCode(err).IsDiskFailure() {
@@ -40,7 +44,9 @@ func (g *gather) requestPage(ctx context.Context, group routing.SpanGroup, mayDe
 			err = &routing.StoreError{NodeID: group.Store.ID, Cause: err}
 		}
 	} else if err == nil {
-		err = result.readRemainders(g.Router)
+		if err = result.readRemainders(g.Router, deferred); response.HasLargeOutput {
+			g.hasLargeOutput.Store(true)
+		}
 	}
 	if ctx.Err() == nil {
 		g.statistics.record(group, response.GetStatistics(), err != nil || len(result.rejected) > 0)
@@ -52,8 +58,9 @@ func convertQueryError(failure *protocol.QueryError) error {
 	return &sqlerror.Error{Code: sqlerror.Code(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
 }
 
-func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.FragmentRequest {
-	request := &protocol.FragmentRequest{
+// newRequest returns the request for the spans of group, except for deferred, which are left to further pages.
+func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *protocol.FragmentRequest, deferred []keys.Span) {
+	request = &protocol.FragmentRequest{
 		ReadTs:           uint64(g.Transaction.ReadTS()),
 		ReplicaRead:      g.Transaction.ReplicaRead,
 		Fragment:         g.request.Fragment,
@@ -63,29 +70,55 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) *protocol.
 		MinRetainedSize:  g.minRetainedSize,
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
+		HasLargeOutput:   g.hasLargeOutput.Load(),
 	}
 	if group.IsDelegated() {
 		for _, batch := range group.Batches {
 			request.Assignments = append(request.Assignments, &protocol.Assignment{StoreId: uint64(batch.Store.ID), Spans: keys.PackSpans(batch.Spans)})
 		}
-		return request
+		return request, nil
 	}
 	if g.exchangeID != 0 && g.minRetainedSize <= pageSize {
 		request.PageSize = retainedPageSize
 	}
-	spans := group.Batches[0].Spans
+	spans, deferred := g.splitAtPatchLimit(group.Batches[0].Spans)
 	request.Spans = keys.PackSpans(spans)
 	for i := 0; i < len(spans) && len(g.patches) > 0; i++ {
 		for _, patch := range mvcc.SelectPatches(g.patches, spans[i]) {
 			request.Patches = append(request.Patches, &protocol.RowPatch{Key: patch.Key, Value: patch.Value, IsDeleted: patch.IsDeleted})
 		}
 	}
-	return request
+	return request, deferred
 }
 
-// readRemainders fails unless the page and the remainders cover the group's spans exactly once.
-func (a *answer) readRemainders(router *routing.Router) error {
-	checksum := a.response.CoveredChecksum
+// splitAtPatchLimit returns the first part of spans, in scan order, whose patches take about pageSize bytes, and the rest.
+func (g *gather) splitAtPatchLimit(spans []keys.Span) (leading, deferred []keys.Span) {
+	iterateSpans, iteratePatches := slices.All[[]keys.Span], slices.All[[]mvcc.Patch]
+	if g.request.IsReverse {
+		iterateSpans, iteratePatches = slices.Backward, slices.Backward
+	}
+	sizeBytes := 0
+	for _, span := range iterateSpans(spans) {
+		for _, patch := range iteratePatches(mvcc.SelectPatches(g.patches, span)) {
+			if sizeBytes < pageSize {
+				sizeBytes += len(patch.Key) + len(patch.Value)
+				continue
+			}
+			rest := keys.Span{Start: patch.Key, End: getBounds(spans).End}
+			if g.request.IsReverse {
+				rest = keys.Span{Start: spans[0].Start, End: keys.PointSpan(patch.Key).End}
+			}
+			all := keys.NewSpanSet(spans...)
+			requested := all.Subtract(keys.NewSpanSet(rest))
+			return requested.Spans(), all.Subtract(requested).Spans()
+		}
+	}
+	return spans, nil
+}
+
+// readRemainders fails unless the page, the remainders and deferred cover the group's spans exactly once.
+func (a *answer) readRemainders(router *routing.Router, deferred []keys.Span) error {
+	checksum := a.response.CoveredChecksum + keys.ChecksumSpans(deferred)
 	for _, remainder := range a.response.Remainders {
 		index := int(remainder.AssignmentIndex)
 		unread, unreadErr := keys.UnpackSpans(remainder.Unread)
@@ -103,6 +136,10 @@ func (a *answer) readRemainders(router *routing.Router) error {
 		}
 		a.declined, a.rejected = append(a.declined, declined...), append(a.rejected, rejected...)
 		checksum += keys.ChecksumSpans(unread) + keys.ChecksumSpans(declined) + keys.ChecksumSpans(rejected)
+	}
+	if len(deferred) > 0 {
+		unread := keys.NewSpanSet(slices.Concat(a.getUnreadGroup().ListSpans(), deferred)...)
+		a.unread = []routing.SpanBatch{{Store: a.group.Store, Spans: unread.Spans()}}
 	}
 	for _, batch := range a.group.Batches {
 		checksum -= keys.ChecksumSpans(batch.Spans)

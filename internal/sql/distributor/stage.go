@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -40,6 +41,8 @@ type taskResult struct {
 	store    *routing.Store
 	response *protocol.TaskResponse
 	err      error
+	// memory is charged for the page of response.
+	memory *admission.MemoryAccount
 }
 
 func (e *exchange) RunStage(ctx context.Context, request *exec.StageRequest, deliver func(page []byte) error) (exec.Outputs, error) {
@@ -108,16 +111,21 @@ func (s *stage) listExecutors() ([]*routing.Store, error) {
 
 // runRound runs tasks until all are done or one reports lost stores.
 func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, lostStores []protocol.NodeID, err error) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	// Each store runs one task at a time, so a slow client holds at most one page per store.
 	idle, err := s.listExecutors()
 	if err != nil {
 		return nil, nil, err
 	}
 	results := make(chan taskResult, len(idle))
+	var calls sync.WaitGroup
+	ctx, cancel := context.WithCancel(ctx)
+	defer func() {
+		cancel()
+		calls.Wait()
+		for len(results) > 0 {
+			(<-results).memory.Clear()
+		}
+	}()
 	for runningCount := 0; ; runningCount-- {
 		for i := 0; i < len(idle) && len(tasks) > 0 && lostStores == nil; {
 			store := idle[i]
@@ -156,9 +164,9 @@ func (s *stage) callStore(ctx context.Context, store *routing.Store, t task) tas
 	if s.request.DeliverFetched != nil {
 		request.MinRetainedSize = min(maxResponseSize, s.threshold*(maxResponseSize/DefaultExchangeThreshold))
 	}
-	result := taskResult{task: t, store: store}
+	result := taskResult{task: t, store: store, memory: &admission.MemoryAccount{Pool: s.MemoryPool}}
 	if request.Inputs, result.err = s.listInputs(t); result.err == nil {
-		result.response, result.err = routing.Call(ctx, store, protocol.StoreRunTask, request)
+		result.response, result.err = s.runTaskWithinPool(ctx, store, request, result.memory)
 	}
 	return result
 }
@@ -178,6 +186,7 @@ func (s *stage) listInputs(t task) (inputs []*protocol.TaskInput, err error) {
 
 // acceptResult delivers the result of a task, or else returns the stores whose failure has prevented that.
 func (s *stage) acceptResult(ctx context.Context, result taskResult) (lostStores []protocol.NodeID, err error) {
+	defer result.memory.Clear()
 	response := result.response
 	switch {
 	case result.err != nil:

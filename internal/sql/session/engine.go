@@ -2,16 +2,18 @@ package session
 
 import (
 	"log/slog"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/exec/spill"
 	"tessel/internal/sql/activity"
-	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sql/session/system"
+	"tessel/internal/syncutil"
 )
 
 // Config holds what the sessions of a gateway share.
@@ -19,12 +21,10 @@ type Config struct {
 	system.Cluster
 	// QueryMemoryLimit is the default of tessel.query_memory_limit, in bytes.
 	QueryMemoryLimit int64
-	// QueryMemory is nil, or bounds the sum of the budgets of all queries.
-	QueryMemory *exec.MemoryPool
+	// Throttle is nil if long statements never yield their processors.
+	Throttle *admission.Throttle
 	// SpillDirectory is nil if queries may not use temporary files.
 	SpillDirectory *spill.Directory
-	// WriteMemoryLimit bounds the buffered writes of all sessions together, in bytes.
-	WriteMemoryLimit int64
 	// AllowsCommitFaults lets sessions pause and abandon their commits, for tests.
 	AllowsCommitFaults bool
 	Logger             *slog.Logger
@@ -34,11 +34,15 @@ type Config struct {
 
 // Engine creates sessions. It is safe for concurrent use.
 type Engine struct {
-	config      Config
-	registry    *system.Registry
-	defaults    *settings.Values
-	statements  statementCache
-	writeMemory dml.MemoryBudget
+	config     Config
+	registry   *system.Registry
+	defaults   *settings.Values
+	statements statementCache
+	// preparedMemory has each statement that at least one session has prepared under a name.
+	preparedMemory admission.MemoryAccount
+	// parserPermits bounds the large texts that are being parsed, on the goroutines of parsers.
+	parserPermits syncutil.Semaphore
+	parsers       sync.WaitGroup
 	// implicitCommit records the commits that follow the last statement of their transaction.
 	implicitCommit *activity.Statement
 
@@ -55,7 +59,9 @@ func NewEngine(config Config) *Engine {
 	buckets := prometheus.ExponentialBuckets(0.00025, 2, 18)
 	return &Engine{
 		config:         config,
-		writeMemory:    dml.MemoryBudget{LimitBytes: config.WriteMemoryLimit},
+		statements:     statementCache{generationBytes: min(config.Memory.GetLimit()/cacheGenerationsPerPool, maxCacheGenerationBytes)},
+		preparedMemory: admission.MemoryAccount{Pool: config.Memory},
+		parserPermits:  syncutil.NewSemaphore(exec.GetMaxWorkerCount()),
 		implicitCommit: activity.NewStatement("COMMIT"),
 		registry:       system.NewRegistry(),
 		defaults:       settings.NewDefaults(config.QueryMemoryLimit),
@@ -74,3 +80,9 @@ func NewEngine(config Config) *Engine {
 
 // GetActivity returns the tracker of the engine's sessions.
 func (e *Engine) GetActivity() *activity.Tracker { return e.config.Activity }
+
+// GetMemoryPool returns the pool of the gateway.
+func (e *Engine) GetMemoryPool() *admission.MemoryPool { return e.config.Memory }
+
+// Close follows the end of all sessions. It waits for the parsers of canceled statements.
+func (e *Engine) Close() { e.parsers.Wait() }

@@ -21,6 +21,7 @@ type execution struct {
 	ctx     context.Context
 	call
 	environment expr.Environment
+	monitor     sessionMonitor
 	writer      ResultWriter
 	// pipeline holds the statement's request and those that follow it. It is nil in a rerun.
 	pipeline []Request
@@ -52,6 +53,7 @@ type execution struct {
 func (s *Session) Execute(requests []Request, isFinal bool) error {
 	ctx := s.beginWork()
 	defer s.endWork()
+	defer s.settleMemory()
 	t := &s.transaction
 	t.buffer.Transaction.SetIdle(false)
 	defer func() {
@@ -98,7 +100,12 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 	}
 	x := s.newExecution(ctx, call{prepared: portal.prepared, parameters: portal.parameters, settings: s.settings, isLast: len(pipeline) == 1}, request.Writer)
 	x.pipeline, x.isFinal, x.pinned = pipeline, isFinal, portal.pinned
+	previousSettings := s.settings
 	if err := x.runPortal(portal, request.RowLimit); err != nil {
+		return err
+	}
+	if err := s.chargeReplacedSettings(previousSettings); err != nil {
+		request.Writer.Reset()
 		return err
 	}
 	if isFinal && len(pipeline) == 1 && s.transaction.state == stateImplicit {
@@ -112,7 +119,10 @@ func (s *Session) executeRequest(ctx context.Context, pipeline []Request, isFina
 
 func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWriter) *execution {
 	x := &execution{session: s, ctx: ctx, call: inputs, writer: writer, snapshot: s.transaction.snapshot, privileges: s.privileges}
+	s.writeResources.BeginStatement(ctx, len(s.memory.largeStatements) > 0)
+	x.monitor = sessionMonitor{ctx, &s.memory}
 	x.environment = expr.Environment{
+		Monitor:         &x.monitor,
 		Parameters:      inputs.parameters,
 		TransactionTime: s.transaction.startTime,
 		StatementTime:   types.TimestampFromTime(time.Now()),

@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -31,6 +32,8 @@ type Portal struct {
 
 	prepared   *Prepared
 	parameters []types.Datum
+	// sizeBytes is the portal's part of sessionMemory.heldBytes.
+	sizeBytes int64
 	// ordinal orders the portals of a transaction by their creation.
 	ordinal               int
 	hasStarted, hasFailed bool
@@ -44,9 +47,10 @@ type Portal struct {
 
 // cursor yields the buffered batches, and then those of query.
 type cursor struct {
-	columns       []planner.Column
-	buffered      []*vector.Batch
-	bufferedBytes int64
+	columns  []planner.Column
+	buffered []*vector.Batch
+	// memory has cursorBytes, and the rows that bufferRows has kept.
+	memory admission.MemoryAccount
 	// query is nil if the statement has run to completion, with the result tag.
 	query       *exec.Cursor
 	cancelQuery context.CancelCauseFunc
@@ -74,6 +78,18 @@ func (s *Session) addPortal(name string, portal *Portal) error {
 	if len(s.portals) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d portals", maxNamedObjectCount)
 	}
+	portal.sizeBytes = objectBytes + int64(len(name)) + measureDatums(portal.parameters)
+	charge := s.memory.addRetained
+	if name == "" {
+		charge = s.memory.addUntilSettled
+	}
+	if err := charge(portal.sizeBytes); err != nil {
+		return err
+	}
+	if statement := portal.prepared.statement; name != "" && statement.holderCount.Load() == 0 {
+		portal.sizeBytes += statement.sizeBytes
+	}
+	s.memory.heldBytes += portal.sizeBytes
 	s.portals[name], portal.ordinal = portal, s.transaction.portalCount
 	s.transaction.portalCount++
 	return nil
@@ -90,7 +106,10 @@ func (s *Session) LookupPortal(name string) (*Portal, error) {
 // ClosePortal removes the portal called name, if there is one.
 func (s *Session) ClosePortal(name string) {
 	if portal := s.portals[name]; portal != nil {
-		portal.cursor.closeQuery()
+		if portal.cursor.closeQuery(); portal.cursor != nil {
+			portal.cursor.memory.Clear()
+		}
+		s.memory.heldBytes -= portal.sizeBytes
 		delete(s.portals, name)
 	}
 }
@@ -133,7 +152,10 @@ func (c *cursor) closeQuery() {
 
 // bufferRows keeps rows of a statement that cannot be suspended.
 func (c *cursor) bufferRows(batch *vector.Batch, memoryLimit int64) error {
-	if c.bufferedBytes += batch.MemorySize(); c.bufferedBytes > memoryLimit {
+	if err := c.memory.Add(batch.MemorySize()); err != nil {
+		return err
+	}
+	if c.memory.GetUsed()-cursorBytes > memoryLimit {
 		return sqlerror.New(sqlerror.OutOfMemory, "the result of a suspended statement exceeds tessel.query_memory_limit of %d bytes", memoryLimit)
 	}
 	c.buffered = append(c.buffered, batch.Clone())
@@ -222,7 +244,10 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 // openCursor directs the rows of run to opened. A SELECT only starts; anything else runs to completion.
 func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
 	x.session.transaction.forbidRerun()
-	x.cursor, opened.source = opened, x
+	x.cursor, opened.source, opened.memory.Pool = opened, x, x.session.engine.config.Memory
+	if err := opened.memory.Resize(cursorBytes); err != nil {
+		return err
+	}
 	opened.tag, err = run()
 	return err
 }

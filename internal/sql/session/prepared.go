@@ -36,7 +36,14 @@ type Prepared struct {
 func (s *Session) ParseQuery(sql string) ([]*Portal, error) {
 	s.ClosePrepared("")
 	s.ClosePortal("")
-	statements, err := s.engine.statements.parse(sql, nil)
+	statements := s.engine.statements.get(statementKey{sql: sql})
+	var err error
+	if statements == nil {
+		err = s.runOutsideStatement(func(ctx context.Context) (err error) {
+			statements, err = s.parse(ctx, sql, nil)
+			return err
+		})
+	}
 	portals := make([]*Portal, len(statements))
 	for i, statement := range statements {
 		portals[i] = &Portal{prepared: &Prepared{statement: statement}}
@@ -50,8 +57,8 @@ func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) error {
 		if name == "" {
 			s.ClosePrepared(name)
 		}
-		statements, err := s.engine.statements.parse(sql, declaredTypes)
-		if err != nil {
+		statements, err := s.parse(ctx, sql, declaredTypes)
+		if s.parseDuration = 0; err != nil {
 			return err
 		}
 		if len(statements) > 1 {
@@ -78,8 +85,21 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 	if err := s.describe(ctx, prepared); err != nil {
 		return err
 	}
+	if last := len(s.memory.largeStatements) - 1; name != "" && last >= 0 && statement.sizeBytes > maxSmallStatementBytes {
+		s.memory.largeStatements[last].Clear() // The prepared statement takes over the charge.
+	}
+	err := s.setPrepared(name, prepared)
+	if err != nil {
+		s.ClosePrepared(name)
+	}
+	return err
+}
+
+// setPrepared gives name to prepared, even if it reports a lack of memory.
+func (s *Session) setPrepared(name string, prepared *Prepared) error {
+	s.ClosePrepared(name)
 	s.prepared[name] = prepared
-	return nil
+	return s.chargePrepared(name, prepared, 1)
 }
 
 // getLiteralEnvironment returns prepared.literals. A statement that was prepared outside a transaction gets the time of its first use.
@@ -191,7 +211,12 @@ func (s *Session) LookupPrepared(name string) (*Prepared, error) {
 }
 
 // ClosePrepared removes the prepared statement called name, if there is one.
-func (s *Session) ClosePrepared(name string) { delete(s.prepared, name) }
+func (s *Session) ClosePrepared(name string) {
+	if prepared := s.prepared[name]; prepared != nil {
+		_ = s.chargePrepared(name, prepared, -1) // Only growth fails.
+		delete(s.prepared, name)
+	}
+}
 
 // closePrepared is ClosePrepared for a statement, which the failure of an earlier one may have to undo.
 func (x *execution) closePrepared(name string) {
@@ -213,7 +238,7 @@ func (s *Session) GetPrepared(name string) *Prepared { return s.prepared[name] }
 // RestorePrepared undoes the changes of name since GetPrepared returned prepared.
 func (s *Session) RestorePrepared(name string, prepared *Prepared) {
 	if s.ClosePrepared(name); prepared != nil {
-		s.prepared[name] = prepared
+		_ = s.setPrepared(name, prepared) // The memory exists already.
 	}
 }
 
@@ -227,7 +252,9 @@ func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 	}
 	inner := parser.Statement{Node: node.Query, Source: x.prepared.statement.Source}
 	x.writer.SavePrepared(node.Name)
-	return x.session.prepareStatement(x.ctx, node.Name, newStatement(inner, declaredTypes))
+	statement := newStatement(inner, declaredTypes)
+	statement.sizeBytes = x.prepared.statement.sizeBytes
+	return x.session.prepareStatement(x.ctx, node.Name, statement)
 }
 
 // runExecute continues the execution as that of the named statement.

@@ -60,17 +60,20 @@ func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (t
 	return tag, err
 }
 
-func (x *execution) newOptions(statistics *exec.Statistics) exec.Options {
+func (x *execution) newOptions(planned *cachedPlan, statistics *exec.Statistics) exec.Options {
 	reader := &distributor.Reader{
 		Router:            x.session.engine.config.Router,
 		Transaction:       x.freezeRows(),
 		MemoryLimit:       x.settings.QueryMemoryLimit,
+		MemoryPool:        x.session.engine.config.Memory,
 		BypassesSegments:  !x.settings.UsesSegments,
 		ExchangeThreshold: x.settings.ExchangeThreshold,
 	}
 	return exec.Options{
 		Environment: &x.environment, Tables: reader, Exchanger: reader, VirtualTables: x, Statistics: statistics,
-		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.QueryMemory, SpillDirectory: x.session.engine.config.SpillDirectory,
+		MemoryLimit: x.settings.QueryMemoryLimit, MemoryPool: x.session.engine.config.Memory, SpillDirectory: x.session.engine.config.SpillDirectory,
+		IsAdmitted: len(x.session.memory.largeStatements) > 0, VectorNodeCount: planned.vectorNodeCount, Throttle: x.session.engine.config.Throttle,
+		History: &x.prepared.statement.history,
 	}
 }
 
@@ -81,7 +84,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
-		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(nil))
+		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned, nil))
 		return tag, nil
 	}
 	lockedTables := make([]*catalog.Relation, len(planned.Locks))
@@ -93,7 +96,7 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 	}
 	defer observeDuration(x.session.engine.queryDurations, time.Now())
 	var skippedCount int64
-	err := exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error {
+	err := exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), func(batch *vector.Batch) error {
 		for i, lock := range planned.Locks {
 			if err := dml.LockRows(x.ctx, &x.session.transaction.buffer, lockedTables[i].Codec(), lock, batch); err != nil {
 				return err
@@ -130,7 +133,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)
 	} else {
-		err = exec.Run(x.ctx, planned.Query, x.newOptions(statistics), func(batch *vector.Batch) error { return writer.WriteBatch(x.ctx, batch) })
+		err = exec.Run(x.ctx, planned.Query, x.newOptions(planned, statistics), func(batch *vector.Batch) error { return writer.WriteBatch(x.ctx, batch) })
 	}
 	if err == nil {
 		err = writer.Finish(x.ctx)

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
 )
@@ -45,6 +46,10 @@ type Session struct {
 	// failedAttempt is nil unless the last transaction ended in a conflict.
 	failedAttempt    *failedAttempt
 	lastStatementEnd time.Time
+	memory           sessionMemory
+	writeResources   dml.Resources
+	// parseDuration, which is 0 for a small text, counts toward the timeout of the next statement.
+	parseDuration time.Duration
 
 	// mu guards the fields below.
 	mu sync.Mutex
@@ -79,6 +84,8 @@ func (e *Engine) NewSession(ctx context.Context, role *catalog.Role, clientAddre
 	if err := s.checkReadTimestamp(ctx, values.ReadTimestamp); err != nil {
 		return nil, convertError(ctx, err)
 	}
+	s.writeResources.Initialize(e.config.Memory, e.config.Throttle)
+	s.memory.account.Pool = e.config.Memory
 	s.ctx, s.terminate = context.WithCancelCause(ctx)
 	s.published = publishedState{settings: values, status: Idle, stateChangeTime: s.startTime}
 	s.key = e.config.Activity.Register(s)
@@ -117,6 +124,11 @@ func parseStartupOptions(options string) (assignments []string) {
 func (s *Session) Close() {
 	s.endTransaction(false)
 	s.DiscardSpareSnapshot()
+	for name := range s.prepared {
+		s.ClosePrepared(name)
+	}
+	s.settleMemory()
+	s.memory.account.Clear()
 	s.engine.config.Activity.Unregister(s.key)
 	s.engine.sessionCount.Dec()
 }
@@ -173,10 +185,11 @@ func (s *Session) runOutsideStatement(work func(context.Context) error) (err err
 
 // withStatementTimeout applies statement_timeout.
 func (s *Session) withStatementTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	if s.settings.StatementTimeout == 0 {
+	elapsed := s.parseDuration
+	if s.parseDuration = 0; s.settings.StatementTimeout == 0 {
 		return ctx, func() {}
 	}
-	return context.WithTimeoutCause(ctx, s.settings.StatementTimeout, errStatementTimeout)
+	return context.WithTimeoutCause(ctx, s.settings.StatementTimeout-elapsed, errStatementTimeout)
 }
 
 // GetStatus returns the transaction status.
@@ -191,15 +204,23 @@ func (s *Session) GetStatus() Status {
 	}
 }
 
-// GetTimeZone returns the zone in which parameters are read.
-func (s *Session) GetTimeZone() *time.Location { return s.settings.TimeZone }
-
 // GetIdleTimeout returns how long the client may take to send its next message, or 0 for no limit.
 func (s *Session) GetIdleTimeout() time.Duration {
 	if s.GetStatus() == Idle {
-		return 0
+		return s.GetStallTimeout()
 	}
 	return s.settings.IdleInTransactionTimeout
+}
+
+// GetStallTimeout returns how long the client may stall a running statement, which holds a snapshot and memory
+// as an idle transaction does, or 0 for no limit.
+func (s *Session) GetStallTimeout() time.Duration {
+	// A short idle timeout must not end a client that is only slow.
+	const minStallTimeout = time.Hour
+	if s.transaction.state == stateNone || s.settings.IdleInTransactionTimeout == 0 {
+		return 0
+	}
+	return max(s.settings.IdleInTransactionTimeout, minStallTimeout)
 }
 
 // ReportChangedParameters calls report for each ParameterStatus message that the client is due.

@@ -65,12 +65,16 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 	if err := x.checkSettingsChange(changed); err != nil {
 		return err
 	}
+	lasting := t.sessionSettings
 	if !isLocal {
-		if t.sessionSettings, err = t.sessionSettings.With(name, text); err != nil {
+		if lasting, err = lasting.With(name, text); err != nil {
 			return err
 		}
 	}
-	s.settings, x.settings = changed, changed
+	if err := s.memory.addRetained(changed.GetSize() - s.settings.GetSize() + lasting.GetSize() - t.sessionSettings.GetSize()); err != nil {
+		return err
+	}
+	s.settings, x.settings, t.sessionSettings = changed, changed, lasting
 	return nil
 }
 

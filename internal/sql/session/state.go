@@ -32,8 +32,8 @@ func (x *execution) SendProgress(text string) {
 }
 
 // ReadVirtualTable implements exec.VirtualTableReader.
-func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string) ([][]types.Datum, error) {
-	return x.Registry().LookupTable(schemaName, tableName).Read(x)
+func (x *execution) ReadVirtualTable(_ context.Context, schemaName, tableName string, visit func([]types.Datum) error) error {
+	return x.Registry().LookupTable(schemaName, tableName).Read(x, visit)
 }
 
 func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {

@@ -2,12 +2,11 @@ package session
 
 import (
 	"context"
-	"fmt"
-	"sync"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
@@ -16,15 +15,6 @@ import (
 	"tessel/internal/sql/session/system"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
-)
-
-const (
-	// maxTextBytes bounds one query string, whose syntax tree takes over 100 times as much memory.
-	maxTextBytes = 8 << 20
-	// maxCachedTextBytes is the longest SQL text that the gateway caches.
-	maxCachedTextBytes = 16 << 10
-	// cacheGenerationBytes is the SQL text in one generation of the cache. Trees and plans take about 30 times as much.
-	cacheGenerationBytes = 512 << 10
 )
 
 // statement is a parsed statement with its last plan. Sessions share it.
@@ -37,6 +27,11 @@ type statement struct {
 	query    *pg.Node
 	lastPlan atomic.Pointer[cachedPlan]
 	tracked  *activity.Statement
+	history  exec.History
+	// sizeBytes estimates the memory of the syntax tree and the plan.
+	sizeBytes int64
+	// holderCount is the number of names under which sessions have prepared the statement.
+	holderCount atomic.Int64
 }
 
 // cachedPlan is valid for one catalog snapshot.
@@ -45,8 +40,9 @@ type cachedPlan struct {
 	snapshot             *catalog.Snapshot
 	statisticsGeneration uint64
 	// target is the table that the statement writes, or nil.
-	target       *catalog.Relation
-	requirements []requirement
+	target          *catalog.Relation
+	requirements    []requirement
+	vectorNodeCount int
 	// isRestricted is set if Statement is the Restricted one of the cached plan.
 	isRestricted bool
 }
@@ -110,7 +106,7 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 		return nil, err
 	}
 	cached := &cachedPlan{Statement: planned, snapshot: snapshot, statisticsGeneration: generation, requirements: listRequirements(planned, snapshot)}
-	if planned.Write != nil {
+	if cached.vectorNodeCount = planned.Query.CountVectorNodes(); planned.Write != nil {
 		cached.target = snapshot.Lookup(planned.Write.Table.Name)
 	}
 	statement.lastPlan.Store(cached)
@@ -154,66 +150,4 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 		return nil, sqlerror.Unsupported("using the sequence %q as a table", name)
 	}
 	return relation, nil
-}
-
-// statementCache maps SQL text to statements. It keeps what was used during the current or the
-// previous generation, which approximates LRU without a list to update on each hit.
-type statementCache struct {
-	mu                sync.Mutex
-	current, previous map[statementKey][]*statement
-	currentBytes      int
-}
-
-type statementKey struct{ sql, declaredTypes string }
-
-// parse returns the statements of sql. Text without one yields an empty statement, whose Node is nil.
-func (c *statementCache) parse(sql string, declaredTypes []types.Type) ([]*statement, error) {
-	if len(sql) > maxTextBytes {
-		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "the query has %d bytes, above the limit of %d bytes", len(sql), maxTextBytes).
-			WithHint("Send large values as parameters, and many rows through COPY.")
-	}
-	key := statementKey{sql: sql}
-	if len(declaredTypes) > 0 {
-		key.declaredTypes = fmt.Sprint(declaredTypes)
-	}
-	if statements := c.get(key); statements != nil {
-		return statements, nil
-	}
-	parsed, err := parser.Parse(sql)
-	if err != nil {
-		return nil, err
-	}
-	if len(parsed) == 0 {
-		parsed = []parser.Statement{{}}
-	}
-	statements := make([]*statement, len(parsed))
-	for i := range parsed {
-		statements[i] = newStatement(parsed[i], declaredTypes)
-	}
-	if len(key.sql)+len(key.declaredTypes) <= maxCachedTextBytes {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.addLocked(key, statements)
-	}
-	return statements, nil
-}
-
-func (c *statementCache) get(key statementKey) []*statement {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	statements := c.current[key]
-	if statements == nil {
-		if statements = c.previous[key]; statements != nil {
-			c.addLocked(key, statements)
-		}
-	}
-	return statements
-}
-
-func (c *statementCache) addLocked(key statementKey, statements []*statement) {
-	if c.current == nil || c.currentBytes > cacheGenerationBytes {
-		c.previous, c.current, c.currentBytes = c.current, map[statementKey][]*statement{}, 0
-	}
-	c.current[key] = statements
-	c.currentBytes += len(key.sql) + len(key.declaredTypes)
 }

@@ -77,12 +77,16 @@ func (t *transaction) logStatement(inputs call, x *execution, tag CommandTag) {
 	}
 	if t.snapshot != nil && !t.isRerunForbidden {
 		inputs.executed = x.executed
+		t.logBytes += objectBytes + measureDatums(inputs.parameters)
+		if statement := inputs.prepared.statement; statement.holderCount.Load() == 0 && (len(t.log) == 0 || t.log[len(t.log)-1].prepared.statement != statement) {
+			t.logBytes += statement.sizeBytes
+		}
 		t.log = append(t.log, loggedStatement{inputs, x.outcome, x.writer, tag})
 	}
 }
 
 // forbidRerun records that the transaction has done something that the log cannot repeat.
-func (t *transaction) forbidRerun() { t.log, t.isRerunForbidden = nil, true }
+func (t *transaction) forbidRerun() { t.log, t.logBytes, t.isRerunForbidden = nil, 0, true }
 
 func (t *transaction) canRerun() bool {
 	return !t.isRerunForbidden && !slices.ContainsFunc(t.log, func(logged loggedStatement) bool {

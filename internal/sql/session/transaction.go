@@ -55,6 +55,8 @@ type transaction struct {
 	initial          *initialState
 	log              []loggedStatement
 	isRerunForbidden bool
+	// logBytes is the memory of log. replacedSettingsBytes is that of the former settings in log, savepoints and cursors.
+	logBytes, replacedSettingsBytes int64
 	// rerunError is set once a failed rerun has discarded the writes. It fails every later statement, and the commit.
 	rerunError error
 	pipelineState
@@ -205,7 +207,7 @@ func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction)
 		opened.Close()
 		return err
 	}
-	s.transaction.buffer = dml.Buffer{Transaction: opened, Memory: &s.engine.writeMemory}
+	s.transaction.buffer = dml.NewBuffer(opened, &s.writeResources)
 	s.transaction.snapshot, s.lastReadTS = snapshot, opened.ReadTS()
 	return nil
 }

@@ -11,8 +11,8 @@ import (
 	"tessel/internal/types"
 )
 
-// maxStringBytes is the length above which a string is abbreviated.
-const maxStringBytes = 64
+// maxStringBytes is the length above which a string is abbreviated. A suffix with its checksum then follows.
+const maxStringBytes, abbreviationSuffixBytes = 64, len("...") + 8
 
 // Table holds the statistics of one table. It is immutable.
 type Table struct {

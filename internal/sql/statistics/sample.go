@@ -17,6 +17,8 @@ const (
 	minBucketCount      = 16
 	maxBucketCount      = 100
 	maxWorkerCount      = 4
+	// RowOverheadBytes is the memory of a sampled row beyond its values: its slices, and the sorted copies of the workers.
+	RowOverheadBytes = 48 + maxWorkerCount*120
 	// A common value occurs minCommonCount times in the sample, and minCommonRatio times as often as the average value.
 	minCommonCount = 10
 	minCommonRatio = 1.25
@@ -39,6 +41,17 @@ func ListOrdinals(table *schema.Table) []int {
 		return columnType.IsArray || columnType.Kind == types.KindJSON || columnType.Kind == types.KindJSONB
 	})
 	return ordinals[:min(len(ordinals), maxColumnCount)]
+}
+
+// EstimateSampledRowBytes returns the memory of a sampled row whose strings all have the greatest abbreviated length.
+func EstimateSampledRowBytes(table *schema.Table, ordinals []int) int64 {
+	sizeBytes := RowOverheadBytes + len(ordinals)*types.Null.MemorySize()
+	for _, ordinal := range ordinals {
+		if table.Columns[ordinal].Type.Class() == types.ClassString {
+			sizeBytes += maxStringBytes + abbreviationSuffixBytes
+		}
+	}
+	return int64(sizeBytes)
 }
 
 // Summarize returns the statistics of the sampled table.
@@ -75,7 +88,10 @@ func (s *Sample) groupValues(index int) (groups []valueGroup, rowCount int) {
 		value      types.Datum
 		blockIndex int
 	}
-	var occurrences []occurrence
+	for _, block := range s.Blocks {
+		rowCount += len(block)
+	}
+	occurrences := make([]occurrence, 0, rowCount)
 	for blockIndex, block := range s.Blocks {
 		for _, row := range block {
 			occurrences = append(occurrences, occurrence{row[index], blockIndex})
@@ -94,7 +110,7 @@ func (s *Sample) groupValues(index int) (groups []valueGroup, rowCount int) {
 			group.blockCount++
 		}
 	}
-	return groups, len(occurrences)
+	return groups, rowCount
 }
 
 func (s *Sample) summarizeColumn(index int, isFirstKeyColumn bool) *Column {

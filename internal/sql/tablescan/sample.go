@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"tessel/internal/admission"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -21,44 +22,62 @@ const (
 	maxReadBytes  = 128 << 20
 	maxBlockCount = 128
 	// A uniform sample that exceeds its target by maxExcessRatio is taken again with a lower probability.
-	maxExcessRatio = 4
+	// The target leaves memory for at least minExcessRatio times as many rows.
+	minExcessRatio, maxExcessRatio = 2, 4
 )
 
 var errSampleFull = errors.New("the sample has reached its size limit")
 
-// Sample reads about targetRowCount rows of the columns at ordinals. regions holds the table's
-// regions in key order, and estimatedRowCount may be 0. Its cost is bounded for any table size.
+// sampler takes one sample.
+type sampler struct {
+	Scanner
+	sample *statistics.Sample
+	scan   plan.Scan
+	memory *admission.BoundedAccount
+	// rowCount is the target, and maxRowCount what fits in memory.
+	rowCount, maxRowCount int
+}
+
+// Sample reads about targetRowCount rows of the columns at ordinals, or as many as fit in memory, which it
+// charges. regions holds the table's regions in key order, and estimatedRowCount may be 0. Its cost is bounded for any table size.
 func (s Scanner) Sample(
-	ctx context.Context, table *schema.Table, ordinals []int, regions []*protocol.RegionStatus, estimatedRowCount float64,
+	ctx context.Context, table *schema.Table, ordinals []int, regions []*protocol.RegionStatus, estimatedRowCount float64, memory *admission.BoundedAccount,
 ) (*statistics.Sample, error) {
-	sample, scan := &statistics.Sample{Ordinals: ordinals}, plan.Scan{Table: table, Columns: ordinals}
+	maxRowCount := int(min(memory.GetLimit()/statistics.EstimateSampledRowBytes(table, ordinals), maxExcessRatio*targetRowCount))
+	taken := sampler{
+		Scanner: s, sample: &statistics.Sample{Ordinals: ordinals}, scan: plan.Scan{Table: table, Columns: ordinals}, memory: memory,
+		rowCount: min(maxRowCount/minExcessRatio, targetRowCount), maxRowCount: maxRowCount,
+	}
 	var sizeBytes uint64
 	for _, region := range regions {
 		sizeBytes += region.SizeBytes
 	}
 	if sizeBytes > maxReadBytes {
-		return sample, s.sampleBlocks(ctx, sample, scan, chooseBlockStarts(regions, sizeBytes), estimatedRowCount)
+		return taken.sample, taken.sampleBlocks(ctx, chooseBlockStarts(regions, sizeBytes), estimatedRowCount)
 	}
-	for probability := min(targetRowCount/estimatedRowCount, 1); ; probability /= maxExcessRatio {
-		if err := s.sampleUniformly(ctx, sample, scan, probability); !errors.Is(err, errSampleFull) {
-			return sample, err
+	for probability := min(float64(taken.rowCount)/estimatedRowCount, 1); ; probability /= maxExcessRatio {
+		if err := taken.sampleUniformly(ctx, probability); !errors.Is(err, errSampleFull) {
+			return taken.sample, err
 		}
+		memory.Clear()
 	}
 }
 
 // sampleUniformly has the stores select each row with the given probability.
-func (s Scanner) sampleUniformly(ctx context.Context, sample *statistics.Sample, scan plan.Scan, probability float64) error {
+func (s sampler) sampleUniformly(ctx context.Context, probability float64) error {
+	sample, scan := s.sample, s.scan
 	random, err := new(expr.Resolver).Call("random")
 	if err != nil {
 		return err
 	}
 	scan.Filter = expr.NewCompare(expr.Less, random, expr.NewConstant(types.NewFloat(probability), types.Float8))
 	var rows [][]types.Datum
-	err = s.Scan(ctx, scan, keys.TableSpan(scan.Table.ID), 0, func(batch *vector.Batch) error {
-		if rows, _ = appendRows(rows, scan, batch); len(rows) > maxExcessRatio*targetRowCount {
+	err = s.Scan(ctx, scan, keys.TableSpan(scan.Table.ID), 0, func(batch *vector.Batch) (err error) {
+		if len(rows)+batch.RowCount > s.maxRowCount {
 			return errSampleFull
 		}
-		return nil
+		rows, _, err = s.appendRows(ctx, rows, batch)
+		return err
 	})
 	sample.Blocks, sample.RowCount = slices.Collect(slices.Chunk(rows, 1)), float64(len(rows))/probability
 	return err
@@ -77,7 +96,8 @@ func chooseBlockStarts(regions []*protocol.RegionStatus, sizeBytes uint64) (star
 }
 
 // sampleBlocks reads the rows after each of starts, and the last rows of the table, which often are the newest.
-func (s Scanner) sampleBlocks(ctx context.Context, sample *statistics.Sample, scan plan.Scan, starts []keys.Key, estimatedRowCount float64) error {
+func (s sampler) sampleBlocks(ctx context.Context, starts []keys.Key, estimatedRowCount float64) error {
+	sample, scan := s.sample, s.scan
 	tableSpan, blockCount, sampledCount := keys.TableSpan(scan.Table.ID), len(starts)+1, 0
 	starts = append(starts, tableSpan.End)
 	for i := range blockCount {
@@ -85,13 +105,13 @@ func (s Scanner) sampleBlocks(ctx context.Context, sample *statistics.Sample, sc
 		scan.IsOrdered, scan.IsReverse = true, i == blockCount-1
 		var block [][]types.Datum
 		remainingBytes := maxReadBytes / blockCount
-		err := s.Scan(ctx, scan, span.Intersect(tableSpan), int64(targetRowCount/blockCount), func(batch *vector.Batch) error {
+		err := s.Scan(ctx, scan, span.Intersect(tableSpan), int64(max(s.rowCount/blockCount, 1)), func(batch *vector.Batch) (err error) {
 			var sizeBytes int
-			block, sizeBytes = appendRows(block, scan, batch)
-			if remainingBytes -= sizeBytes; remainingBytes < 0 {
+			block, sizeBytes, err = s.appendRows(ctx, block, batch)
+			if remainingBytes -= sizeBytes; remainingBytes < 0 && err == nil {
 				return errSampleFull
 			}
-			return nil
+			return err
 		})
 		if err != nil && !errors.Is(err, errSampleFull) {
 			return err
@@ -104,15 +124,16 @@ func (s Scanner) sampleBlocks(ctx context.Context, sample *statistics.Sample, sc
 	return nil
 }
 
-// appendRows appends abbreviated copies of the rows of batch, and returns the size of the originals.
-func appendRows(rows [][]types.Datum, scan plan.Scan, batch *vector.Batch) (_ [][]types.Datum, sizeBytes int) {
+// appendRows appends and charges abbreviated copies of the rows of batch, and returns the size of the originals.
+func (s sampler) appendRows(ctx context.Context, rows [][]types.Datum, batch *vector.Batch) (_ [][]types.Datum, sizeBytes int, err error) {
+	copiedBytes := batch.RowCount * statistics.RowOverheadBytes
 	for index := range batch.RowCount {
-		row := batch.GetRow(index, make([]types.Datum, 0, len(scan.Columns)))
+		row := batch.GetRow(index, make([]types.Datum, 0, len(s.scan.Columns)))
 		for i, value := range row {
-			sizeBytes += value.MemorySize()
-			row[i] = statistics.Abbreviate(scan.Table.Columns[scan.Columns[i]].Type, value).Clone()
+			row[i] = statistics.Abbreviate(s.scan.Table.Columns[s.scan.Columns[i]].Type, value).Clone()
+			sizeBytes, copiedBytes = sizeBytes+value.MemorySize(), copiedBytes+row[i].MemorySize()
 		}
 		rows = append(rows, row)
 	}
-	return rows, sizeBytes
+	return rows, sizeBytes, s.memory.Resize(ctx, s.memory.GetUsed()+int64(copiedBytes))
 }

@@ -25,7 +25,9 @@ func (s Scanner) Scan(ctx context.Context, scan plan.Scan, span keys.Span, rowLi
 		count := expr.NewBigint(rowLimit)
 		query = plan.NewLimit(plan.NewGather(plan.NewLimit(plan.NewScan(scan), plan.Limit{Count: count, IsPartial: true})), plan.Limit{Count: count})
 	}
-	return exec.Run(ctx, query, exec.Options{Environment: &expr.Environment{}, Tables: spanReader{s.Reader, span}}, consume)
+	// The caller asks for the admission. A second one could wait for the first.
+	options := exec.Options{Environment: &expr.Environment{}, Tables: spanReader{s.Reader, span}, MemoryPool: s.Reader.MemoryPool, IsAdmitted: true}
+	return exec.Run(ctx, query, options, consume)
 }
 
 // spanReader narrows the scan of a whole table to span.

@@ -60,19 +60,21 @@ func newChildRequest(request *protocol.FragmentRequest, assignment *protocol.Ass
 	return &protocol.FragmentRequest{
 		ReadTs: request.ReadTs, ReplicaRead: request.ReplicaRead, Spans: assignment.Spans, Fragment: request.Fragment,
 		MemoryLimit: request.MemoryLimit, BypassesSegments: request.BypassesSegments, MayDecline: request.MayDecline,
-		PageSize: coordinatedPageFactor * request.PageSize / int64(len(request.Assignments)),
+		PageSize: coordinatedPageFactor * request.PageSize / int64(len(request.Assignments)), HasLargeOutput: request.HasLargeOutput,
 	}
 }
 
 func (s *Service) combineResults(ctx context.Context, request *protocol.FragmentRequest, results <-chan childResult) (*protocol.FragmentResponse, error) {
 	budget := s.newBudget(request.MemoryLimit)
 	defer budget.Close()
+	budget.SkipAdmission()
 	combiner, err := exec.NewCombiner(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err
 	}
 	defer combiner.Close()
 	combined := &protocol.FragmentResponse{Statistics: &protocol.FragmentStatistics{}}
+	var addedSize int64
 	for range request.Assignments {
 		result := <-results
 		switch response := result.response; {
@@ -80,13 +82,20 @@ func (s *Service) combineResults(ctx context.Context, request *protocol.Fragment
 			combined.Remainders = append(combined.Remainders, &protocol.Remainder{AssignmentIndex: result.assignmentIndex, IsUnanswered: true})
 		case response.Error != nil:
 			return response, nil
+		case addedSize > 0 && addedSize+int64(len(response.Page)) > s.getMaxPageSize(false):
+			// Each store may exceed its share, and their sum must fit in one response.
+			combined.Remainders = append(combined.Remainders, &protocol.Remainder{
+				AssignmentIndex: result.assignmentIndex, Unread: request.Assignments[result.assignmentIndex].Spans,
+			})
 		default:
+			combined.HasLargeOutput = combined.HasLargeOutput || response.HasLargeOutput
 			for _, remainder := range response.Remainders {
 				remainder.AssignmentIndex = result.assignmentIndex
 				combined.Remainders = append(combined.Remainders, remainder)
 			}
 			combined.Statistics.Add(response.Statistics)
 			if combined.CoveredChecksum += response.CoveredChecksum; response.CoveredChecksum != 0 {
+				addedSize += int64(len(response.Page))
 				err = combiner.AddPage(response.Page)
 			}
 		}

@@ -35,6 +35,7 @@ type execution struct {
 	// pageSize is the size of the output, in bytes, at which the page ends.
 	pageSize  int64
 	scheduler *admission.Scheduler
+	memory    *requestMemory
 	fragment  *exec.Fragment
 	scan      *scan.Scan
 	isOrdered bool
@@ -84,32 +85,49 @@ func (e *execution) run(ctx context.Context) error {
 	if len(e.morsels) > 1 && e.fragment.HasScalarCall() {
 		cost *= scalarCallCostFactor
 	}
-	job := e.scheduler.NewJob()
+	job := e.scheduler.NewJob(e.memory.budget.StartTime)
 	workerCount := min(e.scheduler.ThreadCount(), len(e.morsels), int(cost/(minBytesPerWorker+e.scan.EstimateWorkerCost())))
-	if e.isOrdered || workerCount <= 1 {
-		return e.runWorker(ctx, job, admission.Quantum)
+	if e.isOrdered {
+		workerCount = 1
+	}
+	workerCount, err := e.fragment.ReserveWorkers(workerCount)
+	if err != nil {
+		return err
+	}
+	if workerCount <= 1 {
+		// In an overload, the first steps of all the scans that arrive could take the whole store.
+		isShort := cost < minBytesPerWorker || e.fragment.RowLimit() > 0
+		if isShort || !e.scheduler.IsOverloaded() {
+			return e.runWorker(ctx, job, true)
+		}
+		workerCount = 1
+	}
+	if err := e.memory.reserveWorkers(workerCount); err != nil {
+		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	for range workerCount {
-		workers.Go(func() error { return e.runWorker(ctx, job, 0) })
+		workers.Go(func() error { return e.runWorker(ctx, job, false) })
 	}
 	return workers.Wait()
 }
 
 func (e *execution) isPageComplete() bool {
-	return e.fragment.IsSatisfied() || e.fragment.OutputSize() >= e.pageSize
+	return e.fragment.IsSatisfied() || e.fragment.IsPageFull(e.pageSize)
 }
 
-// runWorker runs morsels on the calling goroutine for directDuration, so that a look-up needs no other
-// thread, and afterwards as steps of job.
-func (e *execution) runWorker(ctx context.Context, job *admission.Job, directDuration time.Duration) (err error) {
+// runWorker runs morsels as steps of job. With startsDirectly, it starts on the calling goroutine.
+func (e *execution) runWorker(ctx context.Context, job *admission.Job, startsDirectly bool) (err error) {
 	defer recoverError(&err)
 	w, hasMore := &worker{execution: e}, true
-	for startTime := time.Now(); hasMore && err == nil && time.Since(startTime) < directDuration; {
-		hasMore, err = w.runStep(ctx)
+	step := func() (bool, error) { return w.runStep(ctx) }
+	if startsDirectly {
+		if hasMore, err = e.scheduler.RunDirectly(step); hasMore && err == nil {
+			err = e.memory.reserveWorkers(1)
+		}
 	}
 	if hasMore && err == nil {
-		err = job.Run(ctx, func() (bool, error) { return w.runStep(ctx) })
+		err = job.Run(ctx, step)
 	}
 	if w.scanner != nil {
 		err = errors.Join(err, w.close())

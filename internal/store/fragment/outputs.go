@@ -10,14 +10,16 @@ import (
 	"sync"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
 )
 
-// maxFetchSize is the size, in bytes, at which a response with partitions ends.
-const maxFetchSize = 8 << 20
+// A response with partitions ends at maxFetchSize bytes, or at minFetchSize if the pool has no room for more. It
+// cannot wait for the pool, whose holders may be tasks that wait for such responses.
+const minFetchSize, maxFetchSize = 256 << 10, 8 << 20
 
-var errFetchIsFull = errors.New("response has reached maxFetchSize")
+var errFetchIsFull = errors.New("response has reached its size limit")
 
 // outputRegistry holds the results that the store retains for exchanges.
 type outputRegistry struct {
@@ -116,19 +118,23 @@ func (r *outputRegistry) visitChunks(request *protocol.FetchPartitionsRequest, r
 	return err
 }
 
-func (r *outputRegistry) handleFetch(_ context.Context, request *protocol.FetchPartitionsRequest) (*protocol.FetchPartitionsResponse, error) {
+func (s *Service) handleFetch(ctx context.Context, request *protocol.FetchPartitionsRequest) (*protocol.FetchPartitionsResponse, error) {
 	var parts [][]byte
-	size := 0
-	err := r.visitChunks(request, func(chunks []byte) error {
-		if size >= maxFetchSize {
+	var size int64
+	memory := &admission.MemoryAccount{Pool: s.memory}
+	err := s.outputs.visitChunks(request, func(chunks []byte) error {
+		// Chunks from a temporary file are in memory twice until they are joined.
+		if size >= maxFetchSize || size >= minFetchSize && memory.Resize(2*(size+int64(len(chunks)))) != nil {
 			return errFetchIsFull
 		}
-		parts, size = append(parts, chunks), size+len(chunks)
+		parts, size = append(parts, chunks), size+int64(len(chunks))
 		return nil
 	})
 	if err != nil && !errors.Is(err, errFetchIsFull) {
+		memory.Clear()
 		return nil, err
 	}
+	defer memory.HoldUntil(ctx, size)
 	return &protocol.FetchPartitionsResponse{Chunks: bytes.Join(parts, nil), HasMore: err != nil}, nil
 }
 

@@ -40,9 +40,10 @@ type Config struct {
 	Router *routing.Router
 	// Scheduler runs all but the smallest requests.
 	Scheduler *admission.Scheduler
-	// QueryMemoryLimit bounds the bytes of all running fragments, and OutputMemoryLimit
-	// those that the store retains for exchanges.
-	QueryMemoryLimit, OutputMemoryLimit int64
+	// Memory is charged for all running fragments.
+	Memory *admission.MemoryPool
+	// OutputMemoryLimit bounds the bytes that the store retains for exchanges.
+	OutputMemoryLimit int64
 	// SpillDirectory holds what exceeds those limits.
 	SpillDirectory *spill.Directory
 }
@@ -54,7 +55,7 @@ type Service struct {
 	segments  *segment.Store
 	router    *routing.Router
 	outputs   outputRegistry
-	memory    *exec.MemoryPool
+	memory    *admission.MemoryPool
 	scheduler *admission.Scheduler
 	// rowStoreScanCount is the number of unfinished requests that found a large range without segments.
 	rowStoreScanCount atomic.Int64
@@ -65,26 +66,19 @@ func Register(config Config) {
 	service := &Service{
 		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
 		scheduler: config.Scheduler,
-		memory:    &exec.MemoryPool{Limit: config.QueryMemoryLimit},
+		memory:    config.Memory,
 		outputs:   outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}},
 	}
 	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
 	protocol.StoreRunTask.Handle(config.Server, service.handleTask)
-	protocol.StoreFetchPartitions.Handle(config.Server, service.outputs.handleFetch)
+	protocol.StoreFetchPartitions.Handle(config.Server, service.handleFetch)
 	protocol.StoreRenewOutputs.Handle(config.Server, service.outputs.handleRenewal)
 	protocol.StoreReleaseOutputs.Handle(config.Server, service.outputs.handleRelease)
 }
 
-// newBudget returns the budget of one request, which must be closed.
-func (s *Service) newBudget(limit int64) *exec.Budget {
-	budget := exec.NewBudget(limit, s.memory)
-	budget.SpillDirectory = s.outputs.budget.SpillDirectory
-	return budget
-}
-
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
-	run := s.runFragment
+	run := s.servePage
 	if len(request.Assignments) > 0 {
 		run = s.coordinate
 	}
@@ -96,6 +90,7 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 	case err != nil:
 		return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
 	}
+	s.holdPage(ctx, response.Page)
 	return response, nil
 }
 
@@ -104,27 +99,46 @@ func newQueryError(err error) *protocol.QueryError {
 	return &protocol.QueryError{Code: string(failure.Code), Message: failure.Message, Detail: failure.Detail, Hint: failure.Hint}
 }
 
-func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
+// servePage runs request. A page cannot end within a column segment, so if a join or an expression
+// multiplies the size of one, the request runs again on a few rows of the row store at a time.
+func (s *Service) servePage(ctx context.Context, request *protocol.FragmentRequest) (response *protocol.FragmentResponse, err error) {
+	err = s.runAdmitted(ctx, request.MemoryLimit, request.SizeVT(), func(memory *requestMemory) (err error) {
+		response, err = s.runFragment(ctx, request, memory)
+		return err
+	})
+	if errors.Is(err, exec.ErrOutputTooLarge) && !request.HasLargeOutput {
+		request.HasLargeOutput = true
+		return s.servePage(ctx, request)
+	}
+	return response, err
+}
+
+func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory) (_ *protocol.FragmentResponse, err error) {
 	defer recoverError(&err)
-	budget := s.newBudget(request.MemoryLimit)
-	defer budget.Close()
-	fragment, err := exec.PrepareFragment(ctx, request.Fragment, budget)
+	fragment, err := exec.PrepareFragment(ctx, request.Fragment, memory.budget)
 	if err != nil {
 		return nil, err
 	}
 	defer fragment.Close()
+	if request.ExchangeId == 0 {
+		fragment.MaxOutputSize = s.getMaxPageSize(request.HasLargeOutput)
+	}
 	spans, err := keys.UnpackSpans(request.Spans)
 	if err != nil {
 		return nil, err
 	}
-	description, segments := fragment.Scan(), s.segments
+	description, segments, rowCountHint := fragment.Scan(), s.segments, int(fragment.RowLimit())
 	if request.BypassesSegments {
 		segments = nil
 	}
-	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, scan: scan.New(scan.Options{
+	if request.HasLargeOutput {
+		segments, rowCountHint = nil, 1
+	}
+	e := &execution{spans: spans, pageSize: request.PageSize, scheduler: s.scheduler, fragment: fragment, isOrdered: description.IsOrdered, memory: memory}
+	e.scan = scan.New(scan.Options{
 		Table: description.Table, Columns: description.Columns, Filter: description.Filter, Environment: fragment.Environment(),
-		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: int(fragment.RowLimit()), Segments: segments,
-	})}
+		IsOrdered: description.IsOrdered, IsReverse: description.IsReverse, RowCountHint: rowCountHint, Segments: segments,
+	})
 	result, views, err := s.loadMorsels(ctx, request, e)
 	if err != nil {
 		return nil, err

@@ -17,7 +17,11 @@ import (
 const maxConcurrentFetchCount = 32
 
 func (s *Service) handleTask(ctx context.Context, request *protocol.TaskRequest) (*protocol.TaskResponse, error) {
-	response, err := s.runTask(ctx, request)
+	var response *protocol.TaskResponse
+	err := s.runAdmitted(ctx, request.MemoryLimit, request.SizeVT(), func(memory *requestMemory) (err error) {
+		response, err = s.runTask(ctx, request, memory.budget)
+		return err
+	})
 	switch {
 	case ctx.Err() != nil:
 		// If the store is closing, the gateway must run the task elsewhere. Otherwise it has stopped waiting.
@@ -25,13 +29,12 @@ func (s *Service) handleTask(ctx context.Context, request *protocol.TaskRequest)
 	case err != nil:
 		return &protocol.TaskResponse{Error: newQueryError(err)}, nil
 	}
+	s.holdPage(ctx, response.Page)
 	return response, nil
 }
 
-func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest) (response *protocol.TaskResponse, err error) {
+func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest, budget *exec.Budget) (response *protocol.TaskResponse, err error) {
 	defer recoverError(&err)
-	budget := s.newBudget(request.MemoryLimit)
-	defer budget.Close()
 	task, err := exec.PrepareTask(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err
@@ -41,7 +44,7 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest) (r
 	if response.LostStoreIds, err = s.fetchInputs(ctx, request, task); err != nil || len(response.LostStoreIds) > 0 {
 		return response, err
 	}
-	job := s.scheduler.NewJob()
+	job := s.scheduler.NewJob(budget.StartTime)
 	if err := task.Run(s.scheduler.ThreadCount(), func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}

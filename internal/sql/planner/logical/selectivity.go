@@ -70,7 +70,9 @@ func predictValue(e *expr.Expr) (value types.Datum, isKnown bool) {
 		return types.Null, false
 	}
 	now := types.TimestampFromTime(time.Now())
-	value, err := e.Evaluate(&expr.Environment{TransactionTime: now, StatementTime: now}, nil)
+	environment := expr.NewFoldingEnvironment()
+	environment.TransactionTime, environment.StatementTime = now, now
+	value, err := e.Evaluate(environment, nil)
 	return statistics.Abbreviate(e.Type, value), err == nil && !value.IsNull()
 }
 

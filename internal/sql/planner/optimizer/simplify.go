@@ -75,7 +75,7 @@ func foldConstants(e *expr.Expr) *expr.Expr {
 	case isStrict(e) && slices.ContainsFunc(e.Arguments, isNullConstant):
 		return expr.NewConstant(types.Null, e.Type)
 	case isFoldable(e):
-		if value, err := e.Evaluate(&expr.Environment{}, nil); err == nil {
+		if value, err := e.Evaluate(expr.NewFoldingEnvironment(), nil); err == nil {
 			return expr.NewConstant(value, e.Type)
 		}
 	}

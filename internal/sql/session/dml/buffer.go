@@ -22,10 +22,8 @@ type Buffer struct {
 	DefersChecks bool
 	// HasUncheckedWrites is set once DefersChecks has saved a read, so a statement's result may be wrong.
 	HasUncheckedWrites bool
-	// Memory is nil if the writes are not charged to a budget.
-	Memory *MemoryBudget
-	// chargedBytes is the part of Memory that Close returns.
-	chargedBytes int64
+	// resources is nil if the writes are not charged.
+	resources *Resources
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
 	prefetched map[string][]byte
 }
@@ -35,8 +33,9 @@ func (b *Buffer) Close() {
 	if b.Transaction != nil {
 		b.Transaction.Close()
 	}
-	if b.chargedBytes > 0 {
-		b.Memory.usedBytes.Add(-b.chargedBytes)
+	if b.resources != nil {
+		b.resources.writes.Clear()
+		b.resources.reads.Clear()
 	}
 	*b = Buffer{}
 }

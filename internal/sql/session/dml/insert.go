@@ -42,6 +42,7 @@ func (w *Writer) prefetchCheckedKeys(ctx context.Context, uniqueKeys []keys.Key)
 
 // InsertRows inserts table rows. On an error, failedIndex is the row that caused it.
 func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIndex int, err error) {
+	defer w.Buffer.releaseReads()
 	if w.checksAnyKey() {
 		var uniqueKeys []keys.Key
 		for _, row := range rows {

@@ -29,7 +29,8 @@ type Writer struct {
 	// RowCount is the number of rows written so far.
 	RowCount int64
 
-	returned *vector.Batch
+	returned      *vector.Batch
+	returnedBytes int
 	// deferred holds the rows and index entries whose keys an UPDATE has changed. They are inserted after
 	// every old key is deleted, so that SET id = id + 1 succeeds in any row order.
 	deferred      []rowcodec.Entry
@@ -164,6 +165,7 @@ func (w *Writer) WriteBatch(ctx context.Context, batch *vector.Batch) (err error
 		_, err = w.InsertRows(ctx, rows)
 		return err
 	}
+	defer w.Buffer.releaseReads()
 	columnCount := len(w.Write.Table.Columns)
 	var row []types.Datum
 	for i := 0; err == nil && i < batch.RowCount; i++ {
@@ -234,7 +236,7 @@ func (w *Writer) moveRow(oldKey keys.Key) error {
 // countRow counts a written row and adds it to the result of RETURNING.
 func (w *Writer) countRow(row []types.Datum) error {
 	w.RowCount++
-	if err := w.Buffer.chargeMemory(); err != nil || w.Write.Returning == nil {
+	if err := w.Buffer.chargeMemory(w.deferredBytes); err != nil || w.Write.Returning == nil {
 		return err
 	}
 	values, err := w.evaluateAll(w.Write.Returning, row)
@@ -244,15 +246,20 @@ func (w *Writer) countRow(row []types.Datum) error {
 	if w.returned == nil {
 		w.returned = vector.NewBatch(plan.ListTypes(w.Write.Returning))
 	}
-	if w.returned.AppendRow(values); w.returned.RowCount < vector.BatchSize {
+	for _, value := range values {
+		w.returnedBytes += value.MemorySize()
+	}
+	if w.returned.AppendRow(values); w.returned.RowCount < vector.BatchSize && w.returnedBytes < vector.MaxBatchBytes {
 		return nil
 	}
+	w.returnedBytes = 0
 	defer w.returned.Reset()
 	return w.Emit(w.returned)
 }
 
 // Finish completes the statement.
 func (w *Writer) Finish(ctx context.Context) error {
+	defer w.Buffer.releaseReads()
 	if err := w.insertDeferred(ctx); err != nil {
 		return err
 	}
@@ -278,5 +285,6 @@ func LockRows(ctx context.Context, buffer *Buffer, codec *rowcodec.Codec, lock p
 	if err := buffer.Transaction.Lock(ctx, rowKeys); err != nil {
 		return err
 	}
-	return buffer.chargeMemory()
+	buffer.releaseReads()
+	return buffer.chargeMemory(0)
 }

@@ -57,7 +57,7 @@ var definitions = []definition{
 	{"default_transaction_isolation", string(ReadCommitted), applyEnum(nil, isolationNames...), "Isolation level of new transactions.", false},
 	{"default_transaction_read_only", "off", applyBool(nil), "Whether new transactions are read-only.", true},
 	{"extra_float_digits", "1", acceptOnly("1", "2", "3"), "Floats are always printed in their shortest exact form.", false},
-	{"idle_in_transaction_session_timeout", "0", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
+	{"idle_in_transaction_session_timeout", "1h", applyDuration(func(v *Values) *time.Duration { return &v.IdleInTransactionTimeout }),
 		"Closes a connection that is idle in a transaction for this long. 0 disables it.", false},
 	{"in_hot_standby", "off", nil, "Always off.", true},
 	{"integer_datetimes", "on", nil, "Times are integers.", true},

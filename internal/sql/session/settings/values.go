@@ -55,7 +55,15 @@ type Values struct {
 	texts []string
 	// custom holds the settings with a dot in their name that applications define.
 	custom map[string]string
+	// addedBytes is the memory by which texts and custom exceed the defaults.
+	addedBytes int
 }
+
+// customEntryBytes is the memory of an entry of Values.custom apart from its name and text.
+const customEntryBytes = 64
+
+// GetSize estimates the bytes of the values that the session has set.
+func (v *Values) GetSize() int64 { return int64(max(v.addedBytes, 0)) }
 
 // Setting describes one setting with its value.
 type Setting struct {
@@ -141,6 +149,8 @@ func (v *Values) clone() *Values {
 
 // With returns a copy of v in which the setting called name has the value text.
 func (v *Values) With(name, text string) (*Values, error) {
+	// The arguments may be parts of much longer strings.
+	name, text = strings.Clone(name), strings.Clone(text)
 	changed := v.clone()
 	index := findDefinition(name)
 	if index < 0 {
@@ -151,6 +161,7 @@ func (v *Values) With(name, text string) (*Values, error) {
 		changed.custom = map[string]string{}
 		maps.Copy(changed.custom, v.custom)
 		changed.custom[name] = text
+		changed.addedBytes += len(text) - len(v.custom[name]) + (len(changed.custom)-len(v.custom))*(customEntryBytes+len(name))
 		return changed, nil
 	}
 	definition := definitions[index]
@@ -166,6 +177,7 @@ func (v *Values) With(name, text string) (*Values, error) {
 			WithHint("%s", err.Error())
 	}
 	changed.texts[index] = canonical
+	changed.addedBytes += len(canonical) - len(v.texts[index])
 	return changed, nil
 }
 

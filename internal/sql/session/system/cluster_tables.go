@@ -16,7 +16,7 @@ func defineClusterTables() []*Table {
 			leader_node text, replica_nodes _text, size_bytes int8`, listRegions),
 		defineTable(clusterSchema, "nodes", `name text, role text, zone text, is_live bool, region_count int8, leader_count int8,
 			cpu_seconds float8, memory_bytes int8, node_id int8, address text, state text, disk_free_bytes int8`, listNodes),
-		defineTable(clusterSchema, "locks", `table_name text, key text, start_ts int8, age interval, primary_key text`, listLocks),
+		defineLockTable(),
 		defineTable(clusterSchema, "region_changes", `kind text, completed_count int8`, listRegionChanges),
 	}
 }
@@ -82,22 +82,33 @@ func listRegionChanges(state State) ([]row, error) {
 	}, err
 }
 
-func listLocks(state State) (rows []row, err error) {
+func defineLockTable() *Table {
+	table := defineTable(clusterSchema, "locks", `table_name text, key text, start_ts int8, age interval, primary_key text`, nil)
+	table.visitRows = visitLocks
+	return table
+}
+
+func visitLocks(state State, visit func(row) error) error {
 	if err := state.RequireSuperuser("read tessel.locks"); err != nil {
-		return nil, err
+		return err
 	}
 	now, err := state.Cluster().Meta.GetTimestamp(state.Context())
 	if err != nil {
-		return nil, err
+		return err
 	}
-	locks, err := state.Cluster().Transactions.ListLocks(state.Context(), keys.FullSpan(), now)
 	formatter := catalog.KeyFormatter(state.Snapshot().MapKeyPrefixes())
-	for _, lock := range locks {
-		age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
-		rows = append(rows, row{
-			"table_name": nullIfEmpty(formatter.GetTableName(lock.Key)), "key": formatter.FormatKey(lock.Key), "start_ts": int64(lock.StartTS),
-			"age": types.NewInterval(age), "primary_key": formatter.FormatKey(lock.PrimaryKey),
-		})
+	for locks, err := range state.Cluster().Transactions.IterateLocks(state.Context(), keys.FullSpan(), now) {
+		for i := 0; i < len(locks) && err == nil; i++ {
+			lock := locks[i]
+			age := types.Interval{Microseconds: now.Sub(lock.StartTS).Microseconds()}
+			err = visit(row{
+				"table_name": nullIfEmpty(formatter.GetTableName(lock.Key)), "key": formatter.FormatKey(lock.Key), "start_ts": int64(lock.StartTS),
+				"age": types.NewInterval(age), "primary_key": formatter.FormatKey(lock.PrimaryKey),
+			})
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return rows, err
+	return nil
 }

@@ -15,6 +15,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tessel/internal/admission"
+	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/metaclient"
 	"tessel/internal/routing"
@@ -35,6 +37,8 @@ type Cluster struct {
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
 	Activity     *activity.Tracker
+	// Memory is charged for all connections, statements and transactions.
+	Memory *admission.MemoryPool
 }
 
 // State is the running statement. It is the Session of an expr.Environment.
@@ -104,13 +108,22 @@ type Table struct {
 	planner.Relation
 	// defaults holds the value of each column in a row that lacks it.
 	defaults []types.Datum
-	// listRows is nil for a table that is always empty.
-	listRows func(State) ([]row, error)
+	// visitRows is nil for a table that is always empty.
+	visitRows func(state State, visit func(row) error) error
 }
 
 // defineTable parses columnList, in which a column is "name type" or "name type=default".
 func defineTable(schemaName, name, columnList string, listRows func(State) ([]row, error)) *Table {
-	table := &Table{Relation: planner.Relation{Schema: schemaName, Name: name}, listRows: listRows}
+	table := &Table{Relation: planner.Relation{Schema: schemaName, Name: name}}
+	if listRows != nil {
+		table.visitRows = func(state State, visit func(row) error) error {
+			rows, err := listRows(state)
+			if err != nil {
+				return err
+			}
+			return exec.VisitRows(rows, visit)
+		}
+	}
 	for definition := range strings.SplitSeq(columnList, ",") {
 		definition, defaultText, hasDefault := strings.Cut(strings.TrimSpace(definition), "=")
 		columnName, typeName, _ := strings.Cut(definition, " ")
@@ -155,22 +168,20 @@ func newDatum(valueType types.Type, value any) types.Datum {
 	panic(fmt.Sprintf("cannot convert a %T to %s", value, valueType))
 }
 
-// Read returns all rows of the table.
-func (t *Table) Read(state State) ([][]types.Datum, error) {
-	if t.listRows == nil {
-		return nil, nil
+// Read passes each row of the table to visit, and returns the first error.
+func (t *Table) Read(state State, visit func([]types.Datum) error) error {
+	if t.visitRows == nil {
+		return nil
 	}
-	rows, err := t.listRows(state)
-	converted := make([][]types.Datum, len(rows))
-	for index, values := range rows {
-		converted[index] = slices.Clone(t.defaults)
+	return t.visitRows(state, func(values row) error {
+		converted := slices.Clone(t.defaults)
 		for i, column := range t.Columns {
 			if value, isSet := values[column.Name]; isSet {
-				converted[index][i] = newDatum(column.Type, value)
+				converted[i] = newDatum(column.Type, value)
 			}
 		}
-	}
-	return converted, err
+		return visit(converted)
+	})
 }
 
 // nullIfEmpty returns text as a row value.

@@ -1,0 +1,109 @@
+package expr
+
+import (
+	"strings"
+
+	"tessel/internal/types"
+)
+
+const (
+	// minMeteredBytes is the size of a call's arguments or result from which it is reported to the Monitor.
+	minMeteredBytes = 64 << 10
+	// minLongNumericBytes replaces it for numbers, whose functions take superlinear time. The planner then leaves
+	// the call to the execution, which can be canceled.
+	minLongNumericBytes = 128
+	// A call is assumed to copy its arguments copiesPerCall times.
+	copiesPerCall = 2
+	// minWorkingBytes is the estimate below which a call reports no working memory.
+	minWorkingBytes = 4 << 20
+)
+
+// apply computes a node that needs all of its arguments. Before a call with long arguments, it reports
+// the memory that the call will work in, which can be 50 times their size.
+func (c *Call) apply(arguments []types.Datum) (value types.Datum, err error) {
+	argumentBytes := 0
+	for i := range arguments {
+		argumentBytes += len(arguments[i].Text())
+	}
+	if argumentBytes >= minMeteredBytes {
+		err = c.reserve(c.estimateWorkingMemory(arguments))
+	} else if argumentBytes >= minLongNumericBytes && c.Expr.Kind == KindCall && c.Expr.Arguments[0].Type.Kind == types.KindNumeric {
+		err = c.Environment.report(0)
+	}
+	if err == nil {
+		value, err = c.compute(arguments)
+	}
+	if c.reservedBytes > 0 {
+		_ = c.Environment.report(-c.reservedBytes) // The next report fails too.
+		c.reservedBytes = 0
+	}
+	return value, err
+}
+
+// reserve reports memory that the call holds until apply returns.
+func (c *Call) reserve(sizeBytes int64) error {
+	if sizeBytes < minWorkingBytes {
+		sizeBytes = 0
+	}
+	c.reservedBytes += sizeBytes
+	return c.Environment.report(sizeBytes)
+}
+
+// addWork records that a call whose time is superlinear visits count bytes or elements, and fails after a cancellation.
+func (c *Call) addWork(count int) error {
+	if c.uncheckedWork += count; c.uncheckedWork < types.ElementsPerCheck {
+		return nil
+	}
+	c.uncheckedWork = 0
+	return c.Environment.report(0)
+}
+
+// reserveResult precedes the allocation of a result that can be much longer than the arguments.
+func (c *Call) reserveResult(length int) error {
+	if err := checkStringLength(length); err != nil || length < minMeteredBytes {
+		return err
+	}
+	return c.reserve(int64(length))
+}
+
+func (c *Call) estimateWorkingMemory(arguments []types.Datum) (sizeBytes int64) {
+	e := c.Expr
+	if e.Kind != KindCall && e.Kind != KindCast && e.Kind != KindAny && e.Kind != KindAll || e.Function != nil && e.Function.isInPlace {
+		return 0
+	}
+	for i, argument := range arguments {
+		text := argument.Text()
+		switch argumentType := e.Arguments[i].Type; {
+		case argumentType.IsArray:
+			sizeBytes += copiesPerCall*int64(len(text)) + types.DecodedElementBytes*int64(argument.ArrayLength())
+		case isJSON(argumentType):
+			sizeBytes += types.EstimateParseMemory(argumentType, text)
+		case e.Kind == KindCast:
+			sizeBytes += types.EstimateParseMemory(e.Type, text)
+		default:
+			sizeBytes += copiesPerCall * int64(len(text))
+		}
+	}
+	if e.Function != nil && e.Function.countResultElements != nil {
+		sizeBytes += types.DecodedElementBytes * int64(e.Function.countResultElements(arguments))
+	}
+	return sizeBytes
+}
+
+// inPlace marks a function that neither copies nor decodes its arguments.
+func inPlace(function *Function) { function.isInPlace = true }
+
+// splittingAtDelimiter marks a function that returns an element for each occurrence of its second argument in its first.
+func splittingAtDelimiter(function *Function) {
+	function.countResultElements = func(arguments []types.Datum) int {
+		if arguments[1] == types.NewString("") {
+			return 1
+		}
+		return strings.Count(arguments[0].Text(), arguments[1].Text())
+	}
+}
+
+// listingMatches marks a function that lists the matches of a pattern in its first argument. Each character may be one.
+func listingMatches(function *Function) {
+	function.countResultElements = func(arguments []types.Datum) int { return len(arguments[0].Text()) }
+}

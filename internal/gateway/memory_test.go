@@ -1,0 +1,134 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestJoinThatRepeatsALongValueReturnsItInPages(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE facts (id int PRIMARY KEY); INSERT INTO facts SELECT generate_series(1, 20000);
+			CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents SELECT i, repeat(i::text, 200000) FROM generate_series(0, 1) i`)
+		// The result has 4 GB, and a node's limit is 256 MiB.
+		f.first.run("ANALYZE; BEGIN; DECLARE bodies CURSOR FOR SELECT body FROM facts JOIN documents ON documents.id = facts.id % 2")
+		f.first.run("MOVE 100 IN bodies")
+		require.Len(t, f.first.run("FETCH 1 FROM bodies"), 200000)
+	})
+}
+
+func TestLookUpOfLongRowsReadsThemInParts(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		const rowCount = 40
+		f.first.run("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+		ids := make([]string, rowCount)
+		for i := range ids {
+			ids[i] = fmt.Sprint(i)
+			f.first.run(fmt.Sprintf("INSERT INTO documents VALUES (%d, repeat('x', 1000000 + %[1]d))", i))
+		}
+		f.first.requireResult("SELECT count(*), sum(length(body) - id) FROM documents WHERE id IN ("+strings.Join(ids, ",")+")", "40|40000000")
+	})
+}
+
+func TestOpenCursorsExhaustThePoolUntilTheyAreClosed(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents SELECT i, repeat(md5(i::text), 100) FROM generate_series(1, 3000) i")
+		f.first.run("BEGIN")
+		var err error
+		for i := 0; i < 100 && err == nil; i++ {
+			_, err = f.first.Exec(t.Context(), fmt.Sprintf("DECLARE c%d CURSOR FOR SELECT * FROM documents; MOVE 1 IN c%[1]d", i))
+		}
+		require.Equal(t, sqlerror.OutOfMemory, getCode(err))
+		f.first.run("ROLLBACK")
+		f.first.requireResult("SELECT count(*) FROM (SELECT * FROM documents OFFSET 1) rest WHERE body > ''", "2999")
+	})
+}
+
+func TestStatementThatThePoolCannotHoldIsRefusedBeforeItIsParsed(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		newQuery := func(valueCount int) string {
+			return "SELECT count(*) FROM accounts WHERE id IN (" + strings.Repeat("1,", valueCount) + "2)"
+		}
+		f.first.requireError(newQuery(1_000_000), sqlerror.OutOfMemory)
+		f.first.requireResult(newQuery(10_000), "2")
+		// A long literal is one token.
+		f.first.requireResult("SELECT length('"+strings.Repeat("1,", 1_000_000)+"')", "2000000")
+	})
+}
+
+func TestMessageThatThePoolCannotHoldFailsOnlyItsStatement(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		value := strings.Repeat("x", 50<<20)
+		_, err := f.first.Exec(t.Context(), "SELECT length($1::text)", value)
+		require.Equal(t, sqlerror.OutOfMemory, getCode(err))
+		f.first.requireError("SELECT '"+value+"'", sqlerror.OutOfMemory)
+		f.first.requireResult("SELECT 1", "1")
+	})
+}
+
+func TestPreparedStatementsHoldMemoryUntilTheyAreClosed(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		// The constants are estimated at 12 MB, of a pool of 161 MB.
+		query := "SELECT 1 WHERE 1 IN (" + strings.Repeat("1,", 20_000) + "2)"
+		var err error
+		for i := 0; i < 20 && err == nil; i++ {
+			_, err = f.first.Prepare(t.Context(), fmt.Sprint("statement_", i), query)
+		}
+		require.Equal(t, sqlerror.OutOfMemory, getCode(err))
+		f.first.run("DEALLOCATE ALL")
+		f.first.requireResult(query, "1")
+	})
+}
+
+func TestCallsReportTheirWorkingMemoryBeforeTheyAllocateIt(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE lists (id int PRIMARY KEY, list int[] CHECK (cardinality(list) > 0))")
+		for _, call := range []string{
+			"string_to_array(repeat('1', %d), NULL)::int[]", "regexp_split_to_array(repeat('1', %d), '')::int[]",
+			"('{' || repeat('1,', %d - 1) || '1}')::int[]", "ARRAY[jsonb_array_length(('[' || repeat('1,', %d) || '1]')::jsonb)]",
+		} {
+			f.first.requireError("SELECT "+fmt.Sprintf(call, 5_000_000), sqlerror.OutOfMemory)
+			f.first.requireError("INSERT INTO lists VALUES (1, "+fmt.Sprintf(call, 5_000_000)+")", sqlerror.OutOfMemory)
+			f.first.requireResult("SELECT cardinality("+fmt.Sprintf(call, 100_000)+") > 0", "t")
+		}
+	})
+}
+
+func TestLongExpressionsRunOnAFewRowsAtATime(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("INSERT INTO accounts SELECT i, i FROM generate_series(4, 5000) i")
+		var branches, terms []string
+		for i := range 2000 {
+			branches, terms = append(branches, fmt.Sprintf("WHEN id = %d THEN id + 1", 2*i)), append(terms, fmt.Sprintf("%d - id", 4*i))
+		}
+		for _, source := range []string{"accounts", "generate_series(1, 5000) series (id)"} {
+			f.first.requireResult(fmt.Sprintf("SELECT count(c), sum(c) FROM (SELECT CASE %s END c FROM %s) cases", strings.Join(branches, " "), source), "1999|3999999")
+			f.first.requireResult(fmt.Sprintf("SELECT count(*), sum(id) FROM %s WHERE id > 10 AND id IN (%s)", source, strings.Join(terms, ",")), "1994|3997970")
+		}
+	})
+}
+
+func TestEmptySegmentsAreJoinedAfterTheirRegionsMerge(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		// A store that has served a scan builds the segments of all its regions.
+		countFiles := func() (maxCount int) {
+			for _, store := range f.ListNames("store") {
+				names, err := f.GetDisk(store).List("/data/segments")
+				require.NoError(t, err)
+				maxCount = max(maxCount, len(names))
+			}
+			return maxCount
+		}
+		f.first.run("CALL tessel.presplit('accounts', 5, 10, 1000)")
+		f.first.requireResult("SELECT sum(balance) FROM accounts", "300")
+		f.WaitUntil("each region has a segment", func() bool { return countFiles() >= 5 })
+		for f.first.run("SELECT count(*) FROM tessel.regions WHERE table_name = 'accounts'") != "1" {
+			f.first.run("CALL tessel.merge_region(" + f.first.run("SELECT region_id FROM tessel.regions WHERE table_name = 'accounts' LIMIT 1") + ")")
+		}
+		f.WaitUntil("the region has one segment", func() bool { return countFiles() == 1 })
+	})
+}

@@ -1,0 +1,2 @@
+// Package malloc configures the C allocator of Pebble and the SQL parser. It bounds the retained free memory.
+package malloc

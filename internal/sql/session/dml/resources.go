@@ -1,0 +1,68 @@
+package dml
+
+import (
+	"context"
+
+	"tessel/internal/admission"
+	"tessel/internal/txn"
+	"tessel/internal/vector"
+)
+
+// Resources is the memory and the processor time of a session's writes, for one Buffer at a time.
+type Resources struct {
+	// reads has the rows that the transaction has read ahead for its writes.
+	writes, reads admission.MemoryAccount
+	processors    admission.ThrottledStatement
+	// ctx is that of the running statement, and initialSize the size of writes at its start.
+	ctx         context.Context
+	initialSize int64
+	isAdmitted  bool
+}
+
+// Initialize precedes the first use. throttle may be nil.
+func (r *Resources) Initialize(pool *admission.MemoryPool, throttle *admission.Throttle) {
+	r.writes.Pool, r.reads.Pool, r.processors.Throttle = pool, pool, throttle
+}
+
+// BeginStatement lets the next statement wait for an admission if it writes much, unless it isAdmitted.
+// Otherwise many large writes would all grow until the pool refuses them.
+func (r *Resources) BeginStatement(ctx context.Context, isAdmitted bool) {
+	r.ctx, r.initialSize, r.isAdmitted = ctx, r.writes.GetUsed(), isAdmitted
+}
+
+// EndStatements precedes a wait for the client.
+func (r *Resources) EndStatements() {
+	r.writes.EndReservation()
+	r.processors.Close()
+}
+
+// NewBuffer returns a buffer that charges resources until it is closed.
+func NewBuffer(transaction *txn.Transaction, resources *Resources) Buffer {
+	transaction.ReadMemory = &resources.reads
+	return Buffer{Transaction: transaction, resources: resources}
+}
+
+// chargeMemory charges the buffered writes, and heldBytes that the statement has yet to write. It follows each row.
+func (b *Buffer) chargeMemory(heldBytes int) error {
+	r := b.resources
+	if r == nil {
+		return nil
+	}
+	size := int64(b.Transaction.EstimateMemory() + heldBytes)
+	if !r.isAdmitted && r.writes.Pool.NeedsAdmission(size-r.initialSize) {
+		r.isAdmitted = true
+		r.writes.EndReservation()
+		// After a stall, the statement gets what the pool still has.
+		_ = r.writes.Reserve(r.ctx, r.writes.Pool.NewAdmission(0, b.Transaction.ReadTS().Time()))
+	}
+	r.processors.Yield(r.ctx)
+	return r.writes.Resize(size)
+}
+
+// releaseReads drops the rows that were read ahead, unless they are few enough to keep for later statements.
+func (b *Buffer) releaseReads() {
+	if b.resources != nil && b.resources.reads.GetUsed() > vector.MaxBatchBytes {
+		b.prefetched = nil
+		b.resources.reads.Clear()
+	}
+}

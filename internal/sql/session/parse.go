@@ -1,0 +1,140 @@
+package session
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tessel/internal/admission"
+	"tessel/internal/sql/parser"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+)
+
+const (
+	// maxTextBytes bounds one query string.
+	maxTextBytes = 8 << 20
+	// maxSmallStatementBytes is the memory up to which a text is parsed without an admission, and is cached.
+	maxSmallStatementBytes = admission.MaxUnadmittedSize
+	// One generation of the cache takes, by the estimates, 1/cacheGenerationsPerPool of the pool's size, and at most maxCacheGenerationBytes.
+	cacheGenerationsPerPool, maxCacheGenerationBytes = 16, 64 << 20
+)
+
+// parse returns the statements of sql. Text without a statement yields an empty one, whose Node is nil.
+func (s *Session) parse(ctx context.Context, sql string, declaredTypes []types.Type) (_ []*statement, err error) {
+	if len(sql) > maxTextBytes {
+		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded, "the query has %d bytes, above the limit of %d bytes", len(sql), maxTextBytes).
+			WithHint("Send large values as parameters, and many rows through COPY.")
+	}
+	key := statementKey{sql: sql}
+	if len(declaredTypes) > 0 {
+		key.declaredTypes = fmt.Sprint(declaredTypes)
+	}
+	if statements := s.engine.statements.get(key); statements != nil {
+		return statements, nil
+	}
+	var parsed []parser.Statement
+	sizeBytes := parser.EstimateMemory(sql) + int64(len(key.declaredTypes))
+	if sizeBytes > maxSmallStatementBytes {
+		parsed, err = s.parseLarge(ctx, sql, sizeBytes)
+	} else if err = s.memory.addUntilSettled(sizeBytes); err == nil {
+		parsed, err = parser.Parse(sql)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(parsed) == 0 {
+		parsed = []parser.Statement{{}}
+	}
+	statements := make([]*statement, len(parsed))
+	for i := range parsed {
+		statements[i] = newStatement(parsed[i], declaredTypes)
+		statements[i].sizeBytes = sizeBytes / int64(len(parsed))
+	}
+	if sizeBytes <= maxSmallStatementBytes {
+		s.engine.statements.add(key, statements)
+	}
+	return statements, nil
+}
+
+// parseLarge waits for an admission, which lasts until the statement has run. If ctx ends, it returns
+// without waiting for the parser, whose memory stays charged until it ends.
+func (s *Session) parseLarge(ctx context.Context, sql string, sizeBytes int64) ([]parser.Statement, error) {
+	startTime, account := time.Now(), &admission.MemoryAccount{Pool: s.engine.config.Memory}
+	s.memory.endAdmission()
+	// After a stall, the statement gets what the pool still has.
+	if account.Reserve(ctx, admission.Demand{SizeBytes: sizeBytes, StartTime: startTime, IsAdmission: true}) != nil && ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	if err := account.Resize(sizeBytes); err != nil {
+		account.Clear()
+		return nil, err
+	}
+	if s.engine.parserPermits.Acquire(ctx) != nil {
+		account.Clear()
+		return nil, context.Cause(ctx)
+	}
+	type result struct {
+		parsed []parser.Statement
+		err    error
+	}
+	results := make(chan result)
+	s.engine.parsers.Go(func() {
+		parsed, err := parser.Parse(sql)
+		s.engine.parserPermits.Release()
+		select {
+		case results <- result{parsed, err}:
+		case <-ctx.Done():
+			account.Clear()
+		}
+	})
+	select {
+	case received := <-results:
+		if s.memory.largeStatements = append(s.memory.largeStatements, account); received.err == nil {
+			s.parseDuration = time.Since(startTime)
+		}
+		return received.parsed, received.err
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// statementCache maps SQL text to statements. It keeps what was used during the current or the
+// previous generation, which approximates LRU without a list to update on each hit.
+type statementCache struct {
+	// generationBytes is the memory at which a generation ends.
+	generationBytes int64
+
+	mu                sync.Mutex
+	current, previous map[statementKey][]*statement
+	currentBytes      int64
+}
+
+type statementKey struct{ sql, declaredTypes string }
+
+func (c *statementCache) get(key statementKey) []*statement {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	statements := c.current[key]
+	if statements == nil {
+		if statements = c.previous[key]; statements != nil {
+			c.addLocked(key, statements)
+		}
+	}
+	return statements
+}
+
+func (c *statementCache) add(key statementKey, statements []*statement) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.addLocked(key, statements)
+}
+
+func (c *statementCache) addLocked(key statementKey, statements []*statement) {
+	if c.current == nil || c.currentBytes > c.generationBytes {
+		c.previous, c.current, c.currentBytes = c.current, map[statementKey][]*statement{}, 0
+	}
+	c.current[key] = statements
+	c.currentBytes += int64(len(statements)) * (statements[0].sizeBytes + objectBytes)
+}
