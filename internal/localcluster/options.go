@@ -158,7 +158,7 @@ func (c *Cluster) getArguments(node *Node) []string {
 		arguments = append(arguments, "--credentials-dir", c.getCredentialsDirectory().GetNodePath())
 	}
 	if node.Role == RoleStore {
-		arguments = append(arguments, "--query-threads", strconv.Itoa(c.countCoresPerStore()))
+		arguments = append(arguments, "--query-threads", strconv.Itoa(c.limitProcessors(node, c.countCoresPerStore())))
 	}
 	if node.Role == RoleGateway && c.Options.AllowsCommitFaults {
 		arguments = append(arguments, "--allow-commit-faults")

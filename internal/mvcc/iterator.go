@@ -20,15 +20,20 @@ const maxStepsBeforeSeek = 8
 //	for iterator.Next() { use(iterator.Key(), iterator.Value()) }
 //	err := iterator.Err()
 type Iterator struct {
+	// MaxDeletionCount, if positive, makes Next also stop at the last of that many consecutive deleted
+	// rows, so that one call takes a bounded time however much garbage there is. See IsDeletion.
+	MaxDeletionCount int
+
 	stored  storedRows
 	patches []Patch // Not yet yielded.
 	// isStoredConsumed is set if stored's current row was yielded or overridden.
 	isStoredConsumed bool
 	hasStored        bool
 
-	key      keys.Key
-	value    []byte
-	commitTS protocol.Timestamp
+	key        keys.Key
+	value      []byte
+	commitTS   protocol.Timestamp
+	isDeletion bool
 }
 
 // Reset positions the iterator before the first row of span, or after the last one if isReverse is
@@ -42,16 +47,16 @@ func (it *Iterator) Reset(view *View, span keys.Span, patches []Patch, isReverse
 func (it *Iterator) Next() bool {
 	for {
 		if it.isStoredConsumed {
-			it.hasStored, it.isStoredConsumed = it.stored.advance(), false
+			it.hasStored, it.isStoredConsumed = it.stored.advance(it.MaxDeletionCount), false
 		}
 		patch := it.takePatch()
 		if patch == nil {
-			it.key, it.value, it.commitTS = it.stored.key, it.stored.value, it.stored.commitTS
+			it.key, it.value, it.commitTS, it.isDeletion = it.stored.key, it.stored.value, it.stored.commitTS, it.stored.isDeletion
 			it.isStoredConsumed = it.hasStored
 			return it.hasStored
 		}
 		if !patch.IsDeleted {
-			it.key, it.value, it.commitTS = patch.Key, patch.Value, 0
+			it.key, it.value, it.commitTS, it.isDeletion = patch.Key, patch.Value, 0, false
 			return true
 		}
 	}
@@ -83,6 +88,9 @@ func (it *Iterator) Key() keys.Key { return it.key }
 // Value returns the current row's value, which is valid until the next call of Next or Reset.
 func (it *Iterator) Value() []byte { return it.value }
 
+// IsDeletion reports whether Next has stopped at a deleted row, which has no value.
+func (it *Iterator) IsDeletion() bool { return it.isDeletion }
+
 // CommitTS returns the commit timestamp of the current row, or 0 if it comes from a patch.
 func (it *Iterator) CommitTS() protocol.Timestamp { return it.commitTS }
 
@@ -111,6 +119,7 @@ type storedRows struct {
 	valueBuffer []byte
 	commitTS    protocol.Timestamp
 	maxCommitTS protocol.Timestamp
+	isDeletion  bool
 	err         error
 }
 
@@ -148,8 +157,8 @@ func (s *storedRows) close() error {
 	return s.source.Close()
 }
 
-func (s *storedRows) advance() bool {
-	for s.err == nil {
+func (s *storedRows) advance(maxDeletionCount int) bool {
+	for deletionCount := 1; s.err == nil; deletionCount++ {
 		var stored []byte
 		switch {
 		case s.isPoint:
@@ -165,8 +174,11 @@ func (s *storedRows) advance() bool {
 			break
 		}
 		s.maxCommitTS = max(s.maxCommitTS, s.commitTS)
-		if !isDeletion(stored) {
+		if s.isDeletion = isDeletion(stored); !s.isDeletion {
 			_, s.value = decodeVersion(stored)
+			return true
+		} else if deletionCount == maxDeletionCount {
+			s.value = nil
 			return true
 		}
 	}

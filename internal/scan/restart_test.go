@@ -62,6 +62,15 @@ func TestRestartKeepsBaseLogAndJournal(t *testing.T) {
 	})
 }
 
+func TestRestartKeepsACommitOfSeveralJournalRecords(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		waitForCheckpoints()
+		const rowCount = 3 * counterRowCount
+		c.writeRange(loadTS+10, 0, rowCount, 1)
+		require.Equal(t, Statistics{SegmentRowCount: rowCount}, c.requireValuesAfterRestart(c.copyCompleteDisk(), listRange(1, rowCount+1)))
+	})
+}
+
 func TestRestartKeepsCollectedDeletionH20(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
 		waitForCheckpoints()

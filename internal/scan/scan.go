@@ -61,6 +61,8 @@ type Scan struct {
 	filter *expr.Expr
 	// segments is nil if the scan reads only the row store.
 	segments *segment.Table
+	// isShort is set if it could read segments, but expects the row store to be faster.
+	isShort bool
 }
 
 // New prepares a scan.
@@ -74,9 +76,10 @@ func New(options Options) *Scan {
 	})
 	s.options.IsOrdered = options.IsOrdered || options.IsReverse
 	// One seek in the row store costs less than decoding and ordering a block.
-	isShort := s.options.IsOrdered && options.Filter == nil && options.RowCountHint > 0 && options.RowCountHint < maxShortRowCount
-	if options.Segments != nil && !isShort && options.Table.ID >= keys.FirstUserTableID {
-		s.segments = options.Segments.OpenTable(options.Table)
+	if options.Segments != nil && options.Table.ID >= keys.FirstUserTableID {
+		if s.isShort = s.options.IsOrdered && options.Filter == nil && options.RowCountHint > 0 && options.RowCountHint < maxShortRowCount; !s.isShort {
+			s.segments = options.Segments.OpenTable(options.Table)
+		}
 	}
 	return s
 }

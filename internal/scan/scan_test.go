@@ -169,6 +169,31 @@ func TestCanceledScanFailsH41(t *testing.T) {
 	})
 }
 
+func TestShortScanPassesDeletedRowsThroughSegments(t *testing.T) {
+	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
+		const firstLive, lastLive = 4000, 4009
+		var deletions []mvcc.Mutation
+		for id := range int64(counterRowCount) {
+			if id < firstLive || id > lastLive {
+				key := rowcodec.New(c.options.Table).AppendKeyPrefix(nil, []types.Datum{types.NewInt(id)})
+				deletions = append(deletions, mvcc.Mutation{Key: key, Kind: mvcc.KindDelete})
+			}
+		}
+		require.True(t, c.prewrite(loadTS+1, deletions))
+		c.commitTimestamps[loadTS+1] = loadTS + 2
+		c.resolve(loadTS + 1)
+		waitForMaintenance()
+		for _, segments := range []*segment.Store{c.segments, nil} {
+			for _, isReverse := range []bool{false, true} {
+				c.options.IsOrdered, c.options.IsReverse, c.options.RowCountHint, c.options.Segments = true, isReverse, 1, segments
+				values, statistics := c.readValues(laterTS, nil)
+				require.Equal(t, listRange(firstLive, lastLive+1), values)
+				require.Equal(t, segments != nil, statistics.RowStoreRowCount == 0, "%+v, reverse: %t", statistics, isReverse)
+			}
+		}
+	})
+}
+
 func TestBoundOmitsOnlyFailingRows(t *testing.T) {
 	runWithCounters(t, 1<<30, func(t *testing.T, c counters) {
 		values, _ := c.readValues(laterTS, func() (plan.Bound, bool) {

@@ -49,7 +49,7 @@ type Scanner struct {
 
 // NewScanner returns a scanner, which must be closed before the views that it has read.
 func (s *Scan) NewScanner() *Scanner {
-	scanner := &Scanner{scan: s, decoder: s.codec.NewDecoder(s.ordinals)}
+	scanner := &Scanner{scan: s, decoder: s.codec.NewDecoder(s.ordinals), iterator: mvcc.Iterator{MaxDeletionCount: maxDeletionCount}}
 	if s.filter != nil {
 		scanner.filter = expr.Compile(s.filter, s.options.Environment)
 		scanner.gathered = vector.NewBatch(s.options.Table.ListTypes(s.options.Columns))

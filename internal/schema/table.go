@@ -159,3 +159,11 @@ func (t *Table) Validate() error {
 	}
 	return nil
 }
+
+// MeasureMissingValues returns the bytes by which a row that is decoded to the columns at ordinals may exceed its stored form.
+func (t *Table) MeasureMissingValues(ordinals []int) (sizeBytes int) {
+	for _, ordinal := range ordinals {
+		sizeBytes += len(t.Columns[ordinal].MissingValue.Text())
+	}
+	return sizeBytes
+}

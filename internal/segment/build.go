@@ -11,15 +11,12 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 )
 
-const (
-	// targetSegmentBytes ends a segment of large rows early.
-	targetSegmentBytes = 16 << 20
-	// maxBuildWait is about twice the time that one core needs to build a region of 96 MiB.
-	maxBuildWait = 3 * time.Second
-)
+// maxBuildWait is about twice the time that one core needs to build a region of 96 MiB.
+const maxBuildWait = 3 * time.Second
 
 // buildTask is a span of one region to build from the row store.
 type buildTask struct {
@@ -44,6 +41,16 @@ func (s *Store) WaitForSegments(ctx context.Context, span keys.Span) {
 			if s.areBuildsSuspended() || !timeutil.Sleep(ctx, maintenanceInterval) {
 				return
 			}
+		}
+	}
+}
+
+// revisitEmptySegments has the builder join each empty segment with its small neighbors in the same region. A
+// queue leaves one behind in each of its regions, which merge only after their garbage is collected.
+func (s *Store) revisitEmptySegments() {
+	for _, segment := range s.listSegments() {
+		if !segment.isPlaceholder() && segment.rowCount == 0 {
+			segment.table.gaps.add(segment.span)
 		}
 	}
 }
@@ -77,7 +84,7 @@ func (t *Table) BuildRegions(ctx context.Context, spans []keys.Span, workerCount
 	}
 	if s.foregroundBuildSlot.Acquire(ctx) == nil {
 		defer s.foregroundBuildSlot.Release()
-		s.runBuildTasks(ctx, engine, workerCount, tasks)
+		s.runBuildTasks(ctx, engine, s.limitBuildWorkers(workerCount), tasks)
 	}
 	return true
 }
@@ -144,7 +151,7 @@ func (t *Table) appendBuildTasks(tasks []buildTask, regions []mvcc.RegionSpan) [
 
 func (s *Segment) isSmall() bool {
 	const smallFraction = 16
-	return s.rowCount < s.table.store.config.TargetRowCount/smallFraction && s.sumColumnSizes() < targetSegmentBytes/smallFraction
+	return s.rowCount < s.table.getTargetRowCount()/smallFraction && s.sumColumnSizes() < s.table.store.getTargetSegmentBytes()/smallFraction
 }
 
 // buildSpan starts recording before it takes its view, so each version is in the
@@ -155,6 +162,7 @@ func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildT
 	if placeholder == nil {
 		return
 	}
+	defer t.store.chargeBuild()()
 	snapshot, err := engine.NewSnapshot(protocol.MaxTimestamp, []mvcc.RegionSpan{task.RegionSpan})
 	if err == nil {
 		if view := &snapshot.Views[0]; !view.IsRejected {
@@ -173,20 +181,24 @@ func (w *worker) buildSpan(ctx context.Context, engine *mvcc.Engine, task buildT
 
 // buildView replaces placeholder with segments, from left to right. It returns the
 // placeholder of the keys that it has not built, or nil.
-func (w *worker) buildView(ctx context.Context, view *mvcc.View, placeholder *Segment) (remaining *Segment, err error) {
+func (w *worker) buildView(ctx context.Context, view *mvcc.View, whole *Segment) (placeholder *Segment, err error) {
+	defer syncutil.RecoverError(&err)
+	placeholder = whole
 	t, store := placeholder.table, placeholder.table.store
 	var iterator mvcc.Iterator
 	defer func() { err = errors.Join(err, iterator.Close()) }()
 	iterator.Reset(view, view.Span, nil, false)
 	decoder := t.codec.NewDecoder(t.definition.ListOrdinals())
+	targetRowCount, targetBytes := t.getTargetRowCount(), store.getTargetSegmentBytes()
+	missingBytes := t.definition.MeasureMissingValues(t.definition.ListOrdinals())
 	for hasRow := iterator.Next(); placeholder != nil && ctx.Err() == nil; {
 		decoder.Reset()
 		sourceBytes := 0
-		for ; hasRow && decoder.RowCount() < store.config.TargetRowCount && sourceBytes < targetSegmentBytes; hasRow = iterator.Next() {
+		for ; hasRow && decoder.RowCount() < targetRowCount && sourceBytes < targetBytes; hasRow = iterator.Next() {
 			if err := decoder.AppendRow(iterator.Key(), iterator.Value()); err != nil {
 				return placeholder, err
 			}
-			sourceBytes += len(iterator.Key()) + len(iterator.Value())
+			sourceBytes += len(iterator.Key()) + len(iterator.Value()) + missingBytes
 		}
 		if err := iterator.Err(); err != nil {
 			return placeholder, err

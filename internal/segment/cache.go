@@ -80,7 +80,7 @@ func (s *Segment) discardFile() {
 }
 
 func (s *Store) getFreeBytes() int64 {
-	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load()
+	return s.config.MemoryLimit - s.baseBytes.Load() - s.overlayBytes.Load() - s.dictionaryBytes.Load() - s.buildBytes.Load()
 }
 
 func (s *Store) measureDictionaries() {

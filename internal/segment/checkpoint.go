@@ -128,6 +128,10 @@ func (c *checkpointer) storeTable(t *Table) error {
 		if s.isPlaceholder() || s.log.isOverflowed.Load() {
 			continue
 		}
+		if !c.hasRoomForLog(s, stored.segments[s]) {
+			c.store.isCheckpointDue.Store(true)
+			continue
+		}
 		if stored.segments[s] == nil {
 			description, err := s.encodeDescription()
 			if err = errors.Join(err, c.batch.Set(s.makeKey(), description, nil)); err != nil {
@@ -144,18 +148,37 @@ func (c *checkpointer) storeTable(t *Table) error {
 	return errors.Join(c.deleteUnlistedSegments(stored), c.storeDictionaries(t, stored))
 }
 
+// hasRoomForLog reports whether the batch can take the versions of s that stored, which may be nil, lacks.
+// A later checkpoint stores a segment that does not fit, after a rebuild if its log alone is too large.
+func (c *checkpointer) hasRoomForLog(s *Segment, stored *storedSegment) bool {
+	versions, sizeBytes := s.log.getVersions(), 0
+	if stored != nil {
+		versions = versions[stored.versionCount:]
+	}
+	for i := range versions {
+		sizeBytes += len(versions[i].Key) + len(versions[i].Value)
+	}
+	maxBatchBytes := int(max(c.store.config.MemoryLimit/segmentsPerLimit, minTargetSegmentBytes))
+	if sizeBytes > maxBatchBytes {
+		s.forceRebuild()
+	}
+	return sizeBytes <= maxRecordBytes || c.batch.Len()+sizeBytes <= maxBatchBytes
+}
+
 func (c *checkpointer) storeLog(s *Segment, stored *storedSegment) error {
 	stored.lastCheckpoint = c.count
 	versions := s.log.getVersions()
-	if len(versions) == stored.versionCount {
-		return nil
-	}
 	var chunk []byte
-	for i := stored.versionCount; i < len(versions); i++ {
-		chunk = appendVersion(chunk, &versions[i])
+	for stored.versionCount < len(versions) {
+		for chunk = chunk[:0]; stored.versionCount < len(versions) && len(chunk) < maxRecordBytes; stored.versionCount++ {
+			chunk = appendVersion(chunk, &versions[stored.versionCount])
+		}
+		stored.chunkCount++
+		if err := c.batch.Set(s.makeChunkKey(stored.chunkCount-1), chunk, nil); err != nil {
+			return err
+		}
 	}
-	stored.versionCount, stored.chunkCount = len(versions), stored.chunkCount+1
-	return c.batch.Set(s.makeChunkKey(stored.chunkCount-1), chunk, nil)
+	return nil
 }
 
 func (c *checkpointer) deleteUnlistedSegments(table *storedTable) (err error) {

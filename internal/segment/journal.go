@@ -10,6 +10,9 @@ import (
 	"tessel/internal/mvcc"
 )
 
+// maxRecordBytes ends a record of the journal or a chunk of a log. Pebble copies a value several times when it flushes and compacts it.
+const maxRecordBytes = 256 << 10
+
 // journal numbers the records that make changes durable until the next checkpoint. Each record is in the
 // Pebble batch of its changes. The records of one key are in the order of their changes.
 type journal struct {
@@ -55,6 +58,12 @@ func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report, added m
 	var tableID keys.TableID
 	hasSegments := false
 	for i := range added.Versions {
+		if len(record) >= maxRecordBytes {
+			if err := putJournalRecord(batch, sequence, record); err != nil {
+				return err
+			}
+			sequence, record, tableID, hasSegments = s.journal.assignSequence(report), record[:0], 0, false
+		}
 		if id := keys.DecodeTableID(added.Versions[i].Key); id != tableID {
 			tableID, hasSegments = id, s.getTable(id) != nil
 		}
@@ -68,6 +77,10 @@ func (s *Store) PrepareChanges(batch *pebble.Batch, report *mvcc.Report, added m
 	if len(record) == 0 {
 		return nil
 	}
+	return putJournalRecord(batch, sequence, record)
+}
+
+func putJournalRecord(batch *pebble.Batch, sequence uint64, record []byte) error {
 	operation := batch.SetDeferred(journalKeyLength, len(record))
 	appendJournalKey(operation.Key[:0], sequence)
 	copy(operation.Value, record)

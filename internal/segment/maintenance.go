@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/mvcc"
+	"tessel/internal/syncutil"
 	"tessel/internal/timeutil"
 	"tessel/internal/vector"
 )
@@ -18,7 +19,8 @@ const (
 	// tableIdleTimeout is how long a table keeps its segments without a scan.
 	tableIdleTimeout = 6 * time.Hour
 	// segmentIdleTimeout is how long the overlay of a segment is kept ready after a read.
-	segmentIdleTimeout = 10 * time.Second
+	segmentIdleTimeout   = 10 * time.Second
+	emptySegmentInterval = time.Minute
 	// failureBackoff suspends builds after an error, which would probably recur.
 	failureBackoff = 10 * time.Second
 	maxWorkerCount = 4
@@ -38,6 +40,10 @@ func (s *Store) Run(ctx context.Context, engine *mvcc.Engine) error {
 	}
 	startTime := time.Now()
 	runPeriodically(checkpointInterval, s.checkpointer.writeCheckpoint)
+	runPeriodically(emptySegmentInterval, func() error {
+		s.revisitEmptySegments()
+		return nil
+	})
 	runPeriodically(maintenanceInterval, func() error {
 		s.buildMissingSegments(ctx, engine)
 		return nil
@@ -106,7 +112,7 @@ func (w *worker) maintainSegment(s *Segment) {
 	var err error
 	startTime, versions, isIdle := time.Now(), s.log.getVersions(), s.isIdle()
 	if mergeTS := max(table.readLag.getMergeTS(), s.baseTS); s.isRebuildDue(versions, mergeTS) {
-		err = w.rebuildSegment(s, mergeTS)
+		err = syncutil.RunRecovering(func() error { return w.rebuildSegment(s, mergeTS) })
 		store.metrics.rebuildSeconds.Add(time.Since(startTime).Seconds())
 		store.evictColumns()
 	} else if !isIdle && s.hasKeysInMemory() {
@@ -121,7 +127,8 @@ func (w *worker) maintainSegment(s *Segment) {
 	}
 }
 
-func (w *worker) indexOverlay(s *Segment) error {
+func (w *worker) indexOverlay(s *Segment) (err error) {
+	defer syncutil.RecoverError(&err)
 	startTime := time.Now()
 	defer func() { s.table.store.metrics.indexSeconds.Add(time.Since(startTime).Seconds()) }()
 	w.finder.reset(s)

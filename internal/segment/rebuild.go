@@ -25,6 +25,11 @@ const (
 	maxEarlyRebuildCount = 32
 )
 
+func (s *Segment) forceRebuild() {
+	s.log.isRebuildForced.Store(true)
+	s.enqueue()
+}
+
 func (s *Segment) getRebuildThreshold() int {
 	if s.log.isRebuildForced.Load() {
 		return 1
@@ -55,8 +60,7 @@ func (s *Store) forceLargestRebuilds() {
 	}
 	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.sizeBytes, a.sizeBytes) })
 	for i := 0; i < min(len(candidates), maxEarlyRebuildCount) && excessBytes > 0; i++ {
-		candidates[i].segment.log.isRebuildForced.Store(true)
-		candidates[i].segment.enqueue()
+		candidates[i].segment.forceRebuild()
 		excessBytes -= candidates[i].sizeBytes
 	}
 }
@@ -92,6 +96,7 @@ type mergePlan struct {
 // below mergeTS.
 func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	t := s.table
+	defer t.store.chargeBuild()()
 	columns, err := s.loadAllColumns()
 	if err != nil {
 		return err
@@ -101,9 +106,9 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 		return err
 	}
 	// Rounding to the nearest count splits a segment at 1.5 times the target size.
-	rowCount, targetRowCount := len(plan.order), t.store.config.TargetRowCount
-	sizeBytes := s.sumColumnSizes() + int(plan.overlayRows.MemorySize())
-	count := max((rowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetSegmentBytes/2)/targetSegmentBytes)
+	rowCount, targetRowCount, targetBytes := len(plan.order), t.getTargetRowCount(), t.store.getTargetSegmentBytes()
+	sizeBytes := s.sumColumnSizes() + int(plan.overlayRows.MemorySize()) + w.measureRepeatedValues(s, columns)
+	count := max((rowCount+targetRowCount/2)/targetRowCount, (sizeBytes+targetBytes/2)/targetBytes)
 	replacements := make([]*Segment, max(min(count, rowCount), 1))
 	for i := range replacements {
 		replacements[i] = t.newSegment((rowCount+i)/len(replacements), plan.baseTS, s.sourceSequence)
@@ -131,6 +136,31 @@ func (w *worker) rebuildSegment(s *Segment, mergeTS protocol.Timestamp) error {
 	return err
 }
 
+// measureRepeatedValues returns the bytes that the columns with long dictionary entries would take without their
+// dictionaries, which a rebuild may have to give up.
+func (w *worker) measureRepeatedValues(s *Segment, columns []loadedColumn) (sizeBytes int) {
+	for _, c := range columns {
+		if c.encoding == encodingDictionary {
+			w.visitBlocks(c, s.rowCount, func(values *vector.Vector) {
+				if size := (&vector.Batch{Columns: []*vector.Vector{values}}).MeasureValues(); size > vector.MaxBatchBytes {
+					sizeBytes += int(size)
+				}
+			})
+		}
+	}
+	return sizeBytes
+}
+
+// visitBlocks passes the values of each block of c to visit, in w.merged.
+func (w *worker) visitBlocks(c loadedColumn, rowCount int, visit func(values *vector.Vector)) {
+	var selection kernel.Selection
+	for i := range c.blocks {
+		selection = kernel.SelectRange(selection, 0, min(blockSize, rowCount-i*blockSize))
+		w.decoder.decode(c, &c.blocks[i], selection, &w.merged)
+		visit(&w.merged)
+	}
+}
+
 // concatenateColumn sets w.concatenation to the rows of c followed by added. If added
 // has codes of the shared dictionary, c has too, and no string is hashed again.
 func (w *worker) concatenateColumn(c loadedColumn, rowCount int, added *vector.Vector) {
@@ -144,12 +174,7 @@ func (w *worker) concatenateColumn(c loadedColumn, rowCount int, added *vector.V
 			all.Codes, all.Length = append(all.Codes, values.Codes...), all.Length+values.Length
 		}
 	}
-	var selection kernel.Selection
-	for i := range c.blocks {
-		selection = kernel.SelectRange(selection, 0, min(blockSize, rowCount-i*blockSize))
-		w.decoder.decode(c, &c.blocks[i], selection, &w.merged)
-		appendValues(&w.merged)
-	}
+	w.visitBlocks(c, rowCount, appendValues)
 	appendValues(added)
 }
 

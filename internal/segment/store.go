@@ -77,6 +77,8 @@ type Store struct {
 	fixedBytes, fileBytes atomic.Int64
 	// dictionaryBytes is the memory of the shared dictionaries at the last maintenance.
 	dictionaryBytes atomic.Int64
+	// buildBytes estimates the buffers of the running builds and rebuilds.
+	buildBytes atomic.Int64
 	// hasRefusedColumn is set if a column was read from a file and did not fit in memory.
 	hasRefusedColumn atomic.Bool
 	// buildResumeTime is the clock reading before which no segment is built.
@@ -95,13 +97,21 @@ func OpenStore(config Config) (*Store, error) {
 	if err := s.restoreSegments(); err != nil {
 		return nil, fmt.Errorf("restore the column segments in %s: %w", config.Directory, err)
 	}
+	for _, t := range s.listTables() {
+		if !canHaveSegments(t.definition) {
+			t.close()
+		}
+	}
 	return s, nil
 }
 
-// OpenTable returns the segments of the table that definition describes, or nil if
-// they have a newer layout. The first call for a table, or for a new layout, makes
+// OpenTable returns the segments of the table that definition describes, or nil if it can
+// have none or they have a newer layout. The first call for a table, or for a new layout, makes
 // the store build segments for all of its replicas of that table.
 func (s *Store) OpenTable(definition *schema.Table) *Table {
+	if !canHaveSegments(definition) {
+		return nil
+	}
 	t := s.getTable(definition.ID)
 	if t == nil || !t.hasLayout(definition) {
 		if t = s.adoptLayout(definition); t == nil {

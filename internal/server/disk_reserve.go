@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"fmt"
 	"syscall"
 
@@ -13,18 +14,27 @@ type reservingFS struct {
 	vfs.FS
 	// minFreeBytes is Config.MinFreeDisk. It can only lower the reserve, because a backup may be on a smaller file system.
 	minFreeBytes uint64
+	// holdsSegments is set if the files of Create can be recomputed.
+	holdsSegments bool
 }
 
 func (n *node) newReservingFS() vfs.FS {
 	return reservingFS{FS: n.config.FS, minFreeBytes: uint64(n.config.MinFreeDisk)}
 }
 
-// checkSpace returns an error that wraps ENOSPC if only the reserve is free beside the file at path.
-func (r reservingFS) checkSpace(path string) error {
+func (n *node) newSegmentFS() vfs.FS {
+	return reservingFS{FS: n.config.FS, minFreeBytes: uint64(n.config.MinFreeDisk), holdsSegments: true}
+}
+
+// checkSpace returns an error that wraps ENOSPC if only the reserve is free beside the file at path. A query's write,
+// of queryBytes, also gets none of the margin above the minimum, so that a query cannot make a store refuse rows.
+func (r reservingFS) checkSpace(path string, queryBytes int) error {
 	usage, err := r.GetDiskUsage(r.PathDir(path))
-	reservedBytes := getDefaultMinFreeBytes(usage) / 2
-	if r.minFreeBytes > 0 {
-		reservedBytes = min(reservedBytes, r.minFreeBytes/2)
+	minFreeBytes := cmp.Or(r.minFreeBytes, getDefaultMinFreeBytes(usage))
+	reservedBytes := min(getDefaultMinFreeBytes(usage), minFreeBytes) / 2
+	// A disk that is full already still serves the queries that need a temporary file.
+	if queryBytes > 0 && (r.holdsSegments || usage.AvailBytes >= minFreeBytes) {
+		reservedBytes = minFreeBytes + min(getDefaultMinFreeBytes(usage), minFreeBytes)/recoveryMarginDivisor + uint64(queryBytes)
 	}
 	if err == nil && usage.AvailBytes < reservedBytes {
 		return fmt.Errorf("%w: %d bytes are free in %s, and %d are reserved", syscall.ENOSPC, usage.AvailBytes, r.PathDir(path), reservedBytes)
@@ -32,12 +42,16 @@ func (r reservingFS) checkSpace(path string) error {
 	return nil
 }
 
-// Create checks only once, because segments and the files of a backup have a few MiB.
+// Create checks only once for a file of a backup, which has a few MiB.
 func (r reservingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := r.checkSpace(path); err != nil {
+	if err := r.checkSpace(path, 0); err != nil {
 		return nil, err
 	}
-	return r.FS.Create(path, category)
+	file, err := r.FS.Create(path, category)
+	if err != nil || !r.holdsSegments {
+		return file, err
+	}
+	return reservingFile{File: file, fs: r, path: path}, nil
 }
 
 // OpenReadWrite returns a file that checks at each WriteAt, because a temporary file can have any size.
@@ -56,8 +70,15 @@ type reservingFile struct {
 }
 
 func (f reservingFile) WriteAt(data []byte, offset int64) (int, error) {
-	if err := f.fs.checkSpace(f.path); err != nil {
+	if err := f.fs.checkSpace(f.path, len(data)); err != nil {
 		return 0, err
 	}
 	return f.File.WriteAt(data, offset)
+}
+
+func (f reservingFile) Write(data []byte) (int, error) {
+	if err := f.fs.checkSpace(f.path, len(data)); err != nil {
+		return 0, err
+	}
+	return f.File.Write(data)
 }

@@ -53,7 +53,7 @@ func startStore(ctx context.Context, node *node) error {
 	node.addCleanup(router.Close)
 	segments, err := segment.OpenStore(segment.Config{
 		DB:          engine.DB,
-		FS:          node.newReservingFS(),
+		FS:          node.newSegmentFS(),
 		Directory:   node.getPath(segmentDirectory),
 		MemoryLimit: cmp.Or(config.SegmentMemoryLimit, divisibleBytes/100*segmentPercent),
 		Logger:      config.Logger,

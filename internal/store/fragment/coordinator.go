@@ -9,6 +9,7 @@ import (
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/sqlerror"
+	"tessel/internal/syncutil"
 )
 
 // A coordinator's page may be coordinatedPageFactor times the size of a store's own. It is shared evenly
@@ -25,7 +26,7 @@ type childResult struct {
 // coordinate sends a request on to its assigned stores, once each, and combines their pages. It does not
 // wait for stragglers: it reports them, and the gateway, which has the routes, turns to other replicas.
 func (s *Service) coordinate(ctx context.Context, request *protocol.FragmentRequest) (_ *protocol.FragmentResponse, err error) {
-	defer recoverError(&err)
+	defer syncutil.RecoverError(&err)
 	relay := s.store.NewOutcomeRelay(ctx, protocol.Timestamp(request.ReadTs))
 	defer relay.Close()
 	var calls sync.WaitGroup

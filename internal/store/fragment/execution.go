@@ -3,8 +3,6 @@ package fragment
 import (
 	"context"
 	"errors"
-	"fmt"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +15,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/scan"
+	"tessel/internal/syncutil"
 	"tessel/internal/vector"
 )
 
@@ -118,7 +117,7 @@ func (e *execution) isPageComplete() bool {
 
 // runWorker runs morsels as steps of job. With startsDirectly, it starts on the calling goroutine.
 func (e *execution) runWorker(ctx context.Context, job *admission.Job, startsDirectly bool) (err error) {
-	defer recoverError(&err)
+	defer syncutil.RecoverError(&err)
 	w, hasMore := &worker{execution: e}, true
 	step := func() (bool, error) { return w.runStep(ctx) }
 	if startsDirectly {
@@ -199,11 +198,4 @@ func (w *worker) close() error {
 	e.statistics.RowStoreRowCount += w.scanner.Statistics.RowStoreRowCount
 	e.statistics.SegmentRowCount += w.scanner.Statistics.SegmentRowCount
 	return w.scanner.Close()
-}
-
-// recoverError turns a panic into an error, so that a defect in an operator fails one query, not the store.
-func recoverError(err *error) {
-	if value := recover(); value != nil {
-		*err = fmt.Errorf("panic in a query fragment: %v\n%s", value, debug.Stack())
-	}
 }

@@ -27,6 +27,7 @@ import (
 	"tessel/internal/scan"
 	"tessel/internal/segment"
 	"tessel/internal/store"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -114,7 +115,7 @@ func (s *Service) servePage(ctx context.Context, request *protocol.FragmentReque
 }
 
 func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentRequest, memory *requestMemory) (_ *protocol.FragmentResponse, err error) {
-	defer recoverError(&err)
+	defer syncutil.RecoverError(&err)
 	fragment, err := exec.PrepareFragment(ctx, request.Fragment, memory.budget)
 	if err != nil {
 		return nil, err

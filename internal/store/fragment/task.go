@@ -11,6 +11,7 @@ import (
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 )
 
 // maxConcurrentFetchCount bounds the sources that one task reads at once.
@@ -34,7 +35,7 @@ func (s *Service) handleTask(ctx context.Context, request *protocol.TaskRequest)
 }
 
 func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest, budget *exec.Budget) (response *protocol.TaskResponse, err error) {
-	defer recoverError(&err)
+	defer syncutil.RecoverError(&err)
 	task, err := exec.PrepareTask(ctx, request.Fragment, budget)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
+	"tessel/internal/transport"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
@@ -44,6 +46,7 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 			"the arrays of key values must have the same length, of at most %d, and no NULL", maxPresplitRegionCount)
 	}
 	splitKeys, keyValues := make([]keys.Key, keyCount), make([]types.Datum, len(arrays))
+	totalBytes := 0
 	for keyIndex := range splitKeys {
 		for i, array := range arrays {
 			columnType := table.Columns[table.PrimaryKey[i]].Type
@@ -52,6 +55,12 @@ func splitAtKeys(state State, arguments []types.Datum) error {
 			}
 		}
 		splitKeys[keyIndex] = relation.Codec().AppendKeyPrefix(nil, keyValues)
+		if sizeBytes := len(splitKeys[keyIndex]); sizeBytes > txn.MaxKeyBytes {
+			return &txn.TooLargeError{Subject: "key", SizeBytes: sizeBytes, LimitBytes: txn.MaxKeyBytes}
+		}
+		if totalBytes += len(splitKeys[keyIndex]); totalBytes > transport.MaxMessageSize/4 {
+			return &txn.TooLargeError{Subject: "list of keys", SizeBytes: totalBytes, LimitBytes: transport.MaxMessageSize / 4}
+		}
 	}
 	return state.Cluster().Meta.SplitAt(state.Context(), splitKeys...)
 }
