@@ -37,7 +37,7 @@ func (c monitoredCluster) openConsole(t *testing.T) page {
 		require.Equal(t, http.StatusUnauthorized, getHTTPStatus(t, replaceUser(t, match[1]+path, url.UserPassword("metrics", secrets.HTTPMetricsPassword))))
 	}
 	consoleURL := replaceUser(t, match[1], url.UserPassword(match[2], strings.TrimSpace(string(password))))
-	require.Equal(t, http.StatusBadRequest, getHTTPStatus(t, consoleURL+"/overview.json?first_index=-1"))
+	require.Equal(t, http.StatusBadRequest, getHTTPStatus(t, consoleURL+"/overview.json?table_id=-1"))
 
 	executable, err := exec.LookPath("chromium")
 	require.NoError(t, err, "run .ci/install-monitoring")
@@ -98,7 +98,7 @@ func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
 	page.waitForText("#changes", markupKey)
 	page.waitForText(".heat-label", markupTable+"\n2 regions")
 	// All look-ups go to the second region.
-	page.waitForValue(`[...document.querySelector(".cells").children].slice(0, 2).map(cell => cell.style.background.endsWith(" 0%)"))`, "true,false")
+	page.waitForValue(`[...document.querySelector(".cells").children].slice(0, 2).map(cell => cell.style.backgroundColor.endsWith(" 0%)"))`, "true,false")
 	page.click(".cell:nth-child(2)")
 	page.waitForText("#cell-details", markupKey)
 	page.requireNoInjection()
@@ -114,9 +114,12 @@ func (c monitoredCluster) testZoom(t *testing.T, page page) {
 	page.click(".cell:nth-child(6)")
 	page.waitForText(".heat-label", "wide\n2 regions")
 	page.click(".cell:nth-child(2)")
-	page.waitForText("#cell-details", "From (10000)")
+	page.waitForText("#cell-details", "wide, from (10000) to (11000)")
+	// The zoom keeps its keys after splits before and within them.
+	c.runSQL(t, "CALL tessel.split_at('wide', '500'); CALL tessel.split_at('wide', '10500')")
+	page.waitForText(".heat-label", "wide\n3 regions")
 	page.click("#zoom-out")
-	page.waitForText(".heat-label", "wide\n256 regions")
+	page.waitForText(".heat-label", "wide\n258 regions")
 	require.NoError(t, chromedp.Do(page.ctx, chromedp.Reload()))
 	page.waitForText("#table-count", "2 tables")
 }

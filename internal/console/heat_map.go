@@ -42,22 +42,23 @@ type tableRegions struct {
 	name    string
 	regions []*routing.Region
 	maxLoad uint64
+	health  healthCounts
 }
 
-// listTables returns the tables with the busiest regions first, and then those with the most regions.
+// listTables returns the tables with unavailable regions first, then those with the busiest and with the most regions.
 func (s *sample) listTables() (tables []*tableRegions) {
 	for id := range s.formatter {
 		table := &tableRegions{id: id, name: s.formatter.GetTableName(keys.TablePrefix(id))}
-		for _, region := range s.routes.Cut(keys.TableSpan(id)) {
-			if region != nil {
-				table.regions = append(table.regions, region)
-				table.maxLoad = max(table.maxLoad, s.loads[region.ID].getTotal())
-			}
+		table.regions = s.listRegions(keys.TableSpan(id))
+		table.health = s.countUnhealthy(table.regions)
+		for _, region := range table.regions {
+			table.maxLoad = max(table.maxLoad, s.loads[region.ID].getTotal())
 		}
 		tables = append(tables, table)
 	}
 	slices.SortFunc(tables, func(a, b *tableRegions) int {
-		return cmp.Or(cmp.Compare(b.maxLoad, a.maxLoad), cmp.Compare(len(b.regions), len(a.regions)), cmp.Compare(a.id, b.id))
+		return cmp.Or(min(b.health.UnavailableCount, 1)-min(a.health.UnavailableCount, 1),
+			cmp.Compare(b.maxLoad, a.maxLoad), cmp.Compare(len(b.regions), len(a.regions)), cmp.Compare(a.id, b.id))
 	})
 	return tables
 }
@@ -67,18 +68,38 @@ type heatRow struct {
 	Name        string       `json:"name"`
 	RegionCount int          `json:"regionCount"`
 	Cells       []heatCell   `json:"cells"`
-	Markers     []marker     `json:"markers"`
+	// End is the end of the last cell. Each other cell ends at the start of the next.
+	End     bound    `json:"end"`
+	Markers []marker `json:"markers"`
+}
+
+// bound is a key at which a cell starts or ends.
+type bound struct {
+	Text string `json:"text"`
+	// Key selects the same rows at a later refresh, whatever has split or merged.
+	Key []byte `json:"key"`
+}
+
+// describeBound limits key to the table with id.
+func (s *sample) describeBound(id keys.TableID, key keys.Key) bound {
+	table := keys.TableSpan(id)
+	if bytes.Compare(key, table.End) >= 0 {
+		return bound{Text: "the end", Key: table.End}
+	}
+	if bytes.Compare(key, table.Start) < 0 {
+		key = table.Start
+	}
+	return bound{Text: s.formatKey(key), Key: key}
 }
 
 // heatCell is consecutive regions. It has the load, the ID and the leader of the busiest, so that no hot spot is averaged away.
 type heatCell struct {
-	// FirstIndex is the index of the first region in its table.
-	FirstIndex  int               `json:"firstIndex"`
 	RegionCount int               `json:"regionCount"`
-	StartKey    string            `json:"startKey"`
+	Start       bound             `json:"start"`
 	RegionID    protocol.RegionID `json:"regionId"`
 	Leader      string            `json:"leader"`
 	load
+	healthCounts
 }
 
 // marker is a recent change, at Position from 0 to 1 along its row.
@@ -91,18 +112,19 @@ type marker struct {
 // describeHeatMap returns one row for each of the first tables that match, in a stable order, and the number of all that match.
 func (s *sample) describeHeatMap(selected selection) (rows []heatRow, matchCount int) {
 	for _, table := range s.tables {
-		first, end := 0, len(table.regions)
+		regions := table.regions
 		if selected.tableID == table.id {
-			first = max(min(selected.firstIndex, end-1), 0)
-			end = min(first+selected.regionCount, end)
+			regions = slices.DeleteFunc(slices.Clone(regions), func(region *routing.Region) bool { return !region.Span.Overlaps(selected.span) })
 		} else if selected.tableID != 0 || !containsFolded(table.name, selected.tableFilter) {
 			continue
 		}
+		if len(regions) == 0 {
+			continue
+		}
 		if matchCount++; matchCount <= maxTableCount {
-			regions := table.regions[first:end]
 			rows = append(rows, heatRow{
-				TableID: table.id, Name: table.name, RegionCount: len(regions),
-				Cells: s.describeCells(regions, first), Markers: s.placeMarkers(table.id, regions),
+				TableID: table.id, Name: table.name, RegionCount: len(regions), End: s.describeBound(table.id, regions[len(regions)-1].Span.End),
+				Cells: s.describeCells(table.id, regions), Markers: s.placeMarkers(table.id, regions),
 			})
 		}
 	}
@@ -110,7 +132,7 @@ func (s *sample) describeHeatMap(selected selection) (rows []heatRow, matchCount
 	return rows, matchCount
 }
 
-func (s *sample) describeCells(regions []*routing.Region, firstIndex int) []heatCell {
+func (s *sample) describeCells(id keys.TableID, regions []*routing.Region) []heatCell {
 	cells := make([]heatCell, min(len(regions), maxCellCount))
 	for i := range cells {
 		start, end := i*len(regions)/len(cells), (i+1)*len(regions)/len(cells)
@@ -121,8 +143,8 @@ func (s *sample) describeCells(regions []*routing.Region, firstIndex int) []heat
 			}
 		}
 		cells[i] = heatCell{
-			FirstIndex: firstIndex + start, RegionCount: end - start, StartKey: s.formatKey(regions[start].Span.Start),
-			RegionID: busiest.ID, Leader: s.nodeNames[busiest.Leader], load: busiestLoad,
+			RegionCount: end - start, Start: s.describeBound(id, regions[start].Span.Start), healthCounts: s.countUnhealthy(regions[start:end]),
+			RegionID: busiest.ID, Leader: s.nodes[busiest.Leader].GetName(), load: busiestLoad,
 		}
 	}
 	return cells

@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"net/url"
@@ -28,24 +29,26 @@ const (
 // selection is what the page has asked for.
 type selection struct {
 	nodeFilter, tableFilter string
-	// Unless tableID is 0, the heat map has only regionCount regions of that table, from firstIndex.
-	tableID                 keys.TableID
-	firstIndex, regionCount int
+	// Unless tableID is 0, the heat map has only the regions of that table that overlap span.
+	tableID keys.TableID
+	span    keys.Span
 }
 
 func parseSelection(parameters url.Values) (selection, error) {
-	var numbers []int
-	for _, name := range []string{"table_id", "first_index", "region_count"} {
-		number, err := strconv.ParseUint(cmp.Or(parameters.Get(name), "0"), 10, 32)
-		if err != nil {
-			return selection{}, fmt.Errorf("the parameter %s must be an unsigned integer: %w", name, err)
-		}
-		numbers = append(numbers, int(number))
+	tableID, err := strconv.ParseUint(cmp.Or(parameters.Get("table_id"), "0"), 10, 32)
+	if err != nil {
+		return selection{}, fmt.Errorf("the parameter table_id must be an unsigned integer: %w", err)
 	}
-	return selection{
+	selected := selection{
 		nodeFilter: parameters.Get("node_filter"), tableFilter: parameters.Get("table_filter"),
-		tableID: keys.TableID(numbers[0]), firstIndex: numbers[1], regionCount: numbers[2],
-	}, nil
+		tableID: keys.TableID(tableID),
+	}
+	for name, bound := range map[string]*keys.Key{"start_key": &selected.span.Start, "end_key": &selected.span.End} {
+		if *bound, err = base64.StdEncoding.DecodeString(parameters.Get(name)); err != nil {
+			return selection{}, fmt.Errorf("the parameter %s must be base64: %w", name, err)
+		}
+	}
+	return selected, nil
 }
 
 // overview is all that the page shows. The page and the gateway come from one binary, so it needs no version.
@@ -57,6 +60,7 @@ type overview struct {
 	NodeCount     int               `json:"nodeCount"`
 	LiveNodeCount int               `json:"liveNodeCount"`
 	RegionCount   int               `json:"regionCount"`
+	RegionHealth  healthCounts      `json:"regionHealth"`
 	ChangeCounts  map[string]uint64 `json:"changeCounts"`
 	StatementRate float64           `json:"statementRate"`
 	LockCount     uint64            `json:"lockCount"`
@@ -77,6 +81,7 @@ func (s *sample) describe(selected selection) *overview {
 		RegionCount: s.routes.Len(), Changes: s.describeChanges(), Lags: s.describeLags(),
 		ChangeCounts: map[string]uint64{"split": counts.GetSplitCount(), "merge": counts.GetMergeCount(), "move": counts.GetMoveCount()},
 	}
+	described.RegionHealth, described.Warnings = s.regionHealth, s.listHealthWarnings()
 	if s.isCatalogStale {
 		described.Warnings = append(described.Warnings, "The catalog is unavailable, so tables may be missing.")
 	}
@@ -98,6 +103,9 @@ func selectFirst[Row any](rows []Row, maxCount int, compare func(a, b Row) int) 
 }
 
 func (s *sample) formatKey(key keys.Key) string {
+	if len(key) == keys.TablePrefixLength {
+		return "the start"
+	}
 	return parser.Truncate(s.formatter.FormatKey(key), maxKeyBytes)
 }
 
@@ -163,7 +171,7 @@ func (s *sample) describeChanges() (rows []changeRow) {
 		rows = append(rows, changeRow{
 			Kind: change.Kind, AgeSeconds: s.getAgeSeconds(change), RegionID: change.RegionId,
 			Table: s.formatter.GetTableName(change.Key), Key: s.formatKey(change.Key),
-			Source: s.nodeNames[protocol.NodeID(change.SourceNodeId)], Target: s.nodeNames[protocol.NodeID(change.TargetNodeId)],
+			Source: s.nodes[protocol.NodeID(change.SourceNodeId)].GetName(), Target: s.nodes[protocol.NodeID(change.TargetNodeId)].GetName(),
 		})
 	}
 	return rows
@@ -181,6 +189,14 @@ type statementRow struct {
 	histogram   activity.Histogram
 }
 
+// addStatementRow adds the executions of added to the row of text.
+func addStatementRow(byText map[string]statementRow, text string, added statementRow) {
+	row := byText[text]
+	row.Text, row.Rate, row.ErrorCount, row.Concurrency = text, row.Rate+added.Rate, row.ErrorCount+added.ErrorCount, row.Concurrency+added.Concurrency
+	row.histogram = row.histogram.Merge(added.histogram)
+	byText[text] = row
+}
+
 func (s *sample) describeStatements(described *overview) {
 	byText, missingCount := map[string]statementRow{}, 0
 	for _, gateway := range s.gateways {
@@ -189,22 +205,27 @@ func (s *sample) describeStatements(described *overview) {
 		}
 		windowSeconds := max(gateway.WindowSeconds, 1)
 		for _, latency := range gateway.Statements {
-			row, rate := byText[latency.Text], float64(activity.Histogram(latency.BucketCounts).Count())/windowSeconds
-			described.StatementRate += rate
-			row.Text, row.Rate, row.ErrorCount = latency.Text, row.Rate+rate, row.ErrorCount+latency.ErrorCount
-			row.Concurrency += latency.TotalSeconds / windowSeconds
-			for bucket, count := range latency.BucketCounts {
-				row.histogram = row.histogram.Add(bucket, count)
-			}
-			byText[latency.Text] = row
+			row := statementRow{ErrorCount: latency.ErrorCount, Concurrency: latency.TotalSeconds / windowSeconds, histogram: latency.BucketCounts}
+			row.Rate = float64(row.histogram.Count()) / windowSeconds
+			described.StatementRate += row.Rate
+			addStatementRow(byText, latency.Text, row)
 		}
 	}
 	if missingCount > 0 {
 		described.Warnings = append(described.Warnings, fmt.Sprintf("%d of %d gateways have not reported their statements.", missingCount, len(s.gateways)))
 	}
-	described.Statements = selectFirst(slices.Collect(maps.Values(byText)), maxStatementCount, func(a, b statementRow) int {
-		return cmp.Or(cmp.Compare(b.Concurrency, a.Concurrency), cmp.Compare(a.Text, b.Text))
-	})
+	sortRows := func() []statementRow {
+		return slices.SortedFunc(maps.Values(byText), func(a, b statementRow) int {
+			return cmp.Or(cmp.Compare(b.Concurrency, a.Concurrency), cmp.Compare(a.Text, b.Text))
+		})
+	}
+	for index, row := range sortRows() {
+		if index >= maxStatementCount && row.Text != activity.OtherText {
+			delete(byText, row.Text)
+			addStatementRow(byText, activity.OtherText, row)
+		}
+	}
+	described.Statements = sortRows()
 	for i := range described.Statements {
 		row := &described.Statements[i]
 		getSeconds := func(quantile float64) float64 { return row.histogram.FindQuantile(quantile).Seconds() }
@@ -243,7 +264,7 @@ type lagRow struct {
 
 func (s *sample) describeLags() (rows []lagRow) {
 	for id, lag := range protocol.MergeFollowerLags(s.activity.Stores) {
-		rows = append(rows, lagRow{Store: s.nodeNames[id], RegionCount: lag.RegionCount, LagSeconds: lag.LagSeconds})
+		rows = append(rows, lagRow{Store: s.nodes[id].GetName(), RegionCount: lag.RegionCount, LagSeconds: lag.LagSeconds})
 	}
 	return selectFirst(rows, maxLagCount, func(a, b lagRow) int { return cmp.Compare(b.LagSeconds, a.LagSeconds) })
 }

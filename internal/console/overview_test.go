@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -28,6 +29,9 @@ func newLargeSample() *sample {
 	s := &sample{status: &protocol.GetClusterStatusResponse{}, activity: &protocol.GetClusterActivityResponse{}, routes: &routing.Table{}}
 	for i := range regionsPerTable * tableCount {
 		region := &protocol.RegionDescriptor{RegionId: uint64(i + 1), Epoch: 1, StartKey: getRegionKey(i), EndKey: getRegionKey(i + 1)}
+		for j := range 3 {
+			region.Replicas = append(region.Replicas, &protocol.Replica{NodeId: uint64(3*i%storeCount + j + 1)})
+		}
 		s.routes.Insert(&protocol.RegionRoute{Region: region, LeaderNodeId: uint64(i%storeCount + 1)})
 	}
 	for i := range uint64(storeCount) {
@@ -73,17 +77,55 @@ func TestLargeClusterShowsItsOutliers(t *testing.T) {
 
 	// One click on the hottest cell leads to the hot region.
 	var hottest heatCell
+	var zoomed selection
 	for range 2 {
 		row := described.HeatRows[len(described.HeatRows)-1]
 		require.Equal(t, hotTableID, row.TableID)
-		hottest = selectFirst(row.Cells, 1, func(a, b heatCell) int { return int(b.Read) - int(a.Read) })[0]
-		require.EqualValues(t, hotLoad, hottest.Read)
+		index := slices.IndexFunc(row.Cells, func(cell heatCell) bool { return cell.Read == hotLoad })
+		hottest = row.Cells[index]
 		require.Len(t, row.Markers, 1)
-		described = s.describe(selection{tableID: hotTableID, firstIndex: hottest.FirstIndex, regionCount: hottest.RegionCount})
+		zoomed = selection{tableID: hotTableID, span: keys.Span{Start: hottest.Start.Key, End: row.Cells[index+1].Start.Key}}
+		described = s.describe(zoomed)
 	}
 	require.Equal(t, 1, hottest.RegionCount)
-	require.Equal(t, fmt.Sprintf("/%d/%08x", hotTableID, hotIndex), hottest.StartKey)
-	require.Equal(t, 1, s.describe(selection{tableID: hotTableID, firstIndex: 1 << 31, regionCount: 1 << 31}).HeatRows[0].RegionCount)
+	require.Equal(t, fmt.Sprintf("/%d/%08x", hotTableID, hotIndex), hottest.Start.Text)
+
+	// A merge of earlier regions does not move the zoomed keys.
+	firstIndex := int(hotTableID-keys.FirstUserTableID) * regionsPerTable
+	s.routes.Insert(&protocol.RegionRoute{Region: &protocol.RegionDescriptor{RegionId: 1 << 30, Epoch: 2, StartKey: getRegionKey(firstIndex), EndKey: getRegionKey(firstIndex + 9)}})
+	summarizeWithTables(s)
+	require.Equal(t, []heatCell{hottest}, s.describe(zoomed).HeatRows[0].Cells)
+}
+
+func TestUnhealthyRegionsAreReported(t *testing.T) {
+	s := newLargeSample()
+	s.status.Nodes[storeCount-2].Node.IsLive = false
+	summarizeWithTables(s)
+	described := s.describe(selection{})
+	// The last copyset has one live store.
+	require.Equal(t, healthCounts{UnavailableCount: 150}, described.RegionHealth)
+	require.Contains(t, described.Warnings[0], "150 of 150000 regions are unavailable")
+	require.Equal(t, "Down: store-2999, store-3000.", described.Warnings[1])
+	require.True(t, slices.ContainsFunc(described.HeatRows[0].Cells, func(cell heatCell) bool { return cell.UnavailableCount > 0 }))
+
+	s.status.Nodes[storeCount-2].Node.IsLive = true
+	summarizeWithTables(s)
+	require.Equal(t, healthCounts{UnderReplicatedCount: 150}, s.describe(selection{}).RegionHealth)
+}
+
+func TestStatementTotalsIncludeThoseNotListed(t *testing.T) {
+	gateway := &protocol.GatewayAnswer{WindowSeconds: 1}
+	for i := range 2 * maxStatementCount {
+		gateway.Statements = append(gateway.Statements, &protocol.StatementLatency{Text: fmt.Sprint(i), BucketCounts: []uint64{2}, TotalSeconds: float64(i)})
+	}
+	gateway.Statements[0].ErrorCount = 2
+	s, described := &sample{gateways: []*protocol.GatewayAnswer{gateway, gateway}}, &overview{}
+	s.describeStatements(described)
+	require.Len(t, described.Statements, maxStatementCount+1)
+	other := described.Statements[0]
+	require.Equal(t, "(other statements)", other.Text)
+	require.EqualValues(t, 100, other.Rate)
+	require.EqualValues(t, 4, other.ErrorCount)
 }
 
 // BenchmarkRefresh has the gateway's work for one refresh of a large cluster's page, after its calls.

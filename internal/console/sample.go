@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
@@ -33,9 +34,10 @@ type sample struct {
 	isCatalogStale bool
 
 	// summarize derives these from the fields above.
-	nodeNames map[protocol.NodeID]string
-	tables    []*tableRegions
-	loads     map[protocol.RegionID]load
+	nodes        map[protocol.NodeID]*protocol.Node
+	regionHealth healthCounts
+	tables       []*tableRegions
+	loads        map[protocol.RegionID]load
 }
 
 type sampler struct {
@@ -95,10 +97,21 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 }
 
 func (s *sample) summarize() {
-	s.nodeNames = map[protocol.NodeID]string{}
+	s.nodes = map[protocol.NodeID]*protocol.Node{}
 	for _, status := range s.status.Nodes {
-		s.nodeNames[status.Node.ID()] = status.Node.Name
+		s.nodes[status.Node.ID()] = status.Node
 	}
 	s.loads = sumLoads(s.activity.Stores)
 	s.tables = s.listTables()
+	s.regionHealth = s.countUnhealthy(s.listRegions(keys.FullSpan()))
+}
+
+// listRegions returns the known regions that overlap span, in key order.
+func (s *sample) listRegions(span keys.Span) (regions []*routing.Region) {
+	for _, region := range s.routes.Cut(span) {
+		if region != nil {
+			regions = append(regions, region)
+		}
+	}
+	return regions
 }

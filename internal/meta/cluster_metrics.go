@@ -75,29 +75,15 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 }
 
 func (s metricSink) addRegionStates(table *routing.Table, nodes map[protocol.NodeID]*protocol.Node) {
-	var healthyCount, underReplicatedCount, unavailableCount float64
+	counts := map[placement.RegionHealth]float64{}
 	for _, region := range table.Cut(keys.FullSpan()) {
-		if region == nil {
-			continue
-		}
-		liveCount := 0
-		for _, id := range region.Voters {
-			if nodes[id].GetIsLive() {
-				liveCount++
-			}
-		}
-		switch {
-		case 2*liveCount <= len(region.Voters):
-			unavailableCount++
-		case liveCount < placement.ReplicaCount:
-			underReplicatedCount++
-		default:
-			healthyCount++
+		if region != nil {
+			counts[placement.GetRegionHealth(region.Voters, nodes)]++
 		}
 	}
-	s.addGauge(regionsMetric, healthyCount, "healthy")
-	s.addGauge(regionsMetric, underReplicatedCount, "under_replicated")
-	s.addGauge(regionsMetric, unavailableCount, "unavailable")
+	s.addGauge(regionsMetric, counts[placement.RegionHealthy], "healthy")
+	s.addGauge(regionsMetric, counts[placement.RegionUnderReplicated], "under_replicated")
+	s.addGauge(regionsMetric, counts[placement.RegionUnavailable], "unavailable")
 }
 
 func (s metricSink) addStoreActivity(stores []*protocol.StoreActivity, nodes map[protocol.NodeID]*protocol.Node) {

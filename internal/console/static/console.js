@@ -31,7 +31,7 @@ function renderWarnings(warnings, isStale) {
 function renderOverview(overview) {
   setContent("source", `${overview.version} · ${overview.gatewayName} · updated ${new Date().toLocaleTimeString("en-GB")}`);
   renderWarnings(overview.warnings, false);
-  setContent("table-count", describeMatches(overview.heatRows.length, overview.tableMatchCount, "table", "the busiest"));
+  setContent("table-count", describeMatches(overview.heatRows.length, overview.tableMatchCount, "table", "those with unavailable regions, then the busiest"));
   getElement("zoom-out").hidden = zoomStack.length === 0;
   renderHeatMap(overview.heatRows, (parameters) => {
     zoomStack.push(parameters);

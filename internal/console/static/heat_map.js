@@ -15,17 +15,26 @@ function getColor(load, maxLoad) {
   return `color-mix(in srgb, ${colorStops[index]}, ${colorStops[index + 1]} ${Math.min(100 * (position - index), 100)}%)`;
 }
 
-function describeCell(cell) {
-  const prefix = cell.regionCount > 1 ? `${formatCount(cell.regionCount, "region")} from ${cell.startKey}. Busiest: region` : `From ${cell.startKey}: region`;
-  return `${prefix} ${cell.regionId}, led by ${cell.leader || "no known store"}. Writes ${formatLoad(cell.writeLoad)}, look-ups ${formatLoad(cell.readLoad)}.`;
+const getEnd = (row, index) => row.cells[index + 1]?.start ?? row.end;
+
+function describeCell(row, index) {
+  const cell = row.cells[index];
+  const problems = [[cell.unavailableCount, "unavailable"], [cell.underReplicatedCount, "under-replicated"]]
+    .filter(([count]) => count > 0).map(([count, state]) => `, ${cell.regionCount > 1 ? `${count} ` : ""}${state}`).join("");
+  const regions = cell.regionCount > 1 ? `${formatCount(cell.regionCount, "region")}${problems}. Busiest: region ${cell.regionId}` : `region ${cell.regionId}${problems}`;
+  return `${row.name}, from ${cell.start.text} to ${getEnd(row, index).text}: ${regions}, last led by ${cell.leader || "no known store"}. `
+    + `Writes ${formatLoad(cell.writeLoad)}, look-ups ${formatLoad(cell.readLoad)}.`;
 }
 
-function createCell(row, cell, maxLoad, zoomIn) {
-  const showDetails = () => setContent("cell-details", describeCell(cell));
+function createCell(row, index, maxLoad, zoomIn) {
+  const cell = row.cells[index];
+  const showDetails = () => setContent("cell-details", describeCell(row, index));
   const element = createElement("div", { className: "cell", onpointerenter: showDetails, onfocus: showDetails });
-  Object.assign(element.style, { flexGrow: cell.regionCount, background: getColor(getLoad(cell), maxLoad) });
+  Object.assign(element.style, { flexGrow: cell.regionCount, backgroundColor: getColor(getLoad(cell), maxLoad) });
+  element.classList.toggle("under-replicated", cell.underReplicatedCount > 0);
+  element.classList.toggle("unavailable", cell.unavailableCount > 0);
   if (cell.regionCount > 1) {
-    const zoom = () => zoomIn({ table_id: row.tableId, first_index: cell.firstIndex, region_count: cell.regionCount });
+    const zoom = () => zoomIn({ table_id: row.tableId, start_key: cell.start.key, end_key: getEnd(row, index).key });
     Object.assign(element, { role: "button", tabIndex: 0, onclick: zoom, onkeydown: (event) => event.key === "Enter" && zoom() });
   }
   return element;
@@ -40,7 +49,7 @@ function createMarker(marker) {
 function createRow(row, maxLoad, zoomIn) {
   const label = createElement("div", { className: "heat-label" },
     createElement("div", { title: row.name }, row.name), createElement("div", { className: "muted" }, formatCount(row.regionCount, "region")));
-  const cells = row.cells.map((cell) => createCell(row, cell, maxLoad, zoomIn));
+  const cells = row.cells.map((_, index) => createCell(row, index, maxLoad, zoomIn));
   const markers = (row.markers ?? []).filter((marker) => marker.ageSeconds < markerLifetimeSeconds).map(createMarker);
   return createElement("div", { className: "heat-row" }, label, createElement("div", { className: "cells" }, ...cells, ...markers));
 }

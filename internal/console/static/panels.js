@@ -18,7 +18,7 @@ export function renderTotals(overview) {
   const lagSeconds = findMax(overview.lags, "lagSeconds");
   const totals = [
     ["Live nodes", `${formatNumber(overview.liveNodeCount)} / ${formatNumber(overview.nodeCount)}`, overview.liveNodeCount < overview.nodeCount ? "bad" : "good"],
-    ["Regions", formatNumber(overview.regionCount), ""],
+    ["Regions", formatNumber(overview.regionCount), overview.regionHealth.unavailableCount > 0 ? "bad" : ""],
     ["Statements per second", formatNumber(overview.statementRate), ""],
     ["Locks", formatNumber(overview.lockCount), ""],
     ["Oldest lock", overview.locks.length > 0 ? formatDuration(oldestLockSeconds) : "none", oldestLockSeconds > oldLockSeconds ? "warning" : ""],

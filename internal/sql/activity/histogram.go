@@ -56,3 +56,11 @@ func (h Histogram) FindQuantile(quantile float64) time.Duration {
 	}
 	return 0
 }
+
+// Merge returns h with the counts of other added.
+func (h Histogram) Merge(other Histogram) Histogram {
+	for bucket, count := range other {
+		h = h.Add(bucket, count)
+	}
+	return h
+}

@@ -17,9 +17,10 @@ const (
 	// The statistics cover the current slot and the slotCount-1 before it: 50 to 60 s.
 	slotDuration = 10 * time.Second
 	slotCount    = 6
-	// maxStatementCount bounds the normalized texts with statistics of their own. Further ones share otherText.
+	// maxStatementCount bounds the normalized texts with statistics of their own. Further ones share OtherText.
 	maxStatementCount = 1000
-	otherText         = "(other statements)"
+	// OtherText stands for all texts beyond the limit of a list.
+	OtherText = "(other statements)"
 	// maxSummarizedCount bounds the statements of one answer.
 	maxSummarizedCount = 100
 )
@@ -89,12 +90,12 @@ func (t *statementTable) findCounters(statement *Statement) *statementCounters {
 	defer t.mutex.Unlock()
 	text := statement.NormalizedText
 	if t.byText[text] == nil && len(t.byText) >= maxStatementCount {
-		text = otherText
+		text = OtherText
 	}
 	if t.byText[text] == nil {
 		t.byText[text] = &statementCounters{}
 	}
-	if text != otherText {
+	if text != OtherText {
 		statement.counters.Store(t.byText[text])
 	}
 	return t.byText[text]
@@ -119,7 +120,7 @@ func (t *statementTable) advanceSlot() {
 	t.currentSlot.Store(next)
 }
 
-// summarize returns the statements with the most total time, and the time that they cover.
+// summarize returns the statements with the most total time, the sum of the others, and the time that they cover.
 func (t *statementTable) summarize() (latencies []*protocol.StatementLatency, windowSeconds float64) {
 	t.mutex.Lock()
 	byText, windowStart := maps.Clone(t.byText), t.slotStarts[(t.currentSlot.Load()+1)%slotCount]
@@ -128,7 +129,16 @@ func (t *statementTable) summarize() (latencies []*protocol.StatementLatency, wi
 		latencies = append(latencies, counters.summarize(text))
 	}
 	slices.SortFunc(latencies, func(a, b *protocol.StatementLatency) int { return cmp.Compare(b.TotalSeconds, a.TotalSeconds) })
-	return latencies[:min(len(latencies), maxSummarizedCount)], time.Since(windowStart).Seconds()
+	if len(latencies) > maxSummarizedCount {
+		other := &protocol.StatementLatency{Text: OtherText}
+		for _, latency := range latencies[maxSummarizedCount:] {
+			other.TotalSeconds += latency.TotalSeconds
+			other.ErrorCount += latency.ErrorCount
+			other.BucketCounts = Histogram(other.BucketCounts).Merge(latency.BucketCounts)
+		}
+		latencies = append(latencies[:maxSummarizedCount], other)
+	}
+	return latencies, time.Since(windowStart).Seconds()
 }
 
 func (c *statementCounters) summarize(text string) *protocol.StatementLatency {

@@ -37,12 +37,25 @@ func TestStatisticsAreBoundedAndExpire(t *testing.T) {
 		return lines
 	}
 	for range slotCount {
-		require.Equal(t, []string{"SELECT ?: 2, 1 failed", otherText + ": 10, 0 failed"}, describe())
+		require.Equal(t, []string{"SELECT ?: 2, 1 failed", OtherText + ": 10, 0 failed"}, describe())
 		tracker.statements.advanceSlot()
 	}
 	require.Empty(t, describe())
 	tracker.RecordExecution(Key{}, "", first, time.Second, "")
 	require.Equal(t, []string{"SELECT ?: 1, 0 failed"}, describe())
+}
+
+func TestSummaryCountsErrorsBeyondItsLimit(t *testing.T) {
+	tracker := NewTracker(Config{})
+	for i := range 2 * maxSummarizedCount {
+		tracker.RecordExecution(Key{}, "", NewStatement(fmt.Sprint("SELECT column", i)), time.Millisecond, sqlerror.UndefinedColumn)
+	}
+	latencies, _ := tracker.statements.summarize()
+	var errorCount uint64
+	for _, latency := range latencies {
+		errorCount += latency.ErrorCount
+	}
+	require.EqualValues(t, 2*maxSummarizedCount, errorCount)
 }
 
 func TestSlowLogIsRateLimited(t *testing.T) {
