@@ -125,11 +125,17 @@ func castValue(environment *Environment, cast *Expr, value types.Datum) (types.D
 		environment = environment.Literals
 	}
 	source, value := convertPadding(cast.Arguments[0].Type, cast.Type, value)
-	value, err := convertValue(environment, source.WithoutModifier(), cast.Type.WithoutModifier(), value)
-	if err != nil {
+	converted, err := convertValue(environment, source.WithoutModifier(), cast.Type.WithoutModifier(), value)
+	switch {
+	case err == nil:
+		return types.ApplyModifier(cast.Type, converted, cast.IsExplicit)
+	case !cast.Saturates:
 		return types.Null, err
+	case value.Int() > 0:
+		return types.NewInt(types.TimestampInfinity - 1), nil
+	default:
+		return types.NewInt(types.TimestampNegativeInfinity + 1), nil
 	}
-	return types.ApplyModifier(cast.Type, value, cast.IsExplicit)
 }
 
 // convertValue converts between types without modifiers for which a cast exists.

@@ -55,6 +55,9 @@ type Expr struct {
 	Arguments  []*Expr     `cbor:"7,keyasint,omitempty"`
 	// IsExplicit makes a cast truncate a string that is too long instead of failing.
 	IsExplicit bool `cbor:"8,keyasint,omitempty"`
+	// Saturates makes the cast of a comparison's date or timestamp operand return, instead of a range error, a value
+	// between the finite timestamps and the infinity of its sign.
+	Saturates bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Comparison is a comparison operator, as the set of orderings that satisfy it.

@@ -244,6 +244,11 @@ func (r *Resolver) Operator(name string, operands ...*Expr) (*Expr, error) {
 	if err != nil {
 		return nil, err
 	}
+	for i, operand := range coerced {
+		if operand != operands[i] && operand.Kind == KindCast && isDated(operand.Arguments[0].Type) {
+			operand.Saturates = true
+		}
+	}
 	return NewCompare(comparison, NewComparisonKey(coerced[0]), NewComparisonKey(coerced[1])), nil
 }
 

@@ -80,7 +80,7 @@ func (e *Expr) Equal(other *Expr) bool {
 		return e == other
 	}
 	return e.Kind == other.Kind && e.Type == other.Type && e.Comparison == other.Comparison &&
-		e.Index == other.Index && e.Value == other.Value && e.IsExplicit == other.IsExplicit &&
+		e.Index == other.Index && e.Value == other.Value && e.IsExplicit == other.IsExplicit && e.Saturates == other.Saturates &&
 		e.Function.isSame(other.Function) && slices.EqualFunc(e.Arguments, other.Arguments, (*Expr).Equal)
 }
 

@@ -1,0 +1,30 @@
+package gateway_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/stretchr/testify/assert"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+func TestStoredDefinitionsRefuseParameters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		f.first.run("CREATE TABLE fees (id int PRIMARY KEY, amount int)")
+		for _, statement := range []string{
+			"CREATE TABLE with_default (id int, amount int DEFAULT $1)",
+			"CREATE TABLE with_check (id int, amount int CHECK (amount < $1))",
+			"ALTER TABLE fees ALTER amount SET DEFAULT $1 + 1",
+			"ALTER TABLE fees ADD COLUMN rate int DEFAULT $1",
+			"ALTER TABLE fees ADD CHECK (amount < $1)",
+			"CREATE VIEW large_fees AS SELECT id FROM fees WHERE amount > (SELECT $1::int)",
+		} {
+			result := f.first.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("5")}, []uint32{pgtype.Int4OID}, nil, nil).Read()
+			assert.Equal(t, sqlerror.UndefinedParameter, getCode(result.Err), statement)
+		}
+	})
+}
