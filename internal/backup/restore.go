@@ -19,7 +19,9 @@ import (
 const (
 	// initialRegionBytes is the size of the rows between two split keys of a restore.
 	initialRegionBytes = 32 << 20
-	// maxWriteAttemptCount bounds the transactions for one file.
+	// transactionBytes is the size of the write buffer from which a restore commits.
+	transactionBytes = 4 << 20
+	// maxWriteAttemptCount bounds the attempts of one transaction.
 	maxWriteAttemptCount = 5
 	// abandonTimeout bounds the attempt to delete the rows of a restore that has failed or was canceled.
 	abandonTimeout = 5 * time.Second
@@ -139,29 +141,33 @@ func (j Job) createRegions(ctx context.Context, backup source, restoration *cata
 
 // writeRowsWithRetries may repeat even a transaction that has committed, because nothing else writes these keys.
 func (j Job) writeRowsWithRetries(ctx context.Context, rows mvcc.MutationList, restoration *catalog.Restoration) error {
-	for attempt := 1; ; attempt++ {
-		err := j.writeRows(ctx, rows, restoration)
+	for start, attempt := 0, 1; start < rows.Len(); attempt++ {
+		end, err := j.writeRows(ctx, rows, start, restoration)
 		isTransient := clustererror.HasType[*txn.ConflictError](err) || clustererror.HasType[*txn.UnknownOutcomeError](err) ||
 			clustererror.HasType[*routing.UnavailableError](err)
-		if !isTransient || attempt == maxWriteAttemptCount || ctx.Err() != nil {
+		if err == nil {
+			start, attempt = end, 0
+		} else if !isTransient || attempt == maxWriteAttemptCount || ctx.Err() != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, restoration *catalog.Restoration) error {
+// writeRows commits the rows from the index start until they reach transactionBytes, and returns the index of the next.
+func (j Job) writeRows(ctx context.Context, rows mvcc.MutationList, start int, restoration *catalog.Restoration) (end int, err error) {
 	transaction, err := j.Transactions.Begin(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer transaction.Close()
 	transaction.AllowLargeRows()
-	for i := range rows.Len() {
-		row := rows.Get(i)
+	for end = start; end < rows.Len() && transaction.GetWriteBytes() < transactionBytes; end++ {
+		row := rows.Get(end)
 		if err := restoration.TranslateRow(row.Key, row.Value, transaction.Put); err != nil {
-			return err
+			return 0, err
 		}
 	}
 	_, err = transaction.Commit(ctx, nil)
-	return err
+	return end, err
 }

@@ -46,11 +46,8 @@ func NewScaledOperand(e *Expr, scale int) *Expr {
 // NewComparisonKey returns an expression whose datums types.Compare orders as SQL
 // orders the values of e. That is e itself, unless e is jsonb or has padding.
 func NewComparisonKey(e *Expr) *Expr {
-	if e.Type.Kind == types.KindPaddedChar {
-		return &Expr{Kind: KindCast, Type: e.Type.WithoutPadding(), Arguments: []*Expr{e}}
-	}
 	if e.Type != types.JSONB {
-		return e
+		return DropPadding(e)
 	}
 	return &Expr{Kind: KindCall, Type: types.Bytea, Function: builtins.jsonKey, Arguments: []*Expr{e}}
 }

@@ -124,6 +124,9 @@ func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome
 	if e.Kind != KindCall {
 		return false
 	}
+	if expected.Code == sqlerror.InvalidRegularExpression && actual.Code == "" {
+		return perlSyntaxPattern.MatchString(row[1].Text())
+	}
 	name := e.Function.Name
 	hasInfinity := slices.ContainsFunc(row, func(value types.Datum) bool { return types.IsInfiniteTimestamp(value.Int()) })
 	switch name {

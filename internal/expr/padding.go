@@ -52,6 +52,14 @@ func convertPadding(source, target types.Type, value datum) (types.Type, datum) 
 	return result, value
 }
 
+// DropPadding converts a KindPaddedChar to a KindChar, whose datums compare directly. It returns any other e unchanged.
+func DropPadding(e *Expr) *Expr {
+	if e.Type.Kind != types.KindPaddedChar {
+		return e
+	}
+	return &Expr{Kind: KindCast, Type: e.Type.WithoutPadding(), Arguments: []*Expr{e}}
+}
+
 func trimPadding(value datum) datum { return types.NewString(strings.TrimRight(value.Text(), " ")) }
 
 // paddingMark separates a value from its padding. It occurs in no text, and sorts before every character.

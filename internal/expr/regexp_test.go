@@ -1,10 +1,15 @@
 package expr
 
 import (
+	"regexp"
 	"testing"
 
 	"tessel/internal/types"
 )
+
+// perlSyntaxPattern finds the generated syntax that only Tessel accepts: flags after the start, a quantified
+// anchor, a hyphen after a range or class, and a count of three digits.
+var perlSyntaxPattern = regexp.MustCompile(`.\(\?i\)|([$^]|\\[AZmMyY])( |\(\?#.*\))*([*+?]|\{\d)|\[.*(-.+|\\d|:\])-|[{,]\d{3}`)
 
 // drawRegexp returns a pattern that is usually valid.
 func drawRegexp(s sampler, depth int) (pattern string) {

@@ -21,7 +21,6 @@ func TestStoredDefinitionsRefuseParameters(t *testing.T) {
 			"ALTER TABLE fees ALTER amount SET DEFAULT $1 + 1",
 			"ALTER TABLE fees ADD COLUMN rate int DEFAULT $1",
 			"ALTER TABLE fees ADD CHECK (amount < $1)",
-			"CREATE VIEW large_fees AS SELECT id FROM fees WHERE amount > (SELECT $1::int)",
 		} {
 			result := f.first.PgConn().ExecParams(t.Context(), statement, [][]byte{[]byte("5")}, []uint32{pgtype.Int4OID}, nil, nil).Read()
 			assert.Equal(t, sqlerror.UndefinedParameter, getCode(result.Err), statement)

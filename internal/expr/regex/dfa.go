@@ -35,7 +35,7 @@ type dfaState struct {
 	before byte
 }
 
-// runDFA reports isDecided = false if text is not ASCII, or needs a state that exceeds the limits.
+// runDFA reports isDecided = false if text is not ASCII, or needs a new state beyond the limits or while a call of the Monitor is due.
 func (p *Pattern) runDFA(text string) (isMatch, isDecided bool) {
 	d := &p.dfa
 	if len(text) > maxDFATextLength {
@@ -55,7 +55,7 @@ func (p *Pattern) runDFA(text string) (isMatch, isDecided bool) {
 			}
 		}
 		next := d.transitions[current][character]
-		if next == dfaUnknown && !d.isFull {
+		if next == dfaUnknown && !d.isFull && p.work <= workPerCheck {
 			next = p.findTarget(d.states[current], character)
 			d.transitions[current][character] = next
 		}

@@ -38,6 +38,8 @@ type nfa struct {
 	// pending holds the states to expand, and steps the consuming edges of the current closure.
 	pending []state
 	steps   []edge
+	// work counts the states and ranges that were visited since the last call of the Monitor.
+	work int
 }
 
 func (n *nfa) addState() state {
@@ -150,8 +152,12 @@ func (a assertion) isTrueAt(at position) bool {
 // expand replaces pending by the steps of its closure, and reports whether that contains goal, where it stops.
 func (n *nfa) expand(way direction, goal state, at position) bool {
 	n.generation++
-	n.steps = n.steps[:0]
-	for len(n.pending) > 0 {
+	return n.extendClosure(way, goal, at)
+}
+
+// extendClosure is expand without the states that the current closure has.
+func (n *nfa) extendClosure(way direction, goal state, at position) bool {
+	for n.steps = n.steps[:0]; len(n.pending) > 0; n.work++ {
 		last := len(n.pending) - 1
 		current := n.pending[last]
 		if n.pending = n.pending[:last]; n.marks[current] == n.generation {
@@ -174,7 +180,7 @@ func (n *nfa) expand(way direction, goal state, at position) bool {
 // consume adds the targets of the steps that accept character to pending.
 func (n *nfa) consume(character rune) {
 	for _, step := range n.steps {
-		if step.class.contains(character) {
+		if n.work += 1 + len(step.class.ranges); step.class.contains(character) {
 			n.pending = append(n.pending, step.target)
 		}
 	}
@@ -194,6 +200,12 @@ type scan struct {
 // workPerCheck bounds the edges that are followed after a cancellation.
 const workPerCheck = 1 << 16
 
+func (p *Pattern) checkMonitor() {
+	if p.work > workPerCheck {
+		p.work, p.err = 0, p.monitor.Report(0)
+	}
+}
+
 // run calls visit, until that returns false, with each offset at which a path is complete.
 func (p *Pattern) run(s scan, visit func(offset int) bool) {
 	origin, goal, offset, limit := s.entry, s.exit, s.start, s.end
@@ -201,14 +213,12 @@ func (p *Pattern) run(s scan, visit func(offset int) bool) {
 		origin, goal, offset, limit = goal, origin, limit, offset
 	}
 	for p.pending = append(p.pending[:0], origin); len(p.pending) > 0 && p.err == nil; {
+		p.checkMonitor()
 		for s.skipped != nil && len(p.pending) == 1 && offset > limit && s.skipped[p.text[offset-1]] {
 			offset--
 		}
 		if p.expand(s.way, goal, getPosition(p.text, offset)) && !visit(offset) || offset == limit {
 			return
-		}
-		if p.work += len(p.steps) + 1; p.work > workPerCheck {
-			p.work, p.err = 0, p.monitor.Report(0)
 		}
 		character, size := utf8.DecodeRuneInString(p.text[offset:])
 		if s.way == backward {

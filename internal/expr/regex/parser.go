@@ -9,16 +9,29 @@ import (
 )
 
 const (
-	maxRepeatCount = 255
+	maxRepeatCount = 1000
 	maxDepth       = 1000
 )
 
+// options apply until the end of the enclosing group.
+type options struct {
+	ignoresCase, stopsAtNewline, anchorsLines, isExpanded, isText, isLazy bool
+}
+
 // parser keeps its first error in err, and then has no more input.
 type parser struct {
-	rest                                                          string
-	ignoresCase, stopsAtNewline, anchorsLines, isExpanded, isText bool
-	groupCount, depth                                             int
-	err                                                           error
+	options
+	rest                         string
+	isQuoted                     bool
+	groupCount, partCount, depth int
+	err                          error
+}
+
+// countPart bounds the memory of the tree.
+func (p *parser) countPart() {
+	if p.partCount++; p.partCount > maxStateCount {
+		p.failWith(errTooComplex)
+	}
 }
 
 func (p *parser) failWith(err error) {
@@ -78,11 +91,8 @@ func (p *parser) applyFlags(flags string) bool {
 func (p *parser) parsePattern() *node {
 	p.isText = p.isText || p.skip("***=")
 	if !p.isText {
-		if p.skip("***:"); len(p.rest) > 2 && isLetter(rune(p.rest[2])) && p.skip("(?") {
-			flags, rest, isClosed := strings.Cut(p.rest, ")")
-			if p.rest = rest; !isClosed || !p.applyFlags(flags) {
-				p.fail("invalid embedded option")
-			}
+		if p.skip("***:"); !p.applyFlags(strings.Trim(p.takeMatch(leadingFlagsPattern), "(?)")) {
+			p.fail("invalid embedded option")
 		}
 	}
 	root := p.parseAlternatives()
@@ -92,13 +102,16 @@ func (p *parser) parsePattern() *node {
 	return root
 }
 
-// skipIgnored consumes comments, and white space in the expanded syntax.
+// skipIgnored consumes comments, quote marks, and white space in the expanded syntax.
 func (p *parser) skipIgnored() {
 	for !p.isText {
-		if p.isExpanded {
+		if p.isExpanded && !p.isQuoted {
 			p.rest = strings.TrimLeft(p.rest, " \t\n\v\f\r")
 		}
 		switch {
+		case p.skipQuoteMark():
+		case p.isQuoted:
+			return
 		case p.isExpanded && p.skip("#"):
 			_, p.rest, _ = strings.Cut(p.rest, "\n")
 		case p.skip("(?#"):
@@ -112,6 +125,7 @@ func (p *parser) skipIgnored() {
 func (p *parser) parseAlternatives() *node {
 	alternatives := &node{operator: opAlternatives, traits: prefersLongest}
 	for hasMore := true; hasMore; hasMore = p.skip("|") {
+		p.countPart()
 		branch := p.parseBranch()
 		alternatives.children, alternatives.traits = append(alternatives.children, branch), alternatives.traits.combine(branch.traits)
 	}
@@ -126,9 +140,7 @@ func (p *parser) parseBranch() *node {
 	var parts []*node
 	run := newSequence()
 	for p.skipIgnored(); !p.endsBranch(); p.skipIgnored() {
-		if parsedCount := len(parts) + len(run.children); parsedCount > maxStateCount {
-			p.failWith(errTooComplex)
-		}
+		p.countPart()
 		atom := p.parseQuantified()
 		if combined := run.traits.combine(atom.traits); combined&(isMixed|hasGroup) == 0 {
 			run.children, run.traits = append(run.children, atom), combined
@@ -146,7 +158,7 @@ func (p *parser) parseBranch() *node {
 }
 
 func (p *parser) endsBranch() bool {
-	return p.rest == "" || (!p.isText && (p.peek() == '|' || p.peek() == ')'))
+	return p.rest == "" || (!p.isText && !p.isQuoted && (p.peek() == '|' || p.peek() == ')'))
 }
 
 // startsBound reports whether the input continues with { and a digit.
@@ -166,7 +178,7 @@ func (p *parser) parseQuantified() *node {
 		return p.newLiteral(p.take())
 	}
 	atom := p.parseAtom()
-	if p.skipIgnored(); atom.operator == opAssertion {
+	if p.skipIgnored(); p.isQuoted {
 		return atom
 	}
 	minCount, maxCount, preference := 0, unbounded, prefersLongest
@@ -189,7 +201,7 @@ func (p *parser) parseQuantified() *node {
 	default:
 		return atom
 	}
-	if p.skip("?") && preference != 0 {
+	if p.skip("?") != p.isLazy && preference != 0 {
 		preference = prefersShortest
 	}
 	// PostgreSQL ignores the preference of {1,1} on a group of fixed length at the end of a branch.
@@ -203,7 +215,7 @@ func (p *parser) parseCount(absent int) int {
 	p.skipIgnored()
 	count, length := p.takeDigits(10, len(p.rest))
 	if p.skipIgnored(); count > maxRepeatCount {
-		p.fail("repetition count above 255")
+		p.fail("repetition count above 1000")
 	}
 	if length == 0 {
 		return absent
@@ -238,6 +250,8 @@ func (p *parser) newAnchor(lineLetter, textLetter rune) *node {
 
 func (p *parser) parseAtom() *node {
 	switch {
+	case p.isQuoted:
+		return p.newLiteral(p.take())
 	case p.skip("[[:<:]]"):
 		return newEdgeAssertion('m')
 	case p.skip("[[:>:]]"):
@@ -260,6 +274,9 @@ func (p *parser) parseAtom() *node {
 		if set := (&class{}); p.parseClassEscape(set) {
 			return &node{operator: opClass, class: set}
 		}
+		if p.skip("z") {
+			return newEdgeAssertion('Z')
+		}
 		if strings.ContainsRune("AZmMyY", p.peek()) {
 			return newEdgeAssertion(p.take())
 		}
@@ -270,6 +287,11 @@ func (p *parser) parseAtom() *node {
 }
 
 func (p *parser) parseParentheses() *node {
+	outer, flags := p.options, p.takeMatch(groupFlagsPattern)
+	if p.applyGroupFlags(flags); strings.HasSuffix(flags, ")") {
+		return newSequence()
+	}
+	defer func() { p.options = outer }()
 	if p.depth++; p.depth > maxDepth {
 		p.failWith(errTooComplex)
 	}
@@ -278,9 +300,10 @@ func (p *parser) parseParentheses() *node {
 	case p.skip("?=") || p.skip("?<=") || p.skip("?!") || p.skip("?<!"):
 		p.failWith(sqlerror.Unsupported("a lookahead or lookbehind constraint in a regular expression"))
 		result = newSequence()
-	case p.skip("?:"):
+	case flags != "" || p.skip("?:"):
 		result = p.parseAlternatives()
 	default:
+		p.takeMatch(groupNamePattern)
 		p.groupCount++
 		result = &node{operator: opGroup, groupIndex: p.groupCount}
 		body := p.parseAlternatives()

@@ -21,13 +21,20 @@ var (
 	characterEscapes = map[rune]rune{'a': '\a', 'b': '\b', 'B': '\\', 'e': 0x1b, 'f': '\f', 'n': '\n', 'r': '\r', 't': '\t', 'v': '\v'}
 )
 
-func (p *parser) addNamedClass(set *class, name string) {
+func (p *parser) addNamedClass(set *class, name string, isComplement bool) {
 	bounds, ok := namedClasses[name]
 	if !ok {
 		p.fail("invalid character class")
 	}
+	var named class
 	for ; bounds != ""; bounds = bounds[2:] {
-		set.addRange(rune(bounds[0]), rune(bounds[1]), p.ignoresCase)
+		named.addRange(rune(bounds[0]), rune(bounds[1]), p.ignoresCase)
+	}
+	for character, isMember := range named.ascii {
+		set.ascii[character] = set.ascii[character] || isMember != isComplement
+	}
+	if isComplement {
+		set.addRange(utf8.RuneSelf, maxCharacter, false)
 	}
 }
 
@@ -40,17 +47,9 @@ func (p *parser) negate(set *class) *class {
 func (p *parser) parseClassEscape(set *class) bool {
 	name, ok := classEscapes[p.peek()|0x20]
 	if !ok {
-		return false
+		return p.parseProperty(set)
 	}
-	var named class
-	p.addNamedClass(&named, name)
-	isComplement := p.take() < 'a'
-	for character, isMember := range named.ascii {
-		set.ascii[character] = set.ascii[character] || isMember != isComplement
-	}
-	if isComplement {
-		set.addRange(utf8.RuneSelf, maxCharacter, false)
-	}
+	p.addNamedClass(set, name, p.take() < 'a')
 	return true
 }
 
@@ -59,12 +58,14 @@ func (p *parser) parseCharacterEscape() rune {
 	if isDigit(p.peek()) {
 		return p.parseDigitEscape()
 	}
-	minLength, maxLength := 1, 255
+	minLength, maxLength, terminator := 1, 255, ""
 	switch letter := p.take(); {
 	case letter == 'u':
 		minLength, maxLength = 4, 4
 	case letter == 'U':
 		minLength, maxLength = 8, 8
+	case letter == 'x' && p.skip("{"):
+		terminator = "}"
 	case letter == 'x':
 	case letter == 'c' && p.rest != "":
 		return p.take() & 0x1f
@@ -76,7 +77,7 @@ func (p *parser) parseCharacterEscape() rune {
 		maxLength = 0
 	}
 	value, length := p.takeDigits(16, maxLength)
-	if length < minLength || value > maxCharacter {
+	if length < minLength || value > maxCharacter || !p.skip(terminator) {
 		p.fail("invalid escape sequence")
 	}
 	return rune(value)
@@ -106,9 +107,7 @@ func (p *parser) parseDigitEscape() rune {
 func (p *parser) parseBracket() *class {
 	set, isNegated := &class{}, p.skip("^")
 	for isFirst := true; p.err == nil && (isFirst || !p.skip("]")); isFirst = false {
-		if !isFirst && p.startsRange() {
-			p.fail("invalid character range")
-		}
+		p.countPart()
 		first, isCharacter := p.parseBracketElement(set)
 		last := first
 		if isCharacter && p.startsRange() {
@@ -141,7 +140,8 @@ func (p *parser) parseBracketElement(set *class) (character rune, isCharacter bo
 		case !isClosed || name == "":
 			p.fail("unbalanced brackets")
 		case start[1] == ':':
-			p.addNamedClass(set, name)
+			name, isComplement := strings.CutPrefix(name, "^")
+			p.addNamedClass(set, name, isComplement)
 		case size != len(name):
 			p.failWith(sqlerror.Unsupported("a named collating element in a regular expression"))
 		case start[1] == '=':

@@ -23,7 +23,6 @@ type Pattern struct {
 	// The remaining fields belong to the current search. err is from monitor.
 	text    string
 	monitor Monitor
-	work    int
 	err     error
 	// starts and restStarts are buffers of markOffsets.
 	starts, restStarts []bool
@@ -155,26 +154,4 @@ func (p *Pattern) divide(tree *node, span Span, spans []Span) {
 			span.Start = end
 		}
 	}
-}
-
-// findLastIteration divides span into iterations that are not empty. ok is false if there is none.
-func (p *Pattern) findLastIteration(tree *node, span Span) (last Span, ok bool) {
-	child := tree.children[0]
-	if span.Start == span.End {
-		return span, child.traits&prefersShortest == 0 && p.matchesExactly(child, span)
-	}
-	var startsRest func(offset int) bool
-	for i := 0; p.err == nil; i++ {
-		if tree.maxCount != unbounded {
-			startsRest = p.markRestStarts(tree, tree.rests[i], span)
-		} else if i == 0 {
-			startsRest = p.markRestStarts(tree, tree.entry, span)
-		}
-		end := p.chooseEnd(child, span, func(end int) bool { return end > span.Start && startsRest(end) })
-		if end == span.End {
-			return span, true
-		}
-		span.Start = end
-	}
-	return span, false
 }

@@ -65,3 +65,57 @@ func BenchmarkGroups(b *testing.B) {
 		require.NoError(b, pattern.VisitMatches(text, fixedMonitor{}, func([]Span) bool { return false }))
 	}
 }
+
+// countingMonitor counts its reports, each of which stands for workPerCheck steps.
+type countingMonitor struct{ reportCount int }
+
+func (m *countingMonitor) Report(int64) error {
+	m.reportCount++
+	return nil
+}
+
+func TestRepeatedGroupTakesLinearTime(t *testing.T) {
+	pattern, err := Compile(`^(.*\n|.)*$`, "")
+	require.NoError(t, err)
+	text, monitor := strings.Repeat("word ", 1000), &countingMonitor{}
+	var group Span
+	require.NoError(t, pattern.VisitMatches(text, monitor, func(spans []Span) bool {
+		group = spans[1]
+		return false
+	}))
+	require.Equal(t, Span{len(text) - 1, len(text)}, group)
+	require.Less(t, monitor.reportCount*workPerCheck, 500*len(text))
+}
+
+func TestEmptyEdgesAndRangesCountAsWork(t *testing.T) {
+	for _, source := range []string{"(?:(?:(?:){255}){255})x", "[" + strings.Repeat("ä", 50_000) + "]"} {
+		pattern, err := Compile(source, "")
+		require.NoError(t, err)
+		_, err = pattern.Matches(strings.Repeat("é", 10), fixedMonitor{context.Canceled})
+		require.ErrorIs(t, err, context.Canceled)
+	}
+}
+
+func TestParserStopsAtItsLimitOfParts(t *testing.T) {
+	for _, source := range []string{strings.Repeat("a|", 1<<18), strings.Repeat("|", 1<<18), strings.Repeat(`\pL`, 1<<12)} {
+		parser := parser{rest: source}
+		parser.parsePattern()
+		require.ErrorIs(t, parser.err, errTooComplex)
+	}
+}
+
+func TestPerlSyntaxMatchesAsInPackageRegexp(t *testing.T) {
+	texts := []string{"", "a-b.c", "A_9", "é", "Ab", "aB", "ab", "a.*", "a\nb", "Ω", strings.Repeat("x", 300)}
+	for _, source := range []string{
+		`^[a-z0-9-.]+$`, `^[\w-.]+$`, `^[a-c--/]+$`, `^.{1,500}$`, `^\p{L}+$`, `^\pL\z`, `\P{Greek}`, `^[\p{Lu}\d_]+$`, `\p{^L}`, `^(?i:a)b`, `^a(?i)b`, `(?i)a(?-i:b)`,
+		`(?-s)a.b`, `((?i)a)b`, `(?m:^b)`, `^(?P<first>a)(?<second>b)`, `\x{41}`, `^\Qa.*\E$`, `^\Qa.\E*`, `\Q.*`, `[[:^alpha:]]`, `^*a`, `(?U)a+`,
+	} {
+		pattern, err := Compile(source, "")
+		require.NoError(t, err, source)
+		for _, text := range texts {
+			isMatch, err := pattern.Matches(text, fixedMonitor{})
+			require.NoError(t, err)
+			require.Equal(t, regexp.MustCompile("(?s)"+source).MatchString(text), isMatch, "%q ~ %q", text, source)
+		}
+	}
+}

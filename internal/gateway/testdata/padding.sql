@@ -27,4 +27,13 @@ SELECT id, min(coalesce(short, long)) OVER (ORDER BY id), concat(max(short) OVER
 WITH RECURSIVE chain (code, depth) AS (SELECT short, 1 FROM codes WHERE id = 1 UNION ALL SELECT code, 2 FROM chain WHERE depth = 1) SELECT * FROM chain
 CREATE TABLE mixed_codes AS SELECT code FROM all_codes; CREATE INDEX ON mixed_codes (code)
 SELECT count(*) FROM mixed_codes WHERE code = 'a'
+CREATE TABLE pairs (source char(3), target char(3)); INSERT INTO pairs VALUES ('USD', 'EUR'), ('EUR', 'GBP'), ('GBP', 'USD')
+SELECT array_agg(DISTINCT CASE WHEN source <> 'EUR' THEN target END), array_agg(DISTINCT coalesce(source, 'USD') ORDER BY coalesce(source, 'USD') DESC), jsonb_agg(DISTINCT source) FROM pairs
+SELECT mode() WITHIN GROUP (ORDER BY least(source, target)), percentile_disc(0.5) WITHIN GROUP (ORDER BY coalesce(source, 'USD')), max(ARRAY[source] || target) FROM pairs
+SELECT concat(first, second) FROM (SELECT least(source, target), greatest(source, target) FROM pairs EXCEPT SELECT source, target FROM pairs) AS reversed (first, second)
+SELECT source FROM pairs UNION SELECT 'JPY' EXCEPT SELECT target FROM pairs
+SELECT jsonb_agg(DISTINCT short), cardinality(array_agg(DISTINCT CASE WHEN id = 1 THEN short ELSE long END)) FROM codes
+WITH RECURSIVE route (last, path) AS (SELECT target, ARRAY[source, target]::bpchar[] FROM pairs WHERE source = 'USD' UNION ALL SELECT target, path || target FROM route JOIN pairs ON source = last WHERE target <> ALL (path)) SELECT path FROM route ORDER BY last
+WITH RECURSIVE reached (code) AS (SELECT 'USD'::bpchar UNION SELECT target FROM reached JOIN pairs ON source = code) SELECT code FROM reached ORDER BY 1
+DROP TABLE pairs
 DROP VIEW all_codes; DROP TABLE codes, copied_codes, mixed_codes

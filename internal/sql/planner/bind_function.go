@@ -144,9 +144,12 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 			}
 		}
 	}
+	if node.AggDistinct || node.AggWithinGroup {
+		arguments = mapSlice(arguments, expr.DropPadding)
+	}
 	call, convertResult := b.resolveAggregate(name, arguments)
 	if call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
-		rejectComparisonKeys(name, call.Arguments)
+		rejectComparisonKeys(name, arguments)
 	}
 	call.IsDistinct, call.OrderBy, call.Filter = node.AggDistinct, orderBy, filter
 	return convertResult(b.addAggregate(s, call))
@@ -181,8 +184,9 @@ func (b *binder) resolveAggregate(name string, arguments []*expr.Expr) (call pla
 	if (name == "min" || name == "max") && len(arguments) == 1 && arguments[0].Type == (types.Type{Kind: types.KindPaddedChar}) {
 		return must(plan.ResolveAggregate(b.resolver, name, []*expr.Expr{expr.MarkPadding(arguments[0])})), expr.UnmarkPadding
 	}
-	isPadded := len(arguments) > 0 && arguments[len(arguments)-1].Type.Kind == types.KindPaddedChar
-	rejectIf(isPadded && slices.Contains([]string{"min", "max", "mode", "percentile_disc"}, name), name+" over character values of different lengths")
+	if name == "min" || name == "max" {
+		arguments = mapSlice(arguments, expr.DropPadding)
+	}
 	if call = must(plan.ResolveAggregate(b.resolver, name, arguments)); call.Function == plan.Min || call.Function == plan.Max {
 		rejectComparisonKeys(name, call.Arguments)
 	}

@@ -44,7 +44,6 @@ func (b *binder) restoreLeftPadding(keyword string, result, left *expr.Expr) *ex
 	if left.Type.Kind == types.KindChar {
 		return must(b.resolver.Coerce(result, left.Type, expr.Assignment))
 	}
-	rejectIf(left.Type.Kind == types.KindPaddedChar, keyword+" of character values whose left side mixes lengths")
 	return result
 }
 

@@ -4,6 +4,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"tessel/internal/expr"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
@@ -130,7 +131,13 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 	}
 
 	operandScope := b.bindWith(outer, statement)
-	initial := rename(b.bindCopy(operandScope, statement.Larg))
+	initial := b.bindCopy(operandScope, statement.Larg)
+	if !statement.All {
+		for i, column := range initial.columns {
+			initial.columns[i].value = expr.DropPadding(column.value)
+		}
+	}
+	initial = rename(initial)
 	id := b.columns.NewColumn(types.Void)
 	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
 	step := b.bindCopy(operandScope, statement.Rarg)
@@ -139,6 +146,7 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 	}
 	rejectIf(len(statement.SortClause) > 0 || statement.LimitCount != nil || statement.LimitOffset != nil || len(statement.LockingClause) > 0,
 		"ORDER BY, LIMIT, OFFSET or FOR UPDATE on a recursive query")
+	b.matchWorkTablePadding(initial.columns, step.columns)
 	union := b.combineRelations(logical.SetOperation{Kind: logical.RecursiveUnion, IsAll: statement.All, WorkTable: id}, "UNION", initial, step)
 	if !statement.All {
 		rejectComparisonKeys("a recursive UNION without ALL", listValues(union.columns))
@@ -150,4 +158,15 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 		}
 	}
 	return b.finishWith(operandScope, outer, union)
+}
+
+// matchWorkTablePadding keeps the union from padding a character column that the work table has without padding.
+func (b *binder) matchWorkTablePadding(initial, step []namedValue) {
+	for i := range min(len(initial), len(step)) {
+		initialType, stepType := initial[i].value.Type, step[i].value.Type
+		if common, err := expr.SelectCommonType("UNION", initialType, stepType); err == nil && initialType.Kind == types.KindChar && common.Kind == types.KindChar {
+			initial[i].value = must(b.resolver.Coerce(initial[i].value, common, expr.Implicit))
+			step[i].value = must(b.resolver.Coerce(step[i].value, common, expr.Implicit))
+		}
+	}
 }

@@ -65,7 +65,7 @@ func (b *binder) bindDefault(column schema.Column) *expr.Expr {
 }
 
 func (b *binder) bindDefaultExpression(node *pg.Node, column schema.Column) *expr.Expr {
-	return b.coerceToColumn(b.bindExpression(&scope{clause: clause{name: "DEFAULT expressions"}}, node), column)
+	return b.coerceToColumn(rejectParameters(b.bindExpression(&scope{clause: clause{name: "DEFAULT expressions"}}, node)), column)
 }
 
 // coerceExplicitValue converts a value that the statement, not a DEFAULT, supplies for column.
@@ -102,7 +102,15 @@ func (b *binder) bindChecks(table *schema.Table) []Check {
 func (b *binder) bindCheckCondition(table *schema.Table, node *pg.Node) *expr.Expr {
 	row := b.bindTable(&Relation{Name: table.Name, Table: table}, nil)
 	s := &scope{namespace: row.namespace, clause: clause{name: "check constraints"}}
-	return toRowExpression(row.node.Defined, b.bindCondition(s, "CHECK", node))
+	return toRowExpression(row.node.Defined, rejectParameters(b.bindCondition(s, "CHECK", node)))
+}
+
+// rejectParameters returns stored, an expression that outlives its statement, unless it has a parameter.
+func rejectParameters(stored *expr.Expr) *expr.Expr {
+	if stored.Contains(func(node *expr.Expr) bool { return node.Kind == expr.KindParameter }) {
+		fail(sqlerror.UndefinedParameter, "a default or a check constraint cannot have a parameter")
+	}
+	return stored
 }
 
 // bindAssignments binds a SET clause, and returns the ordinals and values of its columns.
