@@ -46,8 +46,11 @@ func printLine(command *cobra.Command, format string, arguments ...any) {
 func newBackupCommand() *cobra.Command {
 	newLocationCommand := func(name, procedure, description string) *cobra.Command {
 		command := newAdminCommand(name+" LOCATION", description, 1, func(command *cobra.Command, conn *pgx.Conn, arguments []string) error {
+			// An interrupt cancels the job and waits for its result, because it may already have committed.
+			ctx := context.WithoutCancel(command.Context())
+			defer context.AfterFunc(command.Context(), func() { _ = conn.PgConn().CancelRequest(ctx) })() // After a failure, the job goes on.
 			// As parameters, the secrets are not part of the statement's text.
-			_, err := conn.Exec(command.Context(), "CALL tessel."+procedure+"($1, $2, $3, $4)",
+			_, err := conn.Exec(ctx, "CALL tessel."+procedure+"($1, $2, $3, $4)",
 				arguments[0], os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY"), os.Getenv("AWS_SESSION_TOKEN"))
 			return err
 		})

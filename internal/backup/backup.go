@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// fileConcurrency is the number of files that the gateway works on at a time.
-	fileConcurrency = 16
+	// maxFileConcurrency bounds the files that the gateway works on at a time.
+	maxFileConcurrency = 16
+	// fileMemoryBytes estimates the memory for one file: its content, its rows, a write buffer and its requests.
+	fileMemoryBytes = 32 << 20
 
 	sharedLocationHint = "Every store and the gateway must reach the same files at the backup's location."
 )
@@ -44,6 +46,8 @@ type Job struct {
 	Location *protocol.BackupLocation
 	// ReadTS is the time whose state Create saves, or 0 for the present.
 	ReadTS protocol.Timestamp
+	// MemoryLimit, in bytes, bounds the files that the gateway holds at a time.
+	MemoryLimit int64
 	// ReportProgress is called concurrently, and must not block.
 	ReportProgress func(text string)
 }
@@ -139,6 +143,7 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 	var mutex sync.Mutex
 	visitedCount := 0
 	group, groupCtx := errgroup.WithContext(ctx)
+	fileConcurrency := int(min(max(j.MemoryLimit/fileMemoryBytes, 1), maxFileConcurrency))
 	group.SetLimit(fileConcurrency)
 	// Each sweep takes every stride-th part, so that concurrent parts lie in different regions.
 	stride := (len(parts) + fileConcurrency - 1) / fileConcurrency

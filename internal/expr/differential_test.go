@@ -28,6 +28,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 		}
 	}
 	t.Run("resolution", func(t *testing.T) { checkResolution(t, newReference(t, server, "UTC")) })
+	t.Run("templates", func(t *testing.T) { checkTemplateParsing(t, newReference(t, server, "America/New_York")) })
 	for name, test := range map[string]func(*testing.T, reference){
 		"date templates": checkDateTemplates, "number templates": checkNumberTemplates, "zones": checkZones, "regexps": checkRegexps,
 	} {
@@ -141,7 +142,8 @@ func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome
 		return actual.Code == sqlerror.InvalidDatetimeFormat && expected.Code != ""
 	case "width_bucket":
 		// PostgreSQL 15 converts an overflowed float to an arbitrary integer.
-		return e.Arguments[0].Type == types.Float8 && actual.Code != ""
+		return e.Arguments[0].Type == types.Float8 && actual.Code != "" && len(row) == 4 &&
+			slices.ContainsFunc(row[:3], func(value types.Datum) bool { return math.Abs(value.Float()) > 1e290 })
 	}
 	return false
 }
@@ -286,4 +288,20 @@ func checkTrees(t *testing.T, r reference) {
 		}
 	}
 	require.Greater(t, comparedCount, 25**caseCount)
+}
+
+func checkTemplateParsing(t *testing.T, r reference) {
+	rowTypes := []types.Type{types.Text, types.Text}
+	for text, template := range map[string]string{
+		"2024-02-29": "YYYY-MM-DD", "20240310": "YYYYMMDD", "5 Dec 99": "DD Mon YY", "March  7, 2021": "Month DD, YYYY",
+		"2024/3/1": "YYYY-MM-DD", "2024-03": "YYYY-MM-DD", "2023-02-29": "YYYY-MM-DD", "2024-xx": "YYYY-MM", "2024 060": "YYYY DDD",
+		"2024-11-03 01:30:15.25": "YYYY-MM-DD HH24:MI:SS.MS", "2024-01-02T12:05 am": `YYYY-MM-DD"T"HH12:MI AM`,
+		"2024-01-02 03:04 -05:30": "YYYY-MM-DD HH24:MI TZH:TZM", "2024-01-02 25": "YYYY-MM-DD HH24", "Tue 2 jan 2024 3 PM": "Dy DD Mon YYYY HH PM",
+	} {
+		for _, name := range []string{"to_date", "to_timestamp"} {
+			e, err := new(Resolver).Call(name, newColumns(rowTypes...)...)
+			require.NoError(t, err)
+			checkExpression(t, r, e, rowTypes, []types.Datum{types.NewString(text), types.NewString(template)})
+		}
+	}
 }

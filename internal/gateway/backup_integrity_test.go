@@ -75,3 +75,15 @@ func TestRestoredRegclassValuesNameTheSameRelations(t *testing.T) {
 		}
 	})
 }
+
+func TestRestoreOfFileWhoseRowsGrowBeyondTransactionLimit(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		f := volume.startCluster(t, 1)
+		f.first.run("CREATE TABLE ledgers (id int PRIMARY KEY, owner regclass); INSERT INTO ledgers SELECT i, 'ledgers' FROM generate_series(1, 5200) i")
+		f.first.run("ALTER TABLE ledgers ADD COLUMN note text DEFAULT repeat('x', 104000)")
+		f.first.run(createBackup)
+		f.first.run("DROP TABLE ledgers")
+		f.first.run(restoreBackup)
+		f.first.requireResult("SELECT owner, length(note) FROM ledgers WHERE id = 5200", "ledgers|104000")
+	})
+}

@@ -78,6 +78,9 @@ func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
 // HasWrites reports whether Commit has anything to write.
 func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
 
+// GetWriteBytes returns the size of the buffered writes.
+func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
+
 // EstimateMemory returns the bytes that the buffered writes take until the commit has ended.
 func (t *Transaction) EstimateMemory() int {
 	if t.buffer.mutations == nil {

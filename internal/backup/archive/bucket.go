@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
@@ -89,16 +90,35 @@ func chooseRegion(endpoint url.URL, region string) (string, error) {
 
 func (*bucket) prepare() error { return nil }
 
-// hasFile ignores the marker that some tools store for an empty directory.
-func (b *bucket) hasFile(ctx context.Context, prefix, exceptName string) (bool, error) {
+// repeatDownload calls download until it succeeds, or fails for another reason than an incomplete body.
+func repeatDownload(ctx context.Context, download func(context.Context) (isIncomplete bool, err error)) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: 2}) {
-		if object.Err != nil || object.Key != b.prefix+exceptName {
-			return true, object.Err
+	for downloadCount := 1; ; downloadCount++ {
+		isIncomplete, err := download(ctx)
+		if !isIncomplete || downloadCount == maxDownloadCount || !timeutil.Sleep(ctx, firstDownloadDelay<<(downloadCount-1)) {
+			return err
 		}
 	}
-	return false, ctx.Err()
+}
+
+// hasFile ignores the marker that some tools store for an empty directory.
+func (b *bucket) hasFile(ctx context.Context, prefix, exceptName string) (isFound bool, err error) {
+	err = repeatDownload(ctx, func(ctx context.Context) (bool, error) {
+		ctx, cancel := context.WithTimeout(ctx, b.transport.ResponseHeaderTimeout) // A listing of two keys is as small as a header.
+		defer cancel()
+		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: 2}) {
+			if object.Err != nil {
+				_, hasNoResponse := errors.AsType[*url.Error](object.Err)
+				return ctx.Err() != nil || !hasNoResponse && minio.ToErrorResponse(object.Err).Code == "", object.Err
+			}
+			if isFound = object.Key != b.prefix+exceptName; isFound {
+				return false, nil
+			}
+		}
+		return ctx.Err() != nil, ctx.Err()
+	})
+	return isFound, err
 }
 
 func (b *bucket) write(ctx context.Context, name string, content []byte) error {
@@ -109,20 +129,35 @@ func (b *bucket) write(ctx context.Context, name string, content []byte) error {
 	return err
 }
 
-func (b *bucket) read(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	for downloadCount := 1; ; downloadCount++ {
+func (b *bucket) read(ctx context.Context, name string) (content []byte, err error) {
+	err = repeatDownload(ctx, func(ctx context.Context) (bool, error) {
+		ctx, cancel := context.WithCancelCause(ctx)
+		defer cancel(nil)
 		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
-			return nil, convertMissingObject(err)
+			return false, convertMissingObject(err)
 		}
-		content, err := io.ReadAll(body)
+		// The body may be silent for as long as the header.
+		reader := idleTimeoutReader{body: body, timeout: b.transport.ResponseHeaderTimeout}
+		reader.timer = time.AfterFunc(reader.timeout, func() { cancel(os.ErrDeadlineExceeded) })
+		defer reader.timer.Stop()
+		content, err = io.ReadAll(reader)
 		err = errors.Join(err, body.Close())
-		if err == nil || downloadCount == maxDownloadCount || !timeutil.Sleep(ctx, firstDownloadDelay<<(downloadCount-1)) {
-			return content, err
-		}
-	}
+		return err != nil, err
+	})
+	return content, err
+}
+
+// idleTimeoutReader restarts timer at each read of body.
+type idleTimeoutReader struct {
+	body    io.Reader
+	timer   *time.Timer
+	timeout time.Duration
+}
+
+func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
+	r.timer.Reset(r.timeout)
+	return r.body.Read(buffer)
 }
 
 func (b *bucket) getSize(ctx context.Context, name string) (int64, error) {

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -13,26 +15,58 @@ import (
 	"tessel/internal/protocol"
 )
 
-func TestInterruptedDownloadIsRepeated(t *testing.T) {
-	const content = "the content of a file"
-	var requestCount atomic.Int32
+// openInterruptingBucket returns a bucket whose server answers every request with content, but sends only a part of it
+// to the first two. It then closes their connections or, with stalls, keeps them silent.
+func openInterruptingBucket(t *testing.T, content string, stalls bool) (opened *bucket, requestCount *atomic.Int32) {
+	requestCount = new(atomic.Int32)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) > 2 {
 			http.ServeContent(response, request, "", time.Now(), strings.NewReader(content))
 			return
 		}
 		response.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
-		response.Header().Set("Content-Length", "21")
-		_, _ = response.Write([]byte(content[:5])) // The server closes the connection after a short body.
+		response.Header().Set("Content-Length", strconv.Itoa(len(content)))
+		_, _ = response.Write([]byte(content[:5]))
+		if stalls {
+			response.(http.Flusher).Flush()
+			<-request.Context().Done()
+		}
 	}))
-	defer server.Close()
+	t.Cleanup(server.Close)
 	opened, err := openBucket(&protocol.BackupLocation{Url: "s3://backups/prefix?endpoint=" + server.URL, AccessKeyId: "key", SecretAccessKey: "secret"})
 	require.NoError(t, err)
-	defer opened.close()
+	t.Cleanup(opened.close)
+	return opened, requestCount
+}
+
+const (
+	fileContent = "the content of a file"
+	fileListing = "<ListBucketResult><Contents><Key>prefix/file</Key></Contents></ListBucketResult>"
+)
+
+func TestInterruptedDownloadIsRepeated(t *testing.T) {
+	opened, requestCount := openInterruptingBucket(t, fileContent, false)
 	downloaded, err := opened.read(t.Context(), "file")
 	require.NoError(t, err)
-	require.Equal(t, content, string(downloaded))
+	require.Equal(t, fileContent, string(downloaded))
 	require.EqualValues(t, 3, requestCount.Load())
+}
+
+func TestStalledDownloadIsRepeated(t *testing.T) {
+	opened, _ := openInterruptingBucket(t, fileContent, true)
+	opened.transport.ResponseHeaderTimeout = time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	downloaded, err := opened.read(ctx, "file")
+	require.NoError(t, err)
+	require.Equal(t, fileContent, string(downloaded))
+}
+
+func TestInterruptedListingIsRepeated(t *testing.T) {
+	opened, _ := openInterruptingBucket(t, fileListing, false)
+	isFound, err := opened.hasFile(t.Context(), "", "")
+	require.NoError(t, err)
+	require.True(t, isFound)
 }
 
 func TestRegionDefaultsToThatOfTheEndpoint(t *testing.T) {

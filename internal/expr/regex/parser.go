@@ -300,7 +300,7 @@ func (p *parser) parseParentheses() *node {
 	case p.skip("?=") || p.skip("?<=") || p.skip("?!") || p.skip("?<!"):
 		p.failWith(sqlerror.Unsupported("a lookahead or lookbehind constraint in a regular expression"))
 		result = newSequence()
-	case flags != "" || p.skip("?:"):
+	case flags != "":
 		result = p.parseAlternatives()
 	default:
 		p.takeMatch(groupNamePattern)

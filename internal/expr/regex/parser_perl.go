@@ -10,7 +10,7 @@ import (
 
 var (
 	groupNamePattern  = regexp.MustCompile(`^\?P?<\w+>`)
-	groupFlagsPattern = regexp.MustCompile(`^\?(?:[imsU]+|[imsU]*-[imsU]+)[:)]`)
+	groupFlagsPattern = regexp.MustCompile(`^\?[imsU]*(?:-[imsU]+)?[:)]`)
 	// leadingFlagsPattern matches PostgreSQL's embedded options, which only a pattern's start may have.
 	leadingFlagsPattern = regexp.MustCompile(`^\(\?[a-z]+\)`)
 	propertyPattern     = regexp.MustCompile(`^[pP](?:[A-Z]|\{\^?\w+\})`)

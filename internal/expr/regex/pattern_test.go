@@ -32,6 +32,38 @@ func TestMatchesBeyondDFAStateLimit(t *testing.T) {
 		require.Equal(t, reference.Match(text), isMatch)
 	}
 	require.True(t, pattern.dfa.isFull)
+	require.Len(t, pattern.dfa.states, maxDFAStateCount)
+}
+
+func TestCachedDFAAgreesWithPackageRegexp(t *testing.T) {
+	random, decidedCounts := rand.New(rand.NewPCG(1, 0)), map[bool]int{}
+	drawText := func(maxCount int, parts ...string) (text string) {
+		for range random.IntN(maxCount + 1) {
+			text += parts[random.IntN(len(parts))]
+		}
+		return text
+	}
+	translation := strings.NewReplacer(`\b`, `\y`, `\B`, `\Y`, "(?m)", "(?w)")
+	for range 3000 {
+		source := drawText(1, "(?i)", "(?m)", "(?s)") +
+			drawText(7, "a", "b", "k", ".", "*", "+", "?", "|", "(", ")", "^", "$", `\b`, `\B`, `\z`, `\n`, "[^a]", "{2,3}", "é", "(a|b1)")
+		reference, err := regexp.Compile("(?s)" + source)
+		if err != nil {
+			continue
+		}
+		pattern, err := Compile(translation.Replace(source), "")
+		require.NoError(t, err, source)
+		for range 30 {
+			text := drawText(6, "a", "a", "b", "K", "1", " ", "\n", "é")
+			isMatch, isDecided := pattern.runDFA(text)
+			require.True(t, isDecided || strings.Contains(text, "é"))
+			if isDecided {
+				require.Equal(t, reference.MatchString(text), isMatch, "%s on %q", source, text)
+				decidedCounts[isMatch]++
+			}
+		}
+	}
+	require.Greater(t, min(decidedCounts[false], decidedCounts[true]), 1000)
 }
 
 func TestMonitorEndsEachPhaseOfSearch(t *testing.T) {

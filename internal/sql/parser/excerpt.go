@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -59,8 +61,22 @@ func (e *Excerpter) loadTokens() (err error) {
 	return err
 }
 
+// getText returns the text of a range of tokens. Unquoted names and boolean constants are in lower case, as clients
+// expect them in the catalogs.
 func (e *Excerpter) getText(firstIndex, lastIndex int) string {
-	return e.statement.Source[e.tokens[firstIndex].Start:e.tokens[lastIndex].End]
+	start := e.tokens[firstIndex].Start
+	text := []byte(e.statement.Source[start:e.tokens[lastIndex].End])
+	for _, token := range e.tokens[firstIndex : lastIndex+1] {
+		word := text[token.Start-start : token.End-start]
+		if token.Token == pg.Token_IDENT && word[0] != '"' || token.Token == pg.Token_TRUE_P || token.Token == pg.Token_FALSE_P {
+			for i, character := range word {
+				if character < utf8.RuneSelf { // The scanner folds no other letters.
+					word[i] = byte(unicode.ToLower(rune(character)))
+				}
+			}
+		}
+	}
+	return string(text)
 }
 
 // ExtractExpression returns the text of an expression, which ParseExpression parses to node.

@@ -66,7 +66,8 @@ func defineBackupProcedure(run func(backup.Job, context.Context) (string, error)
 		return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {
 			return run(backup.Job{
 				Meta: cluster.Meta, Router: cluster.Router, Transactions: cluster.Transactions, Catalog: cluster.Catalog,
-				FS: cluster.FS, Location: location, ReadTS: state.Settings().ReadTimestamp, ReportProgress: reporter.reportProgress,
+				MemoryLimit: state.Settings().QueryMemoryLimit,
+				FS:          cluster.FS, Location: location, ReadTS: state.Settings().ReadTimestamp, ReportProgress: reporter.reportProgress,
 			}, ctx)
 		})
 	}}

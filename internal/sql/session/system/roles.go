@@ -88,12 +88,25 @@ func formatAccessList(state State, oid int64) types.Datum {
 	return types.NewArray(entries)
 }
 
-// privilegeTest reports whether role has the privilege called name, in lower case, on object.
-type privilegeTest func(state State, role *catalog.Role, object types.Datum, name string) (bool, error)
+// privilegeTest reports whether role has the privilege called name, in lower case, on object, by the grants of roles.
+type privilegeTest func(state State, roles *catalog.Snapshot, role *catalog.Role, object types.Datum, name string) (bool, error)
+
+// checkUnrevoked runs the test on the statement's catalog and, unless the session's role is a superuser, also on the
+// current one. A view may hide rows by the result, which no old snapshot may keep true after a revocation.
+func (test privilegeTest) checkUnrevoked(state State, role *catalog.Role, object types.Datum, name string) (bool, error) {
+	if isHeld, err := test(state, state.Snapshot(), role, object, name); err != nil || !isHeld || state.IsSuperuser() {
+		return isHeld, err
+	}
+	current, err := state.Cluster().Catalog.GetCurrentSnapshot(state.Context())
+	if err != nil || current.LookupRoleID(role.ID) == nil {
+		return false, err
+	}
+	return test(state, current, current.LookupRoleID(role.ID), object, name)
+}
 
 func defineRoleFunctions() []*expr.Function {
 	isSuperuserUnless := func(commonName string) privilegeTest {
-		return func(_ State, role *catalog.Role, _ types.Datum, name string) (bool, error) {
+		return func(_ State, _ *catalog.Snapshot, role *catalog.Role, _ types.Datum, name string) (bool, error) {
 			return name == commonName || role.IsSuperuser, nil
 		}
 	}
@@ -128,7 +141,7 @@ func definePrivilegeFunctions(name, objectType string, test privilegeTest) []*ex
 			return nil, err
 		}
 		for privilegeName := range strings.SplitSeq(strings.ToLower(arguments[1].Text()), ",") {
-			if isHeld, err := test(state, role, arguments[0], strings.TrimSpace(privilegeName)); err != nil || isHeld {
+			if isHeld, err := test.checkUnrevoked(state, role, arguments[0], strings.TrimSpace(privilegeName)); err != nil || isHeld {
 				return isHeld, err
 			}
 		}
@@ -143,15 +156,15 @@ func resolveRoleName(state State, name string) (*catalog.Role, error) {
 	return nil, sqlerror.New(sqlerror.UndefinedObject, "role %q does not exist", name)
 }
 
-func hasNamedRelationPrivilege(state State, role *catalog.Role, relationName types.Datum, name string) (bool, error) {
+func hasNamedRelationPrivilege(state State, roles *catalog.Snapshot, role *catalog.Role, relationName types.Datum, name string) (bool, error) {
 	oid, err := resolveRelationName(state, relationName.Text())
 	if err != nil {
 		return false, err
 	}
-	return hasRelationPrivilege(state, role, types.NewInt(oid), name)
+	return hasRelationPrivilege(state, roles, role, types.NewInt(oid), name)
 }
 
-func hasRelationPrivilege(state State, role *catalog.Role, oid types.Datum, name string) (bool, error) {
+func hasRelationPrivilege(state State, roles *catalog.Snapshot, role *catalog.Role, oid types.Datum, name string) (bool, error) {
 	name, needsGrantOption := strings.CutSuffix(name, " with grant option")
 	required, relation := privilege.Parse(name), findRelation(state, oid.Int())
 	switch {
@@ -162,15 +175,15 @@ func hasRelationPrivilege(state State, role *catalog.Role, oid types.Datum, name
 	case relation == nil:
 		return required == privilege.Select, nil
 	default:
-		return state.Snapshot().ResolvePrivileges(role.ID).Get(relation.ID).Contains(required), nil
+		return roles.ResolvePrivileges(role.ID).Get(relation.ID).Contains(required), nil
 	}
 }
 
 // hasMembership treats MEMBER and USAGE alike, because every role inherits.
-func hasMembership(state State, role *catalog.Role, groupName types.Datum, name string) (bool, error) {
+func hasMembership(state State, roles *catalog.Snapshot, role *catalog.Role, groupName types.Datum, name string) (bool, error) {
 	group, err := resolveRoleName(state, groupName.Text())
 	if err != nil {
 		return false, err
 	}
-	return role.IsSuperuser || ((name == "member" || name == "usage") && state.Snapshot().ListInheritedRoles(role.ID)[group.ID] != nil), nil
+	return role.IsSuperuser || ((name == "member" || name == "usage") && roles.ListInheritedRoles(role.ID)[group.ID] != nil), nil
 }

@@ -27,3 +27,11 @@ func TestStoredDefinitionsRefuseParameters(t *testing.T) {
 		}
 	})
 }
+
+func TestCatalogReportsDefaultsInLowerCase(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(`CREATE SEQUENCE "Ids"; CREATE TABLE flags (id int DEFAULT NEXTVAL('"Ids"'), is_set bool DEFAULT TRUE, at timestamptz DEFAULT NOW())`)
+		f.first.requireResult("SELECT string_agg(column_default, ' ' ORDER BY ordinal_position) FROM information_schema.columns WHERE table_name = 'flags'",
+			`nextval('"Ids"') true now()`)
+	})
+}
