@@ -42,7 +42,7 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 		s.startOrWait(newOperator(PurposeRepair, newTarget(region, stores)))
 		return
 	}
-	if !region.isHealthy() || len(region.stores) < ReplicaCount {
+	if !region.isHealthy() || len(region.stores) < ReplicaCount || sumConflicts(region.stores) > s.minConflicts || !isInOneCopyset(region.stores) {
 		s.blocked[region] = struct{}{}
 	}
 	if s.checkGrowingEnd(region, now) {
@@ -121,7 +121,7 @@ func (s *Scheduler) planRepair(region *region) []*store {
 		if added := s.selectAdditionalStore(region, kept); added != nil {
 			return append(slices.Clone(kept), added)
 		}
-	} else if improved := improvePlacement(region); improved != nil {
+	} else if improved := s.improvePlacement(region); improved != nil {
 		return improved
 	}
 	if region.Region.Route.Region.HasUnfinishedChange() {
@@ -130,15 +130,22 @@ func (s *Scheduler) planRepair(region *region) []*store {
 	return nil
 }
 
-// selectAdditionalStore returns a store without a replica of the region: from its copyset if that
-// has one, and otherwise from anywhere.
+// selectAdditionalStore returns a store without a replica of the region: from its copyset, unless another
+// shares fewer failure domains with kept.
 func (s *Scheduler) selectAdditionalStore(region *region, kept []*store) *store {
-	if home := findHomeCopyset(region.stores); home != nil {
-		if added := selectStore(home.stores, kept, region.stores, region.table); added != nil {
-			return added
-		}
+	member := selectStore(findHomeCopyset(region.stores).listStores(), kept, region.stores, region.table)
+	if member != nil && sumConflicts(kept)+countConflicts(member, kept) <= s.minConflicts {
+		return member
 	}
-	return selectStore(s.listEligibleStores(), kept, region.stores, region.table)
+	best := selectStore(s.listEligibleStores(), kept, region.stores, region.table)
+	if member != nil && countConflicts(member, kept) == countConflicts(best, kept) {
+		return member
+	}
+	return best
+}
+
+func isInOneCopyset(stores []*store) bool {
+	return !slices.ContainsFunc(stores, func(other *store) bool { return other.Copyset != stores[0].Copyset })
 }
 
 func selectWorstStore(stores []*store, table keys.TableID) *store {
@@ -162,20 +169,26 @@ func selectWorstStore(stores []*store, table keys.TableID) *store {
 	})
 }
 
-// improvePlacement returns the region's stores after a move that brings a replica into the region's
-// copyset or separates two replicas, or nil.
-func improvePlacement(region *region) []*store {
-	stores := region.stores
-	worst := selectWorstStore(stores, region.table)
-	isOutside := worst.copyset != findHomeCopyset(stores)
-	if !region.isHealthy() || (!isOutside && sumConflicts(stores) == 0) {
+// improvePlacement returns the region's stores after a move that separates two replicas, or that brings
+// one into the region's copyset and joins none, or nil.
+func (s *Scheduler) improvePlacement(region *region) []*store {
+	stores, conflicts := region.stores, sumConflicts(region.stores)
+	if !region.isHealthy() || (conflicts <= s.minConflicts && isInOneCopyset(stores)) {
 		return nil
 	}
-	improved := replaceInCopyset(stores, worst, region.table)
-	if improved == nil || (!isOutside && sumConflicts(improved) >= sumConflicts(stores)) {
-		return nil
+	home, worst := findHomeCopyset(stores), selectWorstStore(stores, region.table)
+	for _, removed := range append([]*store{worst}, removeStore(stores, worst)...) {
+		kept := removeStore(stores, removed)
+		added := s.selectAdditionalStore(region, kept)
+		if added == nil {
+			return nil
+		}
+		improved := append(kept, added)
+		if change := sumConflicts(improved) - conflicts; change < 0 || (change == 0 && removed.copyset != home && added.copyset == home) {
+			return improved
+		}
 	}
-	return improved
+	return nil
 }
 
 // checkMerge reports whether the neighbors left and right, which may be nil, merge now.

@@ -72,6 +72,8 @@ type Scheduler struct {
 	// blocked holds the regions to check when a store has changed.
 	blocked         map[*region]struct{}
 	hasStoreChanged bool
+	// minConflicts is a lower bound of sumConflicts for a region on the eligible stores.
+	minConflicts int
 	// waiting holds the regions to check when a store is below a limit again.
 	waiting map[limit][]*region
 	// unbalanced holds the scopes to balance.
@@ -154,6 +156,7 @@ func (s *Scheduler) Schedule(now time.Time) []*Operator {
 	s.started = nil
 	if s.hasStoreChanged {
 		s.hasStoreChanged = false
+		s.updateMinConflicts()
 		for region := range s.blocked {
 			s.scheduleCheck(region, now)
 		}

@@ -19,9 +19,9 @@ func countConflicts(candidate *store, group []*store) int {
 	for _, other := range group {
 		if other != candidate && other.Zone == candidate.Zone {
 			count++
-			if other.Machine == candidate.Machine {
-				count += machineConflictWeight
-			}
+		}
+		if other != candidate && other.Machine == candidate.Machine {
+			count += machineConflictWeight
 		}
 	}
 	return count
@@ -33,6 +33,31 @@ func sumConflicts(group []*store) int {
 		sum += countConflicts(member, group[:i])
 	}
 	return sum
+}
+
+// updateMinConflicts follows a change of the stores. If they now allow a better placement, it has the regions checked that lack it.
+func (s *Scheduler) updateMinConflicts() {
+	zones, machines := map[string]bool{}, map[string]bool{}
+	for _, store := range s.listEligibleStores() {
+		zones[store.Zone], machines[store.Machine] = true, true
+	}
+	previous := s.minConflicts
+	if s.minConflicts = countSharingPairs(len(zones)) + machineConflictWeight*countSharingPairs(len(machines)); s.minConflicts >= previous {
+		return
+	}
+	for _, region := range s.regions {
+		if sumConflicts(region.stores) > s.minConflicts {
+			s.blocked[region] = struct{}{}
+		}
+	}
+}
+
+// countSharingPairs returns the fewest pairs of a region's replicas that share one of domainCount failure domains.
+func countSharingPairs(domainCount int) (pairCount int) {
+	for index := range ReplicaCount {
+		pairCount += index / max(domainCount, 1)
+	}
+	return pairCount
 }
 
 // selectStore returns the candidate outside excluded that shares the fewest failure domains with
