@@ -74,7 +74,7 @@ func changeStoreMode(procedure, pendingState, finalState string) adminAction {
 			// A store that is down leaves the list with its last replica.
 			store := nodeStatus{State: "decommissioned"}
 			for _, node := range nodes {
-				if node.Name == name && node.Role == "store" && store.State != pendingState && (node.State != "down" || store.Name == "") {
+				if (node.Name == name || node.Address == name) && node.Role == "store" && store.State != pendingState && (node.State != "down" || store.Name == "") {
 					store = node
 				}
 			}

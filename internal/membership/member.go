@@ -43,8 +43,8 @@ func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 
 // Conditions is what a node's heartbeats report besides its identity. It is safe for concurrent use.
 type Conditions struct {
-	IsStopping, IsDiskFull atomic.Bool
-	DiskFreeBytes          atomic.Uint64
+	IsStopping, IsDiskFull, IsCatchingUp, IsSlow atomic.Bool
+	DiskFreeBytes                                atomic.Uint64
 	// Activity is a sample that no heartbeat has taken yet, or nil.
 	Activity atomic.Pointer[protocol.StoreActivity]
 }
@@ -177,6 +177,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
 			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit,
+			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(),
 		})
 		switch {
 		case ctx.Err() != nil:

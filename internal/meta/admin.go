@@ -52,9 +52,17 @@ func (l *leader) changeRegions(ctx context.Context, request *protocol.ChangeRegi
 func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
 	id, scheduler := protocol.RegionID(request.RegionId), l.state.scheduler
 	var start func() (*placement.Operator, error)
+	execute := l.executeOperator
 	switch request.Kind {
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT:
-		return l.forceSplit(ctx, id, nil)
+		var end keys.Key
+		start = func() (*placement.Operator, error) {
+			end = l.state.regions[id].GetStatus().GetRoute().GetRegion().GetEndKey()
+			return scheduler.ForceSplit(id)
+		}
+		execute = func(ctx context.Context, _ *placement.Operator) error {
+			return l.executeSteps(ctx, id, planMiddleSplit(end))
+		}
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
 		return l.splitAndSpread(ctx, request.SplitKeys)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
@@ -79,7 +87,28 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 	default:
 		return fmt.Errorf("unknown kind of region change %d", request.Kind)
 	}
-	return l.forceOperator(ctx, start, l.executeOperator)
+	return l.forceOperator(ctx, func() (*placement.Operator, error) {
+		if region := l.state.findRegion(id); region != nil && request.OriginalRegion != nil {
+			if region.Route.Region.HasUnfinishedChange() {
+				return nil, placement.ErrBusy
+			} else if hasChanged(request.Kind, request.OriginalRegion, region.Route.Region) {
+				return nil, nil
+			}
+		}
+		return start()
+	}, execute)
+}
+
+// hasChanged reports whether a split, merge or move, as kind says, has led from original to current.
+func hasChanged(kind protocol.RegionChangeKind, original, current *protocol.RegionDescriptor) bool {
+	switch kind {
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT:
+		return bytes.Compare(current.EndKey, original.EndKey) < 0
+	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
+		return bytes.Compare(current.EndKey, original.EndKey) > 0
+	default:
+		return findAbsent(listSettledVoters(current), listSettledVoters(original)) != 0
+	}
 }
 
 // forceOperator executes the operator that start, called with the state locked, returns. It starts
@@ -100,8 +129,7 @@ func (l *leader) forceOperator(
 	}
 }
 
-// forceSplit splits the region at those of the ascending splitKeys that it contains, or in the
-// middle if splitKeys is nil.
+// forceSplit splits the region at those of the ascending splitKeys that it contains.
 func (l *leader) forceSplit(ctx context.Context, id protocol.RegionID, splitKeys []keys.Key) error {
 	return l.forceOperator(ctx,
 		func() (*placement.Operator, error) { return l.state.scheduler.ForceSplit(id) },

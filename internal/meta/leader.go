@@ -25,6 +25,8 @@ type leader struct {
 	replica *replication.Replica
 	state   *state
 	oracle  *oracle
+	// inheritedLimit is the timestamp limit of the earlier terms.
+	inheritedLimit protocol.Timestamp
 	// tasks holds the goroutines of the term.
 	tasks sync.WaitGroup
 
@@ -69,7 +71,8 @@ func (l *leader) prepare() error {
 	var isNewCluster bool
 	l.state.inspect(func() {
 		isNewCluster = l.state.cluster.ClusterId == 0
-		l.oracle = newOracle(protocol.Timestamp(l.state.cluster.TimestampLimit), time.Now())
+		l.inheritedLimit = protocol.Timestamp(l.state.cluster.TimestampLimit)
+		l.oracle = newOracle(l.inheritedLimit, time.Now())
 		l.oracle.getClockOffset = l.config.GetClockOffset
 	})
 	if isNewCluster {

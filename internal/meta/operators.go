@@ -66,7 +66,7 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit([]keys.Key{operator.SplitKey}))
 	}
 	for _, target := range operator.Targets {
-		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target)); err != nil {
+		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target, operator.Purpose)); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,7 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 }
 
 // planPlacement moves one replica at a time, and then the leadership.
-func (l *leader) planPlacement(target placement.Target) stepPlanner {
+func (l *leader) planPlacement(target placement.Target, purpose placement.Purpose) stepPlanner {
 	isTransferSent := false
 	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		step := &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE}
@@ -89,6 +89,8 @@ func (l *leader) planPlacement(target placement.Target) stepPlanner {
 		if step.SourceNodeId == 0 && step.TargetNodeId == 0 {
 			if target.Leader == 0 || (isTransferSent && hasSucceeded) {
 				return nil, nil
+			} else if purpose != placement.PurposeForced && l.state.scheduler.IsSlow(target.Leader) {
+				return nil, fmt.Errorf("store %d is too slow to lead", target.Leader)
 			}
 			step.Kind, step.TargetNodeId, isTransferSent = protocol.RegionStepKind_REGION_STEP_KIND_TRANSFER_LEADER, uint64(target.Leader), true
 		}
@@ -99,14 +101,24 @@ func (l *leader) planPlacement(target placement.Target) stepPlanner {
 	}
 }
 
-// planSplit splits at those of the ascending splitKeys that the region contains, or in the middle if splitKeys is nil.
+// planSplit splits at those of the ascending splitKeys that the region contains.
 func planSplit(splitKeys []keys.Key) stepPlanner {
 	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		inner := slices.DeleteFunc(slices.Clone(splitKeys), func(key keys.Key) bool { return !region.Span.ContainsKey(key) })
-		if hasSucceeded || (splitKeys != nil && len(inner) == 0) {
+		if hasSucceeded || len(inner) == 0 {
 			return nil, nil
 		}
 		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT, SplitKeys: inner}, nil
+	}
+}
+
+// planMiddleSplit splits once a region that ends at end, even if the response to an attempt is lost.
+func planMiddleSplit(end keys.Key) stepPlanner {
+	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		if hasSucceeded || slices.Compare(region.Span.End, end) < 0 {
+			return nil, nil
+		}
+		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT}, nil
 	}
 }
 

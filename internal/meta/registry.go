@@ -89,6 +89,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 	}
 	l.state.mutex.Lock()
 	defer l.state.mutex.Unlock()
+	l.state.scheduler.SetSlow(id, request.IsSlow)
 	return &protocol.HeartbeatResponse{
 		Verdict:              verdict.(protocol.HeartbeatVerdict),
 		ClusterId:            l.state.cluster.ClusterId,
@@ -128,7 +129,7 @@ func (l *leader) getClusterStatus(context.Context, *protocol.GetClusterStatusReq
 			if !hasReplicas && hasLeftCluster(record.Node) {
 				continue
 			}
-			regionCount, leaderCount := l.state.scheduler.CountRegions(id)
+			regionCount, leaderCount := l.state.voterCounts[id], l.state.leaderCounts[id]
 			response.Nodes = append(response.Nodes, &protocol.NodeStatus{
 				Node: record.Node, Usage: l.liveness.findLast(id).usage, RegionCount: uint64(regionCount), LeaderCount: uint64(leaderCount),
 				HasReplicas: hasReplicas,
@@ -205,6 +206,10 @@ func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesComm
 		downTime := l.config.StoreDownTime
 		if node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 			downTime = gatewayLeaseDuration
+		}
+		// Otherwise frequent changes of leader would prevent all repairs.
+		if silence > livenessTimeout && record.SilenceTimestamp != 0 && protocol.Timestamp(record.SilenceTimestamp) <= l.inheritedLimit {
+			silence += livenessTimeout + l.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp))
 		}
 		switch {
 		case node.IsLive && silence > livenessTimeout:

@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -41,6 +42,19 @@ func (l *leader) listRegions(_ context.Context, request *protocol.ListRegionsReq
 		}
 	}
 	return response, nil
+}
+
+// getRegion returns an empty status for an unknown ID.
+func (l *leader) getRegion(_ context.Context, request *protocol.GetRegionRequest) (*protocol.RegionStatus, error) {
+	l.state.mutex.Lock()
+	defer l.state.mutex.Unlock()
+	return cmp.Or(l.state.regions[protocol.RegionID(request.RegionId)].GetStatus(), &protocol.RegionStatus{}), nil
+}
+
+func (l *leader) listStoreSpans(_ context.Context, request *protocol.ListStoreSpansRequest) (*protocol.ListStoreSpansResponse, error) {
+	l.state.mutex.Lock()
+	defer l.state.mutex.Unlock()
+	return &protocol.ListStoreSpansResponse{Spans: protocol.NewSpans(l.state.scheduler.ListSpans(protocol.NodeID(request.NodeId)))}, nil
 }
 
 func (l *leader) reportRegions(ctx context.Context, request *protocol.ReportRegionsRequest) (*protocol.MetaAck, error) {

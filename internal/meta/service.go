@@ -151,6 +151,8 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.CallGateways, (*leader).callGateways)
 	handleAsLeader(s, protocol.PollGatewayCalls, (*leader).pollGatewayCalls)
 	handleAsLeader(s, protocol.WatchRoutes, (*leader).watchRoutes)
+	handleAsLeader(s, protocol.GetRegion, (*leader).getRegion)
+	handleAsLeader(s, protocol.ListStoreSpans, (*leader).listStoreSpans)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
 	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)

@@ -69,14 +69,16 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
-		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()),
+		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()), IsCatchingUp: request.IsCatchingUp,
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }
 
 func (s *state) applyNodeUpdates(command *protocol.UpdateNodesCommand) {
 	for _, id := range command.SilentNodeIds {
-		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.Node.IsLive = false })
+		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) {
+			record.Node.IsLive, record.SilenceTimestamp = false, s.cluster.TimestampLimit
+		})
 	}
 	for _, id := range command.DownNodeIds {
 		s.updateNode(protocol.NodeID(id), func(record *protocol.NodeRecord) { record.IsDown = !record.Node.IsLive })

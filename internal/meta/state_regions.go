@@ -126,6 +126,7 @@ func (s *state) indexRegion(region *routing.Region, record *protocol.RegionRecor
 	for _, replica := range region.Route.Region.Replicas {
 		s.fingerprints[replica.Node()] += region.Route.Region.Fingerprint()
 	}
+	s.countRoute(record.Status.Route, 1)
 	info := placement.RegionInfo{Region: region, SizeBytes: record.Status.SizeBytes, MergeHoldEnd: time.Unix(record.MergeHoldEnd, 0)}
 	s.scheduler.SetRegion(info, time.Now())
 }
@@ -136,6 +137,14 @@ func (s *state) unindexRegion(record *protocol.RegionRecord) {
 	s.regionsByVersion.Delete(record.Version)
 	for _, replica := range descriptor.Replicas {
 		s.fingerprints[replica.Node()] -= descriptor.Fingerprint()
+	}
+	s.countRoute(record.Status.Route, -1)
+}
+
+func (s *state) countRoute(route *protocol.RegionRoute, change int) {
+	s.leaderCounts[protocol.NodeID(route.LeaderNodeId)] += change
+	for _, id := range listSettledVoters(route.Region) {
+		s.voterCounts[id] += change
 	}
 }
 

@@ -1,9 +1,11 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
@@ -38,26 +40,25 @@ func (s *state) applyStoreMode(request *protocol.SetStoreModeRequest) error {
 	return err
 }
 
-// findStoreByName prefers a live store to the stopped ones that have had its name.
+// findStoreByName also accepts an address. A store that has left the cluster counts only if no other matches.
 func (s *state) findStoreByName(name string) (*protocol.Node, error) {
-	var liveStores, otherStores []*protocol.Node
+	var listed, unlisted *protocol.Node
+	var addresses []string
 	for _, store := range s.storesByVersion.Values() {
-		if store.Name == name && store.IsLive {
-			liveStores = append(liveStores, store)
-		} else if store.Name == name && !store.IsReplaced {
-			otherStores = append(otherStores, store)
+		switch {
+		case store.IsReplaced || (store.Name != name && store.Address != name):
+		case hasLeftCluster(store) && s.fingerprints[store.ID()] == 0:
+			unlisted = store
+		default:
+			listed, addresses = store, append(addresses, store.Address)
 		}
 	}
-	switch {
-	case len(liveStores) > 1:
-		return nil, fmt.Errorf("%d live stores are named %q: restart one with another --name", len(liveStores), name)
-	case len(liveStores) == 1:
-		return liveStores[0], nil
-	case len(otherStores) > 0:
-		return otherStores[len(otherStores)-1], nil
-	default:
+	if len(addresses) > 1 {
+		return nil, fmt.Errorf("%d stores are named %q: pass the address of one instead (%s)", len(addresses), name, strings.Join(addresses, ", "))
+	} else if listed == nil && unlisted == nil {
 		return nil, fmt.Errorf("no store is named %q", name)
 	}
+	return cmp.Or(listed, unlisted), nil
 }
 
 // checkDrain fails if a region would lose its majority when the store stops.
@@ -69,13 +70,15 @@ func (s *state) checkDrain(store *protocol.Node) error {
 			continue
 		}
 		voterCount := len(voters)
-		remaining := slices.DeleteFunc(voters, func(id protocol.NodeID) bool { return id == store.ID() || !s.nodes[id].GetNode().IsActive() })
+		remaining := slices.DeleteFunc(voters, func(id protocol.NodeID) bool {
+			return id == store.ID() || !s.nodes[id].GetNode().IsActive() || s.nodes[id].IsCatchingUp
+		})
 		if 2*len(remaining) <= voterCount {
 			unavailableCount++
 		}
 	}
 	if unavailableCount > 0 {
-		return fmt.Errorf("cannot drain %s: without it, %d regions would have no majority of replicas on active stores", store.Name, unavailableCount)
+		return fmt.Errorf("cannot drain %s: without it, %d regions would have no majority of replicas on active stores that have caught up", store.Name, unavailableCount)
 	}
 	return nil
 }

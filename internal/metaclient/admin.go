@@ -48,7 +48,7 @@ func (c *Client) DropSpan(ctx context.Context, span keys.Span, dropTimestamp pro
 // SplitRegion splits the region at its middle key. Like the other forced changes, it returns when
 // the routing table shows the result, or with a *ChangeError.
 func (c *Client) SplitRegion(ctx context.Context, id protocol.RegionID) error {
-	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT, RegionId: uint64(id)})
+	return c.changeRegionOnce(ctx, protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT, id)
 }
 
 // SplitAt makes each key the start of a region. A key must be a table prefix or a prefix of row keys.
@@ -58,12 +58,12 @@ func (c *Client) SplitAt(ctx context.Context, splitKeys ...keys.Key) error {
 
 // MergeRegion merges the region's right neighbor into it.
 func (c *Client) MergeRegion(ctx context.Context, id protocol.RegionID) error {
-	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE, RegionId: uint64(id)})
+	return c.changeRegionOnce(ctx, protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE, id)
 }
 
 // MoveRegion moves one of the region's replicas to a store that has none.
 func (c *Client) MoveRegion(ctx context.Context, id protocol.RegionID) error {
-	return c.changeRegions(ctx, &protocol.ChangeRegionsRequest{Kind: protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE, RegionId: uint64(id)})
+	return c.changeRegionOnce(ctx, protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE, id)
 }
 
 // TransferLeader makes the region's replica on the named store its leader.
@@ -92,6 +92,17 @@ func (c *Client) SetStoreMode(ctx context.Context, name string, mode protocol.St
 
 func (c *Client) changeRegions(ctx context.Context, request *protocol.ChangeRegionsRequest) error {
 	return convertFailure(Call(ctx, c, protocol.ChangeRegions, request))
+}
+
+// changeRegionOnce lets meta recognize a change that an attempt without a response has made.
+func (c *Client) changeRegionOnce(ctx context.Context, kind protocol.RegionChangeKind, id protocol.RegionID) error {
+	status, err := Call(ctx, c, protocol.GetRegion, &protocol.GetRegionRequest{RegionId: uint64(id)})
+	if err != nil {
+		return err
+	}
+	request := &protocol.ChangeRegionsRequest{Kind: kind, RegionId: uint64(id)}
+	repeat := &protocol.ChangeRegionsRequest{Kind: kind, RegionId: uint64(id), OriginalRegion: status.GetRoute().GetRegion()}
+	return convertFailure(callWithRetries(ctx, c, protocol.ChangeRegions, request, retryOptions[protocol.ChangeRegionsRequest]{repeat: repeat}))
 }
 
 func convertFailure(response *protocol.ChangeRegionsResponse, err error) error {

@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,11 +78,29 @@ func (c *Client) Close() {
 func Call[Request, Response any](
 	ctx context.Context, client *Client, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	var firstFailure time.Time
-	for {
+	return callWithRetries(ctx, client, method, request, retryOptions[Request]{})
+}
+
+type retryOptions[Request any] struct {
+	// repeat, if not nil, is the request of each attempt after the first.
+	repeat *Request
+	// waitStart, if not zero, starts UnavailableTimeout in place of the first failure. That then also ends an attempt.
+	waitStart time.Time
+}
+
+func callWithRetries[Request, Response any](
+	ctx context.Context, client *Client, method transport.Method[Request, Response], request *Request, options retryOptions[Request],
+) (*Response, error) {
+	firstFailure, attemptCtx := options.waitStart, ctx
+	if !firstFailure.IsZero() {
+		var cancel context.CancelFunc
+		attemptCtx, cancel = context.WithDeadline(ctx, firstFailure.Add(UnavailableTimeout))
+		defer cancel()
+	}
+	for ; ; request = cmp.Or(options.repeat, request) {
 		leader := client.leader.Load()
 		slowTimer := time.AfterFunc(slowCallTime, client.suspectLeader)
-		response, err := callLeader(ctx, client, leader, method, request)
+		response, err := callLeader(attemptCtx, client, leader, method, request)
 		if slowTimer.Stop(); err == nil {
 			return response, nil
 		}

@@ -22,6 +22,8 @@ const (
 // timestampBatch is one request to the oracle, shared by count callers.
 type timestampBatch struct {
 	count uint32
+	// creationTime is when the first caller began to wait.
+	creationTime time.Time
 	// hasSender tells whether a sender has been woken for the batch.
 	hasSender bool
 	// done is closed once first or err is set.
@@ -124,7 +126,7 @@ func (b *timestampBatcher) joinPendingBatch() (batch *timestampBatch, index uint
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.pending == nil {
-		b.pending = &timestampBatch{done: make(chan struct{})}
+		b.pending = &timestampBatch{done: make(chan struct{}), creationTime: time.Now()}
 	}
 	b.pending.count++
 	b.wakeSenderIfDue()
@@ -194,7 +196,7 @@ func (c *Client) sendTimestampBatches(requester *timestampRequester) {
 		}
 		batch, spareCount := c.timestamps.takePendingBatch()
 		requestTime := time.Now()
-		response, err := requester.request(batch.count + spareCount)
+		response, err := requester.request(batch.count+spareCount, batch.creationTime)
 		batch.first, batch.err = protocol.Timestamp(response.GetFirstTimestamp()), err
 		c.timestamps.endRequest(response, batch.count+spareCount)
 		if err == nil && spareCount > 0 {

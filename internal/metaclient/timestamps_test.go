@@ -83,3 +83,25 @@ func TestCallFailsWithoutLeader(t *testing.T) {
 		require.ErrorIs(t, err, metaclient.ErrUnavailable)
 	})
 }
+
+func TestQueuedCallersFailWithinUnavailableTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mock := metamock.Start(t)
+		mock.Network.Partition([]string{"client"}, []string{"meta"})
+		var callers sync.WaitGroup
+		errs, durations := make([]error, 12), make([]time.Duration, 12)
+		for i := range errs {
+			callers.Go(func() {
+				start := time.Now()
+				_, errs[i] = mock.Client.GetTimestamp(t.Context())
+				durations[i] = time.Since(start)
+			})
+			time.Sleep(50 * time.Millisecond)
+		}
+		callers.Wait()
+		for i, err := range errs {
+			require.ErrorIs(t, err, metaclient.ErrUnavailable)
+			require.InDelta(t, metaclient.UnavailableTimeout.Seconds(), durations[i].Seconds(), 1)
+		}
+	})
+}

@@ -44,7 +44,8 @@ func (r *timestampRequester) newRequest(count uint32, witnessedTerm uint64) *pro
 	return &protocol.GetTimestampsRequest{Count: count, WitnessedTerm: witnessedTerm, KnownTimestamp: r.client.timestamps.highest.Load()}
 }
 
-func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsResponse, error) {
+// request fails at the latest UnavailableTimeout after waitStart.
+func (r *timestampRequester) request(count uint32, waitStart time.Time) (*protocol.GetTimestampsResponse, error) {
 	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && !leader.isRelayed && time.Now().After(choice.fallbackEnd) {
 		response, err := r.requestWithWitnesses(leader, choice.rotation, count)
 		if err == nil {
@@ -53,7 +54,7 @@ func (r *timestampRequester) request(count uint32) (*protocol.GetTimestampsRespo
 		r.client.suspectLeader()
 		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration)})
 	}
-	return Call(r.client.ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0))
+	return callWithRetries(r.client.ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0), retryOptions[protocol.GetTimestampsRequest]{waitStart: waitStart})
 }
 
 func (r *timestampRequester) requestWithWitnesses(leader *leadership, rotation int, count uint32) (*protocol.GetTimestampsResponse, error) {

@@ -526,7 +526,7 @@ type NodeStatus struct {
 	Usage       *NodeUsage             `protobuf:"bytes,2,opt,name=usage,proto3" json:"usage,omitempty"`
 	RegionCount uint64                 `protobuf:"varint,3,opt,name=region_count,json=regionCount,proto3" json:"region_count,omitempty"`
 	LeaderCount uint64                 `protobuf:"varint,4,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
-	// Whether the routing table, or the meta group, has a replica on the node. Unlike the counts, it does not anticipate running moves.
+	// Whether the routing table, or the meta group, has a replica on the node. Unlike region_count, it includes a region's learners.
 	HasReplicas   bool `protobuf:"varint,8,opt,name=has_replicas,json=hasReplicas,proto3" json:"has_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1116,8 +1116,12 @@ type HeartbeatRequest struct {
 	KnownTimestampLimit uint64 `protobuf:"varint,15,opt,name=known_timestamp_limit,json=knownTimestampLimit,proto3" json:"known_timestamp_limit,omitempty"`
 	// The meta leader sets this to its wall clock, in microseconds since 1970.
 	ReceiveTimeMicroseconds uint64 `protobuf:"varint,20,opt,name=receive_time_microseconds,json=receiveTimeMicroseconds,proto3" json:"receive_time_microseconds,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Whether the store has restarted, and some of its replicas do not count in quorums yet.
+	IsCatchingUp bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// Whether the store's link or disk is so slow that it takes no leadership.
+	IsSlow        bool `protobuf:"varint,22,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatRequest) Reset() {
@@ -1211,6 +1215,20 @@ func (x *HeartbeatRequest) GetReceiveTimeMicroseconds() uint64 {
 		return x.ReceiveTimeMicroseconds
 	}
 	return 0
+}
+
+func (x *HeartbeatRequest) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *HeartbeatRequest) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 type HeartbeatResponse struct {
@@ -1940,10 +1958,12 @@ type ChangeRegionsRequest struct {
 	// For SCATTER.
 	Span *Span `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	// For REMOVE_REPLICA, which is refused at any other epoch.
-	NodeId        uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Epoch         uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeId uint64 `protobuf:"varint,6,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Epoch  uint64 `protobuf:"varint,7,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// For a SPLIT, MERGE or MOVE that may have been received before, the region as it was before the first attempt.
+	OriginalRegion *RegionDescriptor `protobuf:"bytes,8,opt,name=original_region,json=originalRegion,proto3" json:"original_region,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeRegionsRequest) Reset() {
@@ -2025,17 +2045,158 @@ func (x *ChangeRegionsRequest) GetEpoch() uint64 {
 	return 0
 }
 
-type SetStoreModeRequest struct {
+func (x *ChangeRegionsRequest) GetOriginalRegion() *RegionDescriptor {
+	if x != nil {
+		return x.OriginalRegion
+	}
+	return nil
+}
+
+type GetRegionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Mode          StoreMode              `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.StoreMode" json:"mode,omitempty"`
+	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRegionRequest) Reset() {
+	*x = GetRegionRequest{}
+	mi := &file_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRegionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRegionRequest) ProtoMessage() {}
+
+func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRegionRequest.ProtoReflect.Descriptor instead.
+func (*GetRegionRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *GetRegionRequest) GetRegionId() uint64 {
+	if x != nil {
+		return x.RegionId
+	}
+	return 0
+}
+
+type ListStoreSpansRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStoreSpansRequest) Reset() {
+	*x = ListStoreSpansRequest{}
+	mi := &file_meta_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoreSpansRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoreSpansRequest) ProtoMessage() {}
+
+func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoreSpansRequest.ProtoReflect.Descriptor instead.
+func (*ListStoreSpansRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ListStoreSpansRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+// ListStoreSpansResponse has the key ranges of the regions that the store has, or is receiving, a replica of.
+type ListStoreSpansResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListStoreSpansResponse) Reset() {
+	*x = ListStoreSpansResponse{}
+	mi := &file_meta_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListStoreSpansResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListStoreSpansResponse) ProtoMessage() {}
+
+func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListStoreSpansResponse.ProtoReflect.Descriptor instead.
+func (*ListStoreSpansResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListStoreSpansResponse) GetSpans() []*Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
+type SetStoreModeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The store's name or address.
+	Name          string    `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Mode          StoreMode `protobuf:"varint,2,opt,name=mode,proto3,enum=tessel.StoreMode" json:"mode,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetStoreModeRequest) Reset() {
 	*x = SetStoreModeRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2208,7 @@ func (x *SetStoreModeRequest) String() string {
 func (*SetStoreModeRequest) ProtoMessage() {}
 
 func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2221,7 @@ func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
 func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetStoreModeRequest) GetName() string {
@@ -2087,7 +2248,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2260,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2273,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -2130,7 +2291,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2142,7 +2303,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2155,7 +2316,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 type PingStoreResponse struct {
@@ -2167,7 +2328,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2179,7 +2340,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2192,7 +2353,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -2214,7 +2375,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2387,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2400,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -2274,7 +2435,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2447,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2460,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -2336,7 +2497,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2509,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2522,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2427,7 +2588,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2600,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2613,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -2485,7 +2646,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2658,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2671,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2540,7 +2701,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2552,7 +2713,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2565,7 +2726,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2627,7 +2788,7 @@ type RegionLoad struct {
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2639,7 +2800,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2652,7 +2813,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -2701,7 +2862,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2874,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2887,7 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReportLoadRequest) GetNodeId() uint64 {
@@ -2813,7 +2974,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x88\x03\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc7\x03\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -2825,7 +2986,9 @@ const file_meta_proto_rawDesc = "" +
 	"is_joining\x18\x06 \x01(\bR\tisJoining\x121\n" +
 	"\bactivity\x18\f \x01(\v2\x15.tessel.StoreActivityR\bactivity\x122\n" +
 	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\x12:\n" +
-	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\"\xa9\x04\n" +
+	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\x12$\n" +
+	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x12\x17\n" +
+	"\ais_slow\x18\x16 \x01(\bR\x06isSlow\"\xa9\x04\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -2869,7 +3032,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x17GetClusterStatusRequest\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
-	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xee\x01\n" +
+	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xb1\x02\n" +
 	"\x14ChangeRegionsRequest\x12,\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x18.tessel.RegionChangeKindR\x04kind\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x1b\n" +
@@ -2878,7 +3041,14 @@ const file_meta_proto_rawDesc = "" +
 	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x12 \n" +
 	"\x04span\x18\x05 \x01(\v2\f.tessel.SpanR\x04span\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x14\n" +
-	"\x05epoch\x18\a \x01(\x04R\x05epoch\"P\n" +
+	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12A\n" +
+	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\"/\n" +
+	"\x10GetRegionRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\x04R\bregionId\"0\n" +
+	"\x15ListStoreSpansRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
+	"\x16ListStoreSpansResponse\x12\"\n" +
+	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\"P\n" +
 	"\x13SetStoreModeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\"1\n" +
@@ -2968,7 +3138,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3003,55 +3173,60 @@ var file_meta_proto_goTypes = []any{
 	(*GetClusterStatusRequest)(nil),      // 30: tessel.GetClusterStatusRequest
 	(*GetClusterStatusResponse)(nil),     // 31: tessel.GetClusterStatusResponse
 	(*ChangeRegionsRequest)(nil),         // 32: tessel.ChangeRegionsRequest
-	(*SetStoreModeRequest)(nil),          // 33: tessel.SetStoreModeRequest
-	(*ChangeRegionsResponse)(nil),        // 34: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 35: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 36: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 37: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 38: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 39: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 40: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 41: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 42: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 43: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 44: tessel.ReportLoadRequest
-	(*RegionRoute)(nil),                  // 45: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 46: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 47: tessel.RegionDescriptor
-	(*Span)(nil),                         // 48: tessel.Span
+	(*GetRegionRequest)(nil),             // 33: tessel.GetRegionRequest
+	(*ListStoreSpansRequest)(nil),        // 34: tessel.ListStoreSpansRequest
+	(*ListStoreSpansResponse)(nil),       // 35: tessel.ListStoreSpansResponse
+	(*SetStoreModeRequest)(nil),          // 36: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 37: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 38: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 39: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 40: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 41: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 42: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 43: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 44: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 45: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 46: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 47: tessel.ReportLoadRequest
+	(*RegionRoute)(nil),                  // 48: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 49: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 50: tessel.RegionDescriptor
+	(*Span)(nil),                         // 51: tessel.Span
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
 	5,  // 2: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 3: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	45, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	48, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 5: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 6: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	46, // 7: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	49, // 7: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
 	2,  // 8: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	47, // 9: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	50, // 9: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	5,  // 10: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	45, // 11: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	48, // 12: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	48, // 11: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	51, // 12: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	8,  // 13: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	8,  // 14: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	48, // 15: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	51, // 15: tessel.DropSpanRequest.span:type_name -> tessel.Span
 	7,  // 16: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
 	9,  // 17: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
 	3,  // 18: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	48, // 19: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	1,  // 20: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 21: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 22: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 23: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	47, // 24: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	43, // 25: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	51, // 19: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	50, // 20: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	51, // 21: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 22: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 23: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 24: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 25: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	50, // 26: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	46, // 27: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3067,7 +3242,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   40,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

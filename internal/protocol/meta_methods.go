@@ -22,6 +22,8 @@ var (
 	RaiseCatalogWatermark = transport.NewMethod[RaiseCatalogWatermarkRequest, MetaAck]("meta.RaiseCatalogWatermark", transport.ClassDefault)
 	WatchNodes            = transport.NewMethod[WatchNodesRequest, WatchNodesResponse]("meta.WatchNodes", transport.ClassDefault)
 	WatchRoutes           = transport.NewMethod[WatchRoutesRequest, WatchRoutesResponse]("meta.WatchRoutes", transport.ClassDefault)
+	GetRegion             = transport.NewMethod[GetRegionRequest, RegionStatus]("meta.GetRegion", transport.ClassDefault)
+	ListStoreSpans        = transport.NewMethod[ListStoreSpansRequest, ListStoreSpansResponse]("meta.ListStoreSpans", transport.ClassDefault)
 	ListRegions           = transport.NewMethod[ListRegionsRequest, ListRegionsResponse]("meta.ListRegions", transport.ClassDefault)
 	ReportRegions         = transport.NewMethod[ReportRegionsRequest, MetaAck]("meta.ReportRegions", transport.ClassDefault)
 	ReportLoad            = transport.NewMethod[ReportLoadRequest, MetaAck]("meta.ReportLoad", transport.ClassDefault)

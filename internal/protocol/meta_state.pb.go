@@ -272,8 +272,12 @@ type NodeRecord struct {
 	IsDown bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// Whether the group may have lost a higher disk_counter. The node's next heartbeat after its start ends that.
 	IsCounterUnverified bool `protobuf:"varint,7,opt,name=is_counter_unverified,json=isCounterUnverified,proto3" json:"is_counter_unverified,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That of the last heartbeat.
+	IsCatchingUp bool `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	// The timestamp limit when the node ceased to be live, or 0.
+	SilenceTimestamp uint64 `protobuf:"varint,9,opt,name=silence_timestamp,json=silenceTimestamp,proto3" json:"silence_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -353,6 +357,20 @@ func (x *NodeRecord) GetIsCounterUnverified() bool {
 		return x.IsCounterUnverified
 	}
 	return false
+}
+
+func (x *NodeRecord) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
+}
+
+func (x *NodeRecord) GetSilenceTimestamp() uint64 {
+	if x != nil {
+		return x.SilenceTimestamp
+	}
+	return 0
 }
 
 // RegionRecord is a region in the routing table.
@@ -837,7 +855,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"\xf9\x01\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"\xcc\x02\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -846,7 +864,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eheld_timestamp\x18\x04 \x01(\x04R\rheldTimestamp\x12\x18\n" +
 	"\acopyset\x18\x05 \x01(\rR\acopyset\x12\x17\n" +
 	"\ais_down\x18\x06 \x01(\bR\x06isDown\x122\n" +
-	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\"|\n" +
+	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\x12$\n" +
+	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12+\n" +
+	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\"|\n" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +

@@ -106,6 +106,8 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.Copyset = m.Copyset
 	r.IsDown = m.IsDown
 	r.IsCounterUnverified = m.IsCounterUnverified
+	r.IsCatchingUp = m.IsCatchingUp
+	r.SilenceTimestamp = m.SilenceTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -560,6 +562,21 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SilenceTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilenceTimestamp))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsCatchingUp {
+		i--
+		if m.IsCatchingUp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsCounterUnverified {
 		i--
@@ -1175,6 +1192,12 @@ func (m *NodeRecord) SizeVT() (n int) {
 	}
 	if m.IsCounterUnverified {
 		n += 2
+	}
+	if m.IsCatchingUp {
+		n += 2
+	}
+	if m.SilenceTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilenceTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2074,6 +2097,45 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCounterUnverified = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCatchingUp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCatchingUp = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilenceTimestamp", wireType)
+			}
+			m.SilenceTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilenceTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,6 +9,8 @@ const (
 	floorTimeout = 2 * time.Second
 	// maxFloorWaitTicks is longer than a change of the meta leader takes.
 	maxFloorWaitTicks = 9
+	// oracleOutageTicks is the further time in which the peers report an outage of the whole meta group too.
+	oracleOutageTicks = 10
 )
 
 // floorRequest asks to raise a leader's max_read_ts to an oracle timestamp. Earlier leaders, and the
@@ -36,7 +38,22 @@ func (s *readState) invalidateFloor() {
 
 func (h *Host) isOracleUnreachable(now tick) bool {
 	start := tick(h.floorWaitStart.Load())
-	return start != 0 && now-start >= maxFloorWaitTicks
+	return start != 0 && now >= start+maxFloorWaitTicks
+}
+
+// ProbeOracle makes the host ask for a timestamp until it has one.
+func (h *Host) ProbeOracle() {
+	h.floorWaitStart.CompareAndSwap(0, int64(h.getTick()))
+	h.floors.nonEmpty.Notify()
+}
+
+// tickOracleOutage gives up all leaderships of a node that alone is cut off from the oracle. It could
+// neither expire locks nor split regions.
+func (h *Host) tickOracleOutage(now tick) {
+	h.floors.nonEmpty.Notify() // Only an answer lets the peers choose this node as a successor again.
+	if now > oracleOutageTicks && h.isOracleUnreachable(now-oracleOutageTicks) && now%handOverTicks == 0 {
+		h.handOverLeaderships(true)
+	}
 }
 
 // tickFloorLocked hands over the leadership while commits wait for a floor that this node cannot get.

@@ -86,7 +86,7 @@ func (d *latencyDetector) checkLatency(h *Host, now tick) {
 		h.config.Logger.Warn("the node's latency to its peers has changed", "is_slow", isSlow, "latency", d.latency)
 	}
 	if isSlow && now%handOverTicks == 0 {
-		h.handOverLeaderships()
+		h.handOverLeaderships(false)
 	}
 }
 
@@ -98,12 +98,22 @@ func (h *Host) isLinkSlow(p *peer) bool {
 	return p.liveness.isLinkSlow.Load()
 }
 
-func (h *Host) handOverLeaderships() {
+// IsSlow reports whether this node's link or disk keeps it from taking leaderships.
+func (h *Host) IsSlow() bool { return !h.isResponsive(nil) }
+
+func (p *peer) getRoundTrip() time.Duration {
+	p.liveness.mutex.Lock()
+	defer p.liveness.mutex.Unlock()
+	return p.liveness.link.roundTrip
+}
+
+// handOverLeaderships, with needsOracle, skips the regions in which no successor reaches the oracle.
+func (h *Host) handOverLeaderships(needsOracle bool) {
 	budget := tickBudget
 	for _, r := range h.index.listReplicas() {
 		r.mutex.Lock()
 		if r.isLeader() && !r.isStopped && r.timers.transferee == nil && budget > 0 {
-			if successor := r.chooseSuccessorLocked(); successor != nil {
+			if successor := r.chooseSuccessorLocked(); successor != nil && (!needsOracle || !successor.peer.liveness.isOracleUnreachable.Load()) {
 				r.transferLeaderLocked(successor)
 				budget--
 			}

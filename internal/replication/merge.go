@@ -112,9 +112,14 @@ func (h *Host) prepareMerge(ctx context.Context, left *protocol.RegionDescriptor
 	return h.checkMergeOnAllNodes(ctx, left, merge, true)
 }
 
+// areAllResponsive accepts a slow link whose round trips fit into a freeze.
 func (h *Host) areAllResponsive(region *protocol.RegionDescriptor) bool {
 	return !h.isDiskSlow(nil) && !slices.ContainsFunc(region.Replicas, func(replica *protocol.Replica) bool {
-		return replica.Node() != h.config.NodeID && !h.isResponsive(h.peers.getPeer(replica.Node()))
+		if replica.Node() == h.config.NodeID {
+			return false
+		}
+		p := h.peers.getPeer(replica.Node())
+		return !p.isLive() || h.isDiskSlow(p) || h.isLinkSlow(p) && p.getRoundTrip() > freezeTimeout/2
 	})
 }
 

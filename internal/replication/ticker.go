@@ -135,7 +135,7 @@ func (h *Host) runReplicaTicker() {
 		}
 		waits.reportWaits(h, now, h.tickReplicas(now))
 		if h.isOracleUnreachable(now) {
-			h.floors.nonEmpty.Notify() // Only an answer lets the peers choose this node as a successor again.
+			h.tickOracleOutage(now)
 		}
 		if now/diskProbeTicks != tick(h.lastReplicaTick.Swap(int64(now)))/diskProbeTicks {
 			h.logWriter.requestSync(nil)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/membership"
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 	"tessel/internal/timeutil"
@@ -16,9 +18,6 @@ const catchUpPollInterval = 200 * time.Millisecond
 // delayReadiness makes /ready fail until hasCaughtUp returns true, so that a rolling restart does not stop
 // the next node while this one cannot stand in for it. It must precede markReady.
 func (n *node) delayReadiness(ctx context.Context, hasCaughtUp func() bool) {
-	if n.config.HTTPListen == "" {
-		return
-	}
 	n.isCatchingUp.Store(true)
 	n.tasks.Go(func() error {
 		for timeutil.Sleep(ctx, catchUpPollInterval) {
@@ -29,6 +28,14 @@ func (n *node) delayReadiness(ctx context.Context, hasCaughtUp func() bool) {
 			}
 		}
 		return nil
+	})
+}
+
+// followCatchUp delays a store's readiness until it has caught up, and meta knows that.
+func (n *node) followCatchUp(ctx context.Context, member *membership.Member, host *replication.Host) {
+	hasCaughtUp := n.newCatchUpCheck(ctx, host)
+	n.delayReadiness(ctx, func() bool {
+		return hasCaughtUp() && (!member.Conditions.IsCatchingUp.Swap(false) || member.RecordCounter(ctx) == nil)
 	})
 }
 
@@ -50,9 +57,9 @@ func (n *node) hasPredecessorWithReplicas(ctx context.Context) bool {
 }
 
 // newCatchUpCheck returns a function that reports whether the replicas of a lost disk have been rebuilt, and each
-// replica of host counts in quorums and has applied what was committed before the store started.
+// replica that meta expects on host counts in quorums and has applied what was committed before the store started.
 func (n *node) newCatchUpCheck(ctx context.Context, host *replication.Host) func() bool {
-	pending := []keys.Span{keys.FullSpan()}
+	var current keys.SpanSet
 	var readTS protocol.Timestamp
 	return func() bool {
 		if readTS == 0 {
@@ -63,18 +70,23 @@ func (n *node) newCatchUpCheck(ctx context.Context, host *replication.Host) func
 				return false
 			}
 		}
-		reads := host.PrepareReads(pending)
+		listed, err := metaclient.Call(ctx, n.meta, protocol.ListStoreSpans, &protocol.ListStoreSpansRequest{NodeId: n.description.NodeId})
+		if err != nil {
+			return false
+		}
+		pending := keys.NewSpanSet(protocol.KeySpans(listed.Spans)...).Subtract(current)
+		reads := host.PrepareReads(pending.Spans())
 		if slices.ContainsFunc(reads, func(read replication.Read) bool { return read.Replica.Status().IsRecovering }) {
 			return false
 		}
 		host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IsDataOnly: true})
-		pending = nil
+		spans := slices.Clone(current.Spans())
 		for _, read := range reads {
-			if read.Err != nil {
-				pending = append(pending, read.Region.Span())
+			if read.Err == nil {
+				spans = append(spans, read.Region.Span())
 			}
 		}
-		pending = keys.NewSpanSet(pending...).Spans()
-		return len(pending) == 0
+		current = keys.NewSpanSet(spans...)
+		return pending.Subtract(current).IsEmpty()
 	}
 }

@@ -44,6 +44,7 @@ func startStore(ctx context.Context, node *node) error {
 	// Until the replicas are open, calls fail at once and go to other stores.
 	server := node.serveTransport(ctx)
 	membership.ServeIdentity(server, engine)
+	member.Conditions.IsCatchingUp.Store(member.DiskCounter() > 0)
 	joined, err := member.Join(ctx)
 	if err != nil {
 		return err
@@ -112,7 +113,8 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	node.addCleanup(storeAgent.Close)
-	node.delayReadiness(ctx, node.newCatchUpCheck(ctx, regions.Host()))
+	node.followCatchUp(ctx, member, regions.Host())
+	node.tasks.Go(func() error { return node.relayConditions(ctx, member, regions.Host()) })
 	node.startActivitySampler(ctx, regions, &member.Conditions)
 	node.markReady(member, func(ctx context.Context) {
 		member.Conditions.IsStopping.Store(true)

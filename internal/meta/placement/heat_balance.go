@@ -150,6 +150,9 @@ func (p *heatPass) addLeastLoadedStores(stores, candidates []*store, count int) 
 
 // tryPlacement starts to give the region the placement, if that leaves source and each store that gains load well below source's load.
 func (p *heatPass) tryPlacement(hot *region, source *store, candidate placement) (isStarted bool) {
+	if candidate.leader != hot.leader && candidate.leader.isSlow {
+		return false
+	}
 	heat, changes := p.scheduler.hotRegions[hot], map[*store]int{}
 	heat.addTo(changes, -1, hot.stores, hot.leader)
 	heat.addTo(changes, 1, candidate.stores, candidate.leader)

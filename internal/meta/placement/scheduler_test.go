@@ -53,6 +53,11 @@ func (m *model) addStores(count, zoneCount int) {
 	}
 }
 
+// CountRegions returns how many replicas and leaders the store has once the running operators have ended.
+func (m *model) CountRegions(id protocol.NodeID) (replicaCount, leaderCount int) {
+	return m.stores[id].loads[replicaLoad].total, m.stores[id].loads[leaderLoad].total
+}
+
 func (m *model) setState(id protocol.NodeID, state StoreState) {
 	info := m.stores[id].StoreInfo
 	info.State = state

@@ -59,6 +59,8 @@ type store struct {
 	// copyset is nil while the store is unassigned or not live.
 	copyset *copyset
 	loads   [loadKindCount]load
+	// isSlow is set while the store refuses leaderships.
+	isSlow bool
 	// operatorCounts counts the running operators that occupy the store, by kind of limit.
 	operatorCounts [limitKindCount]int
 }
@@ -158,12 +160,29 @@ func (s *Scheduler) SetStore(info StoreInfo) {
 	s.hasStoreChanged = true
 }
 
-// CountRegions returns how many replicas and leaders the store has once the running operators have ended.
-func (s *Scheduler) CountRegions(id protocol.NodeID) (replicaCount, leaderCount int) {
-	if store := s.stores[id]; store != nil {
-		return store.loads[replicaLoad].total, store.loads[leaderLoad].total
+// SetSlow records whether the store refuses leaderships. It ignores other nodes.
+func (s *Scheduler) SetSlow(id protocol.NodeID, isSlow bool) {
+	if store := s.stores[id]; store != nil && store.isSlow != isSlow {
+		store.isSlow = isSlow
+		for table := range store.loads[replicaLoad].byTable {
+			s.markUnbalanced(store, table)
+		}
 	}
-	return 0, 0
+}
+
+// IsSlow returns the last value of SetSlow.
+func (s *Scheduler) IsSlow(id protocol.NodeID) bool {
+	return s.stores[id] != nil && s.stores[id].isSlow
+}
+
+// ListSpans returns the key ranges of the store's replicas once the running operators have ended.
+func (s *Scheduler) ListSpans(id protocol.NodeID) (spans []keys.Span) {
+	if store := s.stores[id]; store != nil {
+		for region := range store.iterateRegions(replicaLoad, allTables) {
+			spans = append(spans, region.Region.Span)
+		}
+	}
+	return spans
 }
 
 // listEligibleStores returns the stores that may receive replicas.

@@ -1,0 +1,23 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	"tessel/internal/membership"
+	"tessel/internal/replication"
+	"tessel/internal/timeutil"
+)
+
+const conditionInterval = 250 * time.Millisecond
+
+// relayConditions tells meta that host is slow, and host that meta is silent, until ctx ends.
+func (n *node) relayConditions(ctx context.Context, member *membership.Member, host *replication.Host) error {
+	for timeutil.Sleep(ctx, conditionInterval) {
+		member.Conditions.IsSlow.Store(host.IsSlow())
+		if member.MeasureSilence() > 2*membership.GetHeartbeatInterval(len(*n.meta.GetDirectory())) {
+			host.ProbeOracle()
+		}
+	}
+	return nil
+}
