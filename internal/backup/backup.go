@@ -19,6 +19,7 @@ import (
 	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 	"tessel/internal/txn"
 )
@@ -150,7 +151,7 @@ func (j Job) visitFiles(ctx context.Context, manifest *archive.Manifest, verb st
 	for first := range stride {
 		for index := first; index < len(parts) && groupCtx.Err() == nil; index += stride {
 			group.Go(func() error {
-				err := visit(groupCtx, parts[index])
+				err := syncutil.RunRecovering(func() error { return visit(groupCtx, parts[index]) })
 				mutex.Lock()
 				defer mutex.Unlock()
 				visitedCount++

@@ -78,6 +78,9 @@ func (x *execution) run(node *plan.Node, out consumer) error {
 		out, stopTimer = x.statistics.observe(node, out)
 		defer stopTimer()
 	}
+	if newSink := out.newSink; x.getMaxBatchRowCount() < vector.BatchSize {
+		out.newSink = func() sink { return x.limitBatchRows(newSink()) }
+	}
 	err := x.runOperator(node, out)
 	if replacement := x.findReplacement(node, err); replacement != nil {
 		return x.run(replacement, out)

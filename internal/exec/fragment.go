@@ -257,6 +257,7 @@ func (f *Fragment) NewWorker() *Worker {
 			worker.first = newInstance(worker.first)
 		}
 	}
+	worker.first = f.execution.limitBatchRows(worker.first)
 	return worker
 }
 

@@ -1,6 +1,10 @@
 package exec
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"tessel/internal/vector"
+)
 
 // expressionMonitor implements types.Monitor with the context and the budget of a scope.
 type expressionMonitor struct {
@@ -31,4 +35,29 @@ func (x *execution) startMonitor() (release func()) {
 func (x *execution) limitEvaluators(vectorNodeCount int) int64 {
 	const evaluatorsPerBudget = 8
 	return x.environment.LimitRows(vectorNodeCount, x.budget.limit/evaluatorsPerBudget)
+}
+
+// getMaxBatchRowCount bounds the batches of a very large plan, each of whose expressions holds a result for all their rows.
+func (x *execution) getMaxBatchRowCount() int {
+	const partsPerBatch = 8
+	if x.environment.MaxRowCount == 0 {
+		return vector.BatchSize
+	}
+	return partsPerBatch * x.environment.MaxRowCount
+}
+
+// limitBatchRows is the stage that applies getMaxBatchRowCount.
+func (x *execution) limitBatchRows(next sink) sink {
+	maxRowCount := x.getMaxBatchRowCount()
+	if maxRowCount >= vector.BatchSize {
+		return next
+	}
+	return func(batch *vector.Batch) (err error) {
+		for start := 0; start < batch.RowCount && err == nil; start += maxRowCount {
+			if err = x.checkCanceled(); err == nil {
+				err = next(batch.Slice(start, min(start+maxRowCount, batch.RowCount)))
+			}
+		}
+		return err
+	}
 }

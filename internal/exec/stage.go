@@ -56,6 +56,8 @@ func (x *execution) runStage(node *plan.Node, out consumer) error {
 		return err
 	}
 	request.DeliverFetched = func(page []byte, fetch func(func([]byte) error) error) error {
+		// A wait for the admission would otherwise hold the first response. The fetch reports the end of the context.
+		_ = x.budget.Admit(x.ctx, 0)
 		fetched := newPartitionSet(x.budget)
 		defer fetched.Release()
 		if err := fetch(fetched.Add); err != nil {

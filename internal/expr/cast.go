@@ -145,8 +145,21 @@ func convertValue(environment *Environment, source, target types.Type, value typ
 		return value, nil
 	case source.IsArray && target.IsArray:
 		return types.MapElements(value, func(element types.Datum) (types.Datum, error) {
+			if len(element.Text()) >= minLongNumericBytes || isTextual(source.Element()) {
+				if err := environment.report(0); err != nil {
+					return types.Null, err
+				}
+			}
 			return convertValue(environment, source.Element(), target.Element(), element)
 		})
+	case source.IsArray && source.Kind == types.KindNumeric && isTextual(target):
+		// Long numbers take milliseconds each, and the case above can be canceled between them.
+		textArray := types.Type{Kind: types.KindText, IsArray: true}
+		texts, err := convertValue(environment, source, textArray, value)
+		if err != nil {
+			return types.Null, err
+		}
+		return convertValue(environment, textArray, target, texts)
 	case source == types.Bool && isTextual(target) && target != types.Name:
 		return types.NewString(strconv.FormatBool(value.Bool())), nil
 	case isTextual(source) || (isJSON(source) && isJSON(target)):

@@ -41,6 +41,11 @@ func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datu
 	*call = Call{Environment: environment, Expr: e, arguments: call.arguments[:0]}
 	for _, argument := range e.Arguments {
 		value, err := argument.Evaluate(environment, row)
+		if size := int64(value.MemorySize()); err == nil && len(e.Arguments) > maxUnchargedNodeCount && len(argument.Arguments) > 0 && size < minMeteredBytes {
+			// Many computed arguments are large together. apply releases them.
+			call.reservedBytes += size
+			err = environment.report(size)
+		}
 		if err != nil {
 			return types.Null, err
 		}

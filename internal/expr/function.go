@@ -74,6 +74,8 @@ type Call struct {
 	reservedBytes int64
 	// uncheckedWork is the sum of addWork since the last check for a cancellation.
 	uncheckedWork int
+	// interruption is the first error of addWork in the current call.
+	interruption error
 	// cachedValue was derived from the argument cachedKey, for example a compiled
 	// regular expression from its pattern.
 	cachedKey   string

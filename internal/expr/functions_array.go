@@ -148,6 +148,9 @@ func joinArray(call *Call, arguments []datum) (datum, error) {
 	}
 	var parts []string
 	for _, element := range arguments[0].Elements() {
+		if err := call.addWork(len(element.Text())); err != nil {
+			return types.Null, err
+		}
 		if !element.IsNull() {
 			parts = append(parts, types.FormatText(call.Expr.Arguments[0].Type.Element(), element, call.Environment.getLocation()))
 		} else if !nullText.IsNull() {

@@ -24,8 +24,8 @@ func getDateTimeTemplate(call *Call, template string) []templateToken {
 }
 
 func (r *registry) defineDateTimeFormatting() {
-	r.define(forTypes("to_char($, text) text", "interval "+timestampTypes), formatDateTime)
-	r.define("to_date(text, text) date; to_timestamp(text, text) timestamptz", parseWithTemplate)
+	r.define(forTypes("to_char($, text) text", "interval "+timestampTypes), formatDateTime, parsingTemplate)
+	r.define("to_date(text, text) date; to_timestamp(text, text) timestamptz", parseWithTemplate, parsingTemplate)
 }
 
 // calendarFields is a timestamp or an interval, split for formatting.

@@ -30,12 +30,12 @@ func (r *registry) defineJSON() {
 	r.define(forTypes("$_build_array(any...) $", jsonTypes), buildJSONArray, acceptingNull)
 	r.define(forTypes("$_build_object(any...) $", jsonTypes), buildJSONObject, acceptingNull)
 
-	contains := liftJSONPair(func(document, pattern any) (datum, error) {
+	contains := liftJSONPair(func(call *Call, document, pattern any) (datum, error) {
 		// Only at the top level does an array contain a scalar.
 		if _, isArray := document.([]any); isArray && isJSONScalar(pattern) {
 			pattern = []any{pattern}
 		}
-		return types.NewBool(containsJSON(document, pattern)), nil
+		return types.NewBool(containsJSON(call, document, pattern)), nil
 	})
 	r.define("@>(jsonb, jsonb) bool", contains)
 	r.define("<@(jsonb, jsonb) bool", commute(contains))
@@ -120,10 +120,10 @@ func parseJSONIndex(step string) (int, error) {
 	return int(index), err
 }
 
-func findJSONPath(document string, path []datum) string {
+func findJSONPath(call *Call, document string, path []datum) (string, error) {
 	for _, step := range path {
-		if step.IsNull() || document == "" {
-			return ""
+		if err := call.addWork(len(document)); err != nil || step.IsNull() || document == "" {
+			return "", err
 		}
 		if index, err := parseJSONIndex(step.Text()); err == nil && getJSONType(document) == "array" {
 			document = findJSONIndex(document, index)
@@ -131,7 +131,7 @@ func findJSONPath(document string, path []datum) string {
 			document = findJSONKey(document, step.Text())
 		}
 	}
-	return document
+	return document, nil
 }
 
 func extractJSON(call *Call, arguments []datum) (datum, error) {
@@ -142,10 +142,15 @@ func extractJSON(call *Call, arguments []datum) (datum, error) {
 		}
 	}
 	switch function := call.Expr.Function; {
-	case function.IsVariadic:
-		document = findJSONPath(document, arguments[1:])
-	case function.Arguments[1].IsArray:
-		document = findJSONPath(document, arguments[1].Elements())
+	case function.IsVariadic || function.Arguments[1].IsArray:
+		path := arguments[1:]
+		if !function.IsVariadic {
+			path = arguments[1].Elements()
+		}
+		var err error
+		if document, err = findJSONPath(call, document, path); err != nil {
+			return types.Null, err
+		}
 	case function.Arguments[1] == types.Int4:
 		if function.Arguments[0] == types.JSONB && !strings.ContainsAny(document[:1], "[{") {
 			// jsonb treats a scalar as an array of one element.
@@ -170,7 +175,7 @@ func convertJSONMember(member string, target types.Type) datum {
 	}
 }
 
-func liftJSONPair(compute func(left, right any) (datum, error)) implementation {
+func liftJSONPair(compute func(call *Call, left, right any) (datum, error)) implementation {
 	return func(call *Call, arguments []datum) (datum, error) {
 		left, err := types.DecodeJSON(arguments[0].Text(), call.Environment.Monitor)
 		if err != nil {
@@ -180,7 +185,7 @@ func liftJSONPair(compute func(left, right any) (datum, error)) implementation {
 		if err != nil {
 			return types.Null, err
 		}
-		return compute(left, right)
+		return compute(call, left, right)
 	}
 }
 
@@ -192,12 +197,15 @@ func isJSONScalar(value any) bool {
 	return true
 }
 
-func containsJSON(document, pattern any) bool {
+func containsJSON(call *Call, document, pattern any) bool {
+	if call.addWork(1) != nil {
+		return false
+	}
 	switch pattern := pattern.(type) {
 	case map[string]any:
 		object, isObject := document.(map[string]any)
 		for key, expected := range pattern {
-			if member, hasKey := object[key]; !hasKey || !containsJSON(member, expected) {
+			if member, hasKey := object[key]; !hasKey || !containsJSON(call, member, expected) {
 				return false
 			}
 		}
@@ -205,7 +213,7 @@ func containsJSON(document, pattern any) bool {
 	case []any:
 		array, isArray := document.([]any)
 		for _, expected := range pattern {
-			if !slices.ContainsFunc(array, func(element any) bool { return containsJSON(element, expected) }) {
+			if !slices.ContainsFunc(array, func(element any) bool { return containsJSON(call, element, expected) }) {
 				return false
 			}
 		}
@@ -225,7 +233,7 @@ func toJSONArray(value any) []any {
 	return []any{value}
 }
 
-func concatenateJSON(left, right any) (datum, error) {
+func concatenateJSON(_ *Call, left, right any) (datum, error) {
 	merged, isLeftObject := left.(map[string]any)
 	if added, isRightObject := right.(map[string]any); isLeftObject && isRightObject {
 		maps.Copy(merged, added)
@@ -248,6 +256,9 @@ func testJSONKeys(call *Call, arguments []datum) (datum, error) {
 	object, _ := document.(map[string]any)
 	fold := newQuantifier(call.Expr.Function.Name != "?&")
 	for _, key := range keys {
+		if err := call.addWork(len(toJSONArray(document))); err != nil {
+			return types.Null, err
+		}
 		if _, hasKey := object[key.Text()]; fold.add(types.NewBool(hasKey || slices.Contains(toJSONArray(document), any(key.Text())))) {
 			break
 		}
@@ -257,9 +268,13 @@ func testJSONKeys(call *Call, arguments []datum) (datum, error) {
 
 func deleteJSONKeys(call *Call, arguments []datum) (datum, error) {
 	document, keys, err := decodeWithKeys(call, arguments)
+	deleted := make(map[string]bool, len(keys))
+	for _, key := range keys {
+		deleted[key.Text()] = true
+	}
 	isDeleted := func(value any) bool {
 		text, isString := value.(string)
-		return isString && slices.Contains(keys, types.NewString(text))
+		return isString && deleted[text]
 	}
 	switch container := document.(type) {
 	case map[string]any:
@@ -296,6 +311,9 @@ func encodeJSON(call *Call, t types.Type, value datum) string {
 	case t.IsArray:
 		var elements []string
 		for _, element := range value.Elements() {
+			if call.addWork(len(element.Text())) != nil {
+				return "null" // Call.apply returns the error.
+			}
 			elements = append(elements, encodeJSON(call, t.Element(), element))
 		}
 		return "[" + strings.Join(elements, ",") + "]"

@@ -9,8 +9,8 @@ import (
 )
 
 func (r *registry) defineNumberFormatting() {
-	r.define(forTypes("to_char($, text) text", "int4 int8 float4 float8 numeric"), formatNumber)
-	r.define("to_number(text, text) numeric", parseNumber)
+	r.define(forTypes("to_char($, text) text", "int4 int8 float4 float8 numeric"), formatNumber, parsingTemplate)
+	r.define("to_number(text, text) numeric", parseNumber, parsingTemplate)
 }
 
 func formatNumber(call *Call, arguments []datum) (datum, error) {

@@ -146,13 +146,13 @@ func (r *registry) defineStrings() {
 	})
 	r.define("||(text, text) text; ||(anyscalar, text) text; ||(text, anyscalar) text; ||(bytea, bytea) bytea", concatenatePair)
 	r.define("concat(any, any...) text", func(call *Call, arguments []datum) (datum, error) {
-		return joinArguments(call, arguments, 0, ""), nil
+		return joinArguments(call, arguments, 0, "")
 	}, acceptingNull)
 	r.define("concat_ws(text, any, any...) text", func(call *Call, arguments []datum) (datum, error) {
 		if arguments[0].IsNull() {
 			return types.Null, nil
 		}
-		return joinArguments(call, arguments, 1, arguments[0].Text()), nil
+		return joinArguments(call, arguments, 1, arguments[0].Text())
 	}, acceptingNull)
 	r.defineEncodings()
 }
@@ -276,14 +276,17 @@ func formatArgument(call *Call, arguments []datum, index int) string {
 }
 
 // joinArguments joins the arguments from index first that are not NULL.
-func joinArguments(call *Call, arguments []datum, first int, separator string) datum {
+func joinArguments(call *Call, arguments []datum, first int, separator string) (datum, error) {
+	if err := call.reserveResult(max(len(arguments)-first-1, 0) * len(separator)); err != nil {
+		return types.Null, err
+	}
 	var parts []string
 	for i := first; i < len(arguments); i++ {
 		if !arguments[i].IsNull() {
 			parts = append(parts, formatArgument(call, arguments, i))
 		}
 	}
-	return types.NewString(strings.Join(parts, separator))
+	return types.NewString(strings.Join(parts, separator)), nil
 }
 
 func (r *registry) defineEncodings() {

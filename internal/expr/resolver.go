@@ -21,6 +21,8 @@ type Resolver struct {
 	// catalog. "regclass"(text) and "text"(regclass) also implement those casts,
 	// and likewise for regnamespace.
 	Functions map[string][]*Function
+	// Monitor, unless nil, bounds the casts of constants.
+	Monitor types.Monitor
 	// DeferredLiteralCasts receives the casts of literals that depend on the Environment.
 	DeferredLiteralCasts []*Expr
 	// VisitLiteralCast, unless nil, receives every cast of a literal of unknown type.
@@ -114,7 +116,7 @@ func (r *Resolver) foldCast(cast *Expr) (*Expr, error) {
 	if r.VisitLiteralCast != nil && isUnknown(source.Type) {
 		r.VisitLiteralCast(cast)
 	}
-	value, err := cast.Evaluate(&Environment{}, nil)
+	value, err := cast.Evaluate(&Environment{Monitor: r.Monitor}, nil)
 	if err != nil {
 		if isUnknown(source.Type) {
 			return nil, err

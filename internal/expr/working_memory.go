@@ -31,7 +31,9 @@ func (c *Call) apply(arguments []types.Datum) (value types.Datum, err error) {
 		err = c.Environment.report(0)
 	}
 	if err == nil {
-		value, err = c.compute(arguments)
+		if value, err = c.compute(arguments); c.interruption != nil {
+			err, c.interruption = c.interruption, nil
+		}
 	}
 	if c.reservedBytes > 0 {
 		_ = c.Environment.report(-c.reservedBytes) // The next report fails too.
@@ -49,13 +51,13 @@ func (c *Call) reserve(sizeBytes int64) error {
 	return c.Environment.report(sizeBytes)
 }
 
-// addWork records that a call whose time is superlinear visits count bytes or elements, and fails after a cancellation.
+// addWork records that a call whose time is superlinear visits count bytes or elements.
+// After a cancellation it fails, and so does the call, whatever it returns.
 func (c *Call) addWork(count int) error {
-	if c.uncheckedWork += count; c.uncheckedWork < types.ElementsPerCheck {
-		return nil
+	if c.uncheckedWork += count; c.uncheckedWork >= types.ElementsPerCheck && c.interruption == nil {
+		c.uncheckedWork, c.interruption = 0, c.Environment.report(0)
 	}
-	c.uncheckedWork = 0
-	return c.Environment.report(0)
+	return c.interruption
 }
 
 // reserveResult precedes the allocation of a result that can be much longer than the arguments.
@@ -106,4 +108,9 @@ func splittingAtDelimiter(function *Function) {
 // listingMatches marks a function that lists the matches of a pattern in its first argument. Each character may be one.
 func listingMatches(function *Function) {
 	function.countResultElements = func(arguments []types.Datum) int { return len(arguments[0].Text()) }
+}
+
+// parsingTemplate marks a function whose second argument is a template. Each character may be an item of it.
+func parsingTemplate(function *Function) {
+	function.countResultElements = func(arguments []types.Datum) int { return len(arguments[1].Text()) }
 }

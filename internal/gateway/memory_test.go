@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -130,5 +131,59 @@ func TestEmptySegmentsAreJoinedAfterTheirRegionsMerge(t *testing.T) {
 			f.first.run("CALL tessel.merge_region(" + f.first.run("SELECT region_id FROM tessel.regions WHERE table_name = 'accounts' LIMIT 1") + ")")
 		}
 		f.WaitUntil("the region has one segment", func() bool { return countFiles() == 1 })
+	})
+}
+
+func TestCustomSettingsExhaustThePoolOfTheirSessionOnly(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		setValues := func(getName func(index int) string) (err error) {
+			for i := 0; i < 20 && err == nil; i++ {
+				_, err = f.first.Exec(t.Context(), "SELECT octet_length(set_config($1, repeat('x', 10000000), false))", getName(i))
+			}
+			return err
+		}
+		require.NoError(t, setValues(func(int) string { return "app.value" }))
+		require.Equal(t, sqlerror.OutOfMemory, getCode(setValues(func(index int) string { return fmt.Sprint("app.value", index) })))
+		client{f.Connect("gateway-1"), t}.requireResult("SELECT balance FROM accounts WHERE id = 1", "100")
+		f.first.run("DISCARD ALL")
+		require.NoError(t, setValues(func(int) string { return "app.value" }))
+	})
+}
+
+func TestPlanningIsChargedForTheViewsThatItExpands(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE VIEW terms AS SELECT '" + strings.Repeat("x", 1<<20) + "'::text AS body")
+		f.first.requireError("SELECT 1 FROM terms"+strings.Repeat(" UNION SELECT 1 FROM terms", 30), sqlerror.OutOfMemory)
+		// Each plan displaces an earlier one.
+		for i := range 6 {
+			f.first.requireResult(fmt.Sprintf("SELECT %d FROM terms", i%3), fmt.Sprint(i%3))
+		}
+	})
+}
+
+func TestShortInputsWithHugeResultsAreRefused(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireError("SELECT ('[' || repeat('1e-16000,', 2000) || '1]')::jsonb IS NULL", sqlerror.ProgramLimitExceeded)
+		f.first.requireError("SELECT length(concat_ws(repeat('x', 1000000)"+strings.Repeat(", 1", 80)+"))", sqlerror.ProgramLimitExceeded)
+		f.first.requireError("SELECT ('accounts' || repeat(' ', 100000))::regclass", sqlerror.InvalidName)
+		f.first.run("CREATE TABLE names (name text PRIMARY KEY)")
+		f.first.requireError("CALL tessel.split_at('names', repeat('x', 10000))", sqlerror.ProgramLimitExceeded)
+	})
+}
+
+func TestForgottenTransactionEndsByDefault(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.requireResult("SHOW idle_in_transaction_session_timeout", "1h")
+	})
+}
+
+func TestWideDefaultKeepsItsTableOutOfSegments(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("ALTER TABLE accounts ADD COLUMN terms text[] DEFAULT '{" + strings.Repeat("x", 48<<10) + "}'")
+		f.first.requireResult("SELECT sum(balance), sum(length(terms[1])) FROM accounts", "300|147456")
+		time.Sleep(5 * time.Second)
+		builtRowCount, isPresent := f.SumCounters()["tessel_segment_built_rows_total"]
+		require.True(t, isPresent)
+		require.Zero(t, builtRowCount)
 	})
 }

@@ -44,7 +44,13 @@ type predicate struct {
 
 // newPredicates returns the conjuncts of e, which may be nil.
 func newPredicates(e *expr.Expr, environment *expr.Environment) (conjuncts []*predicate) {
-	for _, conjunct := range e.Conjuncts() {
+	// Each predicate has buffers for a whole block, so the rest of a long list shares one.
+	const maxPredicateCount = 64
+	all := e.Conjuncts()
+	if len(all) > maxPredicateCount+1 {
+		all = append(all[:maxPredicateCount:maxPredicateCount], &expr.Expr{Kind: expr.KindAnd, Type: types.Bool, Arguments: all[maxPredicateCount:]})
+	}
+	for _, conjunct := range all {
 		conjuncts = append(conjuncts, newPredicate(conjunct, environment))
 	}
 	return conjuncts

@@ -99,11 +99,22 @@ func ParseQuery(sql string) (*pg.Node, error) {
 	return node.GetSubLink().GetSubselect(), err
 }
 
+// maxNameTextBytes bounds a computed text that is parsed as a name, outside the memory budget of statements.
+const maxNameTextBytes = 4 << 10
+
+// ParseName parses the expression that is prefix and then text, a name of a relation or of a type.
+func ParseName(prefix, text string) (*pg.Node, error) {
+	if len(text) > maxNameTextBytes {
+		return nil, sqlerror.New(sqlerror.InvalidName, "a name of %d bytes exceeds the limit of %d bytes", len(text), maxNameTextBytes)
+	}
+	return ParseExpression(prefix + text)
+}
+
 // ParseQualifiedName returns the parts of a dotted name. The prefix makes the parser accept keywords as parts.
 func ParseQualifiedName(text string) ([]string, error) {
-	node, err := ParseExpression("prefix." + text)
+	node, err := ParseName("prefix.", text)
 	if err != nil || node.GetColumnRef() == nil {
-		return nil, sqlerror.New(sqlerror.InvalidName, "invalid name syntax: %q", text)
+		return nil, sqlerror.New(sqlerror.InvalidName, "invalid name syntax: %q", Truncate(text, maxNameTextBytes))
 	}
 	return ListNames(node.GetColumnRef().Fields[1:]), nil
 }

@@ -152,7 +152,7 @@ func (b *binder) bindView(view *Relation) relation {
 	if len(b.expandingViews) == maxViewDepth {
 		fail(sqlerror.StatementTooComplex, "views are nested more than %d levels deep", maxViewDepth)
 	}
-	statements := must(parser.Parse(view.ViewQuery))
+	statements := must(parser.Parse(b.chargeStoredText(view.ViewQuery)))
 	if len(statements) != 1 || statements[0].Node.GetSelectStmt() == nil {
 		fail(sqlerror.InvalidObjectDefinition, "definition of view %q is not one SELECT statement", view.Name)
 	}

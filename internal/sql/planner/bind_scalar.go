@@ -19,9 +19,13 @@ const maxParameterCount = math.MaxUint16
 // bindExpression binds a scalar expression. The result has types.Unknown if it
 // is a string literal, NULL or a parameter without a type so far.
 func (b *binder) bindExpression(s *scope, node *pg.Node) *expr.Expr {
+	b.reportGrowth(0)
 	enclosing := b.current
 	b.current = node
 	bound := b.dispatchExpression(s, node)
+	if node.GetAConst().GetFval() != nil {
+		b.reportGrowth(int64(len(bound.Value.Text()))) // An exponent stands for many digits.
+	}
 	b.current = enclosing
 	return bound
 }

@@ -65,6 +65,7 @@ func (b *binder) bindSelect(outer *scope, statement *pg.SelectStmt) relation {
 
 // bindQuery binds any form of SELECT. state is nil for VALUES and set operations.
 func (b *binder) bindQuery(enclosing *scope, statement *pg.SelectStmt) (query relation, state *queryState) {
+	b.reportGrowth(0)
 	b.countRelation()
 	rejectIf(statement.IntoClause != nil, "SELECT INTO inside another statement")
 	outer := b.bindWith(enclosing, statement)
@@ -253,6 +254,7 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 	var keyColumns []*expr.Expr
 	s.node, keyColumns = b.project(s.node, keys)
 	s.mapExpressions(func(e *expr.Expr) *expr.Expr {
+		b.reportGrowth(0)
 		if index := slices.IndexFunc(keys, e.Equal); index >= 0 {
 			return keyColumns[index]
 		}

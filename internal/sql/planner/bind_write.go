@@ -60,7 +60,7 @@ func (b *binder) bindDefault(column schema.Column) *expr.Expr {
 		return newNull(column.Type)
 	}
 	return bindStored(b, func() *expr.Expr {
-		return b.bindDefaultExpression(must(parser.ParseExpression(column.Default)), column)
+		return b.bindDefaultExpression(must(parser.ParseExpression(b.chargeStoredText(column.Default))), column)
 	})
 }
 
@@ -93,7 +93,7 @@ func (b *binder) bindChecks(table *schema.Table) []Check {
 	}
 	return mapSlice(table.Checks, func(check schema.Check) Check {
 		return bindStored(b, func() Check {
-			return Check{check.Name, b.bindCheckCondition(table, must(parser.ParseExpression(check.Expression)))}
+			return Check{check.Name, b.bindCheckCondition(table, must(parser.ParseExpression(b.chargeStoredText(check.Expression))))}
 		})
 	})
 }

@@ -68,6 +68,7 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 	}
 	if catalog != nil {
 		b.resolver.Functions = catalog.GetFunctions()
+		b.resolver.Monitor, _ = catalog.(types.Monitor)
 	}
 	defer func() {
 		switch recovered := recover().(type) {
@@ -129,6 +130,19 @@ func must[T any](value T, err error) T {
 		panic(bindFailure{err})
 	}
 	return value
+}
+
+// reportGrowth charges memory that the statement's own text does not explain, and aborts binding after a cancellation.
+func (b *binder) reportGrowth(sizeBytes int64) {
+	if monitor := b.resolver.Monitor; monitor != nil {
+		must(0, monitor.Report(sizeBytes))
+	}
+}
+
+// chargeStoredText precedes the parsing of text, which it returns.
+func (b *binder) chargeStoredText(text string) string {
+	b.reportGrowth(parser.EstimateMemory(text))
+	return text
 }
 
 // chargeExpansion counts nodeCount duplicated nodes against maxExpansionSize.

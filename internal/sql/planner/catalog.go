@@ -7,7 +7,7 @@ import (
 	"tessel/internal/types"
 )
 
-// Catalog resolves names for one statement.
+// Catalog resolves names for one statement. If it is also a types.Monitor, it bounds the time and the memory of planning.
 type Catalog interface {
 	// LookupRelation returns the relation called name, or nil if there is none. An
 	// empty schemaName means the search path.

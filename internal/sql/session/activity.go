@@ -25,8 +25,8 @@ var idleStateNames = map[Status]string{Idle: "idle", InTransaction: "idle in tra
 type publishedState struct {
 	settings *settings.Values
 	status   Status
-	// statement is the running or the last one, or nil.
-	statement *statement
+	// query is the visible text of the running or the last statement. An idle session retains no more of it.
+	query string
 	// transactionStartTime is 0 outside a transaction.
 	transactionStartTime                int64
 	statementStartTime, stateChangeTime time.Time
@@ -53,8 +53,8 @@ func (s *Session) Describe() *protocol.SessionInfo {
 	if isWorking {
 		info.State = "active"
 	}
-	if state.statement != nil {
-		info.Query = parser.Truncate(state.statement.getVisibleText(), maxDescribedBytes)
+	if !state.statementStartTime.IsZero() {
+		info.Query = state.query
 		info.QueryStartTime = types.TimestampFromTime(state.statementStartTime)
 	}
 	return info
@@ -76,7 +76,7 @@ func (s *Session) publishStatement(statement *statement) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.publishTransactionLocked()
-	s.published.statement, s.published.statementStartTime, s.published.stateChangeTime = statement, now, now
+	s.published.query, s.published.statementStartTime, s.published.stateChangeTime = statement.visibleText, now, now
 	return now
 }
 

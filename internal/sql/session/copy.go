@@ -193,10 +193,12 @@ func (l *copyLoader) load(ctx context.Context, reader *copyformat.Reader) error 
 	lineNumbers := make([]int, 0, len(rows))
 	for ctx.Err() == nil {
 		var readErr error
-		for lineNumbers = lineNumbers[:0]; len(lineNumbers) < len(rows); lineNumbers = append(lineNumbers, reader.LineNumber()) {
+		sizeBytes := int64(0)
+		for lineNumbers = lineNumbers[:0]; len(lineNumbers) < len(rows) && sizeBytes < vector.MaxBatchBytes; lineNumbers = append(lineNumbers, reader.LineNumber()) {
 			if readErr = l.readRow(reader, fields, rows[len(lineNumbers)]); readErr != nil {
 				break
 			}
+			sizeBytes += measureDatums(rows[len(lineNumbers)])
 		}
 		// The rows before a malformed one are checked first, so that the error names the first bad line.
 		if failedIndex, err := l.writer.InsertRows(ctx, rows[:len(lineNumbers)]); err != nil {

@@ -56,7 +56,7 @@ func (m *sessionMemory) addRetained(sizeBytes int64) error {
 
 // chargePrepared records that name gets prepared, or with the sign -1 loses it, even if it returns an error.
 func (s *Session) chargePrepared(name string, prepared *Prepared, sign int64) error {
-	statement, m := prepared.statement, &s.memory
+	statement, m := prepared.charged, &s.memory
 	if name == "" {
 		m.heldBytes += sign * statement.sizeBytes
 		return nil

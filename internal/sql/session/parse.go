@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"time"
+	"weak"
 
 	"tessel/internal/admission"
 	"tessel/internal/sql/parser"
@@ -109,6 +110,27 @@ type statementCache struct {
 	mu                sync.Mutex
 	current, previous map[statementKey][]*statement
 	currentBytes      int64
+	// largePlans lists, oldest first, the statements whose plans are much larger than their texts suggest.
+	largePlans     []largePlan
+	largePlanBytes int64
+}
+
+type largePlan struct {
+	statement weak.Pointer[statement]
+	sizeBytes int64
+}
+
+// addLargePlan records the plan of planned, and drops older ones beyond the size of a generation. They are planned again when needed.
+func (c *statementCache) addLargePlan(planned *statement, sizeBytes int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.largePlans = append(c.largePlans, largePlan{weak.Make(planned), sizeBytes})
+	for c.largePlanBytes += sizeBytes; c.largePlanBytes > c.generationBytes && len(c.largePlans) > 1; c.largePlans = c.largePlans[1:] {
+		if oldest := c.largePlans[0].statement.Value(); oldest != nil && oldest != planned {
+			oldest.lastPlan.Store(nil)
+		}
+		c.largePlanBytes -= c.largePlans[0].sizeBytes
+	}
 }
 
 type statementKey struct{ sql, declaredTypes string }

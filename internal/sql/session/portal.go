@@ -132,7 +132,7 @@ func (p *Portal) GetColumns() []planner.Column {
 // before and after the portal runs.
 func (p *Portal) IsDeferrable() bool {
 	statement := p.prepared.statement
-	if planned := statement.lastPlan.Load(); planned != nil && planned.ChangesSettings {
+	if planned := statement.lastPlan.Load(); planned == nil && statement.isData() || planned != nil && planned.ChangesSettings {
 		return false // Bind reads a timestamptz in the session's time zone.
 	}
 	return !p.hasStarted && (statement.isData() || isBegin(statement.getTransactionKind()))

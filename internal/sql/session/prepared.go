@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"slices"
+	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -27,7 +28,9 @@ type Prepared struct {
 	// isDescribed is false for a statement of a simple query, which may return any columns.
 	isDescribed bool
 	// checkedPlan is the last plan that matched the description.
-	checkedPlan *cachedPlan
+	checkedPlan weak.Pointer[cachedPlan]
+	// charged is the first value of statement, whose memory the session holds.
+	charged *statement
 	// literals has the time zone and the time of the preparation. It is nil except for a described SELECT, INSERT, UPDATE or DELETE.
 	literals *expr.Environment
 }
@@ -78,7 +81,7 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 	case len(s.prepared) >= maxNamedObjectCount:
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxNamedObjectCount)
 	}
-	prepared := &Prepared{ParameterTypes: statement.declaredTypes, statement: statement, isDescribed: true}
+	prepared := &Prepared{ParameterTypes: statement.declaredTypes, statement: statement, charged: statement, isDescribed: true}
 	if statement.isData() {
 		prepared.literals = &expr.Environment{TransactionTime: s.transaction.startTime, TimeZone: expr.TimeZone{Location: s.settings.TimeZone}}
 	}
@@ -168,7 +171,7 @@ func (s *Session) getCatalogForPrepare(ctx context.Context) (_ *catalog.Snapshot
 // getPreparedPlan returns the plan of prepared in snapshot, which may have changed since it was described.
 func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snapshot *catalog.Snapshot) (*cachedPlan, error) {
 	planned, err := s.engine.getPlan(ctx, prepared.statement, snapshot)
-	if err != nil || planned == prepared.checkedPlan {
+	if err != nil || planned == prepared.checkedPlan.Value() {
 		return planned, err
 	}
 	if !prepared.isDescribed {
@@ -190,7 +193,7 @@ func (s *Session) getPreparedPlan(ctx context.Context, prepared *Prepared, snaps
 		}
 		prepared.Columns = planned.Columns
 	}
-	prepared.checkedPlan = planned
+	prepared.checkedPlan = weak.Make(planned)
 	return planned, nil
 }
 

@@ -80,7 +80,7 @@ func (x *execution) newBuilder() *ddl.Builder {
 	engine := x.session.engine
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
-		NewNames: engine.newNameResolver, Environment: &x.environment,
+		NewNames: engine.newNameResolver, Memory: engine.config.Memory, Environment: &x.environment,
 	}
 }
 

@@ -2,10 +2,12 @@ package session
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/sql/activity"
@@ -28,6 +30,8 @@ type statement struct {
 	lastPlan atomic.Pointer[cachedPlan]
 	tracked  *activity.Statement
 	history  exec.History
+	// visibleText is the start of getVisibleText, in memory of its own.
+	visibleText string
 	// sizeBytes estimates the memory of the syntax tree and the plan.
 	sizeBytes int64
 	// holderCount is the number of names under which sessions have prepared the statement.
@@ -61,6 +65,7 @@ func newStatement(parsed parser.Statement, declaredTypes []types.Type) *statemen
 	case *pg.Node_CopyStmt:
 		created.query = getCopyQuery(node.CopyStmt)
 	}
+	created.visibleText = strings.Clone(parser.Truncate(created.getVisibleText(), maxDescribedBytes))
 	return created
 }
 
@@ -101,7 +106,10 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot == snapshot && cached.statisticsGeneration == generation {
 		return cached, nil
 	}
-	planned, err := planner.Plan(e.newNameResolver(ctx, snapshot), parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
+	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
+	names.memory.Pool = e.config.Memory
+	defer names.memory.Clear()
+	planned, err := planner.Plan(names, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +118,9 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 		cached.target = snapshot.Lookup(planned.Write.Table.Name)
 	}
 	statement.lastPlan.Store(cached)
+	if expansionBytes := names.memory.GetUsed(); expansionBytes > statement.sizeBytes {
+		e.statements.addLargePlan(statement, expansionBytes)
+	}
 	return cached, nil
 }
 
@@ -118,6 +129,19 @@ type nameResolver struct {
 	ctx         context.Context
 	engine      *Engine
 	getSnapshot func() *catalog.Snapshot
+	// memory has what planning takes beyond the estimate of the statement's text.
+	memory admission.MemoryAccount
+}
+
+// Report implements types.Monitor.
+func (r *nameResolver) Report(growth int64) error {
+	if err := r.memory.Add(growth); err != nil {
+		return err
+	}
+	if r.ctx.Err() != nil {
+		return context.Cause(r.ctx)
+	}
+	return nil
 }
 
 func (e *Engine) newNameResolver(ctx context.Context, snapshot *catalog.Snapshot) planner.Catalog {

@@ -75,11 +75,21 @@ func foldConstants(e *expr.Expr) *expr.Expr {
 	case isStrict(e) && slices.ContainsFunc(e.Arguments, isNullConstant):
 		return expr.NewConstant(types.Null, e.Type)
 	case isFoldable(e):
-		if value, err := e.Evaluate(expr.NewFoldingEnvironment(), nil); err == nil {
+		if value, err := e.Evaluate(expr.NewFoldingEnvironment(), nil); err == nil && !growsByFolding(e, value) {
 			return expr.NewConstant(value, e.Type)
 		}
 	}
 	return e
+}
+
+// growsByFolding reports whether value, the result of the call e, would take much more of the plan's memory than its arguments.
+func growsByFolding(e *expr.Expr, value types.Datum) bool {
+	const maxGrowthBytes = 1 << 10
+	growthBytes := value.MemorySize()
+	for _, argument := range e.Arguments {
+		growthBytes -= argument.Value.MemorySize()
+	}
+	return e.Kind == expr.KindCall && growthBytes > maxGrowthBytes
 }
 
 func isStrict(e *expr.Expr) bool {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/admission"
 	"tessel/internal/clustererror"
 	"tessel/internal/keys"
 	"tessel/internal/plan"
@@ -18,6 +19,7 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/tablescan"
+	"tessel/internal/syncutil"
 	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -100,7 +102,9 @@ func (b *Builder) runPass(ctx context.Context, pending Pending, indexID keys.Tab
 	if err := starts.Wait(); err != nil {
 		return nil, err
 	}
-	entries, resumeKey, err := b.readEntries(ctx, pending, indexID, span)
+	memory := b.Memory.NewBoundedAccount(maxPassBytes)
+	defer memory.Clear()
+	entries, resumeKey, err := b.readEntries(ctx, pending, indexID, span, memory)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +129,10 @@ func (b *Builder) commitRuns(
 	workers.SetLimit(backfillWorkerCount)
 	for offset := range runsPerRegion {
 		for i := offset; i < len(runs); i += runsPerRegion {
-			workers.Go(func() error { return commit(ctx, i, runs[i]) })
+			workers.Go(func() (err error) {
+				defer syncutil.RecoverError(&err)
+				return commit(ctx, i, runs[i])
+			})
 		}
 	}
 	return workers.Wait()
@@ -133,10 +140,10 @@ func (b *Builder) commitRuns(
 
 // readEntries is collectEntries in a new snapshot.
 func (b *Builder) readEntries(
-	ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span,
+	ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span, memory *admission.BoundedAccount,
 ) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
 	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
-		entries, resumeKey, err = b.collectEntries(ctx, transaction, pending.findTable(snapshot), indexID, span)
+		entries, resumeKey, err = b.collectEntries(ctx, transaction, pending.findTable(snapshot), indexID, span, memory)
 		return err
 	})
 	return entries, resumeKey, err
@@ -144,14 +151,17 @@ func (b *Builder) readEntries(
 
 // collectEntries returns the entries of the first rows of span, and the key at which the rest starts.
 func (b *Builder) collectEntries(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, span keys.Span,
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, span keys.Span, memory *admission.BoundedAccount,
 ) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
 	index, resumeKey, sizeBytes := relation.FindIndex(indexID), span.End, 0
 	err = b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
 		for _, row := range rows {
 			entry := index.EncodeEntry(row)
 			entries = append(entries, entry)
-			if sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes; sizeBytes > maxPassBytes {
+			sizeBytes += len(entry.Key) + len(entry.Value) + entryOverheadBytes
+			if err := memory.Resize(ctx, int64(sizeBytes)); err != nil && (ctx.Err() != nil || sizeBytes < admission.MaxUnadmittedSize) {
+				return err
+			} else if err != nil || int64(sizeBytes) > memory.GetLimit() {
 				resumeKey = keys.Next(relation.Codec().AppendKey(nil, row))
 				return errPassFull
 			}

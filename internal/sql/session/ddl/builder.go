@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -33,6 +34,8 @@ type Builder struct {
 	Router       *routing.Router
 	Transactions *txn.Client
 	Catalog      *catalog.Catalog
+	// Memory is charged for the scans and the passes of a build.
+	Memory *admission.MemoryPool
 	// NewNames returns the planner's view of a snapshot.
 	NewNames    func(context.Context, *catalog.Snapshot) planner.Catalog
 	Environment *expr.Environment
@@ -121,7 +124,7 @@ func (b *Builder) runTransaction(ctx context.Context, pending Pending, body func
 }
 
 func (b *Builder) newReader(transaction *txn.Transaction) *distributor.Reader {
-	return &distributor.Reader{Router: b.Router, Transaction: transaction.Freeze()}
+	return &distributor.Reader{Router: b.Router, Transaction: transaction.Freeze(), MemoryPool: b.Memory}
 }
 
 func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending) error {
@@ -135,7 +138,7 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 		if err != nil {
 			return err
 		}
-		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: b.newReader(transaction)}, func(*vector.Batch) error {
+		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: b.newReader(transaction), MemoryPool: b.Memory}, func(*vector.Batch) error {
 			if check.NotNullColumnID != 0 {
 				return sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
 			}

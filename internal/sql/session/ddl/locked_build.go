@@ -51,8 +51,10 @@ func (b *Builder) BuildLocked(
 }
 
 func (b *Builder) backfillLocked(ctx context.Context, rows *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
-	for span := keys.TableSpan(relation.Table.ID); !span.IsEmpty(); {
-		entries, resumeKey, err := b.collectEntries(ctx, rows, relation, indexID, span)
+	memory := b.Memory.NewBoundedAccount(maxPassBytes)
+	defer memory.Clear()
+	for span := keys.TableSpan(relation.Table.ID); !span.IsEmpty(); memory.Clear() {
+		entries, resumeKey, err := b.collectEntries(ctx, rows, relation, indexID, span, memory)
 		if err != nil {
 			return err
 		}

@@ -112,7 +112,7 @@ func formatType(_ State, arguments []types.Datum) (any, error) {
 }
 
 func resolveTypeName(_ State, arguments []types.Datum) (any, error) {
-	node, err := parser.ParseExpression("NULL::" + arguments[0].Text())
+	node, err := parser.ParseName("NULL::", arguments[0].Text())
 	if err != nil || node.GetTypeCast() == nil {
 		return nil, err
 	}

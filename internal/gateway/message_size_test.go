@@ -1,0 +1,53 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+// A store of these tests has a pool of 53 MB, a quarter of which bounds a page.
+
+func TestTopNThatExceedsAPageTakesSeveral(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE documents (id int PRIMARY KEY, score int, body text);
+			INSERT INTO documents SELECT i, i * 7 % 200, repeat('x', 100000) || i FROM generate_series(1, 200) i`)
+		f.first.requireResult("SELECT count(body), max(score) FROM (SELECT * FROM documents ORDER BY score LIMIT 190) top", "190|189")
+		f.first.requireResult("SELECT score, length(body) > 0 FROM (SELECT * FROM documents ORDER BY score OFFSET 190 LIMIT 1) top", "190|t")
+	})
+}
+
+func TestScanSendsTheWritesOfItsTransactionInParts(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents SELECT i, '' FROM generate_series(1, 1201, 2) i")
+		f.first.run("BEGIN; INSERT INTO documents SELECT i, repeat('x', 100000) FROM generate_series(2, 1200, 2) i; DELETE FROM documents WHERE id = 1201")
+		f.first.requireResult("SELECT count(*), sum(length(body)) FROM documents", "1200|60000000")
+		for _, direction := range []string{"ASC", "DESC"} {
+			f.first.requireResult(fmt.Sprintf("SELECT ARRAY(SELECT id FROM documents ORDER BY id %s) = ARRAY(SELECT generate_series(1, 1200) ORDER BY 1 %[1]s)", direction), "t")
+		}
+		f.first.requireResult("SELECT count(*) FROM (SELECT id FROM documents LIMIT 1000) first_rows", "1000")
+	})
+}
+
+func TestLocksOfOneRegionAreListedInPages(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, AllowsCommitFaults: true})
+		f.first.run(accountsSchema)
+		f.first.run("SET tessel.commit_fault = abandon_before_primary")
+		f.first.requireError("INSERT INTO accounts SELECT i, 0 FROM generate_series(11, 10010) i", sqlerror.TransactionRollback)
+		f.second.requireResult("SELECT count(*), count(DISTINCT key) FROM tessel.locks GROUP BY start_ts ORDER BY 1 DESC LIMIT 1", "10000|10000")
+		now, err := f.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		for page, err := range f.Transactions.IterateLocks(t.Context(), keys.FullSpan(), now) {
+			require.NoError(t, err)
+			require.Less(t, len(page), 10000)
+		}
+	})
+}
