@@ -302,8 +302,8 @@ type RegionDescriptor struct {
 	RegionId uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	StartKey []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	EndKey   []byte                 `protobuf:"bytes,3,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
-	// Increases on every split, merge and membership change. Of two overlapping descriptors,
-	// the one with the higher epoch is newer.
+	// Increases on every split, merge and membership change, and when the region resumes without a voter.
+	// Of two overlapping descriptors, the one with the higher epoch is newer.
 	Epoch    uint64     `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Replicas []*Replica `protobuf:"bytes,5,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The ID of the next replica to be added.

@@ -724,8 +724,10 @@ type LogPositionReport struct {
 	MinReplicaId uint64 `protobuf:"varint,8,opt,name=min_replica_id,json=minReplicaId,proto3" json:"min_replica_id,omitempty"`
 	// A committed change of the replicas is not applied yet, so region may lack a voter.
 	IsProvisional bool `protobuf:"varint,9,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// min_replica_id says nothing about the descriptors of later timelines than this one.
+	TombstoneTimeline uint64 `protobuf:"varint,10,opt,name=tombstone_timeline,json=tombstoneTimeline,proto3" json:"tombstone_timeline,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogPositionReport) Reset() {
@@ -819,6 +821,13 @@ func (x *LogPositionReport) GetIsProvisional() bool {
 		return x.IsProvisional
 	}
 	return false
+}
+
+func (x *LogPositionReport) GetTombstoneTimeline() uint64 {
+	if x != nil {
+		return x.TombstoneTimeline
+	}
+	return 0
 }
 
 // PendingMerge is the left region's record of a merge attempt. It blocks other changes of that region.
@@ -1842,7 +1851,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\"S\n" +
 	"\x13AbandonPeerResponse\x12\x17\n" +
 	"\ais_live\x18\x01 \x01(\bR\x06isLive\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount\"\xc3\x02\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount\"\xf2\x02\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
@@ -1854,7 +1863,9 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x06 \x01(\x04R\vcommitIndex\x120\n" +
 	"\x06region\x18\a \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12$\n" +
 	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\x12%\n" +
-	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\"v\n" +
+	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\x12-\n" +
+	"\x12tombstone_timeline\x18\n" +
+	" \x01(\x04R\x11tombstoneTimeline\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +

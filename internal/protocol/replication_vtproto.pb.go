@@ -252,6 +252,7 @@ func (m *LogPositionReport) CloneVT() *LogPositionReport {
 	r.Region = m.Region.CloneVT()
 	r.MinReplicaId = m.MinReplicaId
 	r.IsProvisional = m.IsProvisional
+	r.TombstoneTimeline = m.TombstoneTimeline
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1208,6 +1209,11 @@ func (m *LogPositionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TombstoneTimeline != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneTimeline))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IsProvisional {
 		i--
@@ -2402,6 +2408,9 @@ func (m *LogPositionReport) SizeVT() (n int) {
 	}
 	if m.IsProvisional {
 		n += 2
+	}
+	if m.TombstoneTimeline != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneTimeline))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4667,6 +4676,25 @@ func (m *LogPositionReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsProvisional = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TombstoneTimeline", wireType)
+			}
+			m.TombstoneTimeline = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TombstoneTimeline |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -81,6 +81,7 @@ func (a *applier) applyAdminCommand(command *protocol.AdminCommand) bool {
 	case commandUnfreeze:
 		// The new epoch also invalidates a freeze that is still in flight.
 		state.Region, state.IsFrozen = newNextDescriptor(state.Region), false
+		state = enterTimeline(state, a.entries[0].position.term)
 	default:
 		panic(fmt.Sprintf("region %d: unknown admin command kind %d", r.regionID, command.Kind))
 	}

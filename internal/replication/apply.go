@@ -35,6 +35,9 @@ func (a *applier) applyEntries(replica *Replica, entries []*raftpb.Entry, output
 		if command == nil {
 			a.beginBatch()
 			a.entries = append(a.entries, appliedEntry{position, a.applyCommands(entry)})
+			if state := enterTimeline(replica.state, position.term); state != replica.state {
+				a.commitState(state, func() { replica.setStateLocked(state) })
+			}
 			continue
 		}
 		a.commit(nil)

@@ -40,6 +40,8 @@ type Config struct {
 	// IsReplaced, if not nil, reports whether a new node has taken over the address of a node, whose disk
 	// is then lost. It must not block.
 	IsReplaced func(protocol.NodeID) bool
+	// HasRoutingTable makes replicas wait for replaced and abandoned voters too, until Host.PermitNewTimelines.
+	HasRoutingTable bool
 	// FirstNewRegionID is above the ID of each region that existed before this process started, so the disk
 	// cannot have lost any state of the regions from it on. 0 means that no such bound is known.
 	FirstNewRegionID protocol.RegionID

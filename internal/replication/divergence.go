@@ -1,22 +1,9 @@
 package replication
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-
-	"tessel/internal/protocol"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // A region that has resumed without a voter is in a new timeline, whose log may lack entries that the voter has
 // applied. Raft would not notice: a follower acknowledges its whole committed log without comparing it.
-
-// timelineBits is the number of low bits of a term that count the elections within a timeline.
-const timelineBits = 32
-
-// getTimeline returns the timeline of term. An entry that was committed in one timeline may be missing in the next.
-func getTimeline(term uint64) uint64 { return term >> timelineBits }
-
-// getNextTimelineTerm returns the first term of the timeline after that of term.
-func getNextTimelineTerm(term uint64) uint64 { return (getTimeline(term) + 1) << timelineBits }
 
 // mayHaveDivergedLocked reports whether the replica has applied no entry of its term's timeline.
 func (r *Replica) mayHaveDivergedLocked() bool {
@@ -57,23 +44,18 @@ func (r *Replica) detectDivergenceLocked(request *raftpb.Message) bool {
 	return hasDiverged
 }
 
-// NoteRegionTerm records a term that the region of route has reached, for the local replicas that it overlaps.
-func (h *Host) NoteRegionTerm(route *protocol.RegionRoute) {
-	for _, r := range h.FindReplicas(route.Region.Span()) {
-		r.noteRegionTerm(route.LeaderTerm)
-	}
-}
-
-func (r *Replica) noteRegionTerm(term uint64) {
-	for known := r.regionTerm.Load(); known < term && !r.regionTerm.CompareAndSwap(known, term); {
-		known = r.regionTerm.Load()
+// noteTimeline records a term or an epoch that the owner of some of the replica's keys has reached.
+func (r *Replica) noteTimeline(termOrEpoch uint64) {
+	timeline := getTimeline(termOrEpoch)
+	for known := r.knownTimeline.Load(); known < timeline && !r.knownTimeline.CompareAndSwap(known, timeline); {
+		known = r.knownTimeline.Load()
 	}
 }
 
 // saveRowsIfDiverged precedes the deletion of a replica. The caller has the ownership.
 func (r *Replica) saveRowsIfDiverged() (err error) {
 	r.mutex.Lock()
-	mayHaveDiverged := getTimeline(max(r.regionTerm.Load(), r.term)) > r.getAppliedTimeline()
+	mayHaveDiverged := max(r.knownTimeline.Load(), getTimeline(r.term)) > max(r.getAppliedTimeline(), getTimeline(r.state.Region.Epoch))
 	r.mutex.Unlock()
 	if mayHaveDiverged && !r.areRowsSaved {
 		_, err = r.saveRows()

@@ -24,7 +24,7 @@ const (
 	ingestionTag byte = 'i'
 	journalTag   byte = 'j' // Followed by the sequence.
 	replicaTag   byte = 'r' // Followed by the region ID and a record suffix.
-	tombstoneTag byte = 't' // Followed by the region ID. The value is the lowest allowed replica ID.
+	tombstoneTag byte = 't' // Followed by the region ID. The value is a tombstone.
 	witnessTag   byte = 'w' // Followed by a node ID.
 )
 
@@ -181,18 +181,4 @@ func readStoredReplicas(engine *storage.Engine) (replicas []*storedReplica, sequ
 		}
 	}
 	return replicas, sequences, err
-}
-
-func putTombstone(batch *pebble.Batch, regionID protocol.RegionID, minReplicaID protocol.ReplicaID) {
-	value := binary.BigEndian.AppendUint64(nil, uint64(minReplicaID))
-	mustSucceed(batch.Set(appendRegionKey(nil, tombstoneTag, regionID), value, nil), "write a tombstone")
-}
-
-func readTombstones(engine *storage.Engine) (map[protocol.RegionID]protocol.ReplicaID, error) {
-	tombstones := make(map[protocol.RegionID]protocol.ReplicaID)
-	err := storage.ScanSpan(engine.DB, keys.PrefixSpan([]byte{hostPrefix, tombstoneTag}), func(key, value []byte) error {
-		tombstones[protocol.RegionID(binary.BigEndian.Uint64(key[2:]))] = protocol.ReplicaID(binary.BigEndian.Uint64(value))
-		return nil
-	})
-	return tombstones, err
 }

@@ -32,6 +32,8 @@ type Host struct {
 	incarnation      uint64
 	disk             diskProof
 	isFenceChangeDue syncutil.Signal
+	// clockTerm is 0 until PermitNewTimelines, and then the first term of the timeline that stands for the current time.
+	clockTerm atomic.Uint64
 	// clock is the current tick.
 	clock atomic.Int64
 	// lastReplicaTick is the last tick that all replicas have had.

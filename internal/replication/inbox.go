@@ -110,7 +110,7 @@ func (h *Host) answerForMissingReplica(request *envelope, output *dispatcher) {
 		return
 	}
 	kind := replicaMissing
-	if minReplicaID := h.index.getMinReplicaID(request.regionID); minReplicaID == mergedTombstone {
+	if minReplicaID := h.index.getTombstone(request.regionID).getMinReplicaID(uint64(request.epoch)); minReplicaID == mergedTombstone {
 		kind = regionMerged
 	} else if request.message.GetTo() < uint64(minReplicaID) {
 		return
@@ -132,8 +132,9 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	if e.peer.liveness.isFenced.Load() {
 		return
 	} else if e.kind == replicaRemoved || e.kind == regionMerged {
-		r.noteRegionTerm(e.message.GetTerm())
-		r.startRemovalLocked(e.kind == regionMerged)
+		if r.noteTimeline(uint64(e.epoch)); e.kind == regionMerged || e.epoch > r.epoch {
+			r.startRemovalLocked(e.kind == regionMerged)
+		}
 		return
 	}
 	sender := r.identifySenderLocked(e, output)
@@ -171,7 +172,7 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 	} else if e.epoch < r.epoch {
 		// The sender is in its own, older descriptor, and replica IDs are never reused.
 		notice := newNotice(replicaRemoved, e)
-		*notice.message.Term = r.term
+		notice.epoch = r.epoch
 		output.send(&notice)
 		return nil
 	}

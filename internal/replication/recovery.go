@@ -16,13 +16,15 @@ import (
 const reportTimeout = 2 * time.Second
 
 func (r *Replica) getRecoveryInputLocked() recoveryInput {
-	return recoveryInput{region: r.state.Region, term: r.term, last: r.log.getLastPosition(), getPeerState: r.host.getPeerState}
+	return recoveryInput{region: r.state.Region, term: r.term, last: r.log.getLastPosition(), getClockTerm: r.host.clockTerm.Load, getPeerState: r.host.getPeerState}
 }
 
 func (h *Host) getPeerState(nodeID protocol.NodeID) peerState {
 	switch p := h.peers.getPeer(nodeID); {
 	case p.isLive():
 		return peerLive
+	case !h.mayStartTimeline():
+		return peerSilent
 	case p.liveness.isAbandoned.Load():
 		return peerAbandoned
 	case p.isReplaced() && !h.disk.state.IsKnownOld:
@@ -54,8 +56,10 @@ func (r *Replica) tickRecoveryLocked(round *tickRound) {
 }
 
 func (r *Replica) addReportLocked(p *peer, report *protocol.LogPositionReport) {
+	report = report.CloneVT()
+	report.MinReplicaId = uint64(tombstone{protocol.ReplicaID(report.MinReplicaId), report.TombstoneTimeline}.getMinReplicaID(r.state.Region.Epoch))
 	r.recovery.addReport(p.nodeID, report)
-	r.noteRegionTerm(report.Term)
+	r.noteTimeline(max(report.Term, report.Region.GetEpoch()))
 	if protocol.ReplicaID(report.MinReplicaId) == mergedTombstone {
 		r.startRemovalLocked(true)
 	} else if report.Region.GetEpoch() > r.state.Region.Epoch && report.Region.FindReplica(r.host.config.NodeID).ID() != r.replicaID {
@@ -127,7 +131,8 @@ func (h *Host) handleReportLogPositions(
 func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 	reports := make([]*protocol.LogPositionReport, len(regionIDs))
 	for i, r := range h.index.getReplicas(regionIDs) {
-		report := &protocol.LogPositionReport{MinReplicaId: uint64(h.index.getMinReplicaID(protocol.RegionID(regionIDs[i])))}
+		removed := h.index.getTombstone(protocol.RegionID(regionIDs[i]))
+		report := &protocol.LogPositionReport{MinReplicaId: uint64(removed.minReplicaID), TombstoneTimeline: removed.timeline}
 		if reports[i] = report; r != nil {
 			r.mutex.Lock()
 			report.Term, report.IsLeader, report.Region = r.term, r.isLeader(), r.state.Region

@@ -52,6 +52,8 @@ type recoveryInput struct {
 	term         uint64
 	last         logPosition
 	getPeerState func(protocol.NodeID) peerState
+	// getClockTerm returns a term whose timeline a new one must exceed.
+	getClockTerm func() uint64
 }
 
 // recovery is the state machine of one replica. It is not safe for concurrent use.
@@ -198,7 +200,8 @@ func (r *recovery) advance(input recoveryInput) adoptedTerm {
 		adoption.term = max(adoption.term, report.Term)
 	}
 	if len(bounds.skipped) > 0 {
-		r.skipped, r.timelineTerm = append(r.skipped, bounds.skipped...), getNextTimelineTerm(adoption.term)
+		r.skipped = append(r.skipped, bounds.skipped...)
+		r.timelineTerm = getNextTimelineTerm(max(adoption.term, input.region.Epoch, r.newest.GetEpoch(), input.getClockTerm()))
 		return adoptedTerm{term: r.timelineTerm}
 	}
 	for node, report := range r.reports {

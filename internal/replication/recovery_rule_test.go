@@ -29,6 +29,7 @@ type recoveryScript struct {
 func newRecoveryScript(exemptNodeIDs ...uint64) *recoveryScript {
 	s := &recoveryScript{recovery: newRecovery(localNode, &protocol.RecoveryState{ExemptNodeIds: exemptNodeIDs}), states: map[protocol.NodeID]peerState{}}
 	s.input = recoveryInput{region: newVoterRegion(1, localNode, nodeB, nodeC), term: 5, last: logPosition{5, 10}, getPeerState: func(node protocol.NodeID) peerState { return s.states[node] }}
+	s.input.getClockTerm = func() uint64 { return 0 }
 	return s
 }
 

@@ -11,7 +11,7 @@ import (
 
 func (c *testCluster) addMergedTombstone(index int, regionID protocol.RegionID) {
 	host := c.getHost(index)
-	host.index.update(func() { host.index.tombstones[regionID] = mergedTombstone })
+	host.index.update(func() { host.index.tombstones[regionID] = tombstone{minReplicaID: mergedTombstone} })
 }
 
 func TestSplitRefusesRegionIDThatNodesHaveSeen(t *testing.T) {

@@ -95,9 +95,10 @@ func (h *Host) handleFindKeyOwner(_ context.Context, request *protocol.FindKeyOw
 	return response, nil
 }
 
-// hasProofOfMerge reports whether one of region's other nodes has a replica that has taken over its keys. If
+// hasProofOfMerge reports whether one of the other nodes of r's region has a replica that has taken over its keys. If
 // that has moved elsewhere, the proof comes from the caller of RemoveStaleReplicas.
-func (h *Host) hasProofOfMerge(region *protocol.RegionDescriptor) bool {
+func (h *Host) hasProofOfMerge(r *Replica) bool {
+	region := r.Region()
 	return slices.ContainsFunc(region.Replicas, func(replica *protocol.Replica) bool {
 		if replica.Node() == h.config.NodeID || h.IsSuspected(replica.Node()) {
 			return false
@@ -107,6 +108,7 @@ func (h *Host) hasProofOfMerge(region *protocol.RegionDescriptor) bool {
 		defer cancel()
 		request := &protocol.FindKeyOwnerRequest{ToNodeId: replica.NodeId, Key: region.StartKey}
 		response, _ := protocol.FindKeyOwner.Call(ctx, h.config.Client, p.getAddress(), request) // A failure proves nothing.
+		r.noteTimeline(response.GetRegion().GetEpoch())
 		return response.GetRegion() != nil && isMergedAway(region, response.Region)
 	})
 }

@@ -23,6 +23,7 @@ func (h *Host) RemoveStaleReplicas(ctx context.Context, current *protocol.Region
 		isRemoved := region.ID() == current.ID() && region.Epoch < current.Epoch &&
 			current.FindReplica(h.config.NodeID).ID() != r.replicaID
 		if isMerged || isRemoved {
+			r.noteTimeline(current.Epoch)
 			if err := h.removeReplica(ctx, r, isMerged); err != nil {
 				return err
 			}
@@ -44,7 +45,7 @@ func (r *Replica) startRemovalLocked(isMerged bool) {
 	r.isRemovalStarted = true
 	h := r.host
 	h.startTask(func() {
-		if !isMerged || h.hasProofOfMerge(r.Region()) {
+		if !isMerged || h.hasProofOfMerge(r) {
 			if err := h.removeReplica(h.ctx, r, isMerged); err != nil && h.ctx.Err() == nil {
 				h.config.Logger.Error("cannot remove a stale replica", "region_id", r.regionID, "error", err)
 			}
@@ -118,7 +119,7 @@ func (r *Replica) deleteRecords(batch *pebble.Batch, minReplicaID protocol.Repli
 		mustSucceed(batch.Delete(makeRecordKey(r.regionID, suffix), nil), "delete a record")
 	}
 	clearSpan(engine.DB, batch, keys.PrefixSpan(makeRecordKey(r.regionID, logEntrySuffix)))
-	putTombstone(batch, r.regionID, minReplicaID)
+	putTombstone(batch, r.regionID, r.newTombstone(minReplicaID))
 }
 
 // clearData adds to batch the deletion of the data that reader holds in span.

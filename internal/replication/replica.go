@@ -103,8 +103,8 @@ type Replica struct {
 	schedulingState atomic.Int32
 	inbox           inbox
 	isQuarantined   atomic.Bool
-	// regionTerm is the highest term of the region that the replica has heard of outside Raft.
-	regionTerm atomic.Uint64
+	// knownTimeline is the highest timeline of its keys that the replica has heard of outside Raft.
+	knownTimeline atomic.Uint64
 	// areRowsSaved needs the ownership.
 	areRowsSaved bool
 }

@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"slices"
 	"sync"
 
@@ -13,17 +12,13 @@ import (
 	"tessel/internal/protocol"
 )
 
-// mergedTombstone is the lowest allowed replica ID of a region that no longer exists.
-const mergedTombstone = protocol.ReplicaID(math.MaxUint64)
-
 // replicaIndex finds local replicas by region and by key. A region's start key never changes. Its end
 // key changes only inside update, together with the regions that it splits into or merges with.
 type replicaIndex struct {
 	mutex      sync.RWMutex
 	byRegion   map[protocol.RegionID]*Replica
 	byStartKey *btree.BTreeG[indexEntry]
-	// tombstones holds the lowest replica ID that may be created, for each region that was removed here.
-	tombstones map[protocol.RegionID]protocol.ReplicaID
+	tombstones map[protocol.RegionID]tombstone
 }
 
 // indexEntry has the first bytes of its key inline, so that a search rarely loads a key.
@@ -46,7 +41,7 @@ func isEntryLess(a, b indexEntry) bool {
 	return a.prefix[0] < b.prefix[0] || a.prefix[0] == b.prefix[0] && a.prefix[1] < b.prefix[1]
 }
 
-func (x *replicaIndex) initialize(tombstones map[protocol.RegionID]protocol.ReplicaID) {
+func (x *replicaIndex) initialize(tombstones map[protocol.RegionID]tombstone) {
 	x.tombstones = tombstones
 	x.byRegion = make(map[protocol.RegionID]*Replica)
 	x.byStartKey = btree.NewBTreeGOptions(isEntryLess, btree.Options{NoLocks: true})
@@ -67,10 +62,14 @@ func (x *replicaIndex) addLocked(replica *Replica) {
 func (x *replicaIndex) removeLocked(replica *Replica, minReplicaID protocol.ReplicaID) {
 	delete(x.byRegion, replica.regionID)
 	x.byStartKey.Delete(newIndexEntry(replica.Region().StartKey, nil))
-	x.tombstones[replica.regionID] = minReplicaID
+	x.tombstones[replica.regionID] = replica.newTombstone(minReplicaID)
 }
 
 func (x *replicaIndex) getMinReplicaID(regionID protocol.RegionID) protocol.ReplicaID {
+	return x.getTombstone(regionID).minReplicaID
+}
+
+func (x *replicaIndex) getTombstone(regionID protocol.RegionID) tombstone {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	return x.tombstones[regionID]
@@ -81,7 +80,7 @@ func (x *replicaIndex) listKnownRegionIDs(startID, endID protocol.RegionID) (reg
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for id := startID; id < endID; id++ {
-		if x.byRegion[id] != nil || x.tombstones[id] != 0 {
+		if x.byRegion[id] != nil || x.tombstones[id].minReplicaID != 0 {
 			regionIDs = append(regionIDs, uint64(id))
 		}
 	}

@@ -16,7 +16,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 	region, replicaID := header.State.GetRegion(), protocol.ReplicaID(header.ToReplicaId)
 	if header.Applied == nil || replicaID == 0 || region.FindReplica(h.config.NodeID).ID() != replicaID {
 		return false, fmt.Errorf("snapshot of region %d does not place replica %d on this node", region.ID(), replicaID)
-	} else if replicaID < h.index.getMinReplicaID(region.ID()) {
+	} else if replicaID < h.index.getTombstone(region.ID()).getMinReplicaID(region.Epoch) {
 		return false, fmt.Errorf("replica %d of region %d was removed", replicaID, region.ID())
 	}
 	for i, r := range overlapping {
@@ -27,7 +27,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 			if r.hasEntry(getAppliedPosition(header.Applied)) {
 				return false, nil
 			}
-		case r.regionID == region.ID() && r.replicaID < replicaID:
+		case r.regionID == region.ID() && r.Region().Epoch < region.Epoch:
 		case isMergedAway(r.Region(), region) && (i > 0 || !r.isAwaitedByMerge()):
 			// If i > 0, a left neighbor that awaits r is replaced too.
 		default:
@@ -68,7 +68,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 		return h.logWriter.sync(ctx)
 	}
 	for _, r := range replaced {
-		r.noteRegionTerm(header.SenderTerm)
+		r.noteTimeline(max(header.SenderTerm, region.Epoch))
 		if err := r.saveRowsIfDiverged(); err != nil {
 			return err
 		}
@@ -87,6 +87,8 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	}
 	// A replica stops by itself when it finds that its disk has lost writes.
 	isPredecessorIntact := predecessor != nil && !predecessor.isStopped
+	// A lost timeline may have removed an earlier replica with this ID.
+	hasExisted := predecessor != nil || protocol.ReplicaID(vote.ReplicaId) < h.index.getMinReplicaID(region.ID())
 	batch := h.config.Engine.NewBatch()
 	for _, r := range replaced {
 		if err := r.destroy(batch, getTombstone(r)); err != nil {
@@ -98,7 +100,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	}
 	if isPredecessorIntact {
 		vote.Recovery = predecessor.recovery.getState()
-	} else if predecessor != nil || region.FindReplica(h.config.NodeID).Role != roleLearner && h.disk.mayHaveLostReplica(region.ID()) {
+	} else if hasExisted || region.FindReplica(h.config.NodeID).Role != roleLearner && h.disk.mayHaveLostReplica(region.ID()) {
 		// The replica may have voted or acknowledged entries before, on a disk state that was lost.
 		vote.Recovery = &protocol.RecoveryState{}
 	}
@@ -121,7 +123,7 @@ func (h *Host) installSnapshot(ctx context.Context, header *protocol.SnapshotHea
 	if isPredecessorIntact {
 		// The predecessor has accounted for any lost disk state, or is still doing so.
 		replica.recovery = predecessor.recovery
-	} else if predecessor != nil {
+	} else if hasExisted {
 		replica.recovery.hasPredecessor = true
 	}
 	replica.postponeCampaignLocked(electionTicks)

@@ -157,7 +157,9 @@ func TestH33LateSplitDoesNotReviveRemovedChild(t *testing.T) {
 		child := c.split(makeKey(1))[1]
 		// The state after a delayed snapshot of the parent has arrived on a node that removed the child.
 		host := c.getHost(2)
-		host.index.update(func() { host.index.tombstones[child.ID()] = child.FindReplica(c.nodes[2].id).ID() + 1 })
+		host.index.update(func() {
+			host.index.tombstones[child.ID()] = tombstone{minReplicaID: child.FindReplica(c.nodes[2].id).ID() + 1}
+		})
 		c.network.Heal()
 		c.read(2, makeKey(0))
 		require.Nil(t, host.FindReplica(makeKey(1)))

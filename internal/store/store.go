@@ -130,6 +130,7 @@ func Open(config Config) (*Store, error) {
 		Client:              config.Client,
 		ResolveAddress:      config.Meta.ResolveStore,
 		IsReplaced:          func(id protocol.NodeID) bool { return config.Meta.FindStore(id).GetIsDiskLost() },
+		HasRoutingTable:     true,
 		IsCounterUnverified: config.IsCounterUnverified,
 		FirstNewRegionID:    config.FirstNewRegionID,
 		RecordDiskCounter:   config.RecordDiskCounter,

@@ -52,6 +52,10 @@ type Agent struct {
 	// HandleHeartbeat uses it.
 	lastMatchTime time.Time
 	auditRequests syncutil.Signal
+	// isAudited is true once the fingerprints have matched, or an audit has completed.
+	isAudited atomic.Bool
+	// timestampLimit is that of the last heartbeat response.
+	timestampLimit atomic.Uint64
 }
 
 // Start starts the agent of a store that has joined the cluster with the response joined.
@@ -87,6 +91,8 @@ func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
 	a.regionSizeBytes.Store(int64(response.RegionSizeBytes))
 	a.highestAllocatedID.Store(max(a.highestAllocatedID.Load(), response.LastRegionId))
 	a.compareFingerprint(response.ReplicaFingerprint)
+	a.timestampLimit.Store(response.TimestampLimit)
+	a.permitNewTimelines()
 	if first := response.BootstrapRegion; first != nil && a.Host.GetReplica(first.ID()) == nil {
 		return a.Host.Bootstrap(first)
 	}

@@ -61,6 +61,9 @@ func (a *Agent) compareFingerprint(expected uint64) {
 	interval := minAuditInterval + time.Duration(a.replicaCount.Load())*auditIntervalPerReplica
 	if expected == a.fingerprint.Load() {
 		a.lastMatchTime = time.Now()
+		if expected != 0 { // The local fingerprint is also 0 before the replicas are counted.
+			a.isAudited.Store(true)
+		}
 	} else if time.Since(a.lastMatchTime) >= interval {
 		a.lastMatchTime = time.Now()
 		a.auditRequests.Notify()
@@ -74,11 +77,26 @@ func (a *Agent) runAudits(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		isComplete := true
 		for replicas := range slices.Chunk(a.Host.FindReplicas(keys.FullSpan()), maxBatchSize) {
-			if err := a.auditReplicas(ctx, replicas); err != nil && ctx.Err() == nil {
+			if err := a.auditReplicas(ctx, replicas); ctx.Err() != nil {
+				return
+			} else if err != nil {
+				isComplete = false
 				a.Logger.Warn("could not compare the replicas with the routing table", "error", err)
 			}
 		}
+		if isComplete {
+			a.isAudited.Store(true)
+			a.permitNewTimelines()
+		}
+	}
+}
+
+// permitNewTimelines passes on the oracle's time if the local clock is behind it.
+func (a *Agent) permitNewTimelines() {
+	if a.isAudited.Load() {
+		a.Host.PermitNewTimelines(max(protocol.Timestamp(a.timestampLimit.Load()), protocol.NewTimestamp(time.Now())).Time())
 	}
 }
 
@@ -102,7 +120,6 @@ func (a *Agent) auditReplicas(ctx context.Context, replicas []*replication.Repli
 			if known == nil || uint64(known.Epoch) < local.Epoch {
 				a.reports.add(local.ID())
 			} else if uint64(known.Epoch) > local.Epoch {
-				a.Host.NoteRegionTerm(known.Route)
 				err = errors.Join(err, a.Host.RemoveStaleReplicas(ctx, known.Route.Region))
 			}
 		}
