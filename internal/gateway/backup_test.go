@@ -273,7 +273,7 @@ func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 			}
 		}
 		undo := volume.editFile(t, archive.ManifestName, func(content []byte) []byte {
-			return bytes.Replace(content, []byte(`"format_version":1`), []byte(`"format_version":2`), 1)
+			return bytes.Replace(content, []byte(`"format_version":2`), []byte(`"format_version":3`), 1)
 		})
 		f.first.requireError(restoreBackup, sqlerror.FeatureNotSupported)
 		undo()

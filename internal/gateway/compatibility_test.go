@@ -13,9 +13,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/membership"
 	"tessel/internal/sqlerror"
+	"tessel/internal/storage"
 	"tessel/internal/testcluster"
 )
 
@@ -184,12 +187,16 @@ func (f fixture) checkRelease(results map[string]string) {
 	f.first.requireResult("ALTER TABLE accounts ADD added int; SELECT balance FROM totals", "59902")
 }
 
+func startOnReleaseDisks(t *testing.T, release *zip.ReadCloser) fixture {
+	return startFixture(t, testcluster.Options{WrapFS: func(name string, disk vfs.FS) vfs.FS {
+		extractFiles(t, release, name, disk)
+		return disk
+	}})
+}
+
 func TestDataDirectoriesOfEachReleaseOpen(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release *zip.ReadCloser, _ *backupVolume) fixture {
-		f := startFixture(t, testcluster.Options{WrapFS: func(name string, disk vfs.FS) vfs.FS {
-			extractFiles(t, release, name, disk)
-			return disk
-		}})
+		f := startOnReleaseDisks(t, release)
 		f.first.requireResult("SELECT sum(balance) FROM accounts", "59901")
 		f.WaitUntil("the stored locks are resolved", func() bool { return f.first.run("SELECT count(*) FROM tessel.locks") == "0" })
 		counters := f.SumCounters()
@@ -206,6 +213,22 @@ func TestBackupOfEachReleaseRestores(t *testing.T) {
 		extractFiles(t, release, volumeEntry, volume)
 		f := volume.startCluster(t, 3)
 		f.first.run(restoreBackup)
+		return f
+	})
+}
+
+func TestUpgradedDataDirectoryHasVersionThatFirstReleaseRefuses(t *testing.T) {
+	const firstReleaseVersion = 1
+	runForEachRelease(t, func(t *testing.T, release *zip.ReadCloser, _ *backupVolume) fixture {
+		f := startOnReleaseDisks(t, release)
+		f.Stop("store-1")
+		testcluster.EditEngine(t, f.GetDisk("store-1"), "/data", func(engine *storage.Engine) {
+			identity, err := membership.ReadIdentity(engine)
+			require.NoError(t, err)
+			assert.Greater(t, int(identity.FormatVersion), firstReleaseVersion)
+		})
+		f.Restart("store-1")
+		time.Sleep(5 * time.Second)
 		return f
 	})
 }

@@ -22,8 +22,8 @@ const (
 	minHeartbeatInterval = 500 * time.Millisecond
 	// maxHeartbeatRate is the number of heartbeats a second that all stores together send to the meta leader.
 	maxHeartbeatRate = 1500
-	// formatVersion is the version of a data directory's contents.
-	formatVersion = 1
+	// formatVersion is the version of a data directory's contents. Open raises an earlier one, which needs no conversion.
+	formatVersion = 2
 	// diskStallTimeout is how long the sync of the counter may take before the disk counts as stalled.
 	diskStallTimeout = 2 * time.Second
 )
@@ -84,8 +84,11 @@ func Open(node *protocol.Node, engine *storage.Engine, meta *metaclient.Client, 
 	case !exists:
 		member.identity = &protocol.NodeIdentity{FormatVersion: formatVersion, NodeId: GenerateID()}
 		err = member.syncIdentity()
-	case identity.FormatVersion != formatVersion:
-		err = fmt.Errorf("the data directory has format version %d, and this binary reads version %d", identity.FormatVersion, formatVersion)
+	case identity.FormatVersion < formatVersion:
+		identity.FormatVersion = formatVersion
+		err = member.syncIdentity()
+	case identity.FormatVersion > formatVersion:
+		err = fmt.Errorf("the data directory has format version %d, and this binary reads versions up to %d", identity.FormatVersion, formatVersion)
 	}
 	node.NodeId = member.identity.NodeId
 	return member, err

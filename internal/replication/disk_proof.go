@@ -78,8 +78,8 @@ func (d *diskProof) load(config *Config) (startProof, error) {
 	stored := &protocol.HostState{}
 	if _, err := storage.ReadRecord(config.Engine, makeHostStateKey(), stored); err != nil {
 		return startProof{}, err
-	} else if stored.Incarnation > 0 && stored.FormatVersion != formatVersion {
-		return startProof{}, fmt.Errorf("engine has format version %d, expected %d", stored.FormatVersion, formatVersion)
+	} else if stored.Incarnation > 0 && (stored.FormatVersion < minFormatVersion || stored.FormatVersion > formatVersion) {
+		return startProof{}, fmt.Errorf("engine has format version %d, expected %d to %d", stored.FormatVersion, minFormatVersion, formatVersion)
 	} else if stored.Incarnation > 0 && protocol.NodeID(stored.NodeId) != config.NodeID {
 		return startProof{}, fmt.Errorf("engine belongs to node %d", stored.NodeId)
 	}

@@ -13,7 +13,10 @@ import (
 )
 
 // formatVersion is the version of all keys and values below hostPrefix.
-const formatVersion = 2
+const formatVersion = 3
+
+// minFormatVersion is that of release 0.1.0, whose records only lack some fields.
+const minFormatVersion = 2
 
 // hostPrefix starts all keys of this package.
 const hostPrefix = storage.ReplicationPrefix

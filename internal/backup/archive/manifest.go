@@ -16,7 +16,7 @@ const (
 	// ManifestName is the name of the manifest's file.
 	ManifestName = "manifest.json"
 	// formatVersion covers the manifest, the data files, and the encoding of the keys and rows in them.
-	formatVersion = 1
+	formatVersion = 2
 )
 
 // Manifest describes a complete backup.
@@ -124,9 +124,9 @@ func (a *Archive) ReadManifest(ctx context.Context) (*Manifest, error) {
 	if stored.FormatVersion < 1 {
 		return nil, NewDamageError("%s has no format version", ManifestName)
 	}
-	if stored.FormatVersion != formatVersion {
+	if stored.FormatVersion > formatVersion {
 		return nil, sqlerror.New(sqlerror.FeatureNotSupported,
-			"the backup has format version %d, and this binary reads version %d", stored.FormatVersion, formatVersion).
+			"the backup has format version %d, and this binary reads versions up to %d", stored.FormatVersion, formatVersion).
 			WithHint("A newer release wrote it, or the version in %s is damaged.", ManifestName)
 	}
 	manifest := &Manifest{}
