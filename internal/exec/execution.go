@@ -40,6 +40,9 @@ type stage func(next sink) sink
 
 // prepend returns the consumer that applies the stage of node before c.
 func (c consumer) prepend(node *plan.Node, newInstance stage) consumer {
+	if node.IsRowByRow {
+		newInstance = splitIntoRows(newInstance)
+	}
 	return consumer{newSink: func() sink { return newInstance(c.newSink()) }, isConcurrent: c.isConcurrent && node.IsSerializable()}
 }
 

@@ -208,7 +208,7 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 }
 
 func (r *stageRun) newRequest(stage *preparedStage, output destination) (request *StageRequest, err error) {
-	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.Inputs[0].IsRepeatable(), Annotate: r.statistics.newAnnotator(stage.node)}
+	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.Inputs[0].IsRepeatable(output.Partitioning.Keys...), Annotate: r.statistics.newAnnotator(stage.node)}
 	for _, input := range stage.inputs {
 		if err := input.partitionAll(); err != nil {
 			return nil, err

@@ -23,6 +23,19 @@ func emitSelected(batch *vector.Batch, rows []uint32, scratch *vector.Batch, nex
 	return next(scratch)
 }
 
+// splitIntoRows returns newInstance with batches of one row as its input.
+func splitIntoRows(newInstance stage) stage {
+	return func(next sink) sink {
+		push := newInstance(next)
+		return func(batch *vector.Batch) (err error) {
+			for row := 0; row < batch.RowCount && err == nil; row++ {
+				err = push(batch.Slice(row, row+1))
+			}
+			return err
+		}
+	}
+}
+
 // filterOperator is the state of a filter on one goroutine.
 type filterOperator struct {
 	predicate *expr.Evaluator

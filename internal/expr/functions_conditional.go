@@ -39,3 +39,11 @@ func selectExtreme(comparison Comparison) implementation {
 		return extreme, nil
 	}
 }
+
+func nullifyIfConvertedEquals(call *Call, arguments []datum) (datum, error) {
+	cast := Expr{Kind: KindCast, Type: call.Expr.Arguments[1].Type.WithoutModifier(), Arguments: []*Expr{NewColumn(0, call.Expr.Arguments[0].Type)}}
+	if converted, err := cast.Evaluate(call.Environment, arguments); err != nil || converted == arguments[1] {
+		return types.Null, err
+	}
+	return arguments[0], nil
+}

@@ -20,6 +20,8 @@ import (
 const (
 	// ScalarSubquery takes the rows of a subquery as an array, and returns the only one.
 	ScalarSubquery = "scalar_subquery"
+	// nullIfConverted is nullif for a first argument that is converted only for the comparison.
+	nullIfConverted = "nullif_converted"
 	// RowJSON takes the name and the value of each field of a row, and returns its to_json.
 	RowJSON = "row_json"
 	// RowsJSON is the array form of json_agg for results of RowJSON, which it puts on separate lines.
@@ -53,6 +55,7 @@ func (r *registry) defineInternal() {
 		r.define(SampleFraction+"(float8) float8", convertSamplePercentage, acceptingNull)
 		r.define(CheckedRowCount+"(int8) int8", checkRowCount, acceptingNull)
 		r.defineRegression()
+		r.define(nullIfConverted+"(anyelement, any) anyelement", nullifyIfConvertedEquals, acceptingNull)
 		r.define(ScalarSubquery+"(anyarray) anyelement", getOnlyElement)
 		r.define(RowJSON+"(any...) json", encodeRowJSON, acceptingNull)
 		r.define(RowKey+"(any...) bytea", encodeRowKey, acceptingNull)

@@ -6,53 +6,66 @@ import (
 	"tessel/internal/types"
 )
 
-// pairMoments describes n pairs (y, x). Each of xx, yy and xy is n times a sum of products of
-// deviations from the mean. They are computed exactly, and only then rounded.
-type pairMoments struct {
-	n, sumX, sumY, xx, yy, xy float64
-	// interceptTimesXX avoids the cancellation in mean(y) - slope * mean(x).
-	interceptTimesXX float64
+// PairMoments summarizes pairs (y, x). Each of XX, YY and XY is a sum of products of deviations from the mean.
+type PairMoments struct{ Count, SumX, SumY, XX, YY, XY float64 }
+
+// DecodePairMoments is the inverse of Encode. NULL stands for no pairs.
+func DecodePairMoments(array types.Datum) PairMoments {
+	if array.IsNull() {
+		return PairMoments{}
+	}
+	fields := array.Elements()
+	return PairMoments{fields[0].Float(), fields[1].Float(), fields[2].Float(), fields[3].Float(), fields[4].Float(), fields[5].Float()}
 }
 
-// divide returns NULL if divisor is 0.
-func divide(dividend, divisor float64) datum {
-	if divisor == 0 {
+// Encode returns m as an array of float8.
+func (m PairMoments) Encode() types.Datum {
+	return types.NewArray([]datum{
+		types.NewFloat(m.Count), types.NewFloat(m.SumX), types.NewFloat(m.SumY), types.NewFloat(m.XX), types.NewFloat(m.YY), types.NewFloat(m.XY),
+	})
+}
+
+// divideUnless returns NULL if guard is 0.
+func divideUnless(guard, dividend, divisor float64) datum {
+	if guard == 0 {
 		return types.Null
 	}
 	return types.NewFloat(dividend / divisor)
 }
 
+// divide returns NULL if divisor is 0.
+func divide(dividend, divisor float64) datum { return divideUnless(divisor, dividend, divisor) }
+
 // defineRegression registers the final step of each aggregate of two variables.
 func (r *registry) defineRegression() {
-	for name, compute := range map[string]func(pairMoments) datum{
-		"corr":           func(m pairMoments) datum { return divide(m.xy, math.Sqrt(m.xx*m.yy)) },
-		"covar_pop":      func(m pairMoments) datum { return divide(m.xy, m.n*m.n) },
-		"covar_samp":     func(m pairMoments) datum { return divide(m.xy, m.n*(m.n-1)) },
-		"regr_avgx":      func(m pairMoments) datum { return divide(m.sumX, m.n) },
-		"regr_avgy":      func(m pairMoments) datum { return divide(m.sumY, m.n) },
-		"regr_sxx":       func(m pairMoments) datum { return divide(m.xx, m.n) },
-		"regr_syy":       func(m pairMoments) datum { return divide(m.yy, m.n) },
-		"regr_sxy":       func(m pairMoments) datum { return divide(m.xy, m.n) },
-		"regr_slope":     func(m pairMoments) datum { return divide(m.xy, m.xx) },
-		"regr_intercept": func(m pairMoments) datum { return divide(m.interceptTimesXX, m.xx) },
-		"regr_r2": func(m pairMoments) datum {
-			if m.yy == 0 {
-				return divide(m.xx, m.xx)
+	r.define("regr_count(_float8) int8", func(_ *Call, arguments []datum) (datum, error) {
+		return types.NewInt(int64(DecodePairMoments(arguments[0]).Count)), nil
+	}, acceptingNull)
+	for name, compute := range map[string]func(PairMoments) datum{
+		"corr":           computeCorrelation,
+		"covar_pop":      func(m PairMoments) datum { return divide(m.XY, m.Count) },
+		"covar_samp":     func(m PairMoments) datum { return divide(m.XY, max(m.Count-1, 0)) },
+		"regr_avgx":      func(m PairMoments) datum { return divide(m.SumX, m.Count) },
+		"regr_avgy":      func(m PairMoments) datum { return divide(m.SumY, m.Count) },
+		"regr_sxx":       func(m PairMoments) datum { return divideUnless(m.Count, m.XX, 1) },
+		"regr_syy":       func(m PairMoments) datum { return divideUnless(m.Count, m.YY, 1) },
+		"regr_sxy":       func(m PairMoments) datum { return divideUnless(m.Count, m.XY, 1) },
+		"regr_slope":     func(m PairMoments) datum { return divide(m.XY, m.XX) },
+		"regr_intercept": func(m PairMoments) datum { return divideUnless(m.XX, m.SumY-m.SumX*m.XY/m.XX, m.Count) },
+		"regr_r2": func(m PairMoments) datum {
+			if m.YY == 0 {
+				return divideUnless(m.XX, 1, 1)
 			}
-			return divide(m.xy*m.xy, m.xx*m.yy)
+			return divideUnless(m.XX, m.XY*m.XY, m.XX*m.YY)
 		},
 	} {
-		// The arguments are the count, and the sums of x, y, x*x, y*y and x*y.
-		r.define(name+"(numeric, numeric, numeric, numeric, numeric, numeric) float8", func(_ *Call, sums []datum) (datum, error) {
-			const n, x, y, xx, yy, xy = 0, 1, 2, 3, 4, 5
-			subtractProducts := func(a, b, c, d int) float64 {
-				return sums[a].Numeric().Multiply(sums[b].Numeric()).Subtract(sums[c].Numeric().Multiply(sums[d].Numeric())).Float()
-			}
-			return compute(pairMoments{
-				n: sums[n].Numeric().Float(), sumX: sums[x].Numeric().Float(), sumY: sums[y].Numeric().Float(),
-				xx: subtractProducts(n, xx, x, x), yy: subtractProducts(n, yy, y, y), xy: subtractProducts(n, xy, x, y),
-				interceptTimesXX: subtractProducts(y, xx, x, xy),
-			}), nil
-		})
+		r.define(name+"(_float8) float8", func(_ *Call, arguments []datum) (datum, error) { return compute(DecodePairMoments(arguments[0])), nil })
 	}
+}
+
+func computeCorrelation(m PairMoments) datum {
+	if m.YY == 0 {
+		return types.Null
+	}
+	return divideUnless(m.XX, m.XY, math.Sqrt(m.XX*m.YY))
 }

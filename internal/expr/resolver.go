@@ -383,6 +383,8 @@ func (r *Resolver) NullIf(left, right *Expr) (*Expr, error) {
 	switch leftType := r.getType(left); {
 	case err != nil:
 		return nil, err
+	case isDated(leftType) && leftType.Kind != common.Kind:
+		return r.CallInternal(nullIfConverted, left, operands[1])
 	case isDated(leftType):
 		return r.Coerce(call, leftType, Assignment)
 	case common == types.Char && (leftType.Kind == types.KindPaddedChar || leftType.Kind == types.KindVarchar) && !leftType.IsArray:

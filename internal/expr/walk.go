@@ -114,6 +114,15 @@ func (e *Expr) IsSerializable() bool {
 	return !e.Contains(func(node *Expr) bool { return node.Function != nil && node.Function.key == "" })
 }
 
+// IsStatefulCall reports whether e itself calls a volatile function of the session, such as nextval
+// or currval. The number and the order of such calls are observable.
+func (e *Expr) IsStatefulCall() bool {
+	return e.Function != nil && e.Function.key == "" && e.Function.Volatility == Volatile
+}
+
+// HasStatefulCall reports whether IsStatefulCall is true for any node of e.
+func (e *Expr) HasStatefulCall() bool { return e.Contains((*Expr).IsStatefulCall) }
+
 // PropagatesNull reports whether e is certainly NULL if every column for which
 // isNull returns true is NULL.
 func (e *Expr) PropagatesNull(isNull func(column int) bool) bool {

@@ -175,7 +175,7 @@ func (c AggregateCall) listStates() (states []AggregateCall, merge AggregateFunc
 	switch c.Function {
 	case Count, MergeCount:
 		return []AggregateCall{c}, MergeCount
-	case Sum, Min, Max, BoolAnd, BoolOr, BitAnd, BitOr, AnyValue:
+	case Sum, Min, Max, BoolAnd, BoolOr, BitAnd, BitOr, AnyValue, PairMoments:
 		return []AggregateCall{c}, c.Function
 	case Avg:
 		return []AggregateCall{sum, count}, MergeAvg

@@ -42,6 +42,9 @@ const (
 	// numbers, or the sum of squared deviations of floats. With the three arguments
 	// (spread, sum, count), it and the variances merge partial states.
 	Spread AggregateFunction = "spread"
+	// PairMoments summarizes the pairs (y, x) without a NULL as an expr.PairMoments, from which corr and the other
+	// aggregates of two variables follow. With one such summary as its argument, it merges them.
+	PairMoments AggregateFunction = "pair moments"
 )
 
 func lookupAggregate(name string) AggregateFunction {
@@ -105,6 +108,8 @@ func (f AggregateFunction) listSignatures() []expr.Signature {
 		return append(listStatistic(), listTypePreserving(types.IntervalType)...)
 	case VarPop, VarSamp, StddevPop, StddevSamp:
 		return listStatistic()
+	case PairMoments:
+		return []expr.Signature{newSignature(types.Float8.Array(), types.Float8, types.Float8)}
 	case Min, Max:
 		return listTypePreserving(types.Int2, types.Int4, types.Int8, types.Float4, types.Float8, types.NumericType,
 			types.Text, types.Char, types.OID, types.Date, types.Time, types.Timestamp, types.TimestampTZ,

@@ -63,6 +63,8 @@ type Node struct {
 	VirtualScan   *VirtualScan   `cbor:"-"`
 	TableFunction TableFunction  `cbor:"-"`
 	InitPlanKind  InitPlanKind   `cbor:"-"`
+	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
+	IsRowByRow bool `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first
 	// primary key column of that table as its key at Index.
 	HasSharedKey bool `cbor:"-"`

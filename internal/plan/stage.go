@@ -100,14 +100,31 @@ func (n *Node) IsPartial() bool {
 }
 
 // IsRepeatable reports whether a second run of the fragment n on the same rows, in any order,
-// may replace the first in some partitions of its output and not in others.
-func (n *Node) IsRepeatable() bool {
-	return !slices.ContainsFunc(n.ListNodes(), func(node *Node) bool {
-		expressions := node.ListExpressions()
-		if node.Scan != nil {
-			expressions = append(expressions, node.Scan.Filter)
-		}
-		return slices.ContainsFunc(expressions, (*expr.Expr).IsVolatile) || node.dependsOnRowOrder()
+// may replace the first in some partitions of its output, by outputKeys, and not in others.
+func (n *Node) IsRepeatable(outputKeys ...*expr.Expr) bool {
+	expressions := n.ListExpressions()
+	if n.Scan != nil {
+		expressions = append(expressions, n.Scan.Filter)
+	}
+	// Grouping keys, min, max and any_value return any one of equal values.
+	choosesValues := n.Kind == KindAggregate || n.Kind == KindSetOperation
+	if slices.ContainsFunc(expressions, (*expr.Expr).IsVolatile) || n.dependsOnRowOrder() ||
+		choosesValues && slices.ContainsFunc(outputKeys, distinguishesEqualValues) {
+		return false
+	}
+	expressions = append(expressions, outputKeys...)
+	return !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.IsRepeatable(expressions...) })
+}
+
+// distinguishesEqualValues reports whether e may differ for equal inputs, such as 1.0 and 1.00, or 1 month and 30 days.
+func distinguishesEqualValues(e *expr.Expr) bool {
+	return e.Contains(func(node *expr.Expr) bool {
+		isArithmetic := node.Type.Category() == types.CategoryNumeric && (node.Function == nil || node.Function.Name != "scale")
+		return (node.Kind == expr.KindCast || node.Kind == expr.KindCall) && slices.ContainsFunc(node.Arguments, func(argument *expr.Expr) bool {
+			element := argument.Type.Element()
+			return !argument.IsRowIndependent() &&
+				(element.Kind == types.KindInterval || !isArithmetic && (element == types.NumericType || element.Class() == types.ClassFloat))
+		})
 	})
 }
 
@@ -117,7 +134,7 @@ func (n *Node) dependsOnRowOrder() bool {
 	}
 	// The states of a partial aggregate are not partitioning keys, and any version of them is valid.
 	return !n.Aggregate.IsPartial && slices.ContainsFunc(n.Aggregate.Calls, func(call AggregateCall) bool {
-		return call.Type.Class() == types.ClassFloat || call.Function == StringAgg || call.Function == ArrayAgg
+		return call.Type.Element().Class() == types.ClassFloat || call.Function == StringAgg || call.Function == ArrayAgg
 	})
 }
 

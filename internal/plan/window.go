@@ -73,9 +73,8 @@ const (
 // FrameBound is the start or the end of a frame.
 type FrameBound struct {
 	Kind BoundKind
-	// Offset belongs to BoundPreceding and BoundFollowing. For ROWS and GROUPS it is
-	// a row-independent bigint. For RANGE it is the sort key's value at the bound,
-	// as an expression over the input, such as key - interval '1 day'.
+	// Offset belongs to BoundPreceding and BoundFollowing, and is independent of the row. For ROWS and
+	// GROUPS it is a bigint. For RANGE it has the type of a numeric sort key, or is an interval.
 	Offset *expr.Expr
 }
 

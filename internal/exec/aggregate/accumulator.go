@@ -29,6 +29,23 @@ type withoutInts struct{}
 func (withoutInts) getInts() ([]int64, int, bool) { return nil, 0, false }
 
 func newAccumulator(call *plan.AggregateCall) accumulator {
+	if len(call.OrderBy) > 0 && isRoundedInOrder(call) {
+		return newCollector(call)
+	}
+	return newUnorderedAccumulator(call)
+}
+
+// isRoundedInOrder reports whether call adds floats, so that its result depends on their order.
+func isRoundedInOrder(call *plan.AggregateCall) bool {
+	switch call.Function {
+	case plan.Sum, plan.Avg, plan.VarPop, plan.VarSamp, plan.StddevPop, plan.StddevSamp, plan.PairMoments:
+		return call.Type.Element().Class() == types.ClassFloat
+	default:
+		return false
+	}
+}
+
+func newUnorderedAccumulator(call *plan.AggregateCall) accumulator {
 	switch call.Function {
 	case plan.Count:
 		return nil
@@ -48,6 +65,8 @@ func newAccumulator(call *plan.AggregateCall) accumulator {
 		return &fold{combine: func(a, b types.Datum) (types.Datum, error) { return types.NewInt(a.Int() | b.Int()), nil }}
 	case plan.VarPop, plan.VarSamp, plan.StddevPop, plan.StddevSamp, plan.Spread:
 		return newVariance(call)
+	case plan.PairMoments:
+		return &pairMoments{}
 	case plan.PercentileCont, plan.PercentileDisc:
 		return newPercentile(call)
 	default:

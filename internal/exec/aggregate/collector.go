@@ -57,6 +57,9 @@ func (a *collector) getResult(group int, _ int64) (types.Datum, error) {
 		// PostgreSQL removes duplicates by sorting, and applications rely on that order.
 		rowsort.SortRows(rows, arguments, make([]plan.SortKey, argumentCount))
 	}
+	if isRoundedInOrder(a.call) {
+		return accumulateRows(newUnorderedAccumulator(a.call), arguments, rows)
+	}
 	var values vector.Vector
 	values.Gather(arguments[argumentCount-1], rows)
 	switch a.call.Function {
@@ -66,6 +69,21 @@ func (a *collector) getResult(group int, _ int64) (types.Datum, error) {
 		return types.NewArray(values.ListDatums()), nil
 	}
 	return findMode(&values), nil
+}
+
+// accumulateRows returns the result of a new accumulator for the given rows of arguments, in that order.
+func accumulateRows(target accumulator, arguments []*vector.Vector, rows []uint32) (types.Datum, error) {
+	inputs := make([]*vector.Vector, len(arguments))
+	for i, argument := range arguments {
+		var gathered vector.Vector
+		gathered.Gather(argument, rows)
+		inputs[i] = gathered.Flatten(new(vector.Vector))
+	}
+	target.resize(1)
+	if err := target.add(make([]uint32, len(rows)), inputs, []int64{0}); err != nil {
+		return types.Null, err
+	}
+	return target.getResult(0, int64(len(rows)))
 }
 
 // concatenate joins the given rows of texts. delimiters has one value per element of rows.

@@ -12,12 +12,22 @@ func newExtreme(valueType types.Type, isMaximum bool) accumulator {
 	if valueType.Class() == types.ClassInt {
 		return &intExtreme{isMaximum: isMaximum}
 	}
-	return &datumExtreme{isMaximum: isMaximum, fold: fold{combine: func(state, value types.Datum) (types.Datum, error) {
-		if order := types.Compare(value, state); order != 0 && order > 0 == isMaximum {
+	extreme := &datumExtreme{isMaximum: isMaximum, prefersLast: valueType.Kind != types.KindPaddedChar || valueType.IsArray}
+	extreme.combine = func(state, value types.Datum) (types.Datum, error) {
+		if extreme.isBetter(value, state) {
 			return value.Clone(), nil
 		}
 		return state, nil
-	}}}
+	}
+	return extreme
+}
+
+// isBetter reports whether value replaces the earlier best.
+func (a *datumExtreme) isBetter(value, best types.Datum) bool {
+	if order := types.Compare(value, best); order != 0 {
+		return order > 0 == a.isMaximum
+	}
+	return a.prefersLast && value != best
 }
 
 // datumExtreme is the minimum or the maximum of any type. If there are few groups, it
@@ -25,6 +35,8 @@ func newExtreme(valueType types.Type, isMaximum bool) accumulator {
 type datumExtreme struct {
 	fold
 	isMaximum bool
+	// prefersLast chooses among equal values that print differently, such as 1.0 and 1.00, as PostgreSQL does.
+	prefersLast bool
 	// bestRows has 1 plus the best row of each group in the current batch, or 0.
 	bestRows   []uint32
 	bestInts   []int64
@@ -111,7 +123,7 @@ func (a *datumExtreme) findBestDatums(groups []uint32, values []types.Datum, isN
 			if hasWords && highWords[row]^mask > highWords[reference-1]^mask {
 				continue
 			}
-			if order := types.Compare(values[row], values[reference-1]); order == 0 || order > 0 != a.isMaximum {
+			if !a.isBetter(values[row], values[reference-1]) {
 				continue
 			}
 		}
@@ -126,8 +138,8 @@ func findBestRows[T float64 | string](bestRows, groups []uint32, values []T, isM
 			if isMaximum {
 				low, high = high, low
 			}
-			// NaN, the only value that differs from itself, is the greatest.
-			if isLess := low < high || high != high && low == low; !isLess { //nolint:gocritic // Tests for NaN.
+			// NaN, the only value that differs from itself, is the greatest. Of 0 and -0, the last counts.
+			if isAtMost := low <= high || high != high; !isAtMost { //nolint:gocritic // Tests for NaN.
 				continue
 			}
 		}

@@ -210,20 +210,24 @@ func (a *exactSum) getMemorySize() int64 {
 	return int64(8*(cap(a.sums)+cap(a.carries)) + int(unsafe.Sizeof(types.Numeric{}))*cap(a.numerics))
 }
 
-// floatSum adds floats in double precision.
+// floatSum rounds each addition to resultType.
 type floatSum struct {
 	withoutInts
 	resultType types.Type
 	sums       []float64
 }
 
-func (a *floatSum) resize(groupCount int) { a.sums = extend(a.sums, groupCount, 0) }
+// resize starts each sum at -0, which unlike 0 changes no addend.
+func (a *floatSum) resize(groupCount int) { a.sums = extend(a.sums, groupCount, math.Copysign(0, -1)) }
 
 func (a *floatSum) add(groups []uint32, inputs []*vector.Vector, _ []int64) error {
-	sums := a.sums
+	sums, isSingle := a.sums, a.resultType.Kind == types.KindFloat4
 	for row, value := range inputs[0].Floats[:len(groups)] {
 		state := &sums[groups[row]]
 		sum := *state + value
+		if isSingle {
+			sum = float64(float32(*state) + float32(value))
+		}
 		if math.Abs(sum) > math.MaxFloat64 && !math.IsInf(*state, 0) && !math.IsInf(value, 0) {
 			return newFloatOverflowError()
 		}
@@ -237,13 +241,7 @@ func newFloatOverflowError() error {
 }
 
 func (a *floatSum) getResult(group int, _ int64) (types.Datum, error) {
-	sum := a.sums[group]
-	if a.resultType.Kind == types.KindFloat4 {
-		if sum = float64(float32(sum)); math.IsInf(sum, 0) && !math.IsInf(a.sums[group], 0) {
-			return types.Null, newFloatOverflowError()
-		}
-	}
-	return types.NewFloat(sum), nil
+	return types.NewFloat(a.sums[group]), nil
 }
 
 func (a *floatSum) getMemorySize() int64 { return 8 * int64(cap(a.sums)) }
@@ -283,7 +281,7 @@ func (a *average) getResult(group int, count int64) (types.Datum, error) {
 	}
 	switch a.resultType.Class() {
 	case types.ClassFloat:
-		return types.NewFloat(sum.Float() / float64(count)), nil
+		return types.NewFloat((sum.Float() + 0) / float64(count)), nil // The mean of -0 is 0.
 	case types.ClassNumeric:
 		quotient, err := sum.Numeric().Divide(types.NumericFromInt(count))
 		return types.NewNumeric(quotient), err

@@ -43,6 +43,8 @@ type call struct {
 	values     []*vector.Vector
 	// aggregator is nil for a window function.
 	aggregator *aggregate.FrameAggregator
+	// firstTileRow is the row at which ntile starts to count: the first with an argument that is not NULL.
+	firstTileRow int
 	// ranges is the buffer of listFrameRanges.
 	ranges []aggregate.RowRange
 }
@@ -58,10 +60,10 @@ func NewEvaluator(ctx context.Context, window *plan.Window, environment *expr.En
 		} else {
 			c.arguments = expr.CompileAll(c.Arguments, environment)
 		}
-		if err := c.start.initialize(c.Frame.Unit, c.Frame.Start, false, environment); err != nil {
+		if err := c.start.initialize(window, c.Frame.Unit, c.Frame.Start, false, environment); err != nil {
 			return nil, err
 		}
-		if err := c.end.initialize(c.Frame.Unit, c.Frame.End, true, environment); err != nil {
+		if err := c.end.initialize(window, c.Frame.Unit, c.Frame.End, true, environment); err != nil {
 			return nil, err
 		}
 	}
@@ -143,7 +145,10 @@ func (c *call) compute(p *partition, row, group int) (types.Datum, error) {
 	case plan.CumeDist:
 		return types.NewFloat(float64(p.groupStarts[group+1]) / float64(rowCount)), nil
 	case plan.Ntile:
-		return computeTile(c.values[0].Get(0), row, rowCount)
+		if row == 0 || c.values[0].Get(c.firstTileRow).IsNull() {
+			c.firstTileRow = row
+		}
+		return computeTile(c.values[0].Get(c.firstTileRow), row-c.firstTileRow, rowCount)
 	case plan.Lag:
 		return c.getNeighbor(row, -1), nil
 	case plan.Lead:

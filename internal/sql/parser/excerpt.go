@@ -193,6 +193,14 @@ func IsSameTree(a, b *pg.Node) bool {
 	return proto.Equal(a, b)
 }
 
+// EncodeTree returns a map key that is equal for trees that differ only in their locations.
+func EncodeTree(root proto.Message) (string, error) {
+	root = proto.Clone(root)
+	visitLocations(root, protoreflect.Message.Clear)
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(root)
+	return string(encoded), err
+}
+
 // visitLocations calls visit for each location field of the tree at root.
 func visitLocations(root proto.Message, visit func(protoreflect.Message, protoreflect.FieldDescriptor)) {
 	message := root.ProtoReflect()

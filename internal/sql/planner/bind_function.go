@@ -38,7 +38,7 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 		return b.bindExpandArray(s, call)
 	}
 	name := getBuiltinName(call.Funcname)
-	if s = s.allowRowArgument(name, call); name == "row_to_json" && s.findWholeRow(s.jsonRow.GetColumnRef()) != nil {
+	if s = s.allowRowArgument(name, call); name == "row_to_json" && s.hasJSONRow() {
 		name = "to_json"
 	}
 	switch {
@@ -96,6 +96,9 @@ func orderNamedArguments(name string, arguments []*pg.Node) []*pg.Node {
 // callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
 func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 	result := must(b.resolver.Call(name, arguments...))
+	if result.Function != nil && result.Function.Volatility == expr.Volatile {
+		b.volatileCallCount++
+	}
 	b.changesSettings = b.changesSettings || name == "set_config"
 	if (name == "array_lower" || name == "array_upper") && arguments[0].Type == types.Int2Vector {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
@@ -206,6 +209,9 @@ func isArrayAggregate(name string) bool {
 func (b *binder) bindArrayAggregate(s *scope, name string, call *pg.FuncCall) *expr.Expr {
 	b.chargeExpansion(proto.Size(call))
 	rejectIf(call.AggDistinct && len(call.Args) > 1, "DISTINCT in "+name)
+	if name == "json_agg" && s.hasJSONRow() {
+		name = expr.RowsJSON
+	}
 	s = new(*s)
 	s.sharedClauses = map[*pg.Node]*expr.Expr{}
 	return must(b.resolver.CallInternal(name, mapSlice(call.Args, func(argument *pg.Node) *expr.Expr {

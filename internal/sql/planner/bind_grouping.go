@@ -7,6 +7,7 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
+	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -25,6 +26,9 @@ type grouping struct {
 	groupKeys, keyColumns []*expr.Expr
 	// groupingSets has one element without ROLLUP, CUBE or GROUPING SETS.
 	groupingSets []groupingSet
+	// hasSets is set with ROLLUP, CUBE or GROUPING SETS. keyOutputs then holds the indexes of the outputs that they refer to.
+	hasSets    bool
+	keyOutputs []int
 	// callColumns holds the result column of each of calls.
 	calls       []plan.AggregateCall
 	callColumns []*expr.Expr
@@ -53,6 +57,7 @@ func crossSets(left, right []groupingSet) []groupingSet {
 func (b *binder) bindGroupBy(s *scope, outputs []namedValue, statement *pg.SelectStmt) {
 	state := s.query
 	state.isGrouped = state.isGrouped || len(statement.GroupClause) > 0
+	state.hasSets = slices.ContainsFunc(statement.GroupClause, func(item *pg.Node) bool { return item.GetGroupingSet() != nil })
 	state.groupingSets = b.bindGroupingList(s, outputs, statement.GroupClause)
 	if statement.GroupDistinct {
 		slices.SortFunc(state.groupingSets, slices.Compare)
@@ -98,23 +103,52 @@ func (b *binder) bindGroupingItem(s *scope, outputs []namedValue, item *pg.Node)
 // input column takes precedence over an output column of the same name.
 func (b *binder) bindGroupKey(s *scope, outputs []namedValue, item *pg.Node) int {
 	state := s.query
+	namedOutputs := outputs
 	if findColumn(s.columns, getBareName(item)) != nil {
-		outputs = nil
+		namedOutputs = nil
 	}
-	key := b.bindOutputReference(s, outputs, item)
+	key := b.bindOutputReference(s, namedOutputs, item)
 	switch used := b.collectInputColumns(key); {
 	case used.Intersects(logical.CollectColumns(slices.Concat(state.callColumns, state.maskColumns)...)):
 		fail(sqlerror.GroupingError, "aggregate functions are not allowed in GROUP BY")
 	case slices.ContainsFunc(state.windows, func(w window) bool { return used.Intersects(logical.CollectColumns(w.columns...)) }):
 		fail(sqlerror.WindowingError, "window functions are not allowed in GROUP BY")
 	default:
-		rejectIf(slices.ContainsFunc(state.setFunctions, func(function *logical.Node) bool { return used.Intersects(function.Outputs) }), "a set-returning function in GROUP BY")
+		rejectIf(b.usesSetFunction(state.setFunctions, key), "a set-returning function in GROUP BY")
 	}
-	if index := slices.IndexFunc(state.groupKeys, key.Equal); index >= 0 {
+	if state.hasSets {
+		key = b.identifyOutputKey(state, outputs, findOutput(s, namedOutputs, item), key)
+	}
+	if index := state.findKey(key); index >= 0 {
 		return index
 	}
 	state.groupKeys = append(state.groupKeys, key)
 	return len(state.groupKeys) - 1
+}
+
+// identifyOutputKey returns the grouping expression for outputs[index], or if index is -1 for the first output that equals
+// key. Grouping sets replace each output with NULL on its own, so one that equals the key of another becomes a copy.
+func (b *binder) identifyOutputKey(state *queryState, outputs []namedValue, index int, key *expr.Expr) *expr.Expr {
+	if index < 0 {
+		if index = slices.IndexFunc(listValues(outputs), key.Equal); index < 0 {
+			return key
+		}
+	}
+	if !slices.Contains(state.keyOutputs, index) {
+		if state.keyOutputs = append(state.keyOutputs, index); state.findKey(key) >= 0 {
+			outputs[index].value = b.deferColumn(key.Type, deferredColumn{value: key})
+		}
+	}
+	return outputs[index].value
+}
+
+// findKey returns the index of the grouping expression e, or -1. A constant key stands only
+// for the output that GROUP BY refers to, and not for other constants with its value.
+func (g *grouping) findKey(e *expr.Expr) int {
+	if e.Kind == expr.KindConstant {
+		return slices.Index(g.groupKeys, e)
+	}
+	return slices.IndexFunc(g.groupKeys, e.Equal)
 }
 
 // findAggregatingQuery returns the query that an aggregate over inputs belongs to:
@@ -179,7 +213,7 @@ func (b *binder) projectGroupKeys(state *queryState, input *logical.Node) *logic
 // aggregates, to one over the grouping keys and the aggregates.
 func (b *binder) rewriteOverGroups(state *queryState, e *expr.Expr) *expr.Expr {
 	return e.Rewrite(func(node *expr.Expr) *expr.Expr {
-		if index := slices.IndexFunc(state.groupKeys, node.Equal); index >= 0 && node.Kind != expr.KindConstant {
+		if index := state.findKey(node); index >= 0 {
 			b.copyOrigin(state.keyColumns[index], node)
 			return state.keyColumns[index]
 		}
@@ -217,13 +251,23 @@ func (q *queryState) requireGrouped(column *expr.Expr) {
 		if name = entry.columns[index].name; entry.name != "" {
 			name = entry.name + "." + name
 		}
-		if entry.table != nil && !slices.ContainsFunc(entry.table.PrimaryKey, func(ordinal int) bool { return !q.isInEverySet(entry.columns[ordinal].value) }) {
+		if entry.table != nil && !slices.ContainsFunc(getDeclaredKey(entry.table), func(ordinal int) bool { return !q.isInEverySet(entry.columns[ordinal].value) }) {
 			q.groupingSets = crossSets(q.groupingSets, []groupingSet{{len(q.groupKeys)}})
 			q.groupKeys, q.keyColumns = append(q.groupKeys, column), append(q.keyColumns, column)
 			return
 		}
 	}
 	fail(sqlerror.GroupingError, "column %q must appear in the GROUP BY clause or be used in an aggregate function", name)
+}
+
+// getDeclaredKey returns the ordinals of the PRIMARY KEY constraint, which ALTER TABLE adds as an index.
+func getDeclaredKey(table *schema.Table) []int {
+	for _, index := range table.Indexes {
+		if index.Origin == schema.OriginPrimaryKey && !index.IsBuilding {
+			return index.Columns
+		}
+	}
+	return table.PrimaryKey
 }
 
 func (g *grouping) isInEverySet(key *expr.Expr) bool {

@@ -52,7 +52,7 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 			result.outputs = result.root.Defined
 		}
 	default:
-		selected := b.bindSelect(outer, query)
+		selected := b.projectStatefulCalls(b.bindSelect(outer, query))
 		ordinals = getOrdinals(len(selected.columns))
 		values := listValues(selected.columns)
 		for i, value := range values {

@@ -38,8 +38,8 @@ func (b *binder) bindJoin(outer *scope, preceding namespace, join *pg.JoinExpr) 
 		value := must(values, err)[0]
 		if keepsLeft && keepsRight {
 			value = must(b.resolver.Coalesce(values...))
-		} else if keepsRight {
-			value = values[1]
+		} else if keepsRight || (!keepsLeft && value != leftValue && values[1] == rightValue) {
+			value = values[1] // An inner join prefers the column that needs no conversion.
 		}
 		merged = append(merged, namedValue{name: name, value: value})
 		condition = expr.NewAnd(condition, must(b.resolver.Operator("=", leftValue, rightValue)))

@@ -48,7 +48,7 @@ func (b *binder) bindRangeFunction(s *scope, item *pg.RangeFunction) source {
 	if item.Ordinality {
 		query.columns = append(query.columns, namedValue{name: "ordinality", value: position})
 	}
-	return b.newSource(query, rangeEntry{name: name}, item.Alias)
+	return b.newSource(query, rangeEntry{name: name, isScalar: len(query.columns) == 1 && !returnsRecords}, item.Alias)
 }
 
 // bindFunctionRows returns the results of the call node, and their positions if hasOrdinality is set.

@@ -42,11 +42,20 @@ func (s *scope) findWholeRow(reference *pg.ColumnRef) *rangeEntry {
 	}
 }
 
+// hasJSONRow reports whether the argument of the enclosing JSON function is a row.
+func (s *scope) hasJSONRow() bool {
+	entry := s.findWholeRow(s.jsonRow.GetColumnRef())
+	return entry != nil && !entry.isScalar
+}
+
 // bindColumnReference binds node, a column or a whole row.
 func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 	entry := s.findWholeRow(node.GetColumnRef())
 	if entry == nil {
 		return s.resolveColumn(node.GetColumnRef())
+	}
+	if entry.isScalar {
+		return entry.columns[0].value
 	}
 	if node == s.countedRow {
 		return b.bindCountedRow(entry)
@@ -54,8 +63,13 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 	rejectIf(node != s.jsonRow, "a whole-row reference")
 	rejectIf(entry.isNullable, "a whole-row reference to the nullable side of an outer join")
 	var arguments []*expr.Expr
-	for _, column := range slices.DeleteFunc(slices.Clone(entry.columns), func(column namedValue) bool { return column.isHidden }) {
-		arguments = append(arguments, expr.NewConstant(types.NewString(column.name), types.Text), column.value)
+	for i, column := range entry.columns {
+		if entry.fieldNames != nil {
+			column.name = entry.fieldNames[i]
+		}
+		if !column.isHidden {
+			arguments = append(arguments, expr.NewConstant(types.NewString(column.name), types.Text), column.value)
+		}
 	}
 	return must(b.resolver.CallInternal(expr.RowJSON, arguments...))
 }

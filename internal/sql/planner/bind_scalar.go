@@ -87,7 +87,7 @@ func (b *binder) dispatchExpression(s *scope, node *pg.Node) *expr.Expr {
 	case *pg.Node_GroupingFunc:
 		return b.bindGroupingFunction(s, n.GroupingFunc)
 	case *pg.Node_SubLink:
-		return b.bindSubquery(s, n.SubLink)
+		return b.bindSharedSubquery(s, n.SubLink)
 	case *pg.Node_AArrayExpr:
 		return must(b.resolver.Array(types.Unknown, b.bindExpressions(s, n.AArrayExpr.Elements)...))
 	case *pg.Node_AIndirection:
@@ -252,7 +252,7 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 			position := must(b.resolver.Operator("+", b.bindArrayIndex(s, indices.Uidx, 0), newInteger(1)))
 			value = must(b.resolver.Call("subscript", value, position))
 		case value.Type == types.JSONB && !indices.IsSlice:
-			value = must(b.resolver.Operator("->", value, b.bindExpression(s, indices.Uidx)))
+			value = must(b.resolver.Call("jsonb_extract_path", value, b.bindJSONSubscript(s, indices.Uidx)))
 		case value.Type.IsArray:
 			rejectIf(len(node.Indirection) > 1, "a multidimensional array")
 			arguments := []*expr.Expr{value}
@@ -265,6 +265,15 @@ func (b *binder) bindSubscript(s *scope, node *pg.A_Indirection) *expr.Expr {
 		}
 	}
 	return value
+}
+
+// bindJSONSubscript binds an integer or a string as a step of a path, which applies to both arrays and objects.
+func (b *binder) bindJSONSubscript(s *scope, node *pg.Node) *expr.Expr {
+	step := b.bindTyped(s, node)
+	if !expr.CanCast(step.Type, types.Int4, expr.Implicit) && !expr.CanCast(step.Type, types.Text, expr.Implicit) {
+		fail(sqlerror.DatatypeMismatch, "a jsonb subscript must be of type integer or text, not %s", step.Type)
+	}
+	return must(b.resolver.Coerce(step, types.Text, expr.Explicit))
 }
 
 // bindArrayIndex binds a subscript, or returns fallback for the omitted bound of a slice.

@@ -29,10 +29,24 @@ func (b *binder) projectRelation(query relation) relation {
 	return relation{node, replaceValues(query.columns, columns)}
 }
 
+// projectStatefulCalls is projectRelation for only the columns with stateful calls.
+func (b *binder) projectStatefulCalls(query relation) relation {
+	values := listValues(query.columns)
+	node, columns := b.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !value.HasStatefulCall() }))
+	for i, value := range values {
+		if value.HasStatefulCall() {
+			values[i], columns = columns[0], columns[1:]
+		}
+	}
+	return relation{node, replaceValues(query.columns, values)}
+}
+
 // queryState collects what the expressions of one SELECT need from the nodes
 // between its FROM clause and its select list.
 type queryState struct {
 	from source
+	// sharedSubqueries is nil without GROUP BY and DISTINCT.
+	sharedSubqueries map[subqueryKey]sharedSubquery
 	grouping
 	windowing
 	// setFunctions holds the set-returning functions of the select list, which are joined laterally to its rows.
@@ -45,8 +59,8 @@ type selection struct {
 	sortKeys   []plan.SortKey
 	distinctOn []*expr.Expr
 	isDistinct bool
-	// positions holds the row numbers of the set-returning functions, which break the ties of sortKeys.
-	positions []*expr.Expr
+	// setFunctions holds the set-returning functions of the select list, which node does not include yet.
+	setFunctions []*logical.Node
 }
 
 // mapExpressions rewrites the expressions of s, but not its node.
@@ -92,11 +106,18 @@ func (b *binder) bindResultOrder(outer *scope, query relation, sortClause []*pg.
 func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection {
 	state := s.query
 	const allFeatures = subqueries | aggregates | windowFunctions | setFunctions
+	if len(statement.GroupClause)+len(statement.DistinctClause) > 0 {
+		state.sharedSubqueries = map[subqueryKey]sharedSubquery{}
+	}
 	b.defineWindows(s, statement.WindowClause)
 	var result selection
 	result.columns = b.bindTargets(s.enterClause("SELECT", allFeatures), statement.TargetList)
+	if len(statement.SortClause)+len(statement.DistinctClause)+len(statement.GroupClause) > 0 {
+		separateVolatileOutputs(result.columns)
+	}
 	result.node = b.addFilter(state.from.node, b.bindCondition(s.enterClause("WHERE", subqueries), "WHERE", statement.WhereClause))
 	having := b.bindCondition(s.enterClause("HAVING", subqueries|aggregates), "HAVING", statement.HavingClause)
+	b.bindGroupBy(s.enterClause("GROUP BY", subqueries), result.columns, statement)
 	result.sortKeys = b.bindSortKeys(statement.SortClause, func(node *pg.Node) *expr.Expr {
 		return b.bindOutputReference(s.enterClause("ORDER BY", allFeatures), result.columns, node)
 	})
@@ -107,7 +128,6 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 			result.distinctOn = append(result.distinctOn, b.bindOutputReference(s.enterClause("DISTINCT ON", allFeatures), result.columns, node))
 		}
 	}
-	b.bindGroupBy(s.enterClause("GROUP BY", subqueries), result.columns, statement)
 
 	rewrite := logical.Rewriter(func(e *expr.Expr) *expr.Expr { return e })
 	if state.isGrouped = state.isGrouped || having != nil; state.isGrouped {
@@ -116,6 +136,11 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 		// Rewriting may add columns that depend on a grouped primary key, so it comes first.
 		having = rewrite.Apply(having)
 		result.mapExpressions(rewrite)
+		for _, call := range state.calls {
+			if call.Function.IsOrderedSet() {
+				rewrite.ApplyAll(call.Arguments[:len(call.Arguments)-1]) // The direct arguments must be grouped.
+			}
+		}
 	}
 	for i, window := range state.windows {
 		state.windows[i].operator = window.operator.MapExpressions(rewrite).(logical.Window)
@@ -130,12 +155,22 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 	for _, window := range state.windows {
 		result.node = b.addNode(window.operator, window.columns, result.node)
 	}
-	if len(state.setFunctions) > 0 {
-		functions, _ := zipSetFunctions(state.setFunctions)
-		result.node = logical.NewJoin(plan.InnerJoin, b.attachDeferred(result.node, functions.Outer), functions)
-	}
-	result.positions = mapSlice(state.setFunctions, func(function *logical.Node) *expr.Expr { return function.Defined[1] })
+	result.setFunctions = state.setFunctions
 	return result
+}
+
+// separateVolatileOutputs gives each repetition of a volatile output its own Index, which only Equal reads. Sorting
+// and grouping would otherwise take it for the first one, and evaluate both once.
+func separateVolatileOutputs(outputs []namedValue) {
+	var seen []*expr.Expr
+	for i, value := range listValues(outputs) {
+		if slices.ContainsFunc(seen, value.Equal) {
+			outputs[i].value = new(*value)
+			outputs[i].value.Index = i
+		} else if value.IsVolatile() {
+			seen = append(seen, value)
+		}
+	}
 }
 
 // bindTargets binds a select list or a RETURNING list.
@@ -168,6 +203,21 @@ func getBareName(node *pg.Node) string {
 // type, that output becomes text.
 func (b *binder) bindOutputReference(s *scope, outputs []namedValue, node *pg.Node) *expr.Expr {
 	b.current = node
+	index := findOutput(s, outputs, node)
+	var value *expr.Expr
+	if index < 0 {
+		value = b.bindTyped(s, node)
+	} else {
+		value = b.resolveUnknown(outputs[index].value)
+		outputs[index].value = value
+	}
+	requireComparable(value)
+	b.current = nil
+	return value
+}
+
+// findOutput returns the index of the one of outputs whose name or position node is, or -1.
+func findOutput(s *scope, outputs []namedValue, node *pg.Node) int {
 	index := -1
 	if literal := node.GetAConst(); literal != nil {
 		if literal.GetIval() == nil {
@@ -185,16 +235,7 @@ func (b *binder) bindOutputReference(s *scope, outputs []namedValue, node *pg.No
 			index = i
 		}
 	}
-	var value *expr.Expr
-	if index < 0 {
-		value = b.bindTyped(s, node)
-	} else {
-		value = b.resolveUnknown(outputs[index].value)
-		outputs[index].value = value
-	}
-	requireComparable(value)
-	b.current = nil
-	return value
+	return index
 }
 
 // requireComparable rejects values that cannot be sorted or grouped.
@@ -251,6 +292,11 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 	}
 	s.checkDistinctOrder()
 	keys := slices.Concat(listSortExpressions(s.sortKeys), s.distinctOn)
+	// As in PostgreSQL, a sorted DISTINCT ON selects its rows before the set-returning functions that no key needs.
+	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.usesSetFunction(s.setFunctions, keys...)
+	if !expandsLast {
+		s.node = b.joinSetFunctions(s.node, s.setFunctions)
+	}
 	var keyColumns []*expr.Expr
 	s.node, keyColumns = b.project(s.node, keys)
 	s.mapExpressions(func(e *expr.Expr) *expr.Expr {
@@ -264,17 +310,25 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 		s.relation = b.projectRelation(s.relation)
 		s.node = removeDuplicates(s.node, listValues(s.columns))
 	}
+	if expandsLast {
+		sorted := logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
+		s.node = b.joinSetFunctions(logical.New(logical.Distinct{Keys: s.distinctOn}, nil, sorted), s.setFunctions)
+		s.distinctOn = nil
+	}
 	tieKeys := s.sortKeys
 	if len(s.sortKeys) > 0 {
-		for _, position := range s.positions {
+		for _, function := range s.setFunctions {
 			if !s.isDistinct {
-				s.sortKeys = append(s.sortKeys, plan.SortKey{Expr: position})
+				s.sortKeys = append(s.sortKeys, plan.SortKey{Expr: function.Defined[1]}) // The position breaks ties.
 			}
 		}
 		s.node = logical.New(logical.Sort{Keys: s.sortKeys}, nil, s.node)
 	}
 	if len(s.distinctOn) > 0 {
 		s.node = logical.New(logical.Distinct{Keys: s.distinctOn}, nil, s.node)
+	}
+	if statement.LimitOffset != nil && statement.LimitOption != pg.LimitOption_LIMIT_OPTION_WITH_TIES {
+		s.relation = b.projectStatefulCalls(s.relation) // The skipped rows have their side effects too.
 	}
 	s.node = b.addLimit(outer, s.node, statement, tieKeys)
 	return s.relation

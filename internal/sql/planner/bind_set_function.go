@@ -15,6 +15,8 @@ import (
 func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *logical.Node {
 	rejectIf(!s.allows(setFunctions), "a set-returning function in "+s.clause.name)
 	node := b.bindTableFunction(s.enterClause("the arguments of another", s.clause.allows&^setFunctions), call, true)
+	// An argument without columns would be evaluated once for all rows.
+	node = logical.New(node.Operator.MapExpressions(b.deferVolatile), node.Defined)
 	current := node.Operator.(logical.TableFunction)
 	for _, earlier := range s.query.setFunctions {
 		function := earlier.Operator.(logical.TableFunction)
@@ -24,6 +26,21 @@ func (b *binder) bindSetFunction(s *scope, call *pg.FuncCall) *logical.Node {
 	}
 	s.query.setFunctions = append(s.query.setFunctions, node)
 	return node
+}
+
+// usesSetFunction reports whether any of expressions needs the result of one of functions.
+func (b *binder) usesSetFunction(functions []*logical.Node, expressions ...*expr.Expr) bool {
+	used := b.collectInputColumns(expressions...)
+	return slices.ContainsFunc(functions, func(function *logical.Node) bool { return used.Intersects(function.Outputs) })
+}
+
+// joinSetFunctions expands each row of input by the results of functions, which may be empty.
+func (b *binder) joinSetFunctions(input *logical.Node, functions []*logical.Node) *logical.Node {
+	if len(functions) == 0 {
+		return input
+	}
+	zipped, _ := zipSetFunctions(functions)
+	return logical.NewJoin(plan.InnerJoin, b.attachDeferred(input, zipped.Outer), zipped)
 }
 
 // zipSetFunctions joins the results of functions by position, and pads the shorter ones with NULL.

@@ -168,19 +168,19 @@ func (b *binder) bindFrame(s *scope, definition *pg.WindowDef, orderBy []plan.So
 			bound.Kind = plan.BoundFollowing
 		}
 		if offset != nil && frame.Unit == plan.FrameRange {
-			bound.Offset = b.bindRangeOffset(s, offset, bound.Kind, orderBy)
+			bound.Offset = b.bindRangeOffset(s, offset, orderBy)
 		} else {
 			bound.Offset = b.bindRowCount(s, offset)
-			rejectIf(b.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
 		}
+		rejectIf(b.hasDeferredColumn(logical.CollectColumns(bound.Offset)), "a correlated subquery in a window frame")
 		return bound
 	}
 	frame.Start, frame.End = bindBound(options, definition.StartOffset), bindBound(options>>1, definition.EndOffset)
 	return frame
 }
 
-// bindRangeOffset returns the value of the sort key at a bound of a RANGE frame.
-func (b *binder) bindRangeOffset(s *scope, node *pg.Node, kind plan.BoundKind, orderBy []plan.SortKey) *expr.Expr {
+// bindRangeOffset binds the offset of a RANGE frame, and converts the sort key to a type that it can be added to.
+func (b *binder) bindRangeOffset(s *scope, node *pg.Node, orderBy []plan.SortKey) *expr.Expr {
 	if len(orderBy) != 1 {
 		fail(sqlerror.WindowingError, "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column")
 	}
@@ -201,17 +201,7 @@ func (b *binder) bindRangeOffset(s *scope, node *pg.Node, kind plan.BoundKind, o
 			"RANGE with an offset for a column of type "+keyType.String())
 	}
 	key.Expr = must(b.resolver.Coerce(key.Expr, keyType, expr.Implicit))
-	offset := must(b.resolver.Coerce(b.bindExpression(s, node), offsetType, expr.Implicit))
-	if offset.Kind == expr.KindConstant {
-		if offset.Value.IsNull() {
-			fail(sqlerror.NullValueNotAllowed, "frame offset must not be null")
-		}
-		if types.Compare(offset.Value, must(types.ParseText(offsetType, "0", nil))) < 0 {
-			fail(sqlerror.InvalidPrecedingOrFollowingSize, "invalid preceding or following size in window function")
-		}
-	}
-	if (kind == plan.BoundFollowing) == key.IsDescending {
-		return must(b.resolver.Operator("-", key.Expr, offset))
-	}
-	return must(b.resolver.Operator("+", key.Expr, offset))
+	offset := b.bindExpression(s, node)
+	rejectIf(!expr.CanCast(offset.Type, offsetType, expr.Implicit), "a RANGE offset of type "+offset.Type.String()+" for a column of type "+keyType.String())
+	return must(b.resolver.Coerce(offset, offsetType, expr.Implicit))
 }

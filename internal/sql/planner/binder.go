@@ -52,6 +52,7 @@ type binder struct {
 	hidesRows, addsBarriers bool
 	expansionSize           int
 	relationCount           int
+	volatileCallCount       int
 	subscriptDepth          int
 }
 

@@ -28,6 +28,10 @@ type rangeEntry struct {
 	columns          []namedValue
 	// table is set for a stored table. columns then has one element for each ordinal.
 	table *schema.Table
+	// fieldNames is set for a catalog relation, whose whole row ignores the aliases of columns.
+	fieldNames []string
+	// isScalar is set for a function with one column, whose whole row is that column.
+	isScalar bool
 	// isNullable is set on the nullable side of an outer join.
 	isNullable bool
 }
@@ -203,6 +207,9 @@ func renameColumns(tableName string, columns []namedValue, aliases []string) []n
 
 // newNamespace returns the names of one FROM item after applying alias, which may be nil.
 func newNamespace(entry rangeEntry, alias *pg.Alias) namespace {
+	if entry.schemaName != "" {
+		entry.fieldNames = mapSlice(entry.columns, func(column namedValue) string { return column.name })
+	}
 	if alias != nil {
 		entry.schemaName, entry.name = "", alias.Aliasname
 		entry.columns = renameColumns(entry.name, entry.columns, parser.ListNames(alias.Colnames))

@@ -39,3 +39,9 @@ func TestSubscriptsCountAsNesting(t *testing.T) {
 	query := statement{sql: "SELECT ('[]'::jsonb)" + strings.Repeat("[0]", parser.MaxDepth+1)}
 	require.Equal(t, "error "+string(sqlerror.StatementTooComplex), newMemoryEngine(1).execute(t.Context(), query).format(false))
 }
+
+func TestGroupingByAddedPrimaryKey(t *testing.T) { compareOnCluster(t, "added_primary_key") }
+
+func TestNullifKeepsSkippedLocalTime(t *testing.T) { compareOnCluster(t, "nullif") }
+
+func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t, "stateful_calls") }

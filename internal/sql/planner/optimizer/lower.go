@@ -95,7 +95,7 @@ func newProject(input *plan.Node, values []*expr.Expr) *plan.Node {
 				return definition
 			})
 		}).ApplyAll(values)
-		if canMerge {
+		if canMerge && keepsStatefulCalls(input.Expressions, merged) {
 			return plan.NewProject(input.Inputs[0], merged)
 		}
 	}
@@ -261,7 +261,7 @@ func selectElements[T any](items []T, indexes []int) []T {
 func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r request) stream {
 	for i, value := range project.Values {
 		// A function of the session, such as nextval, may have a side effect.
-		if value.IsVolatile() && !value.IsSerializable() {
+		if value.HasStatefulCall() {
 			r = r.withColumns(logical.CollectColumns(node.Defined[i]))
 		}
 	}
@@ -282,6 +282,9 @@ func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r r
 const minParallelGroupCount = 1000
 
 func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregate, r request) stream {
+	if hasStatefulCall(node) {
+		r = r.withColumns(node.Outputs)
+	}
 	indexes, defined := selectColumns(node.Defined, r.columns)
 	aggregate.Calls = selectElements(aggregate.Calls, indexes)
 	layout := slices.Concat(aggregate.GroupBy, defined)

@@ -1,0 +1,61 @@
+package optimizer
+
+import (
+	"slices"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sql/planner/logical"
+)
+
+// hasStatefulCall reports whether the subtree node must run even if none of its columns is used.
+func hasStatefulCall(node *logical.Node) (isFound bool) {
+	if !node.IsVolatile {
+		return false
+	}
+	node.Operator.MapExpressions(func(e *expr.Expr) *expr.Expr {
+		isFound = isFound || e.HasStatefulCall()
+		return e
+	})
+	return isFound || slices.ContainsFunc(node.Inputs, hasStatefulCall)
+}
+
+func listStatefulCalls(expressions []*expr.Expr) (calls []*expr.Expr) {
+	for _, e := range expressions {
+		e.Walk(func(node *expr.Expr) bool {
+			if node.IsStatefulCall() {
+				calls = append(calls, node)
+			}
+			return true
+		})
+	}
+	return calls
+}
+
+// keepsStatefulCalls reports whether merged starts with all stateful calls of inner, in their order.
+func keepsStatefulCalls(inner, merged []*expr.Expr) bool {
+	innerCalls, mergedCalls := listStatefulCalls(inner), listStatefulCalls(merged)
+	return len(mergedCalls) >= len(innerCalls) && slices.Equal(innerCalls, mergedCalls[:len(innerCalls)])
+}
+
+// areIndependent reports whether calls only take the next values of different sequences.
+func areIndependent(calls []*expr.Expr) bool {
+	for i, call := range calls {
+		if call.Function.Name != "nextval" || slices.ContainsFunc(calls[:i], call.Equal) {
+			return len(calls) == 1
+		}
+	}
+	return true
+}
+
+// markRowByRow sets IsRowByRow in the new plan node wherever evaluation by batch would change the
+// order or the number of stateful calls. laterCalls and isLimited describe the operators above node.
+func markRowByRow(node *plan.Node, laterCalls []*expr.Expr, isLimited bool) {
+	if calls := listStatefulCalls(node.ListExpressions()); len(calls) > 0 {
+		laterCalls = slices.Concat(calls, laterCalls)
+		node.IsRowByRow = isLimited || !areIndependent(laterCalls)
+	}
+	for _, input := range node.Inputs {
+		markRowByRow(input, laterCalls, isLimited || node.Kind == plan.KindLimit)
+	}
+}
