@@ -38,7 +38,7 @@ func (r *stageRun) findBoundaries(node *plan.Node) (boundaries []types.Datum, er
 			continue
 		}
 		scan := node.Inputs[leaf.Index+1].FindScan()
-		spans, err := r.evaluateRanges(scan)
+		spans, _, err := r.evaluateRanges(scan)
 		if err != nil {
 			return nil, err
 		}

@@ -160,7 +160,7 @@ func TestWindowFunctions(t *testing.T) {
 		{"sum", list{value}, &plan.Frame{}, "10; 10; 10; 10; 10; 7"},
 		{"sum", list{value}, &plan.Frame{Unit: plan.FrameRows, Start: preceding(newInt(2)), End: preceding(newInt(1))}, "NULL; 1; 3; 4; 7; NULL"},
 		{"count", nil, &plan.Frame{Unit: plan.FrameGroups, Start: following(newInt(1))}, "4; 2; 2; 1; 0; 0"},
-		{"count", nil, &plan.Frame{Start: preceding(newOperator("-", value, two)), End: following(newOperator("+", value, two))}, "3; 3; 3; 1; 1; 1"},
+		{"count", nil, &plan.Frame{Start: preceding(newInt(2)), End: following(newInt(2))}, "3; 3; 3; 1; 1; 1"},
 	} {
 		call := requireValue(plan.ResolveWindowCall(new(expr.Resolver), testCase.name, testCase.arguments))
 		if testCase.frame != nil {

@@ -7,7 +7,6 @@ import (
 	"tessel/internal/plan"
 	"tessel/internal/rowcodec"
 	"tessel/internal/schema"
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -15,25 +14,26 @@ import (
 const maxPrefixCount = 1 << 20
 
 // evaluateRanges returns one span per key prefix of the scan's ranges. The spans
-// are unsorted and may overlap or be empty. For a Get, each starts at a full key.
-func (x *execution) evaluateRanges(scan *plan.Scan) ([]keys.Span, error) {
+// are unsorted and may overlap or be empty. For a Get, each starts at a full key if isExact.
+func (x *execution) evaluateRanges(scan *plan.Scan) (spans []keys.Span, isExact bool, err error) {
 	if len(scan.Ranges) == 0 {
-		return []keys.Span{keys.TableSpan(scan.Table.ID)}, nil
+		return []keys.Span{keys.TableSpan(scan.Table.ID)}, true, nil
 	}
-	var spans []keys.Span
+	isExact = true
 	for i := range scan.Ranges {
-		var err error
-		if spans, err = x.appendSpans(spans, scan.Table, &scan.Ranges[i]); err != nil {
-			return nil, err
+		var isRangeExact bool
+		if spans, isRangeExact, err = x.appendSpans(spans, scan.Table, &scan.Ranges[i]); err != nil {
+			return nil, false, err
 		}
+		isExact = isExact && isRangeExact
 	}
-	return spans, nil
+	return spans, isExact, nil
 }
 
-func (x *execution) appendSpans(spans []keys.Span, table *schema.Table, keyRange *plan.KeyRange) ([]keys.Span, error) {
+func (x *execution) appendSpans(spans []keys.Span, table *schema.Table, keyRange *plan.KeyRange) (_ []keys.Span, isExact bool, _ error) {
 	values, err := x.evaluateAll(slices.Concat(keyRange.Prefix, keyRange.Low, keyRange.High))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	keyTypes, prefixLength := table.ListTypes(table.PrimaryKey), len(keyRange.Prefix)
 	prefixes := []keys.Key{keys.TablePrefix(table.ID)}
@@ -42,9 +42,13 @@ func (x *execution) appendSpans(spans []keys.Span, table *schema.Table, keyRange
 		if keyRange.Prefix[i].Type.IsArray && !keyTypes[i].IsArray {
 			alternatives = value.Elements()
 		}
-		if prefixes, err = extendPrefixes(prefixes, keyTypes[i], alternatives); err != nil {
-			return nil, err
+		if min(len(prefixes), len(alternatives)) > 1 && len(prefixes)*len(alternatives) > maxPrefixCount {
+			for _, prefix := range prefixes {
+				spans = append(spans, keys.Span{Start: prefix, End: keys.PrefixEnd(prefix)})
+			}
+			return spans, false, nil
 		}
+		prefixes = extendPrefixes(prefixes, keyTypes[i], alternatives)
 	}
 	keyTypes, values = keyTypes[prefixLength:], values[prefixLength:]
 	low, isLowInclusive := encodeBound(keyTypes, values[:len(keyRange.Low)], keyRange.IsLowInclusive)
@@ -63,15 +67,11 @@ func (x *execution) appendSpans(spans []keys.Span, table *schema.Table, keyRange
 		}
 		spans = append(spans, span)
 	}
-	return spans, nil
+	return spans, true, nil
 }
 
 // extendPrefixes returns each prefix followed by each alternative that is not NULL.
-func extendPrefixes(prefixes []keys.Key, keyType types.Type, alternatives []types.Datum) ([]keys.Key, error) {
-	if count := len(prefixes) * len(alternatives); count > maxPrefixCount {
-		return nil, sqlerror.New(sqlerror.ProgramLimitExceeded,
-			"key conditions select %d key prefixes, the maximum is %d", count, maxPrefixCount)
-	}
+func extendPrefixes(prefixes []keys.Key, keyType types.Type, alternatives []types.Datum) []keys.Key {
 	var extended []keys.Key
 	for _, prefix := range prefixes {
 		for _, value := range alternatives {
@@ -80,7 +80,7 @@ func extendPrefixes(prefixes []keys.Key, keyType types.Type, alternatives []type
 			}
 		}
 	}
-	return extended, nil
+	return extended
 }
 
 // encodeBound returns the key suffix of a bound. A row comparison that reaches a

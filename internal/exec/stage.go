@@ -169,7 +169,7 @@ func (r *stageRun) fillFromOperator(input *exchangeInput, source *plan.Node) err
 }
 
 func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node) error {
-	spans, err := r.evaluateRanges(gather.FindScan())
+	spans, _, err := r.evaluateRanges(gather.FindScan())
 	if err != nil {
 		return err
 	}

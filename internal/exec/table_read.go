@@ -22,9 +22,14 @@ const bytesPerWorker = 512 << 10
 const maxGetSize, getShrinkFactor = 16 << 20, 16
 
 func (x *execution) runTableRead(node *plan.Node, out consumer) error {
-	spans, err := x.evaluateRanges(node.FindScan())
+	spans, isExact, err := x.evaluateRanges(node.FindScan())
 	if err != nil {
 		return err
+	}
+	if !isExact && node.Kind == plan.KindGet {
+		scan := *node.Scan
+		scan.IsOrdered = true
+		node = plan.NewGather(plan.NewScan(scan))
 	}
 	return x.readSpans(node, spans, out)
 }

@@ -15,7 +15,7 @@ type Scan struct {
 	// Filter is nil or a predicate whose column indexes are table ordinals. Its
 	// columns need not be in Columns.
 	Filter *expr.Expr `cbor:"3,keyasint,omitempty"`
-	// Ranges selects rows by primary key, exactly, so Filter need not repeat them.
+	// Ranges selects rows by primary key, exactly, so Filter need not repeat them unless one HasSeveralLists.
 	// They may overlap. Without ranges, the scan reads the whole table.
 	Ranges []KeyRange `cbor:"-"`
 	// IsOrdered returns the rows in primary key order, descending if IsReverse.
@@ -34,6 +34,17 @@ type KeyRange struct {
 	// does. An empty bound is no bound.
 	Low, High                       []*expr.Expr
 	IsLowInclusive, IsHighInclusive bool
+}
+
+// HasSeveralLists reports whether r is a product of arrays. If that is too large, a scan uses a shorter prefix.
+func (r KeyRange) HasSeveralLists() bool {
+	listCount := 0
+	for _, value := range r.Prefix {
+		if value.Type.IsArray {
+			listCount++
+		}
+	}
+	return listCount > 1
 }
 
 // Bound describes the rows of a scan that can still affect the result, as a top-N

@@ -26,6 +26,8 @@ type Error struct {
 	ConstraintName string `cbor:",omitempty"`
 	// Routine is the function of PostgreSQL that raises the error. It is set only where drivers depend on it.
 	Routine string `cbor:",omitempty"`
+	// RelationID identifies the table called TableName in the catalog of the statement.
+	RelationID uint64 `cbor:"-"`
 
 	cause error
 }

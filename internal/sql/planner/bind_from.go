@@ -157,10 +157,11 @@ func (b *binder) bindView(view *Relation) relation {
 		fail(sqlerror.InvalidObjectDefinition, "definition of view %q is not one SELECT statement", view.Name)
 	}
 	b.expandingViews = append(b.expandingViews, view)
+	subqueryCount := len(b.initPlans) + len(b.deferred) // These are not part of query.node.
 	query := bindStored(b, func() relation { return b.bindCopy(nil, statements[0].Node.GetSelectStmt()) })
 	b.expandingViews = b.expandingViews[:len(b.expandingViews)-1]
 	query.columns = renameColumns(view.Name, query.columns, mapSlice(view.Columns, func(column Column) string { return column.Name }))
-	if view.IsStored && mayDiscardRows(query.node) {
+	if view.IsStored && (mayDiscardRows(query.node) || len(b.initPlans)+len(b.deferred) > subqueryCount) {
 		if b.hidesRows = true; b.addsBarriers {
 			query = b.projectRelation(query)
 			query.node = logical.New(logical.Barrier{}, nil, query.node)

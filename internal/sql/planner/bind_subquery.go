@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
@@ -97,15 +99,21 @@ func (b *binder) addNode(operator logical.Operator, defined []*expr.Expr, input 
 }
 
 // addFilter filters input by condition, which may be nil. An EXISTS or ANY among
-// its conjuncts becomes a semi join, and a negated one an anti join.
+// its conjuncts becomes a semi join, and a negated one an anti join, unless it guards a later conjunct.
 func (b *binder) addFilter(input *logical.Node, condition *expr.Expr) *logical.Node {
 	var remaining []*expr.Expr
-	for _, conjunct := range condition.Conjuncts() {
+	conjuncts, lastGuardedIndex := condition.Conjuncts(), -1
+	for i, conjunct := range conjuncts {
+		if logical.NeedsGuard(conjunct, input.Outputs) {
+			lastGuardedIndex = i
+		}
+	}
+	for i, conjunct := range conjuncts {
 		mark, kind := conjunct, plan.SemiJoin
 		if conjunct.Kind == expr.KindNot {
 			mark, kind = conjunct.Arguments[0], plan.AntiJoin
 		}
-		if definition := b.deferred[mark.Index]; mark.Kind == expr.KindColumn && definition.kind == plan.MarkJoin {
+		if definition := b.deferred[mark.Index]; mark.Kind == expr.KindColumn && definition.kind == plan.MarkJoin && i > lastGuardedIndex {
 			definition.kind = kind
 			input = b.joinSubquery(input, definition, nil)
 		} else {
@@ -139,12 +147,18 @@ func (b *binder) bindSubqueryRows(s *scope, link *pg.SubLink) relation {
 	return b.bindSelect(s, link.Subselect.GetSelectStmt())
 }
 
-// bindSubqueryColumns binds a subquery that must have columnCount columns.
-func (b *binder) bindSubqueryColumns(s *scope, link *pg.SubLink, columnCount int) (*logical.Node, []*expr.Expr) {
+// bindSubqueryRelation binds a subquery that must have columnCount columns.
+func (b *binder) bindSubqueryRelation(s *scope, link *pg.SubLink, columnCount int) relation {
 	subquery := b.bindSubqueryRows(s, link)
 	if len(subquery.columns) != columnCount {
 		fail(sqlerror.SyntaxError, "subquery has %d columns, expected %d", len(subquery.columns), columnCount)
 	}
+	return subquery
+}
+
+// bindSubqueryColumns is bindSubqueryRelation with each column as an output of the node.
+func (b *binder) bindSubqueryColumns(s *scope, link *pg.SubLink, columnCount int) (*logical.Node, []*expr.Expr) {
+	subquery := b.bindSubqueryRelation(s, link, columnCount)
 	return b.project(subquery.node, listValues(subquery.columns))
 }
 
@@ -183,13 +197,41 @@ func (b *binder) bindSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		subquery, elements := b.bindSubqueryColumns(s, link, 1)
 		return b.collectArray(subquery, elements[0])
 	default:
-		return b.bindRowSubquery(s, link, 1)[0]
+		return b.bindScalarSubquery(s, link)
 	}
 }
 
 // bindRowSubquery binds a subquery that may return one row, and returns its fields.
 func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*expr.Expr {
 	subquery, fields := b.bindSubqueryColumns(s, link, fieldCount)
+	return b.selectOnlyRow(s, subquery, fields)
+}
+
+// bindScalarSubquery binds a subquery of one value. A subquery runs even where its value is not needed,
+// so a select list that can fail moves to the enclosing expression, whose CASE, AND or OR then guards it.
+func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) *expr.Expr {
+	query := b.bindSubqueryRelation(s, link, 1)
+	subquery, value := query.node, query.columns[0].value
+	if used := logical.CollectColumns(value); logical.NeedsGuard(value, used) && !value.IsVolatile() && !b.hasDeferredColumn(used) {
+		columns, isNullWithoutRow := b.columns.ListColumns(used.Intersect(subquery.Outputs)), value.PropagatesNull(subquery.Outputs.Contains)
+		if isNullWithoutRow && len(columns) == 1 && !subquery.IsVolatile {
+			return logical.Substitute(value, columns, b.selectOnlyRow(s, subquery, columns))
+		}
+		if subquery.HasAtMostOneRow && (b.isCorrelated(subquery) || s.isConditional && s.query != nil && !subquery.IsVolatile) {
+			if isNullWithoutRow {
+				return logical.Substitute(value, columns, b.deferScalars(subquery, columns...))
+			}
+			fields := b.deferScalars(subquery, append(slices.Clone(columns), expr.NewBool(true))...)
+			return expr.NewGuarded(fields[len(columns)], logical.Substitute(value, columns, fields))
+		}
+	}
+	query = b.projectRelation(query)
+	return b.selectOnlyRow(s, query.node, listValues(query.columns))[0]
+}
+
+// selectOnlyRow returns the values of fields, which are outputs of subquery, in its only row.
+func (b *binder) selectOnlyRow(s *scope, subquery *logical.Node, fields []*expr.Expr) []*expr.Expr {
+	fieldCount := len(fields)
 	if s.isConditional && fieldCount == 1 && !subquery.HasAtMostOneRow && !fields[0].Type.IsArray {
 		// A second row must be an error only where the value is used.
 		if !b.isCorrelated(subquery) {

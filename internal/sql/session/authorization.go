@@ -182,10 +182,8 @@ func (s *Session) redactError(failure *sqlerror.Error) *sqlerror.Error {
 	}
 	redacted := *failure
 	redacted.Message, redacted.Detail = keys.Redact(failure.Message), keys.Redact(failure.Detail)
-	if failure.TableName != "" {
-		if table := s.privileges.Snapshot.Lookup(failure.TableName); table == nil || !s.privileges.Get(table.ID).Contains(privilege.Select) {
-			redacted.Detail = ""
-		}
+	if failure.TableName != "" && !s.privileges.Get(keys.TableID(failure.RelationID)).Contains(privilege.Select) {
+		redacted.Detail = ""
 	}
 	return &redacted
 }

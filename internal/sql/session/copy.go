@@ -150,7 +150,7 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 		return nil, err
 	}
 	loader := &copyLoader{defaults: make([]*expr.Expr, len(table.Columns))}
-	loader.writer = x.session.newWriter(&planner.Write{Kind: planner.Insert, Table: table, Checks: checks}, relation, &x.environment)
+	loader.writer = x.newWriter(&planner.Write{Kind: planner.Insert, Table: table, Checks: checks}, relation)
 	if loader.ordinals, err = resolveCopyColumns(table, parser.ListNames(node.Attlist)); err != nil {
 		return nil, err
 	}

@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"tessel/internal/exec"
-	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/types"
@@ -112,9 +112,12 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 	return tag, err
 }
 
-func (s *Session) newWriter(write *planner.Write, table *catalog.Relation, environment *expr.Environment) dml.Writer {
-	t := &s.transaction
-	return dml.Writer{Buffer: &t.buffer, Write: write, Table: table, Environment: environment, IsNewTable: t.snapshot.IsNewTable(table)}
+func (x *execution) newWriter(write *planner.Write, table *catalog.Relation) dml.Writer {
+	t := &x.session.transaction
+	return dml.Writer{
+		Buffer: &t.buffer, Write: write, Table: table, Environment: &x.environment, IsNewTable: t.snapshot.IsNewTable(table),
+		CanRead: func() bool { return x.hasPrivileges(requirement{table, privilege.Select}) },
+	}
 }
 
 func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
@@ -128,7 +131,7 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if err := x.prefetchPipeline(); err != nil {
 		return tag, err
 	}
-	writer := x.session.newWriter(planned.Write, planned.target, &x.environment)
+	writer := x.newWriter(planned.Write, planned.target)
 	writer.Emit = x.emitRows
 	if planned.Query == nil {
 		err = writer.WriteDirect(x.ctx)
@@ -201,7 +204,7 @@ func (s *Session) prefetchKeys(ctx context.Context, calls []call) error {
 	for i, call := range calls {
 		if planned := plans[i]; planned != nil && planned.Query == nil {
 			x := s.newExecution(ctx, call, nil)
-			writer := s.newWriter(planned.Write, planned.target, &x.environment)
+			writer := x.newWriter(planned.Write, planned.target)
 			readKeys = writer.AppendReadKeys(readKeys)
 		}
 	}

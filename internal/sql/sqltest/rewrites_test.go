@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 )
@@ -45,3 +46,33 @@ func TestGroupingByAddedPrimaryKey(t *testing.T) { compareOnCluster(t, "added_pr
 func TestNullifKeepsSkippedLocalTime(t *testing.T) { compareOnCluster(t, "nullif") }
 
 func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t, "stateful_calls") }
+
+func TestConditionsStayBehindTheirGuards(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	runScript(t, "testdata/sessions/guards.sql", startReference(t), subject)
+	mustExecute(t, subject, "EXPLAIN ANALYZE SELECT * FROM fields WHERE owner = ANY (ARRAY(SELECT generate_series(1, 1100))) AND id = ANY (ARRAY(SELECT generate_series(1, 1100)))")
+	for _, guard := range []string{ // PostgreSQL may reorder these.
+		"JOIN kinds USING (kind) WHERE is_number",
+		"f JOIN kinds k ON f.kind = k.kind AND is_number",
+		"WHERE kind IN (SELECT kind FROM kinds WHERE is_number)",
+		"f WHERE (SELECT is_number FROM kinds k WHERE k.kind = f.kind)",
+		"WHERE kind < least(length(current_user), 1)",
+	} {
+		require.Equal(t, [][]string{{"1495"}}, mustExecute(t, subject, "SELECT count(*) FROM fields "+guard+" AND value::int > 10").rows, guard)
+	}
+}
+
+func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
+	for name, sql := range map[string]string{
+		"subquery": "SELECT CASE WHEN d <> 0 THEN (SELECT sum(i / d) FROM generate_series(1, 3) i) END FROM generate_series(0, 1) d",
+		"join key": "SELECT FROM (VALUES ('x'), ('1')) a (t), generate_series(1, 3) i WHERE length(t) > i AND t::int = i",
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "K138", "division by zero|invalid input syntax") {
+				return
+			}
+			mustExecute(t, newMemoryEngine(1), sql)
+		})
+	}
+}

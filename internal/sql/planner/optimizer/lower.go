@@ -383,8 +383,8 @@ func (s stream) applyTwice(limit plan.Limit, newNode func(*plan.Node, plan.Limit
 }
 
 func (l *lowering) lowerSetOperation(node *logical.Node, operator logical.SetOperation, r request) stream {
-	if operator.Kind != logical.Union {
-		r.columns = node.Outputs // Every column takes part in comparing rows.
+	if operator.Kind != logical.Union || hasStatefulCall(node) {
+		r.columns = node.Outputs // Every column takes part in comparing rows, or may have a side effect.
 	}
 	if operator.WorkTable != nil {
 		l.addParameter(operator.WorkTable.Index)

@@ -14,6 +14,9 @@ func (l *lowering) lowerScan(node *logical.Node, conditions []*expr.Expr, r requ
 		return l.lowerIndexScan(node, index, r)
 	}
 	ranges, filter := deriveKeyRanges(node, conditions)
+	if slices.ContainsFunc(ranges, plan.KeyRange.HasSeveralLists) {
+		filter = conditions
+	}
 	filter, gatewayFilter := partition(filter, (*expr.Expr).IsSerializable)
 	needed := r.columns.Union(logical.CollectColumns(gatewayFilter...))
 	scan, layout := l.newScan(node, filter, needed)

@@ -3,6 +3,7 @@
 // It makes a fixed sequence of passes, each of which preserves the result:
 //
 //  1. addComparisonKeys prepares jsonb for sorting, and simplify folds constants and flattens unions.
+//     attachGuards keeps the conditions that can fail behind their guards.
 //  2. pushFilters moves each condition as close to the scans as possible, copies
 //     constraints across join equalities, and turns outer joins into inner joins.
 //  3. decorrelate turns correlated subqueries into plain joins where that is possible
@@ -52,7 +53,7 @@ func Optimize(query logical.Query) *plan.Node {
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {
-	node = pushFilters(simplify(addComparisonKeys(l.columns, node)), nil)
+	node = pushFilters(attachGuards(simplify(addComparisonKeys(l.columns, node))), nil)
 	if decorrelated := (decorrelator{l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}

@@ -76,7 +76,11 @@ func pushFilters(node *logical.Node, conditions []*expr.Expr) *logical.Node {
 
 // pushThroughBarrier moves down only the conditions whose errors cannot depend on a row.
 func pushThroughBarrier(node *logical.Node, barrier logical.Barrier, conditions []*expr.Expr) *logical.Node {
+	fallible := collectFallibleColumns(node)
 	pushed, kept := partition(conditions, func(condition *expr.Expr) bool {
+		if fallible.IsUsedBy(condition) {
+			return false
+		}
 		if !canFail(condition) {
 			return true
 		}
@@ -88,6 +92,28 @@ func pushThroughBarrier(node *logical.Node, barrier logical.Barrier, conditions 
 		return true
 	})
 	return logical.NewFilter(logical.New(barrier, nil, pushFilters(node.Inputs[0], pushed)), kept...)
+}
+
+// collectFallibleColumns returns the columns of the subtree node that pushFilters may replace by an expression that can fail.
+func collectFallibleColumns(node *logical.Node) (fallible logical.ColumnSet) {
+	for _, input := range node.Inputs {
+		fallible = fallible.Union(collectFallibleColumns(input))
+	}
+	var definitions [][]*expr.Expr
+	switch operator := node.Operator.(type) {
+	case logical.Project:
+		definitions = append(definitions, operator.Values)
+	case logical.SetOperation:
+		definitions = operator.InputColumns
+	}
+	for _, values := range definitions {
+		for i, value := range values {
+			if canFail(value) || fallible.IsUsedBy(value) {
+				fallible = fallible.Union(logical.CollectColumns(node.Defined[i]))
+			}
+		}
+	}
+	return fallible
 }
 
 // splitByKeys separates the conditions that keep or remove whole groups of keys from the others.

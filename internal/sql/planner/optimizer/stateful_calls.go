@@ -41,7 +41,7 @@ func keepsStatefulCalls(inner, merged []*expr.Expr) bool {
 // areIndependent reports whether calls only take the next values of different sequences.
 func areIndependent(calls []*expr.Expr) bool {
 	for i, call := range calls {
-		if call.Function.Name != "nextval" || slices.ContainsFunc(calls[:i], call.Equal) {
+		if call.Function.Name != "nextval" || slices.ContainsFunc(calls[:i], func(other *expr.Expr) bool { return other.Arguments[0].Equal(call.Arguments[0]) }) {
 			return len(calls) == 1
 		}
 	}

@@ -174,7 +174,11 @@ func (l *lowering) newIndexScan(node *logical.Node, index *schema.Index, conditi
 	}
 	scan := &indexScan{entries: logical.New(logical.Scan{Table: entryTable.Table, RowCount: operator.RowCount}, columns)}
 	rowColumns := node.Outputs.Subtract(scan.entries.Outputs)
-	scan.rowConditions, scan.entryConditions = partition(conditions, rowColumns.IsUsedBy)
+	followsRowCondition := false
+	scan.rowConditions, scan.entryConditions = partition(conditions, func(condition *expr.Expr) bool {
+		followsRowCondition = followsRowCondition || rowColumns.IsUsedBy(condition)
+		return rowColumns.IsUsedBy(condition) || followsRowCondition && logical.NeedsGuard(condition, node.Outputs)
+	})
 	scan.isCovering = len(scan.rowConditions) == 0 && !needed.Intersects(rowColumns)
 	scan.score = scoreKeyRanges(scan.entries, scan.entryConditions, uniqueLength)
 	switch {

@@ -26,7 +26,9 @@ func (w *Writer) checkRow(row []types.Datum) error {
 	}
 	for _, check := range w.Write.Checks {
 		holds, err := check.Condition.Evaluate(w.Environment, row)
-		if err != nil {
+		if err != nil && !w.CanRead() {
+			return sqlerror.New(sqlerror.GetCode(err), "check constraint %q of relation %q could not be evaluated", check.Name, table.Name)
+		} else if err != nil {
 			return err
 		}
 		if !holds.IsNull() && !holds.Bool() {
@@ -49,7 +51,10 @@ func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) err
 			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatText(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
 		}
 	}
-	violation.TableName = w.Write.Table.Name
+	violation.TableName, violation.RelationID = w.Write.Table.Name, uint64(w.Table.ID)
+	if !w.CanRead() {
+		return violation
+	}
 	return violation.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
 }
 
@@ -61,6 +66,6 @@ func NewUniqueViolation(relation *catalog.Relation, key keys.Key) *sqlerror.Erro
 		name, ordinals = codec.Index.Name, codec.Index.Columns
 	}
 	violation := sqlerror.New(sqlerror.UniqueViolation, "duplicate key value violates unique constraint %q", name)
-	violation.TableName, violation.ConstraintName = table.Name, name
+	violation.TableName, violation.RelationID, violation.ConstraintName = table.Name, uint64(relation.ID), name
 	return violation.WithDetail("Key (%s)=%s already exists.", strings.Join(table.ListColumnNames(ordinals), ", "), relation.FormatKey(key))
 }

@@ -24,6 +24,8 @@ type Writer struct {
 	Environment *expr.Environment
 	// IsNewTable is set if only this transaction can have written the table.
 	IsNewTable bool
+	// CanRead reports whether errors may show row values to the role.
+	CanRead func() bool
 	// Emit receives the rows of RETURNING.
 	Emit func(*vector.Batch) error
 	// RowCount is the number of rows written so far.

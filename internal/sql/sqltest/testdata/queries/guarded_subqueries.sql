@@ -1,0 +1,7 @@
+-- The select list of a subquery is evaluated only where its value is needed.
+SELECT i, CASE WHEN i <> 0 THEN (SELECT sum(id) / i FROM b WHERE b.id > i) END FROM generate_series(0, 3) i;
+SELECT i, CASE WHEN i <> 0 THEN (SELECT (count(*) + min(id)) / i FROM b WHERE b.id > i) END FROM generate_series(0, 3) i;
+SELECT i, CASE WHEN i <> 0 THEN (SELECT 6 / i) END, i = 0 OR (SELECT count(*) / i FROM b) > 9 FROM generate_series(0, 3) i;
+SELECT i, CASE WHEN i <> 0 THEN (SELECT 6 / i FROM a WHERE id = 1 + i * i * i * i * i) END FROM generate_series(0, 5) i;
+SELECT i FROM generate_series(0, 3) i WHERE i <> 0 AND (SELECT max(id) / i FROM b WHERE b.id > i) > 1;
+SELECT CASE WHEN EXISTS (SELECT FROM empty) THEN (SELECT 1 / count(*) FROM empty) END;

@@ -1,0 +1,10 @@
+CREATE TABLE kinds (kind int PRIMARY KEY, is_number bool);
+INSERT INTO kinds VALUES (0, true), (1, false);
+CREATE TABLE fields (owner int, id int, kind int, account int, value text, PRIMARY KEY (owner, id));
+INSERT INTO fields SELECT i / 3, i, i % 2, i / 4, CASE WHEN i % 2 = 0 THEN i::text ELSE 'x' END FROM generate_series(1, 3000) i;
+CREATE INDEX ON fields (account, value);
+ANALYZE;
+SELECT id FROM fields WHERE account = 5 AND kind = 0 AND value::int > 0;
+SELECT d, (SELECT min(id) FROM fields WHERE d <> 0 AND owner = 100 / d) FROM (VALUES (0), (5)) v (d);
+SELECT d, EXISTS (SELECT FROM fields WHERE d <> 0 AND account IN (1, 100 / d)) FROM (VALUES (0), (5)) v (d);
+SELECT id FROM fields WHERE owner = ANY (ARRAY(SELECT generate_series(5, 1100))) AND id = ANY (ARRAY(SELECT generate_series(1, 2200, 2))) ORDER BY owner DESC, id DESC;
