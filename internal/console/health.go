@@ -19,7 +19,7 @@ type healthCounts struct {
 
 func (s *sample) countUnhealthy(regions []*routing.Region) (counts healthCounts) {
 	for _, region := range regions {
-		switch placement.GetRegionHealth(region.Voters, s.nodes) {
+		switch placement.GetRegionHealth(region, s.nodes) {
 		case placement.RegionUnavailable:
 			counts.UnavailableCount++
 		case placement.RegionUnderReplicated:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/storage"
@@ -45,8 +46,20 @@ func GenerateID() uint64 { return 1 + rand.N[uint64](1<<53-1) }
 type Conditions struct {
 	IsStopping, IsDiskFull, IsCatchingUp, IsSlow atomic.Bool
 	DiskFreeBytes                                atomic.Uint64
+	// ListQuarantinedSpans is nil until a store has opened its replicas.
+	ListQuarantinedSpans atomic.Pointer[func() []keys.Span]
 	// Activity is a sample that no heartbeat has taken yet, or nil.
 	Activity atomic.Pointer[protocol.StoreActivity]
+}
+
+// GetQuarantinedSpans returns the result of ListQuarantinedSpans, if that is set.
+func (c *Conditions) GetQuarantinedSpans() (spans []*protocol.Span) {
+	if listSpans := c.ListQuarantinedSpans.Load(); listSpans != nil {
+		for _, span := range (*listSpans)() {
+			spans = append(spans, protocol.NewSpan(span))
+		}
+	}
+	return spans
 }
 
 // Member is a node's membership. Join must not run concurrently with Run or RecordCounter.
@@ -176,6 +189,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 	for {
 		node, usage := m.node.CloneVT(), measureUsage()
 		node.IsStopping, node.IsDiskFull = m.Conditions.IsStopping.Load(), m.Conditions.IsDiskFull.Load()
+		node.QuarantinedSpans = m.Conditions.GetQuarantinedSpans()
 		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,

@@ -78,7 +78,7 @@ func (s metricSink) addRegionStates(table *routing.Table, nodes map[protocol.Nod
 	counts := map[placement.RegionHealth]float64{}
 	for _, region := range table.Cut(keys.FullSpan()) {
 		if region != nil {
-			counts[placement.GetRegionHealth(region.Voters, nodes)]++
+			counts[placement.GetRegionHealth(region, nodes)]++
 		}
 	}
 	s.addGauge(regionsMetric, counts[placement.RegionHealthy], "healthy")

@@ -131,6 +131,7 @@ func (s *state) indexNode(record *protocol.NodeRecord) {
 	case protocol.NodeRole_NODE_ROLE_STORE:
 		s.storesByVersion.Set(record.Version, node)
 		s.scheduler.SetStore(describeStore(record))
+		s.scheduler.SetQuarantines(node)
 	case protocol.NodeRole_NODE_ROLE_GATEWAY:
 	}
 }

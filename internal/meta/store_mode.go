@@ -71,7 +71,8 @@ func (s *state) checkDrain(store *protocol.Node) error {
 		}
 		voterCount := len(voters)
 		remaining := slices.DeleteFunc(voters, func(id protocol.NodeID) bool {
-			return id == store.ID() || !s.nodes[id].GetNode().IsActive() || s.nodes[id].IsCatchingUp
+			return id == store.ID() || !s.nodes[id].GetNode().IsActive() || s.nodes[id].IsCatchingUp ||
+				s.nodes[id].Node.HasQuarantinedReplica(record.Status.Route.Region.Span())
 		})
 		if 2*len(remaining) <= voterCount {
 			unavailableCount++

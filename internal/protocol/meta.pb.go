@@ -315,9 +315,11 @@ type Node struct {
 	// For a gateway, its host name and the address that it listens on.
 	Listener string `protobuf:"bytes,20,opt,name=listener,proto3" json:"listener,omitempty"`
 	// Whether that node has the same name, and joined with an empty disk.
-	IsDiskLost    bool `protobuf:"varint,13,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskLost bool `protobuf:"varint,13,opt,name=is_disk_lost,json=isDiskLost,proto3" json:"is_disk_lost,omitempty"`
+	// The key ranges of a store's quarantined replicas.
+	QuarantinedSpans []*Span `protobuf:"bytes,30,rep,name=quarantined_spans,json=quarantinedSpans,proto3" json:"quarantined_spans,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -446,6 +448,13 @@ func (x *Node) GetIsDiskLost() bool {
 		return x.IsDiskLost
 	}
 	return false
+}
+
+func (x *Node) GetQuarantinedSpans() []*Span {
+	if x != nil {
+		return x.QuarantinedSpans
+	}
+	return nil
 }
 
 // NodeUsage is the resource use of a process.
@@ -2909,7 +2918,7 @@ var File_meta_proto protoreflect.FileDescriptor
 const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xa8\x03\n" +
+	"meta.proto\x12\x06tessel\x1a\fcommon.proto\x1a\x10monitoring.proto\"\xe3\x03\n" +
 	"\x04Node\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12$\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x10.tessel.NodeRoleR\x04role\x12\x12\n" +
@@ -2929,7 +2938,8 @@ const file_meta_proto_rawDesc = "" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12\x1a\n" +
 	"\blistener\x18\x14 \x01(\tR\blistener\x12 \n" +
 	"\fis_disk_lost\x18\r \x01(\bR\n" +
-	"isDiskLost\"\x9f\x01\n" +
+	"isDiskLost\x129\n" +
+	"\x11quarantined_spans\x18\x1e \x03(\v2\f.tessel.SpanR\x10quarantinedSpans\"\x9f\x01\n" +
 	"\tNodeUsage\x12\x1f\n" +
 	"\vcpu_seconds\x18\x01 \x01(\x01R\n" +
 	"cpuSeconds\x12!\n" +
@@ -3188,45 +3198,46 @@ var file_meta_proto_goTypes = []any{
 	(*GetMetaPeerStatusResponse)(nil),    // 45: tessel.GetMetaPeerStatusResponse
 	(*RegionLoad)(nil),                   // 46: tessel.RegionLoad
 	(*ReportLoadRequest)(nil),            // 47: tessel.ReportLoadRequest
-	(*RegionRoute)(nil),                  // 48: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 49: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 50: tessel.RegionDescriptor
-	(*Span)(nil),                         // 51: tessel.Span
+	(*Span)(nil),                         // 48: tessel.Span
+	(*RegionRoute)(nil),                  // 49: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 50: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 51: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	5,  // 2: tessel.NodeStatus.node:type_name -> tessel.Node
-	6,  // 3: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	48, // 4: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
-	5,  // 5: tessel.HeartbeatRequest.node:type_name -> tessel.Node
-	6,  // 6: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	49, // 7: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	2,  // 8: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	50, // 9: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	5,  // 10: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	48, // 11: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	51, // 12: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 13: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 14: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	51, // 15: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 16: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 17: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 18: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	51, // 19: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	50, // 20: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	51, // 21: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 22: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 23: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 24: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 25: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	50, // 26: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	46, // 27: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	48, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
+	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
+	49, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
+	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
+	50, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	2,  // 9: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
+	51, // 10: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	5,  // 11: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	49, // 12: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	48, // 13: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 14: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 15: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	48, // 16: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 17: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 18: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 19: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	48, // 20: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	51, // 21: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	48, // 22: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 23: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 24: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 25: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 26: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	51, // 27: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	46, // 28: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/transport"
 )
 
@@ -71,6 +72,11 @@ func (x *Node) IsActive() bool {
 	return x.GetIsLive() && !x.IsStopping && x.Mode == StoreMode_STORE_MODE_ACTIVE
 }
 
+// HasQuarantinedReplica reports whether the store counts in no quorum for a key of span.
+func (x *Node) HasQuarantinedReplica(span keys.Span) bool {
+	return slices.ContainsFunc(x.GetQuarantinedSpans(), func(quarantined *Span) bool { return quarantined.KeySpan().Overlaps(span) })
+}
+
 // DescribeState returns the node's state in commands and system tables.
 func (x *NodeStatus) DescribeState() string {
 	switch node := x.Node; {
@@ -88,6 +94,8 @@ func (x *NodeStatus) DescribeState() string {
 		return "drained"
 	case node.IsDiskFull:
 		return "disk full"
+	case len(node.QuarantinedSpans) > 0:
+		return "needs repair"
 	case node.Role == NodeRole_NODE_ROLE_META && !x.HasReplicas:
 		return "joining"
 	default:

@@ -34,6 +34,8 @@ type Host struct {
 	isFenceChangeDue syncutil.Signal
 	// clockTerm is 0 until PermitNewTimelines, and then the first term of the timeline that stands for the current time.
 	clockTerm atomic.Uint64
+	// mayHaveQuarantine is false until a replica is quarantined.
+	mayHaveQuarantine atomic.Bool
 	// clock is the current tick.
 	clock atomic.Int64
 	// lastReplicaTick is the last tick that all replicas have had.
@@ -156,6 +158,8 @@ func (h *Host) loadReplicas() error {
 		h.logWriter.checkpoint.lastIndexes[replica] = stored.log.lastIndex
 		h.index.update(func() { h.index.addLocked(replica) })
 		if replica.start(); replica.IsQuarantined() {
+			h.mayHaveQuarantine.Store(true)
+			h.config.Logger.Warn("replica is quarantined until tessel verify --repair replaces it", "region_id", replica.regionID)
 			replica.stop()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 )
 
@@ -45,12 +46,31 @@ func (h *Host) Quarantine(ctx context.Context, regionID protocol.RegionID, epoch
 		return "", err
 	}
 	r.isQuarantined.Store(true)
+	h.mayHaveQuarantine.Store(true)
 	r.stop()
 	r.mutex.Lock()
 	r.writeLocked(r.putVoteStateLocked, logCompletion{})
 	r.mutex.Unlock()
 	h.changes.add(r)
-	return path, h.logWriter.sync(ctx)
+	if err := h.logWriter.sync(ctx); err != nil || h.config.RecordDiskCounter == nil {
+		return path, err
+	}
+	// The heartbeat tells meta of the quarantine.
+	return path, h.config.RecordDiskCounter(h.ctx)
+}
+
+// ListQuarantinedSpans returns the key ranges of the quarantined replicas.
+func (h *Host) ListQuarantinedSpans() []keys.Span {
+	if !h.mayHaveQuarantine.Load() {
+		return nil
+	}
+	var spans []keys.Span
+	for _, r := range h.index.listReplicas() {
+		if r.IsQuarantined() {
+			spans = append(spans, r.Region().Span())
+		}
+	}
+	return keys.NewSpanSet(spans...).Spans()
 }
 
 // IsQuarantined reports whether Host.Quarantine has stopped the replica.

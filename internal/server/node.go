@@ -169,6 +169,9 @@ func (n *node) checkReadiness() error {
 	if !n.isReady.Load() {
 		return errors.New("the node has not joined its cluster, or is stopping")
 	}
+	if len(n.member.Conditions.GetQuarantinedSpans()) > 0 {
+		return errors.New("some replicas of the node are quarantined: run tessel verify --repair")
+	}
 	if n.isCatchingUp.Load() {
 		return errors.New("some replicas of the node have not caught up since its start")
 	}

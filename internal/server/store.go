@@ -93,6 +93,7 @@ func startStore(ctx context.Context, node *node) error {
 		return err
 	}
 	node.addCleanup(regions.Close)
+	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
 	router.UseFailureDetector(regions.Host().IsSuspected)
 	router.ServeRelay(server)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })

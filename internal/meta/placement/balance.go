@@ -158,7 +158,7 @@ func (p *balancePass) unload(source *store, plan operatorPlanner) bool {
 }
 
 func (p *balancePass) planLeaderTransfer(region *region, source *store) *Operator {
-	leader := selectLeader(region.stores, p.table)
+	leader := selectLeader(region, region.stores, p.table)
 	if !p.isImprovement(region, []*store{source}, []*store{leader}) {
 		return nil
 	}

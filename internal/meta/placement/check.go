@@ -33,7 +33,7 @@ func (s *Scheduler) checkRegion(region *region, now time.Time) {
 		}
 	}
 	if region.leader != nil && region.leader.isLeaving() {
-		if successor := selectLeader(region.stores, region.table); successor != nil {
+		if successor := selectLeader(region, region.stores, region.table); successor != nil {
 			s.startOrWait(newOperator(PurposeDrain, newTargetWithLeader(region, region.stores, successor)))
 			return
 		}
@@ -82,8 +82,10 @@ func (s *Scheduler) findRegion(route *routing.Region) *region {
 	return s.regions[route.ID]
 }
 
-// isHealthy reports whether all of the region's stores are live.
-func (r *region) isHealthy() bool { return countStores(r.stores, (*store).isLive) == len(r.stores) }
+// isHealthy reports whether all of the region's stores are live, with replicas that are not quarantined.
+func (r *region) isHealthy() bool {
+	return !slices.ContainsFunc(r.stores, func(s *store) bool { return !s.isLive() || s.isQuarantined(r) })
+}
 
 // isIdle reports whether an optional operator may start on the region.
 func (r *region) isIdle(now time.Time) bool {

@@ -95,8 +95,8 @@ func (s *Scheduler) ForceRemoval(id protocol.RegionID, epoch protocol.Epoch, sto
 	switch {
 	case region.Region.Epoch != epoch:
 		return nil, fmt.Errorf("region %d has the epoch %d, not %d", id, region.Region.Epoch, epoch)
-	case countStores(kept, (*store).isLive) < ReplicaCount-1:
-		return nil, fmt.Errorf("region %d has fewer than %d other replicas on active stores", id, ReplicaCount-1)
+	case countStores(kept, func(other *store) bool { return (other.isLive() || other.isLeaving()) && !other.isQuarantined(region) }) < ReplicaCount-1:
+		return nil, fmt.Errorf("region %d has fewer than %d other replicas that vote", id, ReplicaCount-1)
 	}
 	return s.reserve(newOperator(PurposeForced, newTarget(region, kept))), nil
 }
@@ -127,7 +127,7 @@ func (s *Scheduler) ForceScatter(id protocol.RegionID) (*Operator, error) {
 	current, currentLeader := region.stores, region.leader
 	s.assignLoad(region, nil, nil) // The region's own load must not count against its stores.
 	stores := s.selectScatteredStores(region, current)
-	leader := selectLeader(stores, region.table)
+	leader := selectLeader(region, stores, region.table)
 	if slices.Contains(stores, currentLeader) && leader != nil &&
 		currentLeader.countRegions(leaderLoad, region.table) <= leader.countRegions(leaderLoad, region.table) {
 		leader = currentLeader

@@ -1,6 +1,9 @@
 package placement
 
-import "tessel/internal/protocol"
+import (
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+)
 
 // RegionHealth classifies a region by its live voters.
 type RegionHealth int
@@ -14,16 +17,16 @@ const (
 	RegionUnavailable
 )
 
-// GetRegionHealth counts a voter that nodes lacks as not live.
-func GetRegionHealth(voters []protocol.NodeID, nodes map[protocol.NodeID]*protocol.Node) RegionHealth {
+// GetRegionHealth counts a voter that nodes lacks, or that is quarantined, as not live.
+func GetRegionHealth(region *routing.Region, nodes map[protocol.NodeID]*protocol.Node) RegionHealth {
 	liveCount := 0
-	for _, id := range voters {
-		if nodes[id].GetIsLive() {
+	for _, id := range region.Voters {
+		if nodes[id].GetIsLive() && !nodes[id].HasQuarantinedReplica(region.Span) {
 			liveCount++
 		}
 	}
 	switch {
-	case 2*liveCount <= len(voters):
+	case 2*liveCount <= len(region.Voters):
 		return RegionUnavailable
 	case liveCount < ReplicaCount:
 		return RegionUnderReplicated

@@ -102,7 +102,7 @@ func newOperator(purpose Purpose, targets ...Target) *Operator {
 func newTarget(region *region, stores []*store) Target {
 	leader := region.leader
 	if leader != nil && !slices.Contains(stores, leader) {
-		leader = selectLeader(stores, region.table)
+		leader = selectLeader(region, stores, region.table)
 	}
 	return newTargetWithLeader(region, stores, leader)
 }

@@ -87,10 +87,11 @@ func selectStores(candidates []*store, table keys.TableID) []*store {
 }
 
 // selectLeader returns the live store of stores that leads the fewest regions, or nil. A slow store is the last choice.
-func selectLeader(stores []*store, table keys.TableID) *store {
+func selectLeader(region *region, stores []*store, table keys.TableID) *store {
 	var best *store
 	for _, candidate := range stores {
-		if candidate.isLive() && (best == nil || best.isSlow || !candidate.isSlow && compareLoads(candidate, best, leaderLoad, table) < 0) {
+		if candidate.isLive() && !candidate.isQuarantined(region) &&
+			(best == nil || best.isSlow || !candidate.isSlow && compareLoads(candidate, best, leaderLoad, table) < 0) {
 			best = candidate
 		}
 	}

@@ -56,6 +56,8 @@ type load struct {
 
 type store struct {
 	StoreInfo
+	// quarantines is the node with its quarantined spans, or nil.
+	quarantines *protocol.Node
 	// copyset is nil while the store is unassigned or not live.
 	copyset *copyset
 	loads   [loadKindCount]load
@@ -66,6 +68,10 @@ type store struct {
 }
 
 func (s *store) isLive() bool { return s.State == StoreLive }
+
+func (s *store) isQuarantined(region *region) bool {
+	return s.quarantines.HasQuarantinedReplica(region.Region.Span)
+}
 
 // isLeaving reports whether the store still votes, but is to lead nothing.
 func (s *store) isLeaving() bool { return s.State == StoreDraining || s.State == StoreDecommissioning }
@@ -159,6 +165,9 @@ func (s *Scheduler) SetStore(info StoreInfo) {
 	}
 	s.hasStoreChanged = true
 }
+
+// SetQuarantines records which replicas of the store are quarantined.
+func (s *Scheduler) SetQuarantines(node *protocol.Node) { s.getStore(node.ID()).quarantines = node }
 
 // SetSlow records whether the store refuses leaderships. It ignores other nodes.
 func (s *Scheduler) SetSlow(id protocol.NodeID, isSlow bool) {

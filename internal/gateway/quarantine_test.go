@@ -1,0 +1,36 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestDrainDoesNotCountQuarantinedReplica(t *testing.T) {
+	runVerifyTest(t, 3, func(_ *testing.T, f fixture) {
+		const selectState = "SELECT state FROM tessel.nodes WHERE name = 'store-2'"
+		f.damageRows("store-2", "diverged")
+		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.first.requireError("CALL tessel.start_drain('store-1')", sqlerror.ObjectNotInPrerequisiteState)
+		f.first.requireResult(selectState, "needs repair")
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+		f.WaitUntil("store-2 is active", func() bool { return f.first.run(selectState) == "active" })
+		f.first.run("CALL tessel.start_drain('store-1')")
+	})
+}
+
+func TestDecommissionCompletesBesideQuarantinedReplica(t *testing.T) {
+	runVerifyTest(t, 3, func(_ *testing.T, f fixture) {
+		f.damageRows("store-2", "diverged")
+		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.first.run("CALL tessel.transfer_leader(" + f.first.run("SELECT min(region_id) FROM tessel.regions WHERE table_name = 'accounts'") + ", 'store-1')")
+		f.AddStore()
+		time.Sleep(2 * time.Second)
+		f.first.run("CALL tessel.start_decommission('store-1')")
+		f.WaitUntil("store-1 is decommissioned", func() bool {
+			return f.first.run("SELECT state FROM tessel.nodes WHERE name = 'store-1'") == "decommissioned"
+		})
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+	})
+}
