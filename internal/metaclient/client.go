@@ -40,6 +40,8 @@ type Client struct {
 	holds        holdRegistry
 	directory    atomic.Pointer[Directory]
 	regionSize   atomic.Uint64
+	// listHeartbeatRelays is nil before UseHeartbeatRelays.
+	listHeartbeatRelays atomic.Pointer[func() []string]
 	// lastWait is nil until a meta node has answered with NewWaitError.
 	lastWait atomic.Pointer[waitReport]
 }

@@ -96,7 +96,7 @@ func (c *Client) Retention() time.Duration {
 func (c *Client) SendHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
 	heldTimestamp, waiterCount := c.holds.findOldest()
 	request.HeldTimestamp = uint64(heldTimestamp)
-	response, err := Call(ctx, c, protocol.Heartbeat, request)
+	response, err := c.callHeartbeat(ctx, request)
 	if err != nil {
 		return nil, err
 	}

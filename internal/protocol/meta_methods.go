@@ -44,6 +44,9 @@ var GetNodeIdentity = transport.NewMethod[MetaAck, NodeIdentity]("membership.Get
 // PingStore tells a caller with slow requests whether the store still responds.
 var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.PingStore", transport.ClassControl)
 
+// RelayHeartbeat has a store pass on the heartbeat of one that cannot reach the meta group.
+var RelayHeartbeat = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("store.RelayHeartbeat", transport.ClassControl)
+
 // RelayCall has a store make a call for a caller that cannot reach its destination.
 var RelayCall = transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault)
 

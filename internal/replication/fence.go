@@ -49,3 +49,13 @@ func (h *Host) runFences() {
 		}
 	}
 }
+
+// ListReturnedPeers returns the addresses of the peers whose fence ends with the next call of Config.RecordDiskCounter.
+func (h *Host) ListReturnedPeers() (addresses []string) {
+	for _, p := range h.peers.listPeers() {
+		if p.liveness.isFenced.Load() && !p.liveness.needsFence.Load() {
+			addresses = append(addresses, p.getAddress())
+		}
+	}
+	return addresses
+}

@@ -96,6 +96,7 @@ func startStore(ctx context.Context, node *node) error {
 	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
 	router.UseFailureDetector(regions.Host().IsSuspected)
 	router.ServeRelay(server)
+	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
 	fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
