@@ -9,17 +9,22 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/membership"
 	"tessel/internal/sqlerror"
 	"tessel/internal/storage"
 	"tessel/internal/testcluster"
+	"tessel/internal/transport"
 )
 
 // A release's archive has a directory for the disk of each node, one for the backup volume, and the results of some queries.
@@ -189,7 +194,9 @@ func (f fixture) checkRelease(results map[string]string) {
 
 func startOnReleaseDisks(t *testing.T, release *zip.ReadCloser) fixture {
 	return startFixture(t, testcluster.Options{WrapFS: func(name string, disk vfs.FS) vfs.FS {
-		extractFiles(t, release, name, disk)
+		if _, err := disk.Stat("/data"); err != nil {
+			extractFiles(t, release, name, disk)
+		}
 		return disk
 	}})
 }
@@ -230,5 +237,52 @@ func TestUpgradedDataDirectoryHasVersionThatFirstReleaseRefuses(t *testing.T) {
 		f.Restart("store-1")
 		time.Sleep(5 * time.Second)
 		return f
+	})
+}
+
+func TestUpgradeWithOneStoreDownServes(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K128", "tessel node abandon store-3:7000") {
+		return
+	}
+	upgradeWithoutThirdStore(t, func(*testing.T, fixture) {})
+}
+
+func TestUpgradeWithOneStoreDownServesAfterAbandon(t *testing.T) {
+	t.Parallel()
+	upgradeWithoutThirdStore(t, func(t *testing.T, f fixture) {
+		client := transport.NewClient(f.Network.Host("operator"))
+		defer client.Close()
+		_, err := membership.AbandonNode(t.Context(), client, testcluster.ListMetaAddresses(3), "store-3")
+		require.NoError(t, err)
+	})
+}
+
+// upgradeWithoutThirdStore starts the other nodes on the disks of 0.1.0, and calls prepare before a query.
+func upgradeWithoutThirdStore(t *testing.T, prepare func(*testing.T, fixture)) {
+	release, err := zip.OpenReader(path.Join(releaseDirectory, "0.1.0.zip"))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, release.Close()) }()
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(time.Hour)
+		f := startFixture(t, testcluster.Options{})
+		names := slices.Concat(f.ListNames("meta"), f.ListNames("store"), f.ListNames("gateway"))
+		for _, name := range names {
+			f.Crash(name)
+			disk := vfs.NewCrashableMem()
+			extractFiles(t, release, name, disk)
+			f.ReplaceDisk(name, disk)
+		}
+		for _, name := range names {
+			if name != "store-3" {
+				f.Restart(name)
+			}
+		}
+		time.Sleep(10 * time.Second)
+		prepare(t, f)
+		connection, err := pgx.ConnectConfig(t.Context(), f.NewConnConfig("gateway-1"))
+		require.NoError(t, err)
+		var sum int
+		require.NoError(t, connection.QueryRow(t.Context(), "SELECT sum(balance) FROM accounts").Scan(&sum))
+		require.Equal(t, 59901, sum)
 	})
 }
