@@ -18,6 +18,7 @@ const historyFinishTimeout = 2 * time.Minute
 
 func newHistoryCommand() *cobra.Command {
 	options := history.NewOptions()
+	options.MigrationInterval = time.Second
 	var urls []string
 	var duration time.Duration
 	command := newCommand("history", "Run random transactions and check every result against the promises", func(command *cobra.Command, _ []string) error {

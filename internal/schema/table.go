@@ -51,6 +51,11 @@ type Column struct {
 	MissingValue types.Datum
 }
 
+// IsConstraintNamed reports whether the index belongs to the constraint called name.
+func (i Index) IsConstraintNamed(name string) bool {
+	return i.Name == name && i.Origin != OriginCreateIndex
+}
+
 // Check is a CHECK constraint.
 type Check struct {
 	Name string
@@ -92,6 +97,15 @@ func (t *Table) AddColumn(column Column) int {
 	column.ID = t.LastColumnID
 	t.Columns = append(t.Columns, column)
 	return len(t.Columns) - 1
+}
+
+// GetAttributeNumber returns the number that clients see for the column at ordinal. It does not count the hidden key.
+func (t *Table) GetAttributeNumber(ordinal int) ColumnID {
+	id := t.Columns[ordinal].ID
+	if slices.ContainsFunc(t.Columns[:ordinal], func(column Column) bool { return column.IsHidden }) {
+		return id - 1
+	}
+	return id
 }
 
 // FindColumn returns the ordinal of the column called name. It never returns a hidden column, which no statement may name.

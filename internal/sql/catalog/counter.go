@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -27,8 +26,10 @@ const (
 	maxBlockSize    = 1 << 16
 	blockGrowth     = 4
 	blockGrowthTime = time.Second
-	// A gateway never returns unused values, so a block has at most 1/minBlockCount of those that remain.
+	// The unused values of a block are lost, so it has at most 1/minBlockCount of those that remain.
 	minBlockCount = 1024
+	// A statement may instead reserve 1/minBurstBlockCount of what it has taken, and of what remains. It releases the rest.
+	minBurstBlockCount = 16
 )
 
 // counter is a gateway's reserved block [next, end) of one stored counter.
@@ -38,6 +39,8 @@ type counter struct {
 	next, end    uint64
 	blockSize    uint64
 	reservedTime time.Time
+	// isOversized is set if the block exceeds the bound of minBlockCount.
+	isOversized bool
 }
 
 // reserveValues advances a stored counter by count, and returns its old value.
@@ -72,29 +75,58 @@ func (c *Catalog) advanceCounter(ctx context.Context, id keys.TableID, getCount 
 	return first, err
 }
 
-// takeValue returns a value of the counter that no gateway has returned before. Values above lastValue are of no use to the caller.
-func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, lastValue uint64) (uint64, error) {
+// acquireBlock returns the gateway's block of a counter. The caller must release its permit.
+func (c *Catalog) acquireBlock(ctx context.Context, id keys.TableID) (*counter, error) {
 	entry, isFound := c.counters.Load(id)
 	if !isFound {
 		entry, _ = c.counters.LoadOrStore(id, &counter{permit: syncutil.NewSemaphore(1)})
 	}
 	block := entry.(*counter)
-	if err := block.permit.Acquire(ctx); err != nil {
+	return block, block.permit.Acquire(ctx)
+}
+
+// releaseBlock ends an acquired block, and returns the stored counter. If the block is the last one, its unused values are reserved no more.
+func (c *Catalog) releaseBlock(ctx context.Context, id keys.TableID, block *counter) (reservedCount uint64, err error) {
+	key, end := newSystemKey(countersTableID, id), block.end
+	block.end, block.isOversized = block.next, false
+	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		if err := readValue(ctx, transaction, key, &reservedCount); err != nil || reservedCount != end || block.next == end {
+			return err
+		}
+		reservedCount = block.next
+		return writeValue(transaction, key, reservedCount)
+	})
+	return reservedCount, txn.HideUnknownOutcome(err)
+}
+
+// takeValue returns a value of the counter from minValue on that no gateway has returned before. Values above lastValue are of no use to the caller,
+// which has taken takenCount values in its statement.
+func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, minValue, lastValue, takenCount uint64) (uint64, error) {
+	block, err := c.acquireBlock(ctx, id)
+	if err != nil {
 		return 0, err
 	}
 	defer block.permit.Release()
-	if block.next == block.end {
-		maxSize := uint64(minBlockSize)
-		if time.Since(block.reservedTime) < blockGrowthTime {
-			maxSize = min(block.blockSize*blockGrowth, maxBlockSize)
+	if block.next = min(max(block.next, minValue), block.end); block.next == block.end {
+		maxSize := min(block.blockSize*blockGrowth, maxBlockSize)
+		if time.Since(block.reservedTime) >= blockGrowthTime {
+			maxSize = minBlockSize
 		}
-		getSize := func(first uint64) uint64 { return min(maxSize, 1+(lastValue-min(first, lastValue))/minBlockCount) }
-		first, err := c.advanceCounter(ctx, id, getSize)
+		getSize := func(first, takenCount uint64) uint64 {
+			remainingCount := lastValue - min(first, lastValue)
+			return min(maxSize, 1+max(remainingCount/minBlockCount, min(remainingCount, takenCount)/minBurstBlockCount))
+		}
+		first, err := c.advanceCounter(ctx, id, func(stored uint64) uint64 {
+			first := max(stored, minValue)
+			return first - stored + getSize(first, takenCount)
+		})
 		if err != nil {
 			return 0, err
 		}
-		size := getSize(first)
+		first = max(first, minValue)
+		size := getSize(first, takenCount)
 		block.next, block.end, block.blockSize, block.reservedTime = first, first+size, size, time.Now()
+		block.isOversized = size > getSize(first, 0)
 	}
 	block.next++
 	return block.next - 1, nil
@@ -102,44 +134,6 @@ func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, lastValue uint
 
 // NextRowID returns a unique hidden key. The keys of one gateway increase.
 func (c *Catalog) NextRowID(ctx context.Context) (int64, error) {
-	value, err := c.takeValue(ctx, rowIDCounter, math.MaxUint64)
+	value, err := c.takeValue(ctx, rowIDCounter, 0, math.MaxUint64, 0)
 	return int64(value), err
-}
-
-// NextValue returns an unused value of a sequence. Values are in order on each gateway, and may have gaps.
-func (c *Catalog) NextValue(ctx context.Context, relation *Relation) (int64, error) {
-	sequence := relation.Sequence
-	// Unsigned arithmetic holds any distance between two int64 values.
-	step, distance := uint64(sequence.Increment), uint64(sequence.Maximum-sequence.Origin)
-	if sequence.Increment < 0 {
-		step, distance = -step, uint64(sequence.Origin-sequence.Minimum)
-	}
-	lastIndex := distance / step
-	index, err := c.takeValue(ctx, sequence.CounterID, lastIndex)
-	if err != nil {
-		return 0, err
-	}
-	if sequence.IsOriginUsed {
-		index++
-	}
-	if index > lastIndex {
-		return 0, sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "nextval: reached the limit of sequence %q", relation.Name)
-	}
-	return sequence.Origin + int64(index)*sequence.Increment, nil
-}
-
-// RestartSequence stores a sequence that continues from origin. A new counter voids the blocks of
-// all gateways. An ID of 0 creates the relation.
-func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (err error) {
-	sequence := *relation.Sequence
-	if origin < sequence.Minimum || origin > sequence.Maximum {
-		return sqlerror.New(sqlerror.NumericValueOutOfRange, "value %d is out of bounds for sequence %q (%d..%d)",
-			origin, relation.Name, sequence.Minimum, sequence.Maximum)
-	}
-	if sequence.CounterID, err = e.AllocateID(ctx); err != nil {
-		return err
-	}
-	sequence.Origin, sequence.IsOriginUsed = origin, isOriginUsed
-	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
-	return e.Put(relation)
 }

@@ -30,8 +30,8 @@ const (
 	tableLocksTableID
 )
 
-// formatVersion starts every value of the system tables.
-const formatVersion = 1
+// formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.
+const formatVersion = 2
 
 // Relation is a table, a view or a sequence. Exactly one of these fields is set. It is immutable.
 type Relation struct {
@@ -74,6 +74,8 @@ type Sequence struct {
 	CounterID    keys.TableID
 	Origin       int64
 	IsOriginUsed bool
+	// MinIndex is the lowest value of the counter that may be used. A setval that only skips values raises it, and keeps the counter.
+	MinIndex uint64 `cbor:",omitempty"`
 	// OwnerID and OwnerColumnID name the column that the sequence is dropped with, if not 0.
 	OwnerID       keys.TableID
 	OwnerColumnID schema.ColumnID
@@ -144,8 +146,8 @@ func decodeValue(encoded []byte, target any) error {
 	if encoded == nil {
 		return nil
 	}
-	if len(encoded) == 0 || encoded[0] != formatVersion {
-		return fmt.Errorf("catalog value does not have format version %d", formatVersion)
+	if len(encoded) == 0 || encoded[0] < 1 || encoded[0] > formatVersion {
+		return fmt.Errorf("catalog value does not have a format version from 1 to %d", formatVersion)
 	}
 	return valueDecoder.Unmarshal(encoded[1:], target)
 }

@@ -146,9 +146,9 @@ func findConflictKey(table *schema.Table, target *pg.InferClause) []int {
 		return findTargetColumn(table, &pg.ResTarget{Name: element.Name})
 	})
 	slices.Sort(ordinals)
-	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey}
+	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey, Origin: schema.OriginPrimaryKey}
 	for _, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
-		isNamed := target.Conname != "" && index.Name == target.Conname
+		isNamed := target.Conname != "" && index.IsConstraintNamed(target.Conname)
 		if index.IsUnique && !index.IsBuilding && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
 			return index.Columns
 		}

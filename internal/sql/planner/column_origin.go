@@ -16,7 +16,7 @@ func (b *binder) recordOrigins(found *Relation, from source) source {
 	for i, column := range from.columns {
 		origin := Origin{found.OID, uint16(i + 1)}
 		if found.Table != nil {
-			origin.AttributeNumber = uint16(found.Table.Columns[i].ID)
+			origin.AttributeNumber = uint16(found.Table.GetAttributeNumber(i))
 		}
 		b.origins[column.value.Index] = origin
 	}

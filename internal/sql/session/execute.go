@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
@@ -46,6 +47,10 @@ type execution struct {
 	privileges *catalog.Privileges
 	// restarts holds the calls of setval, which take effect after the query.
 	restarts []sequenceRestart
+	// takenCounts has the number of calls of nextval for each counter. Session.mu guards it.
+	takenCounts map[keys.TableID]uint64
+	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.
+	currentCatalog *catalog.Snapshot
 }
 
 // Execute runs requests in order. With isFinal, it then commits the implicit transaction. After an
@@ -134,6 +139,7 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 }
 
 func (x *execution) runStatement() (CommandTag, error) {
+	defer x.trimSequenceBlocks()
 	switch node := x.prepared.statement.Node.GetNode().(type) {
 	case nil:
 		return CommandTag{}, nil

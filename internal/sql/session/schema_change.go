@@ -43,12 +43,13 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 
 func (x *execution) newDDLExecutor(ctx context.Context, editor *catalog.Editor) *ddl.Executor {
 	return &ddl.Executor{
-		Editor:      editor,
-		RoleID:      x.session.roleID,
-		Catalog:     &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
-		Environment: &x.environment,
-		FinishBuild: func(ctx context.Context, pending ddl.Pending) error { return x.newBuilder().FinishBuild(ctx, pending) },
-		SendNotice:  func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
+		Editor:         editor,
+		RoleID:         x.session.roleID,
+		Catalog:        &nameResolver{ctx: ctx, engine: x.session.engine, getSnapshot: editor.Snapshot},
+		InitialCatalog: x.session.engine.newNameResolver(ctx, editor.Snapshot()),
+		Environment:    &x.environment,
+		FinishBuild:    func(ctx context.Context, pending ddl.Pending) error { return x.newBuilder().FinishBuild(ctx, pending) },
+		SendNotice:     func(notice *sqlerror.Error) { x.sendNotice(Notice, notice) },
 	}
 }
 

@@ -1,8 +1,10 @@
 package session
 
 import (
+	"cmp"
 	"context"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
@@ -43,11 +45,56 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err := x.requireSequencePrivilege(sequence, privilege.Usage|privilege.Update); err != nil {
 		return 0, err
 	}
-	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence)
+	sequence, err := x.getCurrentSequence(sequence)
+	if err != nil {
+		return 0, err
+	}
+	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, x.countTakenValue(sequence.Sequence.CounterID))
 	if err == nil {
 		x.session.setLastValue(sequence, value)
 	}
 	return value, err
+}
+
+// countTakenValue returns the number of earlier calls with counterID.
+func (x *execution) countTakenValue(counterID keys.TableID) uint64 {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if x.takenCounts == nil {
+		x.takenCounts = map[keys.TableID]uint64{}
+	}
+	x.takenCounts[counterID]++
+	return x.takenCounts[counterID] - 1
+}
+
+func (x *execution) trimSequenceBlocks() {
+	x.session.mu.Lock()
+	takenCounts := x.takenCounts
+	x.takenCounts = nil
+	x.session.mu.Unlock()
+	for counterID, takenCount := range takenCounts {
+		x.Cluster().Catalog.TrimBlock(x.ctx, counterID, takenCount)
+	}
+}
+
+// getCurrentSequence returns sequence with every setval that was acknowledged before the statement, which an older snapshot may lack.
+func (x *execution) getCurrentSequence(sequence *catalog.Relation) (*catalog.Relation, error) {
+	if hasStatementSnapshots(x.settings) || x.snapshot.WithoutUncommittedChanges().LookupID(sequence.ID) != sequence {
+		return sequence, nil
+	}
+	x.session.mu.Lock()
+	current := x.currentCatalog
+	x.session.mu.Unlock()
+	if current == nil {
+		var err error
+		if current, err = x.Cluster().Catalog.FetchCurrentSnapshot(x.ctx); err != nil {
+			return nil, err
+		}
+		x.session.mu.Lock()
+		x.currentCatalog = current
+		x.session.mu.Unlock()
+	}
+	return cmp.Or(current.LookupID(sequence.ID), sequence), nil
 }
 
 func (s *Session) setLastValue(sequence *catalog.Relation, value int64) {
@@ -88,7 +135,7 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 func (x *execution) restartSequences() error {
 	return x.editCatalogUnchecked("setval()", func(editor *catalog.Editor) error {
 		for _, restart := range x.restarts {
-			if err := editor.RestartSequence(x.ctx, *restart.sequence, restart.value, restart.isCalled); err != nil {
+			if err := editor.SetSequenceValue(x.ctx, *restart.sequence, restart.value, restart.isCalled); err != nil {
 				return err
 			}
 			if restart.isCalled {

@@ -51,6 +51,11 @@ func (s *session) createTables(ctx context.Context) error {
 	if err := s.createItems(ctx); err != nil {
 		return err
 	}
+	if s.options.MigrationInterval > 0 {
+		if err := s.execute(ctx, migrationSchemaSQL); err != nil {
+			return err
+		}
+	}
 	load := s.beginTransaction("load")
 	defer s.recorder.endOperation(load.operation)
 	if err := load.run(ctx, (*transaction).loadRows); err != nil {

@@ -48,6 +48,8 @@ type Report struct {
 	VerificationCount int
 	// CheckedIndexCount counts the comparisons of an index with its table.
 	CheckedIndexCount int
+	// CheckedMigrationCount counts the migrations after which the debits and credits were compared.
+	CheckedMigrationCount int
 	// ErrorCounts is indexed by SQLSTATE, or by "connection".
 	ErrorCounts map[string]int
 	// Stalls is indexed by gateway.
@@ -60,8 +62,8 @@ func (r *Report) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%d commits; of the unknown outcomes, %d committed and %d aborted\n", r.CommitCount, r.UnknownCommittedCount, r.UnknownAbortedCount)
 	fmt.Fprintf(&text, "%d results checked, %d skipped, %d over a lowered budget; errors: %v\n", r.CheckedReadCount, r.SkippedReadCount, r.OverBudgetReadCount, r.ErrorCounts)
-	fmt.Fprintf(&text, "%d indexes, %d grants and %d sequence values checked; %d verifications of all replicas\n",
-		r.CheckedIndexCount, r.CheckedGrantCount, r.CheckedSequenceValueCount, r.VerificationCount)
+	fmt.Fprintf(&text, "%d indexes, %d migrations, %d grants and %d sequence values checked; %d verifications of all replicas\n",
+		r.CheckedIndexCount, r.CheckedMigrationCount, r.CheckedGrantCount, r.CheckedSequenceValueCount, r.VerificationCount)
 	for index, stalls := range r.Stalls {
 		fmt.Fprintf(&text, "longest stall on gateway %d: commits %s, queries %s\n",
 			index+1, stalls.Commit.Round(time.Millisecond), stalls.Query.Round(time.Millisecond))

@@ -46,6 +46,8 @@ type Options struct {
 	StatementTimeout time.Duration
 	// VerifyInterval, if not 0, is the mean time between two comparisons of all replicas of the cluster.
 	VerifyInterval time.Duration
+	// MigrationInterval, if not 0, is the mean time between two transactions that replace a table or a column beside its writers.
+	MigrationInterval time.Duration
 	// OnStall, if set, is called concurrently after each answered operation.
 	OnStall func(Stall)
 	// Logger, if set, receives the errors other than conflicts, and the outcomes that were resolved.
@@ -147,6 +149,9 @@ func Start(ctx context.Context, options Options) (*Workload, error) {
 	w.clients.Go(func() { w.runGrantClients(ctx) })
 	if options.VerifyInterval > 0 {
 		w.clients.Go(func() { w.newSession().runReplicaVerifier(ctx) })
+	}
+	if options.MigrationInterval > 0 {
+		w.startMigrationClients(ctx)
 	}
 	w.clients.Go(w.runChecker)
 	return w, nil

@@ -45,7 +45,7 @@ func runWithWorkload(t *testing.T, retention time.Duration, inject func(*testclu
 		cluster.Connect("gateway-1")
 		var faults clientFaults
 		options := history.NewOptions()
-		options.GatewayCount, options.RowCount = 2, 500
+		options.GatewayCount, options.RowCount, options.MigrationInterval = 2, 500, 300*time.Millisecond
 		options.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
 			if faults.isRefusing.Load() {
 				return nil, net.ErrClosed
@@ -100,6 +100,16 @@ func TestOutcomesBeyondTheRetentionAreResolved(t *testing.T) {
 	}, func(t *testing.T, report *history.Report, err error) {
 		require.NoError(t, err)
 		require.Positive(t, report.SkippedReadCount)
+	})
+}
+
+func TestMigrationsKeepConcurrentPayments(t *testing.T) {
+	runWithWorkload(t, 0, func(cluster *testcluster.Cluster, _ *clientFaults) {
+		cluster.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		time.Sleep(5 * time.Second)
+	}, func(t *testing.T, report *history.Report, err error) {
+		require.NoError(t, err)
+		require.Positive(t, report.CheckedMigrationCount)
 	})
 }
 

@@ -41,7 +41,13 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 		return sqlerror.Unsupported("ALTER %s", formatEnum(statement.Objtype.String(), "OBJECT_"))
 	}
 	earlier := e.Editor.Snapshot()
-	for _, node := range statement.Cmds {
+	commands := slices.Clone(statement.Cmds)
+	if relation := earlier.Lookup(statement.Relation.Relname); relation != nil && relation.Table != nil {
+		slices.SortStableFunc(commands, func(a, b *pg.Node) int {
+			return getPass(relation.Table, a.GetAlterTableCmd()) - getPass(relation.Table, b.GetAlterTableCmd())
+		})
+	}
+	for _, node := range commands {
 		command := node.GetAlterTableCmd()
 		err := e.changeTable(ctx, statement.Relation, statement.MissingOk, command.Behavior == pg.DropBehavior_DROP_CASCADE,
 			func(builder *tableBuilder) error { return builder.applyCommand(ctx, command) })
@@ -54,6 +60,33 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 			WithHint("Send the actions as separate statements.")
 	}
 	return nil
+}
+
+// The actions of an ALTER TABLE run in PostgreSQL's passes.
+const (
+	dropPass = iota
+	addColumnPass
+	addKeyPass
+	lastPass
+)
+
+// getPass returns the pass of command. A drop of what table lacks can only refer to an addition of the same statement, so it is last.
+func getPass(table *schema.Table, command *pg.AlterTableCmd) int {
+	_, hasTarget := table.FindColumn(command.Name)
+	switch action := command.Subtype; {
+	case action == pg.AlterTableType_AT_AddColumn:
+		return addColumnPass
+	case len(command.Def.GetConstraint().GetKeys()) > 0:
+		return addKeyPass
+	case action == pg.AlterTableType_AT_SetNotNull || command.Def != nil:
+		return lastPass
+	case action == pg.AlterTableType_AT_DropConstraint:
+		hasTarget = hasConstraint(table, command.Name)
+	}
+	if hasTarget || command.MissingOk {
+		return dropPass
+	}
+	return lastPass
 }
 
 func isIrreversible(command *pg.Node) bool {
@@ -181,11 +214,11 @@ func (b *tableBuilder) dropConstraint(name string, ifExists bool) error {
 	if name == b.table.PrimaryKeyName {
 		return sqlerror.Unsupported("dropping a primary key")
 	}
-	if !b.hasConstraint(name) {
+	if !hasConstraint(b.table, name) {
 		return b.skipOrFail(ifExists, sqlerror.New(sqlerror.UndefinedObject, "constraint %q of relation %q does not exist", name, b.table.Name))
 	}
 	b.removeCheck(name)
-	b.removeIndex(name)
+	b.table.Indexes = slices.DeleteFunc(b.table.Indexes, func(index schema.Index) bool { return index.IsConstraintNamed(name) })
 	return nil
 }
 
@@ -195,6 +228,10 @@ func (e *Executor) rename(ctx context.Context, statement *pg.RenameStmt) error {
 		return e.changeTable(ctx, statement.Relation, statement.MissingOk, false, func(builder *tableBuilder) error {
 			builder.relation.Name, builder.table.Name = statement.Newname, statement.Newname
 			_, err := e.checkNewName(&pg.RangeVar{Relname: statement.Newname}, false)
+			for i := 0; err == nil && i < len(builder.table.Checks); i++ {
+				check := &builder.table.Checks[i]
+				check.Expression, err = parser.RemoveQualifiers(check.Expression)
+			}
 			return err
 		})
 	case pg.ObjectType_OBJECT_COLUMN:

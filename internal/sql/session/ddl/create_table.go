@@ -34,6 +34,8 @@ type tableBuilder struct {
 	table    *schema.Table
 	// mayHaveRows is false in CREATE TABLE.
 	mayHaveRows bool
+	// declaredKeys holds the key constraints of a CREATE TABLE until it has all its columns.
+	declaredKeys []keyConstraint
 }
 
 func (e *Executor) beginTable(ctx context.Context, name string) (*tableBuilder, error) {
@@ -56,7 +58,7 @@ func (b *tableBuilder) finish() error {
 	if len(b.table.PrimaryKey) == 0 {
 		name := RowIDFunction
 		if b.hasColumn(name) {
-			name = chooseName(name, "hidden", b.hasColumn)
+			name = chooseName(name, nil, "hidden", b.hasColumn)
 		}
 		b.table.PrimaryKey = []int{b.table.AddColumn(schema.Column{
 			Name: name, Type: types.Int8, NotNull: true, IsHidden: true, Default: RowIDFunction + "()",
@@ -125,18 +127,17 @@ func (e *Executor) createTable(ctx context.Context, statement *pg.CreateStmt) er
 		if element.GetTableLikeClause() != nil {
 			return sqlerror.Unsupported("CREATE TABLE (LIKE ...)")
 		}
-		if definition := element.GetColumnDef(); definition != nil {
-			if err := builder.addColumn(ctx, definition); err != nil {
-				return err
-			}
+		if constraint := element.GetConstraint(); constraint != nil {
+			err = builder.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys))
+		} else {
+			err = builder.addColumn(ctx, element.GetColumnDef())
+		}
+		if err != nil {
+			return err
 		}
 	}
-	for _, element := range statement.TableElts {
-		if constraint := element.GetConstraint(); constraint != nil {
-			if err := builder.addConstraint(ctx, constraint, parser.ListNames(constraint.Keys)); err != nil {
-				return err
-			}
-		}
+	if err := builder.addDeclaredKeys(ctx); err != nil {
+		return err
 	}
 	return builder.finish()
 }
@@ -261,12 +262,10 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 		return err
 	}
 	switch constraint.Contype {
-	case pg.ConstrType_CONSTR_PRIMARY:
-		return b.addPrimaryKey(ctx, constraint.Conname, columnNames)
-	case pg.ConstrType_CONSTR_UNIQUE:
-		return b.addIndex(ctx, schema.Index{Name: constraint.Conname, IsUnique: true, Origin: schema.OriginUniqueConstraint}, columnNames)
+	case pg.ConstrType_CONSTR_PRIMARY, pg.ConstrType_CONSTR_UNIQUE:
+		return b.declareKey(ctx, keyConstraint{constraint.Conname, columnNames, constraint.Contype == pg.ConstrType_CONSTR_PRIMARY})
 	case pg.ConstrType_CONSTR_CHECK:
-		return b.addCheck(constraint, columnNames)
+		return b.addCheck(constraint)
 	case pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 		return nil
 	case pg.ConstrType_CONSTR_FOREIGN:
@@ -276,19 +275,16 @@ func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constra
 	}
 }
 
-// hasConstraint reports whether the table has a constraint or index called name.
-func (b *tableBuilder) hasConstraint(name string) bool {
-	return name == b.table.PrimaryKeyName ||
-		slices.ContainsFunc(b.table.Checks, func(check schema.Check) bool { return check.Name == name }) ||
-		slices.ContainsFunc(b.table.Indexes, func(index schema.Index) bool { return index.Name == name })
-}
-
-func (b *tableBuilder) addCheck(constraint *pg.Constraint, columnNames []string) error {
-	if constraint.Conname != "" && b.hasConstraint(constraint.Conname) {
+func (b *tableBuilder) addCheck(constraint *pg.Constraint) error {
+	if constraint.Conname != "" && hasConstraint(b.table, constraint.Conname) {
 		return sqlerror.New(sqlerror.DuplicateObject, "constraint %q for relation %q already exists", constraint.Conname, b.table.Name)
 	}
+	columnNames := parser.ListColumnNames(constraint.RawExpr)
+	if len(columnNames) > 1 {
+		columnNames = nil
+	}
 	text, err := b.excerpter.ExtractExpression(constraint.RawExpr)
-	name := cmp.Or(constraint.Conname, chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), "check", b.hasConstraint))
+	name := cmp.Or(constraint.Conname, chooseName(b.table.Name, columnNames, "check", b.isConstraintNameUsed))
 	b.table.Checks = append(b.table.Checks, schema.Check{Name: name, Expression: text, IsValidating: b.mayHaveRows, AddedVersion: b.table.Version})
 	return err
 }
@@ -301,7 +297,7 @@ func (b *tableBuilder) setNotNull(ordinal int) {
 		return
 	}
 	b.table.Checks = append(b.table.Checks, schema.Check{
-		Name:       chooseName(b.table.Name+"_"+column.Name, "not_null", b.hasConstraint),
+		Name:       chooseName(b.table.Name, []string{column.Name}, "not_null", b.isConstraintNameUsed),
 		Expression: expr.QuoteIdentifier(column.Name) + " IS NOT NULL", IsValidating: true, NotNullColumnID: column.ID, AddedVersion: b.table.Version,
 	})
 }

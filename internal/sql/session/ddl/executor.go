@@ -8,7 +8,6 @@ package ddl
 import (
 	"context"
 	"slices"
-	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -20,18 +19,15 @@ import (
 	"tessel/internal/sqlerror"
 )
 
-// maxIdentifierBytes is the length at which PostgreSQL's parser truncates names.
-const maxIdentifierBytes = 63
-
 // Executor runs one statement.
 type Executor struct {
 	Editor *catalog.Editor
 	// RoleID is the role of the session, which the caller has authorized.
 	RoleID catalog.RoleID
-	// Catalog resolves names in the current snapshot of Editor.
-	Catalog     planner.Catalog
-	Environment *expr.Environment
-	SendNotice  func(*sqlerror.Error)
+	// Catalog resolves names in the current snapshot of Editor, and InitialCatalog in the one before the statement.
+	Catalog, InitialCatalog planner.Catalog
+	Environment             *expr.Environment
+	SendNotice              func(*sqlerror.Error)
 	// excerpter has the statement that Execute runs.
 	excerpter *parser.Excerpter
 	// FinishBuild is Builder.FinishBuild.
@@ -167,18 +163,4 @@ func (e *Executor) checkNewName(name *pg.RangeVar, ifNotExists bool) (isFree boo
 		return true, nil
 	}
 	return false, e.skipOrFail(ifNotExists, sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name.Relname))
-}
-
-// chooseName returns base_suffix, shortened to an identifier and numbered until isTaken is false.
-func chooseName(base, suffix string, isTaken func(string) bool) string {
-	for number := 0; ; number++ {
-		ending := "_" + suffix
-		if number > 0 {
-			ending += strconv.Itoa(number)
-		}
-		name := strings.ToValidUTF8(base[:min(len(base), maxIdentifierBytes-len(ending))], "") + ending
-		if !isTaken(name) {
-			return name
-		}
-	}
 }

@@ -1,9 +1,9 @@
 package ddl
 
 import (
+	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -88,16 +88,65 @@ func (b *tableBuilder) resolveKeyColumns(columnNames []string) (ordinals []int, 
 	return ordinals, nil
 }
 
-// nameIndex returns name if it is free, or a generated name if it is empty.
-func (b *tableBuilder) nameIndex(name, suffix string, columnNames []string) (string, error) {
-	isTaken := func(name string) bool { return b.hasConstraint(name) || b.Editor.Snapshot().HasName(name) }
-	if name == "" {
-		return chooseName(strings.Join(append([]string{b.table.Name}, columnNames...), "_"), suffix, isTaken), nil
+// keyConstraint is a PRIMARY KEY or UNIQUE constraint. Its name may be empty.
+type keyConstraint struct {
+	name        string
+	columnNames []string
+	isPrimary   bool
+}
+
+func (b *tableBuilder) declareKey(ctx context.Context, key keyConstraint) error {
+	switch {
+	case b.mayHaveRows:
+		return b.addKey(ctx, key)
+	case key.isPrimary:
+		b.declaredKeys = slices.Insert(b.declaredKeys, 0, key)
+	default:
+		b.declaredKeys = append(b.declaredKeys, key)
 	}
-	if isTaken(name) {
-		return "", sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", name)
+	return nil
+}
+
+// addDeclaredKeys omits a UNIQUE constraint that repeats another key. If that has no name, it gets the omitted one's.
+func (b *tableBuilder) addDeclaredKeys(ctx context.Context) error {
+	var distinct []keyConstraint
+	for _, key := range b.declaredKeys {
+		index := slices.IndexFunc(distinct, func(other keyConstraint) bool { return slices.Equal(other.columnNames, key.columnNames) })
+		if index < 0 || key.isPrimary {
+			distinct = append(distinct, key)
+		} else {
+			distinct[index].name = cmp.Or(distinct[index].name, key.name)
+		}
 	}
-	return name, nil
+	for _, key := range distinct {
+		if err := b.addKey(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBuilder) addKey(ctx context.Context, key keyConstraint) error {
+	if key.isPrimary {
+		return b.addPrimaryKey(ctx, key.name, key.columnNames)
+	}
+	return b.addIndex(ctx, schema.Index{Name: key.name, IsUnique: true, Origin: schema.OriginUniqueConstraint}, key.columnNames)
+}
+
+// nameIndex returns the name of index if that is free, or a generated name if it is empty.
+func (b *tableBuilder) nameIndex(index schema.Index, suffix string, columnNames []string) (string, error) {
+	isTaken := func(name string) bool {
+		return name == b.table.PrimaryKeyName || b.Editor.Snapshot().HasName(name) ||
+			slices.ContainsFunc(b.table.Indexes, func(other schema.Index) bool { return other.Name == name }) ||
+			index.Origin != schema.OriginCreateIndex && hasConstraint(b.table, name)
+	}
+	if index.Name == "" {
+		return chooseName(b.table.Name, columnNames, suffix, isTaken), nil
+	}
+	if isTaken(index.Name) {
+		return "", sqlerror.New(sqlerror.DuplicateTable, "relation %q already exists", index.Name)
+	}
+	return index.Name, nil
 }
 
 // addIndex completes index and adds it.
@@ -112,7 +161,7 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 	if index.Origin == schema.OriginUniqueConstraint {
 		suffix = "key"
 	}
-	if index.Name, err = b.nameIndex(index.Name, suffix, columnNames); err != nil {
+	if index.Name, err = b.nameIndex(index, suffix, columnNames); err != nil {
 		return err
 	}
 	index.IsBuilding = b.mayHaveRows
@@ -130,7 +179,7 @@ func (b *tableBuilder) addPrimaryKey(ctx context.Context, name string, columnNam
 	if err != nil {
 		return err
 	}
-	if name, err = b.nameIndex(name, "pkey", nil); err != nil {
+	if name, err = b.nameIndex(schema.Index{Name: name, Origin: schema.OriginPrimaryKey}, "pkey", nil); err != nil {
 		return err
 	}
 	for _, ordinal := range ordinals {

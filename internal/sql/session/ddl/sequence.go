@@ -35,7 +35,7 @@ func (b *tableBuilder) attachSequence(ctx context.Context, column *schema.Column
 		return err
 	}
 	sequence.OwnerID, sequence.OwnerColumnID = b.relation.ID, column.ID
-	name := chooseName(b.table.Name+"_"+column.Name, "seq", b.Editor.Snapshot().HasName)
+	name := chooseName(b.table.Name, []string{column.Name}, "seq", b.Editor.Snapshot().HasName)
 	column.NotNull = true
 	column.Default = "nextval('" + strings.ReplaceAll(expr.QuoteIdentifier(name), "'", "''") + "'::regclass)"
 	return b.Editor.RestartSequence(ctx, catalog.Relation{Name: name, Sequence: &sequence}, sequence.Start, false)

@@ -31,7 +31,7 @@ func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*ca
 			}
 		}
 	}
-	return nil
+	return ctx.Err() // A cancellation also makes a definition fail to bind.
 }
 
 type droppedSequence struct {
@@ -50,10 +50,15 @@ func (s droppedSequence) reportDependent(description string) error {
 	return nil
 }
 
+// isListed reports whether the sequence is among the names in a definition. One from an earlier release that
+// no longer binds cannot use the sequence.
+func (s droppedSequence) isListed(names []string, bindErr error) bool {
+	return bindErr == nil && slices.Contains(names, s.name)
+}
+
 func (s droppedSequence) checkView(view *catalog.Relation) error {
-	names, err := planner.ListRelationsInView(s.Catalog, view.View.Query)
-	if err != nil || !slices.Contains(names, s.name) {
-		return err
+	if !s.isListed(planner.ListRelationsInView(s.Catalog, view.View.Query)) {
+		return nil
 	}
 	if err := s.reportDependent("view " + view.Name); err != nil {
 		return err
@@ -88,9 +93,8 @@ func (s droppedSequence) checkTable(ctx context.Context, relation *catalog.Relat
 
 func (s droppedSequence) findDependentDefaults(table *schema.Table) (ordinals []int, err error) {
 	for ordinal, column := range table.Columns {
-		names, err := planner.ListRelationsInDefault(s.Catalog, column)
 		switch {
-		case err != nil || !slices.Contains(names, s.name):
+		case !s.isListed(planner.ListRelationsInDefault(s.Catalog, column)):
 		case column.Identity != schema.IdentityNone:
 			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because column %s of table %s requires it", s.name, column.Name, table.Name)
 		default:
@@ -105,8 +109,7 @@ func (s droppedSequence) findDependentDefaults(table *schema.Table) (ordinals []
 
 func (s droppedSequence) findDependentChecks(table *schema.Table) (checkNames []string, err error) {
 	for _, check := range table.Checks {
-		names, err := planner.ListRelationsInCheck(s.Catalog, table, check)
-		if slices.Contains(names, s.name) {
+		if s.isListed(planner.ListRelationsInCheck(s.Catalog, table, check)) {
 			checkNames, err = append(checkNames, check.Name), s.reportDependent("constraint "+check.Name+" on table "+table.Name)
 		}
 		if err != nil {

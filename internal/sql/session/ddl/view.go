@@ -29,7 +29,7 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 	if err != nil {
 		return err
 	}
-	view, err := e.buildView(parser.Statement{Node: statement.Query, Source: source}, statement.Aliases)
+	view, err := buildView(e.Catalog, parser.Statement{Node: statement.Query, Source: source}, statement.Aliases)
 	if err != nil {
 		return err
 	}
@@ -49,7 +49,8 @@ func (e *Executor) createView(ctx context.Context, statement *pg.ViewStmt, sourc
 	if slices.Contains(view.Dependencies, name) {
 		return sqlerror.New(sqlerror.InvalidObjectDefinition, "view %q would depend on itself", name)
 	}
-	for i, column := range replaced.View.Columns {
+	initialColumns, _ := e.listInitialColumns(replaced.View)
+	for i, column := range initialColumns {
 		if i >= len(view.Columns) || view.Columns[i].Name != column.Name || view.Columns[i].Type != column.Type {
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "cannot drop, rename or change the type of view column %q", column.Name)
 		}
@@ -82,8 +83,8 @@ func selectLeadingColumns(query string, columnCount int) string {
 }
 
 // buildView plans query and returns its columns and dependencies.
-func (e *Executor) buildView(query parser.Statement, aliases []*pg.Node) (*catalog.View, error) {
-	planned, err := planner.Plan(e.Catalog, query, nil)
+func buildView(relations planner.Catalog, query parser.Statement, aliases []*pg.Node) (*catalog.View, error) {
+	planned, err := planner.Plan(relations, query, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -95,7 +96,7 @@ func (e *Executor) buildView(query parser.Statement, aliases []*pg.Node) (*catal
 		return nil, err
 	}
 	view := &catalog.View{}
-	if view.UsedColumns, err = planner.ListUsedColumns(e.Catalog, query); err != nil {
+	if view.UsedColumns, err = planner.ListUsedColumns(relations, query); err != nil {
 		return nil, err
 	}
 	for i, column := range planned.Columns {
@@ -120,13 +121,12 @@ func (e *Executor) rebuildDependentViews(changedName string, cascade, needsSameU
 		if relation.View == nil || !slices.Contains(relation.View.Dependencies, changedName) {
 			continue
 		}
-		statements, err := parser.Parse(relation.View.Query)
-		if err != nil {
-			return err
-		}
-		rebuilt, err := e.buildView(statements[0], listAliases(relation.View))
+		initialColumns, wasUsable := e.listInitialColumns(relation.View)
+		rebuilt, err := rebuildView(e.Catalog, relation.View)
 		switch {
-		case err == nil && slices.Equal(rebuilt.Columns, relation.View.Columns) &&
+		case !wasUsable && e.keepsUsedColumns(relation.View, changedName):
+			continue
+		case err == nil && slices.Equal(rebuilt.Columns, initialColumns) &&
 			(!needsSameUsedColumns || slices.Equal(rebuilt.UsedColumns, relation.View.UsedColumns)):
 			rebuilt.Query = relation.View.Query
 			err = e.Editor.Put(catalog.Relation{ID: relation.ID, Name: relation.Name, View: rebuilt})
@@ -142,6 +142,33 @@ func (e *Executor) rebuildDependentViews(changedName string, cascade, needsSameU
 		}
 	}
 	return nil
+}
+
+func rebuildView(relations planner.Catalog, view *catalog.View) (*catalog.View, error) {
+	statements, err := parser.Parse(view.Query)
+	if err != nil {
+		return nil, err
+	}
+	return buildView(relations, statements[0], listAliases(view))
+}
+
+// listInitialColumns returns the columns of view before the statement. The stored ones may have the types
+// that an earlier release has derived, so they are used only if the view does not plan any more.
+func (e *Executor) listInitialColumns(view *catalog.View) (columns []catalog.ViewColumn, isUsable bool) {
+	if initial, err := rebuildView(e.InitialCatalog, view); err == nil {
+		return initial.Columns, true
+	}
+	return view.Columns, false
+}
+
+// keepsUsedColumns reports whether the relation called name exists, with all its columns that view uses. A view never loses a column.
+func (e *Executor) keepsUsedColumns(view *catalog.View, name string) bool {
+	relation := e.Editor.Snapshot().Lookup(name)
+	return relation != nil && (relation.Table == nil || !slices.ContainsFunc(view.UsedColumns, func(used string) bool {
+		columnName, isOfTable := strings.CutPrefix(used, name+".")
+		_, isFound := relation.Table.FindColumn(columnName)
+		return isOfTable && !isFound
+	}))
 }
 
 func listAliases(view *catalog.View) []*pg.Node {

@@ -193,7 +193,7 @@ func describeDefaults(_ State, table class) (rows []row) {
 func listKeyAttributes(index class) types.Datum {
 	numbers := make([]types.Datum, len(index.columns))
 	for i, ordinal := range index.index.Columns {
-		numbers[i] = types.NewInt(int64(index.table.Columns[ordinal].ID))
+		numbers[i] = types.NewInt(int64(index.table.GetAttributeNumber(ordinal)))
 	}
 	return types.NewArray(numbers)
 }

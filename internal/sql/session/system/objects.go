@@ -127,7 +127,11 @@ func describeRelation(relation *catalog.Relation) []class {
 		return []class{described}
 	}
 	described.kind = "r"
-	described.columns = slices.DeleteFunc(slices.Clone(table.Columns), func(column schema.Column) bool { return column.IsHidden })
+	for ordinal, column := range table.Columns {
+		if column.ID = table.GetAttributeNumber(ordinal); !column.IsHidden {
+			described.columns = append(described.columns, column)
+		}
+	}
 	return append([]class{described}, listIndexes(described)...)
 }
 

@@ -1,0 +1,74 @@
+package gateway_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
+)
+
+const nextInvoice = "SELECT nextval('invoices')"
+
+func TestSetvalAppliesToAnOlderSnapshot(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE SEQUENCE invoices")
+		f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ;" + nextInvoice)
+		f.second.run("SELECT setval('invoices', 10)")
+		f.first.requireResult(nextInvoice, "11")
+	})
+}
+
+// drawAroundSetval returns the number of values that are drawn twice before and after the commit of a setval by setter.
+func drawAroundSetval(setter, other client) string {
+	const insert = "INSERT INTO drawn " + nextInvoice + " FROM generate_series(1, 20)"
+	other.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint)")
+	other.run(nextInvoice)
+	setter.run("BEGIN; SELECT setval('invoices', 10);" + insert)
+	other.run(insert)
+	setter.run("COMMIT")
+	other.run(insert)
+	return other.run("SELECT count(*) - count(DISTINCT value) FROM drawn")
+}
+
+func TestUncommittedSetvalRepeatsNoValue(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		require.Equal(t, "0", drawAroundSetval(f.first, client{f.Connect("gateway-1"), t}))
+	})
+}
+
+func TestUncommittedSetvalInsideAnotherGatewaysBlockRepeatsNoValue(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K140", "values were returned twice") {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		require.Equal(t, "0", drawAroundSetval(f.first, f.second), "values were returned twice")
+	})
+}
+
+func TestSetvalDeterminesTheNextValueOnEachGateway(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		for _, sign := range []string{"", "-"} {
+			for _, reader := range []client{f.first, f.second} {
+				f.first.run("DROP SEQUENCE IF EXISTS invoices; CREATE SEQUENCE invoices INCREMENT " + sign + "2")
+				for _, step := range [][2]string{
+					{"1, false", "1"}, {"1", "3"}, {"9, false", "9"}, {"5", "7"}, {"5, false", "5"}, {"100", "102"}, {"200, false", "200"}, {"300", "302"},
+				} {
+					f.first.run("SELECT setval('invoices', " + sign + step[0] + ")")
+					reader.requireResult(nextInvoice, sign+step[1])
+				}
+			}
+		}
+	})
+}
+
+func TestBurstOnASmallSequenceReservesFewBlocks(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE SEQUENCE invoices AS smallint")
+		f.Network.SetDelay(func(_, _ string) time.Duration { return time.Millisecond })
+		startTime := time.Now()
+		f.first.requireResult("SELECT max(nextval('invoices')) FROM generate_series(1, 30000)", "30000")
+		require.Less(t, time.Since(startTime), 3*time.Second)
+	})
+}

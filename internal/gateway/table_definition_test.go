@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestIndexIsNotAConstraint(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE t (code int); CREATE UNIQUE INDEX by_code ON t (code); ALTER TABLE t DROP CONSTRAINT IF EXISTS by_code")
+		f.first.requireError("ALTER TABLE t DROP CONSTRAINT by_code", sqlerror.UndefinedObject)
+		f.first.requireError("INSERT INTO t VALUES (1) ON CONFLICT ON CONSTRAINT by_code DO NOTHING", sqlerror.UndefinedObject)
+		f.first.run("ALTER TABLE t ADD CONSTRAINT by_code CHECK (code > 1)")
+		f.first.run("ALTER TABLE t DROP CONSTRAINT by_code")
+		f.first.requireError("INSERT INTO t VALUES (1), (1)", sqlerror.UniqueViolation)
+	})
+}
+
+func TestGeneratedConstraintNames(t *testing.T) {
+	longName := strings.Repeat("t", 60)
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		for definition, expectedNames := range map[string]string{
+			"t (a int, b int CHECK (a < b), CHECK (t.a > 0 AND a < 9), CHECK (true))":      "t_a_check t_check t_check1",
+			"t (UNIQUE (a), a int PRIMARY KEY, b int UNIQUE, CONSTRAINT named UNIQUE (b))": "named t_pkey",
+			"t (a_b int CHECK (a_b > 0)); CREATE TABLE t_a (b int CHECK (b > 0))":          "t_a_b_check t_a_b_check1",
+			longName + " (amount int UNIQUE)":                                              longName[:52] + "_amount_key",
+		} {
+			f.first.run("BEGIN; CREATE TABLE " + definition)
+			f.first.requireResult("SELECT string_agg(conname, ' ' ORDER BY conname) FROM pg_constraint WHERE conname <> 'accounts_pkey'", expectedNames)
+			f.first.run("ROLLBACK")
+		}
+	})
+}
+
+func TestAlterTableDropsBeforeItAdds(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE t (id int, a int); ALTER TABLE t ALTER a SET DEFAULT 7, ALTER a DROP DEFAULT;
+			ALTER TABLE t ADD b int DEFAULT 8, DROP IF EXISTS b; ALTER TABLE t ADD c int DEFAULT 9, ALTER c DROP DEFAULT;
+			ALTER TABLE t ADD CONSTRAINT small CHECK (id < 9), DROP CONSTRAINT IF EXISTS small`)
+		f.first.run("ALTER TABLE t ADD CHECK (d > 0), ADD UNIQUE (d), ADD d int DEFAULT 1")
+		f.first.requireError("INSERT INTO t VALUES (9)", sqlerror.CheckViolation)
+		f.first.run("INSERT INTO t VALUES (1)")
+		f.first.requireResult("SELECT a, b, c IS NULL, d FROM t", "7|8|t|1")
+	})
+}
+
+func TestRenameTableWithQualifiedCheck(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE fees (amount int, "limit" int, CHECK (fees.amount > 0 AND "fees" . amount < fees.limit))`)
+		f.first.run("ALTER TABLE fees RENAME TO old_fees; INSERT INTO old_fees VALUES (1, 2)")
+		f.first.requireError("INSERT INTO old_fees VALUES (2, 2)", sqlerror.CheckViolation)
+	})
+}
+
+func TestAttributeNumbersOmitHiddenKey(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE t (a int); ALTER TABLE t ADD b int DEFAULT 1 UNIQUE")
+		for _, query := range []string{
+			"SELECT ordinal_position FROM information_schema.columns WHERE column_name = 'b'",
+			"SELECT attnum FROM pg_attribute WHERE attname = 'b' AND attrelid = 't'::regclass",
+			"SELECT indkey FROM pg_index WHERE indrelid = 't'::regclass",
+			"SELECT conkey[1] FROM pg_constraint WHERE conrelid = 't'::regclass",
+			"SELECT adnum FROM pg_attrdef WHERE adrelid = 't'::regclass",
+		} {
+			f.first.requireResult(query, "2")
+		}
+		described, err := f.first.PgConn().Prepare(t.Context(), "", "SELECT b FROM t", nil)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, described.Fields[0].TableAttributeNumber)
+	})
+}

@@ -1,0 +1,43 @@
+package gateway_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
+)
+
+// replaceViewQuery leaves the stored columns and dependencies of a view, as if an earlier release had derived them from query.
+func replaceViewQuery(t *testing.T, f fixture, name, query string) {
+	definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, definitions.RunChange(t.Context(), func(_ context.Context, editor *catalog.Editor) error {
+		relation := editor.Snapshot().Lookup(name)
+		view := *relation.View
+		view.Query = query
+		return editor.Put(catalog.Relation{ID: relation.ID, Name: name, View: &view})
+	}))
+}
+
+func TestViewOfAnEarlierReleaseDependsOnlyOnWhatItUses(t *testing.T) {
+	for name, query := range map[string]string{
+		"other type":      "SELECT balance::text FROM accounts",
+		"no longer plans": "SELECT removed_function(balance) AS balance FROM accounts",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				f.first.run("CREATE VIEW balances AS SELECT balance FROM accounts; CREATE TABLE unrelated (id serial)")
+				replaceViewQuery(t, f, "balances", query)
+				if name == "other type" {
+					f.first.run("BEGIN; CREATE OR REPLACE VIEW balances AS " + query + "; ROLLBACK")
+				}
+				f.first.run("ALTER TABLE accounts ADD note text; ALTER TABLE accounts DROP note CASCADE; DROP TABLE unrelated")
+				f.first.requireError("ALTER TABLE accounts DROP balance", sqlerror.DependentObjectsStillExist)
+				f.first.requireError("DROP TABLE accounts", sqlerror.DependentObjectsStillExist)
+			})
+		})
+	}
+}

@@ -1,0 +1,101 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+
+	"tessel/internal/keys"
+	"tessel/internal/sqlerror"
+)
+
+// countSteps returns the number of whole increments from Origin to value, and whether they end exactly there.
+func (s *Sequence) countSteps(value int64) (stepCount uint64, isExact bool) {
+	// Unsigned arithmetic holds any distance between two int64 values.
+	step, distance, isAhead := uint64(s.Increment), uint64(value-s.Origin), value >= s.Origin
+	if s.Increment < 0 {
+		step, distance, isAhead = -step, -distance, value <= s.Origin
+	}
+	return distance / step, isAhead && distance%step == 0
+}
+
+// NextValue returns an unused value of a sequence. Values are in order on each gateway, and may have gaps.
+// takenCount is the number of values that the statement has taken before. It must call TrimBlock at its end.
+func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount uint64) (int64, error) {
+	sequence := relation.Sequence
+	limit := sequence.Maximum
+	if sequence.Increment < 0 {
+		limit = sequence.Minimum
+	}
+	lastIndex, _ := sequence.countSteps(limit)
+	index, err := c.takeValue(ctx, sequence.CounterID, sequence.MinIndex, lastIndex, takenCount)
+	if err != nil {
+		return 0, err
+	}
+	if sequence.IsOriginUsed {
+		index++
+	}
+	if index > lastIndex {
+		return 0, sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "nextval: reached the limit of sequence %q", relation.Name)
+	}
+	return sequence.Origin + int64(index)*sequence.Increment, nil
+}
+
+// TrimBlock releases the rest of an oversized block, after a statement that has taken takenCount values. A failure only leaves a gap.
+func (c *Catalog) TrimBlock(ctx context.Context, counterID keys.TableID, takenCount uint64) {
+	if takenCount <= minBurstBlockCount {
+		return
+	}
+	if block, err := c.acquireBlock(ctx, counterID); err == nil {
+		defer block.permit.Release()
+		if block.isOversized {
+			_, _ = c.releaseBlock(ctx, counterID, block)
+		}
+	}
+}
+
+// RestartSequence stores a sequence that continues from origin. A new counter voids the blocks of
+// all gateways. An ID of 0 creates the relation.
+func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (err error) {
+	sequence := *relation.Sequence
+	if origin < sequence.Minimum || origin > sequence.Maximum {
+		return sqlerror.New(sqlerror.NumericValueOutOfRange, "value %d is out of bounds for sequence %q (%d..%d)",
+			origin, relation.Name, sequence.Minimum, sequence.Maximum)
+	}
+	if sequence.CounterID, err = e.AllocateID(ctx); err != nil {
+		return err
+	}
+	sequence.Origin, sequence.IsOriginUsed, sequence.MinIndex = origin, isOriginUsed, 0
+	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
+	return e.Put(relation)
+}
+
+// SetSequenceValue is RestartSequence for setval. Other transactions use the previous definition until this one commits.
+// So if no gateway has reserved a value that follows value, both definitions share the counter, and cannot return the same one.
+func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool) error {
+	sequence := *relation.Sequence
+	minIndex, isExact := sequence.countSteps(value)
+	switch {
+	case isUsed && !sequence.IsOriginUsed:
+		minIndex++
+		isExact = isExact && minIndex > 0
+	case !isUsed && sequence.IsOriginUsed:
+		isExact = isExact && minIndex > 0
+		minIndex--
+	}
+	if isExact && sequence.Minimum <= value && value <= sequence.Maximum {
+		block, err := e.catalog.acquireBlock(ctx, sequence.CounterID)
+		if err != nil {
+			return err
+		}
+		reservedCount, err := e.catalog.releaseBlock(ctx, sequence.CounterID, block)
+		block.permit.Release()
+		if err != nil {
+			return err
+		}
+		if reservedCount <= minIndex {
+			sequence.MinIndex, relation.Sequence = minIndex, &sequence
+			return e.Put(relation)
+		}
+	}
+	return e.RestartSequence(ctx, relation, value, isUsed)
+}
