@@ -1,6 +1,8 @@
 package expr
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/types"
@@ -30,17 +32,21 @@ type Environment struct {
 type TimeZone struct {
 	// Location is nil or a result of types.LoadTimeZone.
 	Location *time.Location
+	// Changed is nil unless the statement may set the zone. Once it has, this replaces Location.
+	Changed *atomic.Pointer[time.Location]
 }
 
-func (e *Environment) getLocation() *time.Location {
-	if e.TimeZone.Location == nil {
-		return time.UTC
+func (e *Environment) getLocation() *time.Location { return e.TimeZone.getLocation() }
+
+func (z TimeZone) getLocation() *time.Location {
+	if z.Changed != nil {
+		return cmp.Or(z.Changed.Load(), z.Location, time.UTC)
 	}
-	return e.TimeZone.Location
+	return cmp.Or(z.Location, time.UTC)
 }
 
 // MarshalBinary implements encoding.BinaryMarshaler.
-func (z TimeZone) MarshalBinary() ([]byte, error) { return []byte(z.Location.String()), nil }
+func (z TimeZone) MarshalBinary() ([]byte, error) { return []byte(z.getLocation().String()), nil }
 
 // UnmarshalBinary implements encoding.BinaryUnmarshaler.
 func (z *TimeZone) UnmarshalBinary(name []byte) (err error) {

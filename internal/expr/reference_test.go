@@ -51,7 +51,7 @@ func newReference(t *testing.T, server *pgtest.Server, zoneName string) referenc
 	require.NoError(t, err)
 	zone, err := types.LoadTimeZone(zoneName)
 	require.NoError(t, err)
-	return reference{connection: connection.PgConn(), environment: &Environment{TimeZone: TimeZone{zone}}}
+	return reference{connection: connection.PgConn(), environment: &Environment{TimeZone: TimeZone{Location: zone}}}
 }
 
 func describeError(t *testing.T, err error) outcome {

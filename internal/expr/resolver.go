@@ -126,7 +126,7 @@ func (r *Resolver) foldCast(cast *Expr) (*Expr, error) {
 	if source.Type.Element().Category() == types.CategoryDateTime || cast.Type.Element().Category() == types.CategoryDateTime {
 		// Any dependence on the clock or the zone shows in an environment where both differ.
 		// A cast of a timestamptz to a date could agree in both by chance.
-		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: TimeZone{time.FixedZone("", 3600)}}
+		other := Environment{TransactionTime: 3*types.MicrosecondsPerDay + types.MicrosecondsPerHour, TimeZone: TimeZone{Location: time.FixedZone("", 3600)}}
 		if otherValue, err := cast.Evaluate(&other, nil); err != nil || otherValue != value || source.Type.Kind == types.KindTimestampTZ {
 			if isUnknown(source.Type) {
 				r.DeferredLiteralCasts = append(r.DeferredLiteralCasts, cast)

@@ -20,7 +20,7 @@ func TestLiteralIsFoldedUnlessItDependsOnTheEnvironment(t *testing.T) {
 	require.NoError(t, err)
 	environment := &Environment{
 		TransactionTime: types.TimestampFromTime(time.Date(2024, time.May, 1, 20, 0, 0, 0, time.UTC)),
-		TimeZone:        TimeZone{zone},
+		TimeZone:        TimeZone{Location: zone},
 	}
 	for _, test := range []struct {
 		text         string

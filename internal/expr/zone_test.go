@@ -65,7 +65,7 @@ func checkSessionZones(t *testing.T, r reference) {
 		if name == "MET" {
 			continue // Debian defines this zone with other abbreviations than IANA.
 		}
-		encoded, _ := TimeZone{zone}.MarshalBinary()
+		encoded, _ := TimeZone{Location: zone}.MarshalBinary()
 		require.NoError(t, r.environment.TimeZone.UnmarshalBinary(encoded))
 		for _, month := range []time.Month{time.January, time.July} {
 			instant := types.NewInt(types.TimestampFromTime(time.Date(2021, month, 1, 0, 0, 0, 0, time.UTC)))

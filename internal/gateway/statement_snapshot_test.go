@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -160,5 +161,17 @@ func TestBackupSavesTheStateAtTheReadTimestamp(t *testing.T) {
 		source.first.run("SET tessel.read_timestamp = " + past + "; " + createBackup)
 		target.first.run(restoreBackup)
 		target.first.requireResult(sumBalances+"; "+countTables, "300\n1")
+	})
+}
+
+func TestLargeTransactionNeverReadsTwoRowsWithOneUniqueValue(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K137", "the query returned both rows") {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
+		f.first.run("BEGIN; INSERT INTO accounts SELECT -i, 0 FROM generate_series(1, 2000) i; INSERT INTO users VALUES (1, 'eve')")
+		f.second.run("INSERT INTO users VALUES (2, 'eve')")
+		require.NotContains(t, f.first.listResponses(newQuery("SELECT * FROM users")), "SELECT 2", "the query returned both rows")
 	})
 }

@@ -24,3 +24,10 @@ ROLLBACK
 SELECT set_config('app.step', 'first', false), current_setting('app.step')
 SELECT current_setting('app.step'), set_config('app.step', 'second', false), current_setting('app.step')
 SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL
+SET app.step = 'second'
+SELECT current_setting('app.step') FROM set_config('app.step', 'third', false)
+SELECT current_setting('app.step') FROM (SELECT set_config('app.step', 'fourth', false)) AS changed
+SELECT set_config('app.step', i::text, false), current_setting('app.step') FROM generate_series(1, 3) i
+SELECT set_config('app.step', (current_setting('app.step')::int + i)::text, false) FROM generate_series(1, 3) i
+SELECT set_config('TimeZone', 'Asia/Tokyo', true), to_timestamp(0)::text, to_timestamp(0), timestamptz '1970-01-02 00:00'
+SELECT id, to_timestamp(id)::text FROM set_config('TimeZone', 'Asia/Tokyo', true), modes

@@ -30,6 +30,9 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		x.writer.FailBind()
 		return nil, err
 	}
+	if planned.ChangesSettings {
+		x.allowTimeZoneChange()
+	}
 	x.plan, x.session.transaction.followsDirectWrite = planned, planned.Query == nil
 	return x.restrictPlan(planned), x.requirePrivileges(planned.requirements...)
 }

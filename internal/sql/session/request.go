@@ -37,6 +37,8 @@ type ResultWriter interface {
 	Reset()
 	// DiscardFollowing discards all later responses, as an error in this one requires.
 	DiscardFollowing()
+	// SetTimeZone replaces the zone of BeginRows.
+	SetTimeZone(zone *time.Location)
 	// FailBind makes the error that follows that of the Bind message, if the response to that is unsent. Reset undoes it.
 	FailBind()
 	// SavePrepared precedes a change of the prepared statement called name. DiscardFollowing undoes the

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -75,7 +77,19 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 		return err
 	}
 	s.settings, x.settings, t.sessionSettings = changed, changed, lasting
+	if zone := x.environment.TimeZone.Changed; zone != nil {
+		zone.Store(changed.TimeZone)
+		x.writer.SetTimeZone(changed.TimeZone)
+	}
 	return nil
+}
+
+// allowTimeZoneChange lets set_config change the zone of the rest of the statement, except that of its literals.
+func (x *execution) allowTimeZoneChange() {
+	if x.environment.Literals == nil {
+		x.environment.Literals = &expr.Environment{TransactionTime: x.environment.TransactionTime, TimeZone: x.environment.TimeZone}
+	}
+	x.environment.TimeZone.Changed = &atomic.Pointer[time.Location]{}
 }
 
 // checkSettingsChange refuses settings that contradict the snapshot that the transaction already reads.

@@ -109,7 +109,11 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
 	names.memory.Pool = e.config.Memory
 	defer names.memory.Clear()
-	planned, err := planner.Plan(names, parser.Statement{Node: statement.query, Source: statement.Source}, statement.declaredTypes)
+	query := parser.Statement{Node: statement.query, Source: statement.Source}
+	planned, err := planner.Plan(names, query, statement.declaredTypes)
+	if err == nil && planned.ChangesSettings {
+		planned, err = planner.Plan(system.VolatileSettings{Catalog: names}, query, statement.declaredTypes)
+	}
 	if err != nil {
 		return nil, err
 	}
