@@ -97,6 +97,10 @@ func TestRerunMustRepeatWhatTheClientWasTold(t *testing.T) {
 		{"UPDATE accounts SET balance = length(set_config('app.old', balance::text, true)) WHERE id = 2; SHOW app.old",
 			"UPDATE accounts SET balance = 5 WHERE id = 2", false},
 		{"INSERT INTO a VALUES (1, 7, 500)", "ALTER TABLE a ADD fee int", true},
+		{"UPDATE a SET amount = 1 WHERE branch = 7", "ALTER TABLE a ADD fee int", true},
+		{"ALTER TABLE a ADD fee int", "CREATE INDEX ON a (amount)", true},
+		{"DELETE FROM accounts WHERE id IN (SELECT balance FROM a)", "ALTER TABLE a ADD balance int", false},
+		{"UPDATE a SET amount = length(to_jsonb(a)::text)", "ALTER TABLE a ADD fee int", false},
 		{"INSERT INTO a SELECT * FROM b; SHOW TimeZone", "CREATE INDEX ON a (amount)", true},
 		{"DROP TABLE IF EXISTS c; CREATE TABLE c (id serial PRIMARY KEY); INSERT INTO c DEFAULT VALUES; CREATE INDEX ON c (id)", "DROP TABLE b", true},
 	}

@@ -67,7 +67,20 @@ func (t *Transaction) commitOnSnapshot(
 	if err := t.convertIncrements(ctx, mutations); err != nil {
 		return 0, err
 	}
-	committer := t.client.newCommitter(t.attempt, mutations)
+	commitTS, err := t.commitAttempt(ctx, t.attempt, mutations, beforeCommit)
+	conflict, isConflict := errors.AsType[*ConflictError](err)
+	if !isConflict {
+		return commitTS, err
+	}
+	next, err := t.skipNewRows(ctx, conflict, mutations)
+	if err != nil {
+		return 0, err
+	}
+	return t.commitAttempt(ctx, next, mutations, beforeCommit)
+}
+
+func (t *Transaction) commitAttempt(ctx context.Context, current attempt, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	committer := t.client.newCommitter(current, mutations)
 	committer.afterPrewrite = t.AfterPrewrite
 	if t.HasLowestKeyAsPrimary {
 		committer.PrimaryKey = mutations[0].Key

@@ -29,7 +29,7 @@ type Transaction struct {
 	reservation *spanReservation
 	// statementTS is the timestamp of the reads once AdvanceSnapshot has moved it above startTS.
 	statementTS protocol.Timestamp
-	// writeCheck is nil except in the result of Freeze, if its snapshot is newer than its writes.
+	// writeCheck is nil unless the snapshot may be newer than the writes.
 	writeCheck *writeCheck
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
@@ -50,6 +50,9 @@ type attempt struct {
 	startTime time.Time
 	// abortedStartTimestamps has the latest earlier attempts that can never commit. It is replaced, never modified.
 	abortedStartTimestamps []uint64
+	// laterSnapshots has the timestamps of AdvanceSnapshot, in ascending order. A key's last entry in laterWrites counts.
+	laterSnapshots []protocol.Timestamp
+	laterWrites    []laterWrite
 	// reservedSpans holds the keys that the attempt has reserved.
 	reservedSpans keys.SpanSet
 	CommitFault   CommitFault
@@ -69,7 +72,13 @@ func (t *Transaction) GetStatementTS() protocol.Timestamp { return max(t.startTS
 
 // AdvanceSnapshot makes later reads see the commits up to readTS, which must not be above the oracle's last timestamp.
 func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
-	t.statementTS = max(t.statementTS, readTS)
+	if readTS <= t.GetStatementTS() {
+		return
+	}
+	t.statementTS, t.laterSnapshots, t.writeCheck = readTS, append(t.laterSnapshots, readTS), nil
+	if t.HasWrites() {
+		t.writeCheck = &writeCheck{view: t, writer: &t.attempt}
+	}
 }
 
 // IsReadOnly reports whether the transaction is from BeginAt.
@@ -223,21 +232,31 @@ func (t *Transaction) write(mutation mvcc.Mutation) error {
 		return ErrFinished
 	case t.IsReadOnly():
 		return ErrReadOnly
-	default:
+	case len(t.laterSnapshots) == 0 || mutation.MustNotExist:
 		return t.buffer.add(mutation)
 	}
+	_, isRewrite := t.buffer.get(mutation.Key)
+	err := t.buffer.add(mutation)
+	if err == nil && !isRewrite {
+		buffered, _ := t.buffer.get(mutation.Key)
+		t.laterWrites = append(t.laterWrites, laterWrite{buffered.Key, t.statementTS})
+	}
+	return err
 }
 
 // Savepoint is a state of a transaction's writes.
 type Savepoint struct {
-	buffer writeBuffer
+	buffer          writeBuffer
+	laterWriteCount int
 }
 
 // Savepoint returns the current state of the writes, in constant time.
-func (t *Transaction) Savepoint() Savepoint { return Savepoint{buffer: t.buffer.clone()} }
+func (t *Transaction) Savepoint() Savepoint { return Savepoint{t.buffer.clone(), len(t.laterWrites)} }
 
-// RollbackTo undoes the writes since savepoint, which stays valid.
-func (t *Transaction) RollbackTo(savepoint Savepoint) { t.buffer = savepoint.buffer.clone() }
+// RollbackTo undoes the writes since savepoint, which stays valid. Later savepoints and results of Freeze do not.
+func (t *Transaction) RollbackTo(savepoint Savepoint) {
+	t.buffer, t.laterWrites = savepoint.buffer.clone(), t.laterWrites[:savepoint.laterWriteCount]
+}
 
 // Freeze returns a read-only view of the current snapshot and the writes so far, in constant time. It may be
 // read concurrently with any method of t, until t finishes. It needs no Close, and counts as a read.
@@ -246,7 +265,7 @@ func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
 	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: t.buffer.clone()}
 	if t.HasWrites() && view.startTS > t.startTS {
-		view.writeCheck = &writeCheck{view: view, writer: t.attempt}
+		view.writeCheck = &writeCheck{view: view, writer: new(t.attempt)}
 	}
 	return view
 }

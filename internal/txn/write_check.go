@@ -20,10 +20,10 @@ const (
 	minCheckedWriteCount, checkedWritesPerRead = 1024, 16
 )
 
-// writeCheck finds the conflicts between the writes of a frozen view and its snapshot. A nil one finds none.
+// writeCheck finds the conflicts between the writes of a transaction or frozen view and its snapshot. A nil one finds none.
 type writeCheck struct {
 	view   *Transaction
-	writer attempt
+	writer *attempt
 	// isComplete is set once all writes have passed.
 	isComplete atomic.Bool
 }
@@ -52,11 +52,16 @@ func (c *writeCheck) checkMutations(ctx context.Context, mutations []mvcc.Mutati
 		mutations = c.view.buffer.listMutations(keys.FullSpan())
 	}
 	// An increment applies to the row of any snapshot.
-	err := c.view.findConflict(ctx, c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement })
+	err := c.view.findConflict(ctx, *c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement })
 	if isComplete && err == nil {
 		c.isComplete.Store(true)
 	}
 	return err
+}
+
+// CheckKey is the check of Get, for a caller that has the value of key from Peek.
+func (t *Transaction) CheckKey(ctx context.Context, key keys.Key) error {
+	return t.writeCheck.checkKeys(ctx, []keys.Key{key})
 }
 
 // CheckWrites fails with a *ConflictError if the current snapshot has a commit, after the first one, on a row that the
@@ -75,10 +80,15 @@ func (t *Transaction) findConflict(ctx context.Context, writer attempt, mutation
 		if err != nil {
 			return err
 		}
-		if len(changed) > 0 {
+		if len(changed) == 0 {
+			continue
+		}
+		if key, err := t.findConflictingRow(ctx, writer, changed); err != nil {
+			return err
+		} else if key != nil {
 			return &ConflictError{
-				Key: changed[0].Key, priority: writer.priority, status: mvcc.StatusWriteConflict, abortedStartTimestamps: writer.abortedStartTimestamps,
-				reservation: writer.planReservation(changed[0].Key, mutations),
+				Key: key, priority: writer.priority, status: mvcc.StatusWriteConflict, abortedStartTimestamps: writer.abortedStartTimestamps,
+				reservation: writer.planReservation(key, mutations),
 			}
 		}
 	}

@@ -6,17 +6,18 @@ import (
 	"slices"
 
 	"tessel/internal/keys"
+	"tessel/internal/schema"
 )
 
 // DescribeChanges returns a sorted text for each relation and role in which s differs from previous, an earlier state of
 // the same transaction. Two runs of a statement have the same texts only if they have changed the same committed objects,
-// with the same definitions, and have given relations the same columns. The IDs of new objects are left out.
+// with the same names and columns, and have given relations the same columns. The IDs of new objects are left out.
 func (s *Snapshot) DescribeChanges(previous *Snapshot) (changes []string) {
 	committed := s.WithoutUncommittedChanges()
 	for _, id := range listChangedIDs(previous.byID, s.byID) {
 		var definition string
 		if relation := committed.byID[id]; relation != nil {
-			definition = relation.encoded
+			definition = fmt.Sprintf("%d %q %q %q", id, relation.Name, relation.ListColumnBindings(), listRemovedConstraints(relation, s.byID[id]))
 		}
 		changes = append(changes, fmt.Sprintf("relation %q %q", definition, s.byID[id].ListColumnBindings()))
 	}
@@ -34,6 +35,24 @@ func (s *Snapshot) DescribeChanges(previous *Snapshot) (changes []string) {
 	}
 	slices.Sort(changes)
 	return changes
+}
+
+// listRemovedConstraints describes the indexes and checks of previous that next, which may be nil, lacks or has renamed.
+func listRemovedConstraints(previous, next *Relation) (removed []string) {
+	if previous.Table == nil || next == nil {
+		return nil
+	}
+	for _, index := range previous.Table.Indexes {
+		if !slices.ContainsFunc(next.Table.Indexes, func(other schema.Index) bool { return other.ID == index.ID && other.Name == index.Name }) {
+			removed = append(removed, fmt.Sprint(index.ID, " ", index.Name))
+		}
+	}
+	for _, check := range previous.Table.Checks {
+		if !slices.ContainsFunc(next.Table.Checks, func(other schema.Check) bool { return other.Name == check.Name }) {
+			removed = append(removed, check.Name+" "+check.Expression)
+		}
+	}
+	return removed
 }
 
 // listChangedIDs returns the sorted keys whose values differ between previous and next.

@@ -13,6 +13,7 @@ import (
 )
 
 func (b *binder) bindJoin(outer *scope, preceding namespace, join *pg.JoinExpr) source {
+	b.usesAllColumns = b.usesAllColumns || join.IsNatural
 	left := b.bindFromItem(outer, preceding, join.Larg)
 	right := b.bindFromItem(outer, preceding.merge(left.namespace), join.Rarg)
 	keepsLeft := join.Jointype == pg.JoinType_JOIN_LEFT || join.Jointype == pg.JoinType_JOIN_FULL

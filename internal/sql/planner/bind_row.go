@@ -57,7 +57,7 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 	if entry.isScalar {
 		return entry.columns[0].value
 	}
-	if node == s.countedRow {
+	if b.usesAllColumns = true; node == s.countedRow {
 		return b.bindCountedRow(entry)
 	}
 	rejectIf(node != s.jsonRow, "a whole-row reference")

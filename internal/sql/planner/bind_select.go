@@ -179,7 +179,7 @@ func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
 	for _, node := range targets {
 		target := node.GetResTarget()
 		if reference := target.Val.GetColumnRef(); isStar(reference) {
-			columns = append(columns, s.expandStar(reference)...)
+			columns, b.usesAllColumns = append(columns, s.expandStar(reference)...), true
 		} else {
 			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: getTargetName(target)})
 		}

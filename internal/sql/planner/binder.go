@@ -42,6 +42,7 @@ type binder struct {
 	dependencies    []*Relation
 	accesses        []Access
 	changesSettings bool
+	usesAllColumns  bool
 	// origins has the columns of tables and views, by the index of their expression.
 	origins map[int]Origin
 	// lockedOffset is the OFFSET of a SELECT ... FOR UPDATE, or nil.

@@ -37,7 +37,7 @@ func planStatement(catalog Catalog, statement parser.Statement, parameterTypes [
 		b.addsBarriers = addsBarriers
 		bound := b.bindStatement(statement.Node)
 		bound.ParameterTypes, bound.Dependencies, bound.Accesses = b.getParameterTypes(), b.dependencies, b.accesses
-		bound.ChangesSettings = b.changesSettings
+		bound.ChangesSettings, bound.UsesAllColumns = b.changesSettings, b.usesAllColumns
 		if bound.root != nil {
 			root, outputs := b.project(bound.root, bound.outputs)
 			bound.Query = optimizer.Optimize(logical.Query{

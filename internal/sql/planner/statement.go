@@ -26,6 +26,8 @@ type Statement struct {
 	Restricted *Statement
 	// ChangesSettings is set if the statement may call set_config, also through a view or a default.
 	ChangesSettings bool
+	// UsesAllColumns is set if the statement has a star, a whole row or a natural join.
+	UsesAllColumns bool
 	// Query yields the result of a SELECT, followed by the key columns of Locks, or
 	// the rows that Write describes. It is nil if Write.Rows or Write.Point is set.
 	Query *plan.Node

@@ -116,8 +116,16 @@ func (x *execution) authorizeFetch(source *execution) error {
 	}
 	wasSuperuser, wasRestricted := source.privileges.IsSuperuser, source.restrictPlan(source.plan).isRestricted
 	source.privileges = x.privileges
-	if err := source.requirePrivileges(source.plan.requirements...); err != nil {
-		return err
+	for _, required := range source.plan.requirements {
+		isAllowed := source.hasPrivileges(required)
+		if current := x.privileges.Snapshot; current.LookupID(required.relation.ID) == nil {
+			// DROP removes the grants without revoking them. Those of a replacement apply instead.
+			replacement := current.Lookup(required.relation.Name)
+			isAllowed = replacement == nil || x.privileges.Get(replacement.ID).Contains(required.privileges)
+		}
+		if !isAllowed {
+			return newPermissionError(required.relation)
+		}
 	}
 	readsSystemTable := slices.ContainsFunc(source.plan.Dependencies, func(relation *planner.Relation) bool { return !relation.IsStored })
 	if (readsSystemTable && wasSuperuser && !x.privileges.IsSuperuser) || (!wasRestricted && source.restrictPlan(source.plan).isRestricted) {

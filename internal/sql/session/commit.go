@@ -16,9 +16,9 @@ import (
 // The client then sees that statement fail, and the COMMIT as skipped.
 func (s *Session) commit(ctx context.Context) error {
 	t := &s.transaction
-	if err := t.rerunError; t.snapshot == nil || !t.buffer.Transaction.HasWrites() {
-		s.endTransaction(err == nil)
-		return err
+	if t.snapshot == nil || !t.buffer.Transaction.HasWrites() {
+		s.endTransaction(true)
+		return nil
 	}
 	defer observeDuration(s.engine.commitDurations, time.Now())
 	s.closePortals()

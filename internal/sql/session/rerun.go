@@ -10,6 +10,7 @@ import (
 
 	"tessel/internal/clustererror"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
@@ -84,6 +85,9 @@ func (x *execution) runLogged() (CommandTag, error) {
 			return CommandTag{}, err
 		}
 		x.writer.Reset()
+		if inputs, err = s.refreshCall(inputs); err != nil {
+			return CommandTag{}, err
+		}
 		x = s.newExecution(x.ctx, inputs, x.writer)
 		tag, err = x.runStatement()
 	}
@@ -95,20 +99,26 @@ func (x *execution) runLogged() (CommandTag, error) {
 }
 
 // rerunBeforeStatement is rerun for a transaction that goes on. If a result that the client has comes out differently,
-// the transaction keeps its savepoints, but none of its later statements can succeed.
+// the transaction returns to its previous attempt, which ROLLBACK TO may still recover.
 func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
 	t := &s.transaction
-	previous := *t
+	if len(t.savepoints) == 0 {
+		t.releaseSnapshot()
+	}
+	previous := initialState{s.connectionState, *t}
+	t.buffer = dml.Buffer{}
 	hasStatementFailed, err := s.rerun(ctx, cause)
 	if err == nil || hasStatementFailed {
+		previous.transaction.buffer.Close()
 		return err
 	}
 	if mayHideEarlierFailure(ctx, err) {
 		err = errResultChanged
 	}
-	s.closePortals()
 	t.releaseSnapshot()
-	t.state, t.savepoints, t.rerunError = previous.state, previous.savepoints, err
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.connectionState, *t = previous.connection, previous.transaction
 	return err
 }
 
@@ -169,11 +179,11 @@ func (s *Session) rerun(ctx context.Context, cause error) (hasStatementFailed bo
 
 // rerunStatement replaces the result of logged, or if that was sent, checks that it is the same.
 func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) error {
-	if (len(logged.parameters) > 0 || logged.prepared.literals != nil || logged.executed != nil) && s.settings.TimeZone.String() != logged.settings.TimeZone.String() {
-		return errResultChanged // The parameters and literals may have been read in the other zone.
+	inputs, err := s.refreshCall(logged.call)
+	if err != nil {
+		return err
 	}
-	isSent, inputs := logged.writer.IsSent(), logged.call
-	inputs.settings = s.settings
+	isSent := logged.writer.IsSent()
 	x := s.newExecution(ctx, inputs, logged.writer)
 	if isSent {
 		x.isMuted, x.sink = true, discardRows
@@ -186,9 +196,19 @@ func (s *Session) rerunStatement(ctx context.Context, logged loggedStatement) er
 		return err
 	case !isSent:
 		logged.writer.Complete(tag)
-	case tag != logged.tag || !x.matches(logged.outcome, s.transaction.snapshot):
+	case tag != logged.tag || !x.matches(logged.outcome, x.prepared.statement.Source, s.transaction.snapshot):
 		return errResultChanged
 	}
 	s.transaction.logStatement(inputs, x, tag)
 	return nil
+}
+
+// refreshCall returns inputs with the settings that the rerun has computed.
+func (s *Session) refreshCall(inputs call) (call, error) {
+	hasParsedValues := len(inputs.parameters) > 0 || inputs.prepared.literals != nil || inputs.executed != nil
+	if hasParsedValues && s.settings.TimeZone.String() != inputs.settings.TimeZone.String() {
+		return call{}, errResultChanged // The parameters and literals may have been read in the other zone.
+	}
+	inputs.settings = s.settings
+	return inputs, nil
 }

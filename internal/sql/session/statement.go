@@ -112,7 +112,8 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	query := parser.Statement{Node: statement.query, Source: statement.Source}
 	planned, err := planner.Plan(names, query, statement.declaredTypes)
 	if err == nil && planned.ChangesSettings {
-		planned, err = planner.Plan(system.VolatileSettings{Catalog: names}, query, statement.declaredTypes)
+		names.hasVolatileSettings = true
+		planned, err = planner.Plan(names, query, statement.declaredTypes)
 	}
 	if err != nil {
 		return nil, err
@@ -130,6 +131,9 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 
 // nameResolver implements planner.Catalog.
 type nameResolver struct {
+	// hasVolatileSettings is set for a statement that calls set_config.
+	hasVolatileSettings bool
+
 	ctx         context.Context
 	engine      *Engine
 	getSnapshot func() *catalog.Snapshot
@@ -153,6 +157,9 @@ func (e *Engine) newNameResolver(ctx context.Context, snapshot *catalog.Snapshot
 }
 
 func (r *nameResolver) GetFunctions() map[string][]*expr.Function {
+	if r.hasVolatileSettings {
+		return r.engine.registry.GetFunctionsWithVolatileSettings()
+	}
 	return r.engine.registry.Functions()
 }
 

@@ -2,9 +2,11 @@ package session
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
 )
@@ -30,8 +32,8 @@ type outcome struct {
 	plan *cachedPlan
 }
 
-// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first.
-func (o outcome) matches(first outcome, snapshot *catalog.Snapshot) bool {
+// matches reports whether o, the outcome of a rerun whose catalog is now snapshot, equals first. text is that of the statement.
+func (o outcome) matches(first outcome, text string, snapshot *catalog.Snapshot) bool {
 	if !slices.Equal(o.texts, first.texts) || (o.plan == nil) != (first.plan == nil) {
 		return false
 	}
@@ -41,11 +43,18 @@ func (o outcome) matches(first outcome, snapshot *catalog.Snapshot) bool {
 			return false
 		}
 		bindings, previousBindings := current.ListColumnBindings(), previous.ListColumnBindings()
-		if o.plan.Query == nil {
-			// Without a query, no name, position or star can refer to an added column.
+		if o.plan.Query == nil || (!o.plan.UsesAllColumns && current.Table != nil && !mayNameAddedColumn(text, current.Table, len(previousBindings))) {
 			bindings = bindings[:min(len(bindings), len(previousBindings))]
 		}
 		return slices.Equal(bindings, previousBindings)
+	})
+}
+
+// mayNameAddedColumn reports whether text may contain the name of a column of table after the first previousCount.
+func mayNameAddedColumn(text string, table *schema.Table, previousCount int) bool {
+	text = strings.ToLower(strings.ReplaceAll(text, `""`, `"`))
+	return slices.ContainsFunc(table.Columns[min(previousCount, len(table.Columns)):], func(column schema.Column) bool {
+		return strings.Contains(text, strings.ToLower(column.Name)) || strings.Contains(text, `u&"`)
 	})
 }
 

@@ -57,8 +57,6 @@ type transaction struct {
 	isRerunForbidden bool
 	// logBytes is the memory of log. replacedSettingsBytes is that of the former settings in log, savepoints and cursors.
 	logBytes, replacedSettingsBytes int64
-	// rerunError is set once a failed rerun has discarded the writes. It fails every later statement, and the commit.
-	rerunError error
 	pipelineState
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
@@ -123,8 +121,6 @@ func (s *Session) FailTransaction() {
 func (x *execution) acquireSnapshot() error {
 	s := x.session
 	switch {
-	case s.transaction.rerunError != nil:
-		return s.transaction.rerunError
 	case s.transaction.snapshot == nil:
 		s.transaction.firstCall = x.call
 		s.saveInitialState()

@@ -83,6 +83,9 @@ func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
 func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
 	b.Transaction.MarkRead()
 	if value, isPrefetched := b.prefetched[string(key)]; isPrefetched {
+		if err := b.Transaction.CheckKey(ctx, key); err != nil {
+			return nil, err
+		}
 		return value, nil
 	}
 	return b.Transaction.Get(ctx, key)

@@ -168,6 +168,7 @@ func (w *Writer) resolveConflict(ctx context.Context, key keys.Key, value []byte
 	if err := w.updateRow(ctx, existing, updated); err != nil {
 		return err
 	}
+	w.Buffer.Transaction.RequireUnchanged(w.Table.Codec().AppendKey(nil, existing))
 	w.markUpserted(w.key)
 	// The next proposed row may conflict with the new keys.
 	return w.insertDeferred(ctx)

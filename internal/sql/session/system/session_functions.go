@@ -1,6 +1,7 @@
 package system
 
 import (
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -109,6 +110,13 @@ func defineSetConfig() []*expr.Function {
 		return getCurrentSetting(state, arguments[:1])
 	})
 	functions[0].AcceptsNull = true
+	return functions
+}
+
+// GetFunctionsWithVolatileSettings is Functions for a statement during which current_setting is not constant.
+func (r *Registry) GetFunctionsWithVolatileSettings() map[string][]*expr.Function {
+	functions := maps.Clone(r.functions)
+	functions["current_setting"] = defineFunctions("current_setting(text) text!; current_setting(text, bool) text!", getCurrentSetting)
 	return functions
 }
 

@@ -1,0 +1,103 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+)
+
+// A write conflicts with every commit on its key after the transaction's first snapshot, with one exception: a row that
+// the first snapshot lacks, that no two snapshots have in different versions, and that is unchanged since the write's own.
+
+// laterWrite is the first write of a key, in a snapshot after the first.
+type laterWrite struct {
+	key    keys.Key
+	readTS protocol.Timestamp
+}
+
+// RequireUnchanged follows a write of key that may depend on the absence of its row from an earlier snapshot.
+func (t *Transaction) RequireUnchanged(key keys.Key) {
+	if mutation, isBuffered := t.buffer.get(key); isBuffered && len(t.laterWrites) > 0 {
+		t.laterWrites = append(t.laterWrites, laterWrite{key: mutation.Key})
+	}
+}
+
+// findConflictingRow returns the key of a row of changed that is no exception, or nil. changed holds, in key
+// order, written keys with a commit between the first snapshot of writer and the snapshot of t.
+func (t *Transaction) findConflictingRow(ctx context.Context, writer attempt, changed []mvcc.Patch) (keys.Key, error) {
+	writeTimestamps := make(map[string]protocol.Timestamp, len(changed))
+	for _, row := range changed {
+		writeTimestamps[string(row.Key)] = 0
+	}
+	for _, write := range writer.laterWrites {
+		if _, isChanged := writeTimestamps[string(write.key)]; isChanged {
+			writeTimestamps[string(write.key)] = write.readTS
+		}
+	}
+	findWriteBefore := func(rows []mvcc.Patch, readTS protocol.Timestamp) keys.Key {
+		if index := slices.IndexFunc(rows, func(row mvcc.Patch) bool { return writeTimestamps[string(row.Key)] < readTS }); index >= 0 {
+			return rows[index].Key
+		}
+		return nil
+	}
+	if key := findWriteBefore(changed, writer.startTS); key != nil {
+		return key, nil
+	}
+	if existing, err := t.requestRowsAt(ctx, changed, writer.startTS, 0); err != nil {
+		return nil, err
+	} else if len(existing) > 0 {
+		return existing[0].Key, nil
+	}
+	// bisect finds the intervals between snapshots in which rows have changed. A row's second one is a conflict.
+	var bisect func(rows []mvcc.Patch, snapshots []protocol.Timestamp) (keys.Key, error)
+	bisect = func(rows []mvcc.Patch, snapshots []protocol.Timestamp) (key keys.Key, err error) {
+		if rows, err = t.requestRowsAt(ctx, rows, snapshots[len(snapshots)-1], snapshots[0]); err != nil || len(rows) == 0 {
+			return nil, err
+		}
+		if len(snapshots) == 2 {
+			key = findWriteBefore(rows, snapshots[1])
+			for _, row := range rows {
+				writeTimestamps[string(row.Key)] = 0
+			}
+			return key, nil
+		}
+		if key, err = bisect(rows, snapshots[:len(snapshots)/2+1]); key != nil || err != nil {
+			return key, err
+		}
+		return bisect(rows, snapshots[len(snapshots)/2:])
+	}
+	return bisect(changed, slices.Compact(slices.Concat([]protocol.Timestamp{writer.startTS}, writer.laterSnapshots, []protocol.Timestamp{t.GetStatementTS()})))
+}
+
+// requestRowsAt is requestRows for the keys of rows, at readTS.
+func (t *Transaction) requestRowsAt(ctx context.Context, rows []mvcc.Patch, readTS, changedAfterTS protocol.Timestamp) ([]mvcc.Patch, error) {
+	spans := make([]keys.Span, len(rows))
+	for i, row := range rows {
+		spans[i] = keys.PointSpan(row.Key)
+	}
+	reader := Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: readTS}}
+	return reader.requestRows(ctx, spans, changedAfterTS)
+}
+
+// skipNewRows follows a commit that has failed with conflict. If all its conflicts are exceptions, it
+// returns an attempt with a start_ts above them, which can commit the same mutations. Otherwise it fails.
+func (t *Transaction) skipNewRows(ctx context.Context, conflict *ConflictError, mutations []mvcc.Mutation) (attempt, error) {
+	if conflict.status != mvcc.StatusWriteConflict ||
+		!slices.ContainsFunc(t.laterWrites, func(write laterWrite) bool { return slices.Equal(write.key, conflict.Key) }) {
+		return attempt{}, conflict
+	}
+	if existing, err := t.requestRowsAt(ctx, []mvcc.Patch{{Key: conflict.Key}}, t.startTS, 0); err != nil || len(existing) > 0 {
+		return attempt{}, conflict
+	}
+	next := t.attempt
+	next.abortedStartTimestamps = conflict.abortedStartTimestamps
+	writer := next
+	if err := t.client.renewAttempt(ctx, &next); err != nil {
+		return attempt{}, err
+	}
+	reader := Transaction{client: t.client, attempt: attempt{startTS: next.startTS}}
+	return next, reader.findConflict(ctx, writer, mutations, func(mvcc.Mutation) bool { return true })
+}
