@@ -40,7 +40,23 @@ func (b *binder) joinSetFunctions(input *logical.Node, functions []*logical.Node
 		return input
 	}
 	zipped, _ := zipSetFunctions(functions)
+	if !input.HasAtMostOneRow && !zipped.Outer.Intersects(input.Outputs) && containsOperator(input, definesOrder) {
+		// An argument from input makes the join lateral, which keeps the order of its rows.
+		first := functions[0].Operator.MapExpressions(func(argument *expr.Expr) *expr.Expr {
+			return b.deferColumn(argument.Type, deferredColumn{value: argument})
+		})
+		zipped, _ = zipSetFunctions(append([]*logical.Node{logical.New(first, functions[0].Defined)}, functions[1:]...))
+	}
 	return logical.NewJoin(plan.InnerJoin, b.attachDeferred(input, zipped.Outer), zipped)
+}
+
+func definesOrder(operator logical.Operator) bool {
+	switch operator.(type) {
+	case logical.Sort, logical.Values, logical.TableFunction, logical.WorkTable:
+		return true
+	default:
+		return false
+	}
 }
 
 // zipSetFunctions joins the results of functions by position, and pads the shorter ones with NULL.

@@ -13,3 +13,6 @@ SELECT DISTINCT ON (k) k, generate_series(1, 3) g FROM a ORDER BY k, g DESC;
 SELECT id, body[0], body['0'], body[-1], body[' 1'], body['b'], body[0][0], body[NULL], body[id::smallint], ('{"2": 1}'::jsonb)[id] FROM documents;
 -- fails
 SELECT body[1::bigint] FROM documents;
+-- A set-returning function keeps the order of its input.
+SELECT ARRAY(SELECT id * 1000 + generate_series(1, 200) FROM (SELECT id FROM a ORDER BY id DESC LIMIT 3) q);
+SELECT ARRAY(SELECT x || generate_series(1, 3) || unnest('{p, q, r}'::text[]) FROM (VALUES ('a'), ('b')) v (x));
