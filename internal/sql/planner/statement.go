@@ -132,3 +132,15 @@ type OnConflict struct {
 	Values []*expr.Expr
 	Filter *expr.Expr
 }
+
+// ListFinalExpressions returns the expressions that run as each row is written. Some may be nil, and so may w.
+func (w *Write) ListFinalExpressions() []*expr.Expr {
+	switch {
+	case w == nil:
+		return nil
+	case w.OnConflict == nil:
+		return w.Returning
+	default:
+		return append(append([]*expr.Expr{w.OnConflict.Filter}, w.OnConflict.Values...), w.Returning...)
+	}
+}

@@ -29,6 +29,8 @@ type Query struct {
 	Root *Node
 	// Outputs holds the result columns, as expressions over the outputs of Root.
 	Outputs []*expr.Expr
+	// FinalExpressions holds what the caller evaluates for each result row. It may observe stateful calls.
+	FinalExpressions []*expr.Expr
 	// InitPlans holds the uncorrelated subqueries. Each may refer to earlier ones.
 	InitPlans []InitPlan
 	Columns   *ColumnAllocator

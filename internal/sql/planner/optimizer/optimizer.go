@@ -48,7 +48,7 @@ func Optimize(query logical.Query) *plan.Node {
 	if operands := l.barrierOperands; len(operands) > 0 {
 		result = plan.NewInitPlan(result, plan.NewValues(plan.ListTypes(operands), [][]*expr.Expr{operands}), plan.InitPlanScalar, l.parameterCount)
 	}
-	markRowByRow(result, nil, false)
+	markRowByRow(result, listStatefulCalls(query.FinalExpressions), false)
 	return plan.Distribute(result)
 }
 

@@ -107,8 +107,18 @@ func (w *Writer) WriteDirect(ctx context.Context) (err error) {
 	if w.Write.Point != nil {
 		return w.writePoint(ctx, w.Write.Point)
 	}
-	rows := make([][]types.Datum, len(w.Write.Rows))
-	for i, expressions := range w.Write.Rows {
+	if len(w.Write.Rows) == 1 || !slices.ContainsFunc(w.Write.ListFinalExpressions(), (*expr.Expr).HasStatefulCall) {
+		return w.insertValues(ctx, w.Write.Rows)
+	}
+	for i := 0; i < len(w.Write.Rows) && err == nil; i++ {
+		err = w.insertValues(ctx, w.Write.Rows[i:i+1])
+	}
+	return err
+}
+
+func (w *Writer) insertValues(ctx context.Context, values [][]*expr.Expr) (err error) {
+	rows := make([][]types.Datum, len(values))
+	for i, expressions := range values {
 		if rows[i], err = w.evaluateAll(expressions, nil); err != nil {
 			return err
 		}

@@ -30,3 +30,7 @@ WITH w AS (SELECT nextval('s') FROM items) SELECT count(*) FROM w;
 SELECT nextval('s');
 SELECT 1 FROM set_config('TimeZone', 'Asia/Tokyo', false);
 SHOW TimeZone;
+CREATE TABLE orders (id serial PRIMARY KEY, n int);
+INSERT INTO orders (n) VALUES (1), (2), (3) RETURNING id, currval('orders_id_seq');
+INSERT INTO orders (n) SELECT generate_series(1, 3) RETURNING id, currval('orders_id_seq');
+UPDATE orders SET n = nextval('s') RETURNING n = currval('s');
