@@ -43,7 +43,7 @@ func newNodeCommand(role, description string, config *server.Config, run func(co
 	flags.StringSliceVar(&config.Join, "join", nil, "advertised addresses of all meta nodes, separated by commas")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a region are spread over zones")
 	flags.StringVar(&config.Machine, "machine", "", "machine, for stores with different addresses on one (default: the host of --advertise)")
-	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "memory that the node stays within (default: a share of the machine's)")
+	flags.Var((*byteSize)(&config.MemoryLimit), "memory-limit", "memory from which the node sizes its caches and budgets (default: a share of the machine's)")
 	flags.StringVar(&config.HTTPListen, "http-listen", "", "host:port for /health, /ready, /metrics, /debug/pprof and a gateway's console (default: not served)")
 	flags.StringVar(&credentialsPath, "credentials-dir", "", "copy of the directory DIR/node of 'tessel credentials create'")
 	flags.BoolVar(&config.IsInsecure, "insecure", false, "allow addresses outside loopback without passwords and TLS")
