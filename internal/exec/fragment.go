@@ -81,7 +81,11 @@ func decodeFragment(ctx context.Context, encoded []byte, budget *Budget) (*Fragm
 		nodes:        []*plan.Node{root},
 		partitioning: message.Output.Partitioning, outputFilter: message.Output.Filter, output: newPartitionSet(budget),
 	}
-	f.evaluatorSize = x.limitEvaluators(root.CountVectorNodes())
+	vectorNodeCount := root.CountVectorNodes()
+	for _, key := range f.partitioning.Keys {
+		vectorNodeCount += key.CountVectorNodes()
+	}
+	f.evaluatorSize = x.limitEvaluators(vectorNodeCount)
 	x.startMonitor() // Closing the budget releases the results.
 	for node := root; len(node.Inputs) > 0; node = node.Inputs[0] {
 		f.nodes = append(f.nodes, node.Inputs[0])

@@ -114,6 +114,9 @@ func (w *chunkWriter) add(batch *vector.Batch) error {
 	if w.rowCount += batch.RowCount; w.rowCount >= vector.BatchSize {
 		w.startPartitioning()
 	}
+	if batch.RowCount > w.execution.getMaxBatchRowCount() {
+		return w.execution.limitBatchRows(func(rows *vector.Batch) error { return rows.VisitParts(w.addPart) })(batch)
+	}
 	return batch.VisitParts(w.addPart)
 }
 

@@ -12,7 +12,7 @@ const (
 	// minLongNumericBytes replaces it for numbers, whose functions take superlinear time. The planner then leaves
 	// the call to the execution, which can be canceled.
 	minLongNumericBytes = 128
-	// A call is assumed to copy its arguments copiesPerCall times.
+	// A call is assumed to copy an array copiesPerCall times, and a text once.
 	copiesPerCall = 2
 	// minWorkingBytes is the estimate below which a call reports no working memory.
 	minWorkingBytes = 4 << 20
@@ -83,7 +83,7 @@ func (c *Call) estimateWorkingMemory(arguments []types.Datum) (sizeBytes int64) 
 		case e.Kind == KindCast:
 			sizeBytes += types.EstimateParseMemory(e.Type, text)
 		default:
-			sizeBytes += copiesPerCall * int64(len(text))
+			sizeBytes += int64(len(text))
 		}
 	}
 	if e.Function != nil && e.Function.countResultElements != nil {

@@ -12,22 +12,28 @@ import (
 	"tessel/internal/testcluster"
 )
 
-// A store of these tests has a pool of 53 MB, a quarter of which bounds a page.
+// singleRequestPattern matches the EXPLAIN ANALYZE of a scan that has taken one page. Without segments, no store declines a request.
+const singleRequestPattern = `(?i)requests[:=] ?1\b`
 
 func TestTopNThatExceedsAPageTakesSeveral(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("SET tessel.use_segments = off")
 		f.first.run(`CREATE TABLE documents (id int PRIMARY KEY, score int, body text);
 			INSERT INTO documents SELECT i, i * 7 % 200, repeat('x', 100000) || i FROM generate_series(1, 200) i`)
 		f.first.requireResult("SELECT count(body), max(score) FROM (SELECT * FROM documents ORDER BY score LIMIT 190) top", "190|189")
+		require.NotRegexp(t, singleRequestPattern, f.first.run("EXPLAIN ANALYZE SELECT * FROM documents ORDER BY score LIMIT 190"))
+		require.Regexp(t, singleRequestPattern, f.first.run("EXPLAIN ANALYZE SELECT id FROM documents ORDER BY score LIMIT 190"))
 		f.first.requireResult("SELECT score, length(body) > 0 FROM (SELECT * FROM documents ORDER BY score OFFSET 190 LIMIT 1) top", "190|t")
 	})
 }
 
 func TestScanSendsTheWritesOfItsTransactionInParts(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("SET tessel.use_segments = off")
 		f.first.run("CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents SELECT i, '' FROM generate_series(1, 1201, 2) i")
 		f.first.run("BEGIN; INSERT INTO documents SELECT i, repeat('x', 100000) FROM generate_series(2, 1200, 2) i; DELETE FROM documents WHERE id = 1201")
 		f.first.requireResult("SELECT count(*), sum(length(body)) FROM documents", "1200|60000000")
+		require.NotRegexp(t, singleRequestPattern, f.first.run("EXPLAIN ANALYZE SELECT count(*) FROM documents"))
 		for _, direction := range []string{"ASC", "DESC"} {
 			f.first.requireResult(fmt.Sprintf("SELECT ARRAY(SELECT id FROM documents ORDER BY id %s) = ARRAY(SELECT generate_series(1, 1200) ORDER BY 1 %[1]s)", direction), "t")
 		}
