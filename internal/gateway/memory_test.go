@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/server"
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 func TestJoinThatRepeatsALongValueReturnsItInPages(t *testing.T) {
@@ -185,5 +188,18 @@ func TestWideDefaultKeepsItsTableOutOfSegments(t *testing.T) {
 		builtRowCount, isPresent := f.SumCounters()["tessel_segment_built_rows_total"]
 		require.True(t, isPresent)
 		require.Zero(t, builtRowCount)
+	})
+}
+
+func TestTransactionThatAStoreCannotHoldIsRolledBack(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 1})
+		f.EditConfig("store-1", func(config *server.Config) { config.MemoryLimit = 128 << 20 })
+		f.Restart("store-1")
+		f.first.run("CREATE TABLE documents (id int PRIMARY KEY, body text)")
+		f.first.requireError("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(1, 150) i", sqlerror.OutOfMemory)
+		f.first.requireResult("INSERT INTO documents SELECT i, repeat('x', 500000) FROM generate_series(1, 10) i", "INSERT 0 10")
+		f.second.requireResult("SELECT count(*) FROM documents", "10")
 	})
 }

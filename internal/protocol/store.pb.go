@@ -47,6 +47,8 @@ const (
 	CommandStatus_COMMAND_STATUS_MISSING_ROW CommandStatus = 11
 	// A store of the region is nearly out of disk space, and the prewrite does not only delete.
 	CommandStatus_COMMAND_STATUS_DISK_FULL CommandStatus = 20
+	// The leader's store has no memory for the locks of a large prewrite.
+	CommandStatus_COMMAND_STATUS_OUT_OF_MEMORY CommandStatus = 21
 )
 
 // Enum value maps for CommandStatus.
@@ -65,6 +67,7 @@ var (
 		10: "COMMAND_STATUS_INVALID",
 		11: "COMMAND_STATUS_MISSING_ROW",
 		20: "COMMAND_STATUS_DISK_FULL",
+		21: "COMMAND_STATUS_OUT_OF_MEMORY",
 	}
 	CommandStatus_value = map[string]int32{
 		"COMMAND_STATUS_OK":               0,
@@ -80,6 +83,7 @@ var (
 		"COMMAND_STATUS_INVALID":          10,
 		"COMMAND_STATUS_MISSING_ROW":      11,
 		"COMMAND_STATUS_DISK_FULL":        20,
+		"COMMAND_STATUS_OUT_OF_MEMORY":    21,
 	}
 )
 
@@ -1951,7 +1955,7 @@ const file_store_proto_rawDesc = "" +
 	"\x0foutcome_horizon\x18\x03 \x01(\x04R\x0eoutcomeHorizon\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"M\n" +
 	"\x16CollectGarbageResponse\x123\n" +
-	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\x9b\x03\n" +
+	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection*\xbd\x03\n" +
 	"\rCommandStatus\x12\x15\n" +
 	"\x11COMMAND_STATUS_OK\x10\x00\x12\x1a\n" +
 	"\x16COMMAND_STATUS_PENDING\x10\x01\x12\x1c\n" +
@@ -1966,7 +1970,8 @@ const file_store_proto_rawDesc = "" +
 	"\x16COMMAND_STATUS_INVALID\x10\n" +
 	"\x12\x1e\n" +
 	"\x1aCOMMAND_STATUS_MISSING_ROW\x10\v\x12\x1c\n" +
-	"\x18COMMAND_STATUS_DISK_FULL\x10\x14B\x1aZ\x18tessel/internal/protocolb\x06proto3"
+	"\x18COMMAND_STATUS_DISK_FULL\x10\x14\x12 \n" +
+	"\x1cCOMMAND_STATUS_OUT_OF_MEMORY\x10\x15B\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once

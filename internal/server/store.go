@@ -27,6 +27,10 @@ const (
 	segmentPercent     = 35
 )
 
+// The locks of large commits briefly take up to lockPercent beside those shares, about what a gateway of the same size
+// can buffer. minLockMemoryBytes holds the concurrent commits of a restore or an index build.
+const lockPercent, minLockMemoryBytes = 50, 64 << 20
+
 // storeStallTimeout is long, because no client can keep a store's memory: each request ends by itself.
 const storeStallTimeout = time.Minute
 
@@ -85,6 +89,7 @@ func startStore(ctx context.Context, node *node) error {
 		},
 		IsCounterUnverified: joined.IsCounterUnverified,
 		Memory:              memory,
+		LockMemoryLimit:     max(divisibleBytes/100*lockPercent, minLockMemoryBytes),
 		Observer:            segments,
 		Registerer:          node.registry,
 		Logger:              config.Logger,

@@ -35,6 +35,8 @@ type Config struct {
 	Router *routing.Router
 	// Memory is charged for large responses.
 	Memory *admission.MemoryPool
+	// LockMemoryLimit bounds the bytes of the locks of large transactions.
+	LockMemoryLimit int64
 	// IsCounterUnverified, FirstNewRegionID, RecordDiskCounter and Mirror are those of replication.Config.
 	IsCounterUnverified bool
 	FirstNewRegionID    protocol.RegionID
@@ -52,6 +54,7 @@ type Store struct {
 	host             *replication.Host
 	engine           *storage.Engine
 	bulkSlots        syncutil.Semaphore
+	lockMemory       lockMemory
 	memory           *admission.MemoryPool
 	rows             *mvcc.Engine
 	meta             *metaclient.Client
@@ -150,6 +153,7 @@ func Open(config Config) (*Store, error) {
 		host:         host,
 		engine:       config.Engine,
 		bulkSlots:    newBulkSlots(),
+		lockMemory:   lockMemory{limitBytes: config.LockMemoryLimit},
 		memory:       config.Memory,
 		rows:         rows,
 		meta:         config.Meta,

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
@@ -32,6 +33,12 @@ func (s *Store) handleWrite(ctx context.Context, request *protocol.WriteRequest)
 }
 
 func (s *Store) handleWriteBulk(ctx context.Context, request *protocol.WriteRequest) (*protocol.WriteResponse, error) {
+	release, isAdmitted := s.lockMemory.admit(ctx, s.rows, request.GetCommands())
+	if !isAdmitted {
+		refusal := &protocol.CommandResult{Status: protocol.CommandStatus_COMMAND_STATUS_OUT_OF_MEMORY}
+		return &protocol.WriteResponse{Results: slices.Repeat([]*protocol.CommandResult{refusal}, len(request.GetCommands()))}, ctx.Err()
+	}
+	defer release()
 	results, err := s.runCommands(ctx, request.GetCommands(), s.proposeBulk)
 	return &protocol.WriteResponse{Results: results}, err
 }

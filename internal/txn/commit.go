@@ -272,6 +272,8 @@ func (c *committer) acceptPrewrite(leader *routing.Store, region *routing.Region
 		return &ConflictError{Key: result.GetKey(), priority: c.priority, status: result.GetStatus()}
 	case mvcc.StatusDuplicateKey:
 		return &DuplicateKeyError{Key: result.GetKey()}
+	case protocol.CommandStatus_COMMAND_STATUS_OUT_OF_MEMORY:
+		return ErrStoreOutOfMemory
 	case mvcc.StatusDiskFull:
 		return &DiskFullError{Key: result.GetKey()}
 	case mvcc.StatusBelowSafePoint:

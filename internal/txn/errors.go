@@ -49,6 +49,9 @@ type DuplicateKeyError struct {
 
 func (e *DuplicateKeyError) Error() string { return "key " + keys.Format(e.Key) + " already exists" }
 
+// ErrStoreOutOfMemory reports a large transaction whose locks a store cannot hold.
+var ErrStoreOutOfMemory = errors.New("the rows of the committing transactions exceed a store's memory for them")
+
 // DiskFullError reports a write to a region that has a replica on a nearly full disk.
 type DiskFullError struct {
 	Key keys.Key
