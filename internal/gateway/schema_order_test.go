@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -216,5 +217,56 @@ func TestCommitChecksATableAfterNestedRollbacks(t *testing.T) {
 			f.second.run(change)
 			f.first.requireError("COMMIT", sqlerror.SerializationFailure)
 		}
+	})
+}
+
+func TestMigrationByPrimaryKeyLosesNoWriteOfAnUnmatchedRow(t *testing.T) {
+	for _, statement := range []string{
+		"UPDATE accounts SET amount = balance WHERE id = 4",
+		"UPDATE accounts SET amount = balance WHERE id = 1 AND balance = 7",
+		"DELETE FROM accounts WHERE id = 4 RETURNING balance",
+		"INSERT INTO accounts VALUES (1, 0) ON CONFLICT DO NOTHING",
+	} {
+		t.Run(statement, func(t *testing.T) {
+			runOnCluster(t, func(_ *testing.T, f fixture) {
+				f.first.run("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE accounts ADD amount bigint;" + statement + "; ALTER TABLE accounts DROP balance")
+				f.second.run("INSERT INTO accounts VALUES (4, 7)")
+				f.first.requireError("COMMIT", sqlerror.SerializationFailure)
+			})
+		})
+	}
+}
+
+func TestFailedChangeDoesNotFailTheNextOne(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.second.run("BEGIN; CREATE TABLE tiers (id int); SELECT 1")
+		f.first.requireError("ALTER TABLE accounts ADD tier int DEFAULT 0 CHECK (tier > 0)", sqlerror.CheckViolation)
+		time.Sleep(25 * time.Second)
+		f.second.run("COMMIT")
+		f.first.requireResult("SELECT count(*) FROM tiers", "0")
+	})
+}
+
+func TestTablesAnswerWithoutTheCatalogAfterAFailedChange(t *testing.T) {
+	runOnFourStores(t, func(_ *testing.T, f fixture) {
+		crash := f.selectMajority(catalogKey, accountsKey)
+		f.first.requireError("ALTER TABLE accounts ADD tier int DEFAULT 0 CHECK (tier > 0)", sqlerror.CheckViolation)
+		time.Sleep(2 * time.Second)
+		crash()
+		for _, c := range []client{f.first, f.second} {
+			c.run("UPDATE accounts SET balance = balance + 1 WHERE id = 1")
+		}
+		f.second.requireResult(readBalance, "102")
+	})
+}
+
+func TestTableWithoutAMajorityCanBeDropped(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K147", "statement timeout") {
+		return
+	}
+	runOnFourStores(t, func(_ *testing.T, f fixture) {
+		f.selectMajority(accountsKey, catalogKey)()
+		f.first.run("SET statement_timeout = '5s'")
+		f.first.requireResult("DROP TABLE accounts", "DROP TABLE")
 	})
 }

@@ -8,3 +8,11 @@ Status: fixed
 - **Fix:** An operator whose volatile session calls can affect each other passes one row at a time. Projections merge only if all such calls keep their order, unused joins and aggregates with such calls stay, and the calls precede `OFFSET`. `RETURNING` and `ON CONFLICT` count as later operators. The duplicates after `setval` were fixed in the sequences themselves.
 - **Cost:** Such statements are not vectorized. Calls of `nextval` on different sequences still are. Speed was not measured.
 - **Test:** `TestStatefulCallsKeepTheirNumberAndOrder` in `internal/sql/sqltest`
+
+## Duplicates after setval
+
+- **Symptom:** After `setval` moved a sequence forward, an open transaction got the same values as other connections.
+- **Cause:** `setval` started a new counter, while older snapshots drew from the old one.
+- **Fix:** A `setval` above every reserved value keeps the counter and raises its lower bound. The gateway first returns the rest of its own block. `nextval` uses the current definition at every isolation level. K140 is what remains.
+- **Cost:** One more timestamp for a statement with `nextval` at REPEATABLE READ, and a new field in the stored sequence.
+- **Test:** `TestSetvalAppliesToAnOlderSnapshot` and `TestUncommittedSetvalRepeatsNoValue` in `internal/gateway`

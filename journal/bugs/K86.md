@@ -8,3 +8,11 @@ Status: fixed
 - **Fix:** A conjunct that can fail carries its guards with it, or stays behind them in an index scan. A large product scans a shorter prefix and filters. Repetitions of a subquery share one expression.
 - **Cost:** A condition that can fail, written after a condition on another table, runs after their join. Writing it first restores the old plan. Speed was not measured.
 - **Test:** `TestConditionsStayBehindTheirGuards` and `testdata/queries/repeated_subqueries.sql` in `internal/sql/sqltest`
+
+## A rename with a qualified check
+
+- **Symptom:** `RENAME TO` failed with 42P01 if a check qualified a column with the table name.
+- **Cause:** The stored text was bound under the new name.
+- **Fix:** The rename removes the qualifiers.
+- **Cost:** None.
+- **Test:** `TestRenameTableWithQualifiedCheck` in `internal/gateway`

@@ -93,7 +93,7 @@ func readVersion(ctx context.Context, reader *txn.Transaction) (version protocol
 func (c *Catalog) GetSnapshot(ctx context.Context, readTS protocol.Timestamp) (*Snapshot, error) {
 	watermark := c.meta.CatalogWatermark()
 	for _, cached := range *c.versions.Load() {
-		if cached.firstRead <= readTS && (cached.version == watermark || readTS <= cached.lastRead) {
+		if cached.firstRead <= readTS && (c.isCurrent(cached, watermark) || readTS <= cached.lastRead) {
 			return cached.Snapshot, nil
 		}
 	}

@@ -122,11 +122,18 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 
 // PrepareCommit must directly precede the commit of a transaction that has used an Editor. That fails if lock expires before its prewrite.
 func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lock *TableLock) error {
-	version := max(transaction.ReadTS(), lock.watermark)
+	version := max(transaction.ReadTS(), lock.drainedTS)
 	transaction.HasLowestKeyAsPrimary = true // That is the version key.
 	transaction.AfterPrewrite = func(ctx context.Context) error {
 		if err := c.checkLockHeld(ctx, lock); err != nil {
 			return err
+		}
+		now, err := c.meta.GetTimestamp(ctx)
+		if err != nil {
+			return err
+		}
+		if c.meta.CatalogWatermark() >= version {
+			return c.meta.RaiseCatalogWatermark(ctx, now) // Another change has raised it without committing.
 		}
 		return c.meta.RaiseCatalogWatermark(ctx, version)
 	}

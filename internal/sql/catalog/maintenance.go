@@ -6,40 +6,27 @@ import (
 	"time"
 
 	"tessel/internal/keys"
-	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
-const (
-	// repairInterval is how long the watermark may name a change that has not committed.
-	repairInterval = 10 * time.Second
-	// dropInterval is the time between searches for spans that a failed gateway has dropped.
-	dropInterval = time.Minute
-)
+// dropInterval is the time between searches for spans that a failed gateway has dropped.
+const dropInterval = time.Minute
 
 // Run does the background work until ctx ends.
 func (c *Catalog) Run(ctx context.Context) {
-	repairTicker, dropTicker, estimateTicker := time.NewTicker(repairInterval), time.NewTicker(dropInterval), time.NewTicker(minEstimateAge)
-	defer repairTicker.Stop()
+	dropTicker, estimateTicker := time.NewTicker(dropInterval), time.NewTicker(minEstimateAge)
 	defer dropTicker.Stop()
 	defer estimateTicker.Stop()
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { c.maintainStatistics(ctx) })
 	background.Go(func() { c.preloadSnapshots(ctx) })
-	var previousWatermark protocol.Timestamp
 	for {
 		var err error
 		select {
 		case <-ctx.Done():
 			return
-		case <-repairTicker.C:
-			watermark := c.meta.CatalogWatermark()
-			if watermark == previousWatermark && c.getNewestSnapshot().version < watermark {
-				err = c.repairVersion(ctx, watermark)
-			}
-			previousWatermark = watermark
 		case <-dropTicker.C:
 			err = c.deleteDroppedSpans(ctx)
 		case <-c.dropSignal:
@@ -56,29 +43,14 @@ func (c *Catalog) Run(ctx context.Context) {
 // preloadSnapshots keeps the cache of an idle gateway current, so that its next statement needs no region of the catalog.
 func (c *Catalog) preloadSnapshots(ctx context.Context) {
 	for timeutil.Sleep(ctx, watermarkInterval) {
-		_, err := c.GetCurrentSnapshot(ctx)
+		err := c.refreshObservation(ctx)
 		if err == nil {
-			_, err = c.refreshObservation(ctx)
+			_, err = c.GetCurrentSnapshot(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			c.logger.Debug("cannot load the current catalog", "error", err)
 		}
 	}
-}
-
-// repairVersion commits an empty change if the one that raised the watermark has not committed.
-// Until the version equals the watermark again, every transaction reads the version key.
-func (c *Catalog) repairVersion(ctx context.Context, watermark protocol.Timestamp) error {
-	if isLocked, err := c.refreshObservation(ctx); isLocked || err != nil {
-		return err // The holder of the lock is still working on its change.
-	}
-	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
-		snapshot, err := c.GetSnapshot(ctx, transaction.ReadTS())
-		if err != nil || snapshot.version >= watermark {
-			return err
-		}
-		return c.PrepareCommit(transaction, &TableLock{})
-	})
 }
 
 func (c *Catalog) signalDrop() {

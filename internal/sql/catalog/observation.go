@@ -19,6 +19,8 @@ type observation struct {
 	// startTS was issued before the look-ups, and endTS after them.
 	startTS, endTS protocol.Timestamp
 	lockedIDs      []keys.TableID
+	// isSettled is set if the version key had no lock. The catalog then stays as at endTS until the watermark rises.
+	isSettled bool
 }
 
 func (o *observation) hasAnyLock() bool { return len(o.lockedIDs) > 0 }
@@ -47,6 +49,11 @@ func (c *Catalog) observeLocks(ctx context.Context, minTS protocol.Timestamp) (*
 		return nil, err
 	}
 	next := &observation{watermark: c.meta.CatalogWatermark(), startTS: now, endTS: now}
+	versionLocks, err := c.transactions.ListTableLocks(ctx, keys.PointSpan(getVersionKey()), max(now, next.watermark))
+	if err != nil {
+		return nil, err
+	}
+	next.isSettled = len(versionLocks) == 0
 	// A change extends its lock before that ends, so one of two successive lists has either key, whatever their regions.
 	for range 2 {
 		locks, err := c.transactions.ListTableLocks(ctx, keys.TableSpan(tableLocksTableID), max(next.endTS, next.watermark))
@@ -64,14 +71,20 @@ func (c *Catalog) observeLocks(ctx context.Context, minTS protocol.Timestamp) (*
 	return next, nil
 }
 
-// refreshObservation observes a new watermark, and the end of a lock, which raises none. It reports whether there is a lock.
-func (c *Catalog) refreshObservation(ctx context.Context) (isLocked bool, err error) {
+// refreshObservation observes a new watermark, and the end of a lock, which raises none.
+func (c *Catalog) refreshObservation(ctx context.Context) error {
 	var minTS protocol.Timestamp
-	if last := c.observation.Load(); last.hasAnyLock() {
+	if last := c.observation.Load(); last.hasAnyLock() || !last.isSettled {
 		minTS = last.endTS
 	}
-	current, err := c.observeLocks(ctx, minTS)
-	return err == nil && current.hasAnyLock(), err
+	_, err := c.observeLocks(ctx, minTS)
+	return err
+}
+
+// isCurrent reports whether no change follows cached at any timestamp that came with watermark.
+func (c *Catalog) isCurrent(cached cachedVersion, watermark protocol.Timestamp) bool {
+	observed := c.observation.Load()
+	return cached.version == watermark || observed.isSettled && observed.watermark == watermark && cached.lastRead >= observed.endTS
 }
 
 // waitWhileLocked returns once isLocked is false for the gateway's observation.

@@ -66,7 +66,7 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 // watermark is older than maxWatermarkAge.
 func (c *Catalog) GetCurrentSnapshot(ctx context.Context) (*Snapshot, error) {
 	isRecent := time.Since(c.startTime)-time.Duration(c.watermarkTime.Load()) < maxWatermarkAge
-	if versions := *c.versions.Load(); isRecent && len(versions) > 0 && versions[0].version >= c.meta.CatalogWatermark() {
+	if versions := *c.versions.Load(); isRecent && len(versions) > 0 && c.isCurrent(versions[0], c.meta.CatalogWatermark()) {
 		return versions[0].Snapshot, nil
 	}
 	return c.FetchCurrentSnapshot(ctx)

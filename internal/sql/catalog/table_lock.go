@@ -22,8 +22,8 @@ var errLockExpired = newConflict("The lock on a table that this transaction chan
 type TableLock struct {
 	// storageIDs has the key prefixes of the locked tables.
 	storageIDs []keys.TableID
-	// startTS names the prewrite. watermark was issued after it, and drainedTS after the last commit to the tables.
-	startTS, watermark, drainedTS protocol.Timestamp
+	// startTS names the prewrite. drainedTS was issued after the last commit to the tables.
+	startTS, drainedTS protocol.Timestamp
 	// release returns once the prewrite is rolled back.
 	release func()
 }
@@ -97,7 +97,7 @@ func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs 
 			return err
 		}
 	}
-	raised := make(chan protocol.Timestamp, 1)
+	raised := make(chan struct{})
 	holder.HasLowestKeyAsPrimary = true
 	holder.AfterPrewrite = func(ctx context.Context) error {
 		watermark, err := c.meta.GetTimestamp(ctx)
@@ -107,7 +107,7 @@ func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs 
 		if err := c.meta.RaiseCatalogWatermark(ctx, watermark); err != nil {
 			return err
 		}
-		raised <- watermark
+		close(raised)
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -123,7 +123,7 @@ func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs 
 		_, holderErr = holder.Commit(holderCtx, nil)
 	}()
 	select {
-	case lock.watermark = <-raised:
+	case <-raised:
 		return nil
 	case <-done:
 		return holderErr

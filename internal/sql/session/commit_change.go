@@ -13,16 +13,22 @@ import (
 // else, the definition commits first, the build blocks no writer, and a failure removes the definition.
 // Otherwise nothing may commit before the build has succeeded, so it runs under the table's lock.
 
-// recordTableReads notes the tables that planned may scan, in case the transaction changes them.
-// A write by primary key is left out, because it conflicts with every other write of its row.
-func (t *transaction) recordTableReads(planned *cachedPlan) {
-	if planned.Query == nil {
-		return
-	}
+// recordTableReads notes the tables that planned uses, in case the transaction changes them.
+// Even a write by primary key may only read its row, and then conflicts with no other write.
+func (x *execution) recordTableReads(planned *cachedPlan) {
+	t := &x.session.transaction
 	for _, dependency := range planned.Dependencies {
-		if table := dependency.Table; table != nil && dependency.IsStored &&
-			!slices.ContainsFunc(t.tableReads, func(read catalog.TableRead) bool { return read.StorageID == table.ID }) {
-			t.tableReads = append(t.tableReads, catalog.TableRead{StorageID: table.ID, ReadTS: t.buffer.Transaction.GetStatementTS()})
+		if dependency.Table == nil || !dependency.IsStored {
+			continue
+		}
+		read := catalog.TableRead{StorageID: dependency.Table.ID, ReadTS: t.buffer.Transaction.GetStatementTS()}
+		if x.pinned != nil {
+			read.ReadTS = x.pinned.rows.ReadTS()
+		}
+		if index := slices.IndexFunc(t.tableReads, func(other catalog.TableRead) bool { return other.StorageID == read.StorageID }); index < 0 {
+			t.tableReads = append(t.tableReads, read)
+		} else {
+			t.tableReads[index].ReadTS = min(t.tableReads[index].ReadTS, read.ReadTS)
 		}
 	}
 }

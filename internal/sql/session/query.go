@@ -51,7 +51,7 @@ func (x *execution) runQuery() (CommandTag, error) {
 
 // runPlan emits the rows of planned. statistics is nil except for EXPLAIN ANALYZE.
 func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
-	x.session.transaction.recordTableReads(planned)
+	x.recordTableReads(planned)
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
