@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"crypto/tls"
 	"net"
 	"slices"
 	"strings"
@@ -17,6 +18,9 @@ const (
 	// maxRetainedBytes and maxRetainedBufferCount bound the buffers that an idle connection keeps.
 	maxRetainedBytes       = 16 << 10
 	maxRetainedBufferCount = 32
+	// maxRecordBytes is the least that libpq reads at once. The rest of a larger TLS record can stay
+	// inside OpenSSL, while an asynchronous client waits for the socket to become readable.
+	maxRecordBytes = 8 << 10
 )
 
 // output holds the responses that have not been sent. In wire order, they are the
@@ -129,11 +133,25 @@ func (o *output) write() {
 				defer func() { _ = o.socket.SetWriteDeadline(time.Time{}) }()
 			}
 		}
-		if _, err := o.socket.Write(o.writeBuffer); err != nil {
+		if err := writeRecords(o.socket, o.writeBuffer); err != nil {
 			o.err = sqlerror.Wrap(sqlerror.ConnectionFailure, err)
 		}
 	}
 	o.writeBuffer = o.writeBuffer[:0]
+}
+
+// writeRecords writes data, which is not empty. Over TLS, no record exceeds maxRecordBytes.
+func writeRecords(socket net.Conn, data []byte) error {
+	chunkBytes := len(data)
+	if _, isTLS := socket.(*tls.Conn); isTLS {
+		chunkBytes = maxRecordBytes
+	}
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		if _, err := socket.Write(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (o *output) takeBuffer() []byte {
