@@ -91,6 +91,8 @@ func (c monitoredCluster) testStatementsAndHeat(t *testing.T, page page) {
 	// Markers expire, so they are checked first. The split at the table's creation may still have one at 0%.
 	page.waitForValue(`[...document.querySelectorAll(".heat-row .marker.split")].map(marker => marker.style.left)`, "50%")
 	c.runSQL(t, "CREATE USER ann PASSWORD 'secret'")
+	require.Error(t, runSQL(t.Context(), c.GetSQLURLs()[1], "SELEKT 'secret'"))
+	page.waitForText("#statements", "could not be parsed")
 	stop := c.repeatSQL(t, strings.Repeat(lookUp+"'secret';", 200))
 	page.waitForText("#statements", lookUp+"?")
 	page.waitForText("#statements", "CREATE USER ann PASSWORD ?")

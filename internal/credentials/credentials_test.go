@@ -139,7 +139,7 @@ func TestExpiryTimeIncludesTheAuthority(t *testing.T) {
 
 func TestPasswordsArePreparedAsByLibpq(t *testing.T) {
 	for password, expected := range map[string]string{
-		"a\u200bb": "a b", "a\u00a0b": "a b", "a\u00adb": "ab", "\u00ad": "\u00ad", "\u2168": "IX", "\u2168\x07": "\u2168\x07", "a\u0340": "a\u0340",
+		"a\u1806b": "ab", "a\u200bb": "a b", "a\u00a0b": "a b", "a\u00adb": "ab", "\u00ad": "\u00ad", "\u2168": "IX", "\u2168\x07": "\u2168\x07", "a\u0340": "a\u0340",
 	} {
 		require.Equal(t, expected, preparePassword(password), "%+q", password)
 	}

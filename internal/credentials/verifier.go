@@ -44,7 +44,7 @@ func NewVerifier(password string) (Verifier, error) {
 func preparePassword(password string) string {
 	profile := stringprep.SASLprep
 	profile.Normalize = false
-	mapped, err := profile.Prepare(strings.ReplaceAll(password, "\u200b", " "))
+	mapped, err := profile.Prepare(strings.NewReplacer("\u200b", " ", "\u1806", "").Replace(password)) // The library's table B.1 lacks U+1806.
 	if err != nil || mapped == "" {
 		return password
 	}

@@ -9,3 +9,4 @@ Status: fixed
 - **Cost:** Text that runs fields together without a separator is now refused. Speed was not measured.
 - **Failed attempts:** Patching the single-pass date parser: of 120,000 generated inputs that both accepted, 375 distinct ones had another value than in PostgreSQL, in too many forms. Refusing all that PostgreSQL refuses would have broken readable input such as `Tue 2024-02-27`.
 - **Test:** `TestAcceptedDateTimeInputMatchesPostgreSQL` and `TestIrregularInputIsReadWholeOrRefused` in `internal/types`; `TestMatchesPostgres/input_values.sql` in `internal/gateway`
+- **Same kind:** A final `\.` without a line ending was dropped from CSV input. It is a value, as in PostgreSQL 15.

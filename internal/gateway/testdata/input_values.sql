@@ -24,3 +24,7 @@ COPY (SELECT id, fee, note FROM instants ORDER BY id) TO STDOUT (FORMAT csv, NUL
 PREPARE unrounded (numeric(12, 2), timestamp(0), char) AS SELECT $1, $2, $3
 EXECUTE unrounded (1.2345, '2024-01-01 10:00:00.6', 'EUR')
 DROP TABLE instants
+CREATE TABLE marks (mark text)
+COPY marks FROM STDIN (FORMAT csv) <<< "a\n\\."
+SELECT mark FROM marks ORDER BY 1
+DROP TABLE marks

@@ -35,6 +35,9 @@ type Statement struct {
 // NewStatement returns the handle of a statement that the parser has accepted.
 func NewStatement(text string) *Statement { return &Statement{NormalizedText: parser.Normalize(text)} }
 
+// NewUnparsedStatement returns a handle for any text that the parser rejects, whose literals cannot be told from the rest.
+func NewUnparsedStatement() *Statement { return &Statement{NormalizedText: "(statements that could not be parsed)"} }
+
 type statementCounters struct {
 	// isEvicted is set once the table no longer has these counters.
 	isEvicted atomic.Bool

@@ -8,6 +8,7 @@ import (
 	"weak"
 
 	"tessel/internal/admission"
+	"tessel/internal/sql/activity"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -35,6 +36,11 @@ func (s *Session) parse(ctx context.Context, sql string, declaredTypes []types.T
 	if statements := s.engine.statements.get(key); statements != nil {
 		return statements, nil
 	}
+	defer func(startTime time.Time) {
+		if err != nil {
+			s.recordExecution(activity.NewUnparsedStatement(), startTime, &err)
+		}
+	}(time.Now())
 	var parsed []parser.Statement
 	sizeBytes := parser.EstimateMemory(sql) + int64(len(key.declaredTypes))
 	if sizeBytes > maxSmallStatementBytes {

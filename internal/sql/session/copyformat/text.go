@@ -1,6 +1,7 @@
 package copyformat
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strconv"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// endMarker on a line of its own ends text and CSV data.
+	// endMarker on a line of its own ends text and CSV data. In CSV it needs a line ending, and is otherwise a value.
 	endMarker     = `\.`
 	byteOrderMark = "\uFEFF"
 	// Each of escapeLetters after a backslash stands for the character at its index in escapedCharacters.
@@ -101,9 +102,6 @@ func (r *Reader) readFields() error {
 	if err != nil {
 		return err
 	}
-	if line == endMarker {
-		return io.EOF
-	}
 	if r.layout.charset != nil && strings.Contains(line, string(utf8.RuneError)) {
 		return sqlerror.New(sqlerror.UntranslatableCharacter, "the line has a byte that is no character in encoding %q", r.layout.charset)
 	}
@@ -151,6 +149,9 @@ func (r *Reader) readLine() (line string, isPlain bool, err error) {
 		line, r.text = r.text[:length], r.text[length:]
 		if !isPlain {
 			r.lineNumber += strings.Count(line, "\n")
+		}
+		if line == endMarker && (r.text != "" || r.layout.Format == Text) {
+			return "", false, cmp.Or(r.skipLineEnding(), io.EOF)
 		}
 		return line, isPlain, r.skipLineEnding()
 	}
