@@ -86,7 +86,7 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 
 func (b *binder) addPosition(err error) error {
 	sqlError, isSQLError := err.(*sqlerror.Error) //nolint:errorlint // A wrapped error comes from the catalog, not from the text.
-	if !isSQLError || b.source == "" || b.current == nil {
+	if !isSQLError || b.source == "" || b.current == nil || sqlError.Code == sqlerror.QueryCanceled {
 		return err
 	}
 	message := unwrapNode(b.current)
