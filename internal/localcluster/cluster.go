@@ -18,9 +18,11 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/credentials"
+	"tessel/internal/sqlerror"
 	"tessel/internal/timeutil"
 )
 
@@ -105,7 +107,8 @@ func (c *Cluster) update(change func() error) (err error) {
 		return err
 	}
 	for i, node := range current.Nodes {
-		c.Nodes[i].PID = node.PID
+		known := c.Nodes[i]
+		known.PID, known.SQLURL, known.SQLPassfileURL, known.HTTPURL = node.PID, node.SQLURL, node.SQLPassfileURL, node.HTTPURL
 	}
 	return errors.Join(change(), c.save())
 }
@@ -127,7 +130,7 @@ func (c *Cluster) Start(ctx context.Context, executable string) error {
 				return err
 			}
 		}
-		return nil
+		return c.prepareCredentials(started...)
 	})
 	if err == nil {
 		err = c.waitForSQL(ctx)
@@ -145,6 +148,9 @@ func (c *Cluster) Restart(executable, name string) error {
 		return err
 	}
 	return c.update(func() error {
+		if err := c.prepareCredentials(node); err != nil {
+			return err
+		}
 		if err := node.Kill(); err != nil {
 			return err
 		}
@@ -202,7 +208,10 @@ func (c *Cluster) waitForSQL(ctx context.Context) error {
 		fmt.Errorf("the cluster did not answer SQL within %s; see the logs in %s", startTimeout, c.directory))
 	defer cancel()
 	for _, url := range c.GetSQLURLs() {
-		for !isServing(ctx, url) {
+		for err := checkServing(ctx, url); err != nil; err = checkServing(ctx, url) {
+			if refusal, ok := errors.AsType[*pgconn.PgError](err); ok && refusal.Code == string(sqlerror.InvalidPassword) {
+				return fmt.Errorf("%w: after a change of the password, run 'tessel credentials create --dir %s'", refusal, c.getCredentialsDirectory())
+			}
 			if !timeutil.Sleep(ctx, pollInterval) {
 				return context.Cause(ctx)
 			}
@@ -211,12 +220,12 @@ func (c *Cluster) waitForSQL(ctx context.Context) error {
 	return nil
 }
 
-// isServing reports whether the gateway can read the catalog, which needs both meta and the stores.
-func isServing(ctx context.Context, url string) bool {
+// checkServing returns nil if the gateway can read the catalog, which needs both meta and the stores.
+func checkServing(ctx context.Context, url string) error {
 	conn, err := pgx.Connect(ctx, url)
 	if err != nil {
-		return false
+		return err
 	}
 	_, err = conn.Exec(ctx, "SELECT count(*) FROM tessel.regions")
-	return errors.Join(err, conn.Close(ctx)) == nil
+	return errors.Join(err, conn.Close(ctx))
 }

@@ -22,10 +22,11 @@ func (c *Cluster) LoadCredentials() (*credentials.Node, error) {
 	return credentials.LoadNode(c.getCredentialsDirectory().GetNodePath())
 }
 
-// prepareCredentials creates the credentials if the cluster has none, and sets the URLs of the nodes.
-func (c *Cluster) prepareCredentials() error {
+// prepareCredentials creates the credentials if the cluster has none, and sets the URLs of the started nodes.
+// Any other node keeps the passwords that it has started with.
+func (c *Cluster) prepareCredentials(started ...*Node) error {
 	if c.Options.IsInsecure {
-		for _, node := range c.Nodes {
+		for _, node := range started {
 			sqlURL := "postgres://" + credentials.Administrator + "@" + node.Address + "/tessel?sslmode=disable"
 			node.setURLs(nil, sqlURL, sqlURL)
 		}
@@ -45,7 +46,7 @@ func (c *Cluster) prepareCredentials() error {
 	if err != nil {
 		return err
 	}
-	for _, node := range c.Nodes {
+	for _, node := range started {
 		node.setURLs(url.UserPassword(credentials.HTTPAdminUser, secrets.HTTPAdminPassword),
 			directory.FormatSQLURL(node.Address, password), directory.FormatSQLURL(node.Address, ""))
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
@@ -45,11 +47,21 @@ func newOracle(previousLimit protocol.Timestamp, now time.Time) *oracle {
 // readClock follows the wall clock. When that is behind, it advances at 7/8 of the monotonic clock's
 // rate: locks still expire after the wall clock was set back, and the difference shrinks.
 func (o *oracle) readClock(now time.Time) protocol.Timestamp {
-	elapsed := now.Sub(o.anchorTime)
+	elapsed := max(now.Sub(o.anchorTime), 0)
+	return max(o.readWallClock(now), o.anchor.AddPrecisely(elapsed-elapsed/slowClockDivisor))
+}
+
+func (o *oracle) readWallClock(now time.Time) protocol.Timestamp {
 	if o.getClockOffset != nil {
 		now = now.Add(o.getClockOffset())
 	}
-	return max(protocol.NewTimestamp(now), o.anchor.Add(elapsed-elapsed/8))
+	return protocol.NewTimestamp(now)
+}
+
+func (o *oracle) measureLead(now time.Time) *protocol.ClockLead {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return &protocol.ClockLead{WallTimestamp: uint64(o.readWallClock(now)), Timestamp: uint64(o.readClock(now))}
 }
 
 // allocate returns the first of count consecutive timestamps.
@@ -97,8 +109,11 @@ func (o *oracle) raiseLimit(limit protocol.Timestamp) {
 
 func (l *leader) reserveTimestamps() error {
 	limit := l.oracle.planLimit(time.Now())
+	// The two commands share a round of replication, for which a failover waits.
+	var recording errgroup.Group
+	recording.Go(l.recordClockLead)
 	_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)}})
-	if err == nil {
+	if err = errors.Join(err, recording.Wait()); err == nil {
 		l.oracle.raiseLimit(limit)
 	}
 	return err

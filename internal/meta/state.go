@@ -184,6 +184,8 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		s.cluster.LastRegionId = max(s.cluster.LastRegionId, kind.RaiseLastRegionId)
 	case *protocol.MetaCommand_MarkCountersUnverified:
 		s.markCountersUnverified()
+	case *protocol.MetaCommand_AddClockLead:
+		s.applyClockLead(kind.AddClockLead)
 	case *protocol.MetaCommand_UpdateNodes:
 		s.applyNodeUpdates(kind.UpdateNodes)
 	case *protocol.MetaCommand_SetStoreMode:

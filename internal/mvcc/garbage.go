@@ -45,6 +45,9 @@ type Collection struct {
 	// OutcomeHorizon is a safe point at or below which the whole cluster has no lock of a committed transaction.
 	OutcomeHorizon protocol.Timestamp
 	DroppedSpans   []keys.Span
+	// SizeBytes, if not 0, is the region's size attribute at the start. A split only estimates it, so a scan of
+	// the versions corrects it.
+	SizeBytes int64
 	// Pause, if not nil, may delay the collection, or end it with an error. It receives the work since its last call.
 	Pause func(CollectionWork) error
 }
@@ -127,7 +130,7 @@ func (c *collector) deleteRecord(storageKey []byte, freedBytes int64) error {
 }
 
 func (c *collector) flush() error {
-	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 {
+	if len(c.command.StorageKeys) == 0 && len(c.command.DroppedSpans) == 0 && c.command.FreedBytes == 0 {
 		return nil
 	}
 	c.command.SafePoint = uint64(c.SafePoint)
@@ -187,6 +190,7 @@ func (c *collector) collectDroppedSpans() error {
 		if sizeBytes > 0 {
 			c.command.DroppedSpans = append(c.command.DroppedSpans, protocol.NewSpan(dropped))
 			c.command.FreedBytes += sizeBytes
+			c.SizeBytes = 0
 		}
 	}
 	return c.flush()
@@ -198,6 +202,8 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	nextGarbageTS := protocol.MaxTimestamp
 	var currentKey, deletionKey []byte
 	var newerCommitTS protocol.Timestamp // Of the previous version of currentKey, or 0.
+	// These bound the size at the start. A version above the safe point may have been written since.
+	var minSizeBytes, maxSizeBytes int64
 	finishKey := func() error {
 		storageKey := deletionKey
 		if deletionKey = nil; storageKey == nil {
@@ -207,6 +213,10 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	}
 	err := c.visitRegion(versionKeyspace, func(storageKey, stored []byte) (err error) {
 		key, commitTS := decodeStorageKey(storageKey)
+		sizeBytes := getVersionSize(storageKey, stored)
+		if maxSizeBytes += sizeBytes; commitTS <= c.SafePoint {
+			minSizeBytes += sizeBytes
+		}
 		if !bytes.Equal(key, currentKey) {
 			currentKey, newerCommitTS, err = append(currentKey[:0], key...), 0, finishKey()
 		}
@@ -228,6 +238,9 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	})
 	if err == nil {
 		err = finishKey()
+	}
+	if c.SizeBytes != 0 {
+		c.command.FreedBytes += c.SizeBytes - min(max(c.SizeBytes, minSizeBytes), maxSizeBytes)
 	}
 	return nextGarbageTS, err
 }

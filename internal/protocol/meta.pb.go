@@ -2061,6 +2061,51 @@ func (x *ChangeRegionsRequest) GetOriginalRegion() *RegionDescriptor {
 	return nil
 }
 
+// WallTimestamp is a time of the meta leader's wall clock in a request, and the oracle's timestamp at that time in the response.
+type WallTimestamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp     uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WallTimestamp) Reset() {
+	*x = WallTimestamp{}
+	mi := &file_meta_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WallTimestamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WallTimestamp) ProtoMessage() {}
+
+func (x *WallTimestamp) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WallTimestamp.ProtoReflect.Descriptor instead.
+func (*WallTimestamp) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *WallTimestamp) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 type GetRegionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      uint64                 `protobuf:"varint,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -2070,7 +2115,7 @@ type GetRegionRequest struct {
 
 func (x *GetRegionRequest) Reset() {
 	*x = GetRegionRequest{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2127,7 @@ func (x *GetRegionRequest) String() string {
 func (*GetRegionRequest) ProtoMessage() {}
 
 func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2095,7 +2140,7 @@ func (x *GetRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRegionRequest.ProtoReflect.Descriptor instead.
 func (*GetRegionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetRegionRequest) GetRegionId() uint64 {
@@ -2114,7 +2159,7 @@ type ListStoreSpansRequest struct {
 
 func (x *ListStoreSpansRequest) Reset() {
 	*x = ListStoreSpansRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2126,7 +2171,7 @@ func (x *ListStoreSpansRequest) String() string {
 func (*ListStoreSpansRequest) ProtoMessage() {}
 
 func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2139,7 +2184,7 @@ func (x *ListStoreSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansRequest.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListStoreSpansRequest) GetNodeId() uint64 {
@@ -2159,7 +2204,7 @@ type ListStoreSpansResponse struct {
 
 func (x *ListStoreSpansResponse) Reset() {
 	*x = ListStoreSpansResponse{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2171,7 +2216,7 @@ func (x *ListStoreSpansResponse) String() string {
 func (*ListStoreSpansResponse) ProtoMessage() {}
 
 func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2184,7 +2229,7 @@ func (x *ListStoreSpansResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoreSpansResponse.ProtoReflect.Descriptor instead.
 func (*ListStoreSpansResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListStoreSpansResponse) GetSpans() []*Span {
@@ -2205,7 +2250,7 @@ type SetStoreModeRequest struct {
 
 func (x *SetStoreModeRequest) Reset() {
 	*x = SetStoreModeRequest{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2217,7 +2262,7 @@ func (x *SetStoreModeRequest) String() string {
 func (*SetStoreModeRequest) ProtoMessage() {}
 
 func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2230,7 +2275,7 @@ func (x *SetStoreModeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetStoreModeRequest.ProtoReflect.Descriptor instead.
 func (*SetStoreModeRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetStoreModeRequest) GetName() string {
@@ -2257,7 +2302,7 @@ type ChangeRegionsResponse struct {
 
 func (x *ChangeRegionsResponse) Reset() {
 	*x = ChangeRegionsResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2269,7 +2314,7 @@ func (x *ChangeRegionsResponse) String() string {
 func (*ChangeRegionsResponse) ProtoMessage() {}
 
 func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2282,7 +2327,7 @@ func (x *ChangeRegionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRegionsResponse.ProtoReflect.Descriptor instead.
 func (*ChangeRegionsResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeRegionsResponse) GetFailure() string {
@@ -2300,7 +2345,7 @@ type PingStoreRequest struct {
 
 func (x *PingStoreRequest) Reset() {
 	*x = PingStoreRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2357,7 @@ func (x *PingStoreRequest) String() string {
 func (*PingStoreRequest) ProtoMessage() {}
 
 func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2370,7 @@ func (x *PingStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreRequest.ProtoReflect.Descriptor instead.
 func (*PingStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 type PingStoreResponse struct {
@@ -2337,7 +2382,7 @@ type PingStoreResponse struct {
 
 func (x *PingStoreResponse) Reset() {
 	*x = PingStoreResponse{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2349,7 +2394,7 @@ func (x *PingStoreResponse) String() string {
 func (*PingStoreResponse) ProtoMessage() {}
 
 func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2362,7 +2407,7 @@ func (x *PingStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingStoreResponse.ProtoReflect.Descriptor instead.
 func (*PingStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PingStoreResponse) GetIsDiskStalled() bool {
@@ -2384,7 +2429,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2441,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2454,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RelayRequest) GetNodeId() uint64 {
@@ -2444,7 +2489,7 @@ type RelayResponse struct {
 
 func (x *RelayResponse) Reset() {
 	*x = RelayResponse{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2501,7 @@ func (x *RelayResponse) String() string {
 func (*RelayResponse) ProtoMessage() {}
 
 func (x *RelayResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2514,7 @@ func (x *RelayResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayResponse.ProtoReflect.Descriptor instead.
 func (*RelayResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RelayResponse) GetIsAnswered() bool {
@@ -2506,7 +2551,7 @@ type ExecuteStepRequest struct {
 
 func (x *ExecuteStepRequest) Reset() {
 	*x = ExecuteStepRequest{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2563,7 @@ func (x *ExecuteStepRequest) String() string {
 func (*ExecuteStepRequest) ProtoMessage() {}
 
 func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2576,7 @@ func (x *ExecuteStepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepRequest.ProtoReflect.Descriptor instead.
 func (*ExecuteStepRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ExecuteStepRequest) GetKind() RegionStepKind {
@@ -2597,7 +2642,7 @@ type ExecuteStepResponse struct {
 
 func (x *ExecuteStepResponse) Reset() {
 	*x = ExecuteStepResponse{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2609,7 +2654,7 @@ func (x *ExecuteStepResponse) String() string {
 func (*ExecuteStepResponse) ProtoMessage() {}
 
 func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2622,7 +2667,7 @@ func (x *ExecuteStepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExecuteStepResponse.ProtoReflect.Descriptor instead.
 func (*ExecuteStepResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ExecuteStepResponse) GetRegions() []*RegionStatus {
@@ -2655,7 +2700,7 @@ type GetMetaPeerStatusRequest struct {
 
 func (x *GetMetaPeerStatusRequest) Reset() {
 	*x = GetMetaPeerStatusRequest{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2667,7 +2712,7 @@ func (x *GetMetaPeerStatusRequest) String() string {
 func (*GetMetaPeerStatusRequest) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2680,7 +2725,7 @@ func (x *GetMetaPeerStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetMetaPeerStatusRequest) GetSender() *Node {
@@ -2710,7 +2755,7 @@ type GetMetaPeerStatusResponse struct {
 
 func (x *GetMetaPeerStatusResponse) Reset() {
 	*x = GetMetaPeerStatusResponse{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2767,7 @@ func (x *GetMetaPeerStatusResponse) String() string {
 func (*GetMetaPeerStatusResponse) ProtoMessage() {}
 
 func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2780,7 @@ func (x *GetMetaPeerStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetMetaPeerStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetMetaPeerStatusResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetMetaPeerStatusResponse) GetNodeId() uint64 {
@@ -2797,7 +2842,7 @@ type RegionLoad struct {
 
 func (x *RegionLoad) Reset() {
 	*x = RegionLoad{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2854,7 @@ func (x *RegionLoad) String() string {
 func (*RegionLoad) ProtoMessage() {}
 
 func (x *RegionLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2867,7 @@ func (x *RegionLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionLoad.ProtoReflect.Descriptor instead.
 func (*RegionLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *RegionLoad) GetRegionId() uint64 {
@@ -2871,7 +2916,7 @@ type ReportLoadRequest struct {
 
 func (x *ReportLoadRequest) Reset() {
 	*x = ReportLoadRequest{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2883,7 +2928,7 @@ func (x *ReportLoadRequest) String() string {
 func (*ReportLoadRequest) ProtoMessage() {}
 
 func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2896,7 +2941,7 @@ func (x *ReportLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLoadRequest.ProtoReflect.Descriptor instead.
 func (*ReportLoadRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReportLoadRequest) GetNodeId() uint64 {
@@ -3052,7 +3097,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x04span\x18\x05 \x01(\v2\f.tessel.SpanR\x04span\x12\x17\n" +
 	"\anode_id\x18\x06 \x01(\x04R\x06nodeId\x12\x14\n" +
 	"\x05epoch\x18\a \x01(\x04R\x05epoch\x12A\n" +
-	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\"/\n" +
+	"\x0foriginal_region\x18\b \x01(\v2\x18.tessel.RegionDescriptorR\x0eoriginalRegion\"-\n" +
+	"\rWallTimestamp\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"/\n" +
 	"\x10GetRegionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\"0\n" +
 	"\x15ListStoreSpansRequest\x12\x17\n" +
@@ -3148,7 +3195,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3183,56 +3230,57 @@ var file_meta_proto_goTypes = []any{
 	(*GetClusterStatusRequest)(nil),      // 30: tessel.GetClusterStatusRequest
 	(*GetClusterStatusResponse)(nil),     // 31: tessel.GetClusterStatusResponse
 	(*ChangeRegionsRequest)(nil),         // 32: tessel.ChangeRegionsRequest
-	(*GetRegionRequest)(nil),             // 33: tessel.GetRegionRequest
-	(*ListStoreSpansRequest)(nil),        // 34: tessel.ListStoreSpansRequest
-	(*ListStoreSpansResponse)(nil),       // 35: tessel.ListStoreSpansResponse
-	(*SetStoreModeRequest)(nil),          // 36: tessel.SetStoreModeRequest
-	(*ChangeRegionsResponse)(nil),        // 37: tessel.ChangeRegionsResponse
-	(*PingStoreRequest)(nil),             // 38: tessel.PingStoreRequest
-	(*PingStoreResponse)(nil),            // 39: tessel.PingStoreResponse
-	(*RelayRequest)(nil),                 // 40: tessel.RelayRequest
-	(*RelayResponse)(nil),                // 41: tessel.RelayResponse
-	(*ExecuteStepRequest)(nil),           // 42: tessel.ExecuteStepRequest
-	(*ExecuteStepResponse)(nil),          // 43: tessel.ExecuteStepResponse
-	(*GetMetaPeerStatusRequest)(nil),     // 44: tessel.GetMetaPeerStatusRequest
-	(*GetMetaPeerStatusResponse)(nil),    // 45: tessel.GetMetaPeerStatusResponse
-	(*RegionLoad)(nil),                   // 46: tessel.RegionLoad
-	(*ReportLoadRequest)(nil),            // 47: tessel.ReportLoadRequest
-	(*Span)(nil),                         // 48: tessel.Span
-	(*RegionRoute)(nil),                  // 49: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 50: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 51: tessel.RegionDescriptor
+	(*WallTimestamp)(nil),                // 33: tessel.WallTimestamp
+	(*GetRegionRequest)(nil),             // 34: tessel.GetRegionRequest
+	(*ListStoreSpansRequest)(nil),        // 35: tessel.ListStoreSpansRequest
+	(*ListStoreSpansResponse)(nil),       // 36: tessel.ListStoreSpansResponse
+	(*SetStoreModeRequest)(nil),          // 37: tessel.SetStoreModeRequest
+	(*ChangeRegionsResponse)(nil),        // 38: tessel.ChangeRegionsResponse
+	(*PingStoreRequest)(nil),             // 39: tessel.PingStoreRequest
+	(*PingStoreResponse)(nil),            // 40: tessel.PingStoreResponse
+	(*RelayRequest)(nil),                 // 41: tessel.RelayRequest
+	(*RelayResponse)(nil),                // 42: tessel.RelayResponse
+	(*ExecuteStepRequest)(nil),           // 43: tessel.ExecuteStepRequest
+	(*ExecuteStepResponse)(nil),          // 44: tessel.ExecuteStepResponse
+	(*GetMetaPeerStatusRequest)(nil),     // 45: tessel.GetMetaPeerStatusRequest
+	(*GetMetaPeerStatusResponse)(nil),    // 46: tessel.GetMetaPeerStatusResponse
+	(*RegionLoad)(nil),                   // 47: tessel.RegionLoad
+	(*ReportLoadRequest)(nil),            // 48: tessel.ReportLoadRequest
+	(*Span)(nil),                         // 49: tessel.Span
+	(*RegionRoute)(nil),                  // 50: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 51: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 52: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	48, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	49, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	49, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	50, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	50, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	51, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
 	2,  // 9: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	51, // 10: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	52, // 10: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
 	5,  // 11: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	49, // 12: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	48, // 13: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	50, // 12: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	49, // 13: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
 	8,  // 14: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
 	8,  // 15: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	48, // 16: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	49, // 16: tessel.DropSpanRequest.span:type_name -> tessel.Span
 	7,  // 17: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
 	9,  // 18: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
 	3,  // 19: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	48, // 20: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	51, // 21: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	48, // 22: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	49, // 20: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	52, // 21: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	49, // 22: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
 	1,  // 23: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
 	4,  // 24: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
 	8,  // 25: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
 	5,  // 26: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	51, // 27: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	46, // 28: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	52, // 27: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	47, // 28: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
@@ -3253,7 +3301,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

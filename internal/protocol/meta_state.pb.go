@@ -188,6 +188,59 @@ func (x *ClusterRecord) GetChangeCounts() *RegionChangeCounts {
 	return nil
 }
 
+// ClockLead is a reading of the oracle's clock that was ahead of the wall clock.
+type ClockLead struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WallTimestamp uint64                 `protobuf:"varint,1,opt,name=wall_timestamp,json=wallTimestamp,proto3" json:"wall_timestamp,omitempty"`
+	Timestamp     uint64                 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockLead) Reset() {
+	*x = ClockLead{}
+	mi := &file_meta_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockLead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockLead) ProtoMessage() {}
+
+func (x *ClockLead) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockLead.ProtoReflect.Descriptor instead.
+func (*ClockLead) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockLead) GetWallTimestamp() uint64 {
+	if x != nil {
+		return x.WallTimestamp
+	}
+	return 0
+}
+
+func (x *ClockLead) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // GCRecord is the state of garbage collection.
 type GCRecord struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -197,14 +250,16 @@ type GCRecord struct {
 	// The drops above the safe point.
 	PendingDrops []*DropSpanRequest `protobuf:"bytes,3,rep,name=pending_drops,json=pendingDrops,proto3" json:"pending_drops,omitempty"`
 	// The drops at or below the safe point, sorted and disjoint.
-	DroppedSpans  []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	DroppedSpans []*Span `protobuf:"bytes,4,rep,name=dropped_spans,json=droppedSpans,proto3" json:"dropped_spans,omitempty"`
+	// The leads that may affect a timestamp above the safe point, oldest first.
+	ClockLeads    []*ClockLead `protobuf:"bytes,20,rep,name=clock_leads,json=clockLeads,proto3" json:"clock_leads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GCRecord) Reset() {
 	*x = GCRecord{}
-	mi := &file_meta_state_proto_msgTypes[2]
+	mi := &file_meta_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +271,7 @@ func (x *GCRecord) String() string {
 func (*GCRecord) ProtoMessage() {}
 
 func (x *GCRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[2]
+	mi := &file_meta_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +284,7 @@ func (x *GCRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCRecord.ProtoReflect.Descriptor instead.
 func (*GCRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{2}
+	return file_meta_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GCRecord) GetSafePoint() uint64 {
@@ -260,6 +315,13 @@ func (x *GCRecord) GetDroppedSpans() []*Span {
 	return nil
 }
 
+func (x *GCRecord) GetClockLeads() []*ClockLead {
+	if x != nil {
+		return x.ClockLeads
+	}
+	return nil
+}
+
 // NodeRecord is a node in the registry.
 type NodeRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -282,7 +344,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meta_state_proto_msgTypes[3]
+	mi := &file_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +356,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[3]
+	mi := &file_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +369,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{3}
+	return file_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -386,7 +448,7 @@ type RegionRecord struct {
 
 func (x *RegionRecord) Reset() {
 	*x = RegionRecord{}
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +460,7 @@ func (x *RegionRecord) String() string {
 func (*RegionRecord) ProtoMessage() {}
 
 func (x *RegionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +473,7 @@ func (x *RegionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRecord.ProtoReflect.Descriptor instead.
 func (*RegionRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RegionRecord) GetStatus() *RegionStatus {
@@ -447,7 +509,7 @@ type UpdateRegionsCommand struct {
 
 func (x *UpdateRegionsCommand) Reset() {
 	*x = UpdateRegionsCommand{}
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +521,7 @@ func (x *UpdateRegionsCommand) String() string {
 func (*UpdateRegionsCommand) ProtoMessage() {}
 
 func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +534,7 @@ func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRegionsCommand.ProtoReflect.Descriptor instead.
 func (*UpdateRegionsCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
@@ -502,7 +564,7 @@ type UpdateNodesCommand struct {
 
 func (x *UpdateNodesCommand) Reset() {
 	*x = UpdateNodesCommand{}
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +576,7 @@ func (x *UpdateNodesCommand) String() string {
 func (*UpdateNodesCommand) ProtoMessage() {}
 
 func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +589,7 @@ func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateNodesCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateNodesCommand) GetSilentNodeIds() []uint64 {
@@ -570,6 +632,7 @@ type MetaCommand struct {
 	//	*MetaCommand_SetStoreMode
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
+	//	*MetaCommand_AddClockLead
 	Kind          isMetaCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -577,7 +640,7 @@ type MetaCommand struct {
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +652,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +665,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -738,6 +801,15 @@ func (x *MetaCommand) GetMarkCountersUnverified() bool {
 	return false
 }
 
+func (x *MetaCommand) GetAddClockLead() *ClockLead {
+	if x != nil {
+		if x, ok := x.Kind.(*MetaCommand_AddClockLead); ok {
+			return x.AddClockLead
+		}
+	}
+	return nil
+}
+
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -801,6 +873,10 @@ type MetaCommand_MarkCountersUnverified struct {
 	MarkCountersUnverified bool `protobuf:"varint,21,opt,name=mark_counters_unverified,json=markCountersUnverified,proto3,oneof"`
 }
 
+type MetaCommand_AddClockLead struct {
+	AddClockLead *ClockLead `protobuf:"bytes,22,opt,name=add_clock_lead,json=addClockLead,proto3,oneof"`
+}
+
 func (*MetaCommand_SetClusterId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_RaiseTimestampLimit) isMetaCommand_Kind() {}
@@ -829,6 +905,8 @@ func (*MetaCommand_RaiseLastRegionId) isMetaCommand_Kind() {}
 
 func (*MetaCommand_MarkCountersUnverified) isMetaCommand_Kind() {}
 
+func (*MetaCommand_AddClockLead) isMetaCommand_Kind() {}
+
 var File_meta_state_proto protoreflect.FileDescriptor
 
 const file_meta_state_proto_rawDesc = "" +
@@ -849,13 +927,18 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x11catalog_watermark\x18\x03 \x01(\x04R\x10catalogWatermark\x12$\n" +
 	"\x0elast_region_id\x18\x04 \x01(\x04R\flastRegionId\x12!\n" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12?\n" +
-	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xc3\x01\n" +
+	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"P\n" +
+	"\tClockLead\x12%\n" +
+	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xf7\x01\n" +
 	"\bGCRecord\x12\x1d\n" +
 	"\n" +
 	"safe_point\x18\x01 \x01(\x04R\tsafePoint\x12'\n" +
 	"\x0foutcome_horizon\x18\x02 \x01(\x04R\x0eoutcomeHorizon\x12<\n" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
-	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\"\xcc\x02\n" +
+	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
+	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
+	"clockLeads\"\xcc\x02\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -880,7 +963,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xbb\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf6\x06\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -896,7 +979,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x15raise_outcome_horizon\x18\v \x01(\x04H\x00R\x13raiseOutcomeHorizon\x12C\n" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
-	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverifiedB\x06\n" +
+	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x129\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLeadB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
@@ -911,45 +995,48 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
-	(*GCRecord)(nil),             // 2: tessel.GCRecord
-	(*NodeRecord)(nil),           // 3: tessel.NodeRecord
-	(*RegionRecord)(nil),         // 4: tessel.RegionRecord
-	(*UpdateRegionsCommand)(nil), // 5: tessel.UpdateRegionsCommand
-	(*UpdateNodesCommand)(nil),   // 6: tessel.UpdateNodesCommand
-	(*MetaCommand)(nil),          // 7: tessel.MetaCommand
-	nil,                          // 8: tessel.UpdateNodesCommand.CopysetsEntry
-	(*RegionChangeCounts)(nil),   // 9: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 10: tessel.DropSpanRequest
-	(*Span)(nil),                 // 11: tessel.Span
-	(*Node)(nil),                 // 12: tessel.Node
-	(*RegionStatus)(nil),         // 13: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 14: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 15: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 16: tessel.SetStoreModeRequest
+	(*ClockLead)(nil),            // 2: tessel.ClockLead
+	(*GCRecord)(nil),             // 3: tessel.GCRecord
+	(*NodeRecord)(nil),           // 4: tessel.NodeRecord
+	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
+	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
+	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
+	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
+	nil,                          // 9: tessel.UpdateNodesCommand.CopysetsEntry
+	(*RegionChangeCounts)(nil),   // 10: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 11: tessel.DropSpanRequest
+	(*Span)(nil),                 // 12: tessel.Span
+	(*Node)(nil),                 // 13: tessel.Node
+	(*RegionStatus)(nil),         // 14: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 15: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 16: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 17: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	9,  // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	10, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	11, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	12, // 3: tessel.NodeRecord.node:type_name -> tessel.Node
-	13, // 4: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	13, // 5: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	8,  // 6: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	14, // 7: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	6,  // 8: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	15, // 9: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	5,  // 10: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	10, // 11: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	16, // 12: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	10, // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	11, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	12, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	2,  // 3: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
+	13, // 4: tessel.NodeRecord.node:type_name -> tessel.Node
+	14, // 5: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	14, // 6: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	9,  // 7: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	15, // 8: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 9: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	16, // 10: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 11: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	11, // 12: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	17, // 13: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	2,  // 14: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -959,7 +1046,7 @@ func file_meta_state_proto_init() {
 	}
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[7].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -974,6 +1061,7 @@ func file_meta_state_proto_init() {
 		(*MetaCommand_SetStoreMode)(nil),
 		(*MetaCommand_RaiseLastRegionId)(nil),
 		(*MetaCommand_MarkCountersUnverified)(nil),
+		(*MetaCommand_AddClockLead)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -981,7 +1069,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -17,9 +17,18 @@ const (
 	MaxTimestamp Timestamp = math.MaxUint64
 )
 
-// NewTimestamp returns the first timestamp of the millisecond that contains t, or 0 if t precedes 1970.
+// NewTimestamp returns the timestamp of t, or 0 if t precedes 1970. The logical part is the fraction of the millisecond.
 func NewTimestamp(t time.Time) Timestamp {
-	return Timestamp(min(max(t.UnixMilli(), 0), int64(MaxTimestamp>>LogicalBits))) << LogicalBits
+	if t.UnixMilli() < 0 {
+		return 0
+	}
+	first := Timestamp(min(t.UnixMilli(), int64(MaxTimestamp>>LogicalBits))) << LogicalBits
+	return first.AddPrecisely(time.Duration(t.Nanosecond()) % time.Millisecond)
+}
+
+// AddPrecisely is Add with the fraction of a millisecond, for a duration that is not negative.
+func (ts Timestamp) AddPrecisely(duration time.Duration) Timestamp {
+	return ts + Timestamp(duration.Milliseconds())<<LogicalBits + Timestamp((duration%time.Millisecond)<<LogicalBits/time.Millisecond)
 }
 
 // Time returns the timestamp's physical part.

@@ -65,7 +65,9 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)
 	}
-	n.startMetaClient(ctx, identity.ClusterId)
+	if err := n.startMetaClient(ctx, identity.ClusterId); err != nil {
+		return nil, nil, err
+	}
 	member, err := membership.Open(n.description, engine, n.meta, n.config.Logger)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", n.config.DataDir, err)

@@ -25,7 +25,9 @@ func RunGateway(ctx context.Context, config Config) error {
 func startGateway(ctx context.Context, node *node) error {
 	config := node.config
 	node.limitHeap(ctx, 0)
-	node.startMetaClient(ctx, 0)
+	if err := node.startMetaClient(ctx, 0); err != nil {
+		return err
+	}
 	router := routing.NewRouter(node.meta, node.client)
 	node.addCleanup(router.Close)
 	router.MaxFanOut = cmp.Or(config.MaxFanOut, router.MaxFanOut)

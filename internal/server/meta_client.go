@@ -12,12 +12,25 @@ import (
 
 const foreignMetaLogInterval = 10 * time.Second
 
-// startMetaClient sets n.meta. A node whose clusterID is 0 takes that of the first meta node that answers.
-func (n *node) startMetaClient(ctx context.Context, clusterID uint64) {
+// startMetaClient sets n.meta. If clusterID is 0, a store or gateway first discovers it. A meta node cannot
+// wait for that, and takes the ID of the first peer that has one.
+func (n *node) startMetaClient(ctx context.Context, clusterID uint64) error {
 	n.client.Identity.SetClusterID(clusterID)
+	if clusterID == 0 && n.description.Role != protocol.NodeRole_NODE_ROLE_META {
+		startTime, log := time.Now(), rate.Sometimes{Interval: metaclient.UnavailableTimeout}
+		err := metaclient.DiscoverClusterID(ctx, n.client, n.config.Join, func(err error) {
+			if time.Since(startTime) >= metaclient.UnavailableTimeout {
+				log.Do(func() { n.config.Logger.Warn("waiting for the meta group", "error", err) })
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
 	n.meta = metaclient.New(n.client, n.config.Join)
 	n.addCleanup(n.meta.Close)
 	n.tasks.Go(func() error { return n.watchForeignMajority(ctx) })
+	return nil
 }
 
 // watchForeignMajority ends the node if most meta nodes belong to another cluster, unless their directories

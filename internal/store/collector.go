@@ -100,8 +100,10 @@ func (s *Store) runCollector(ctx context.Context) {
 // skips a region that has grown by a merge, whose other part may have locks below the safe point.
 func (s *Store) runCollectionJob(ctx context.Context, job collectionJob) {
 	for _, replica := range s.host.FindReplicas(job.region.Span()) {
-		region := replica.Region()
-		if ctx.Err() != nil || !replica.Status().IsLeader || !job.region.Span().Contains(region.Span()) {
+		status := replica.Status()
+		region := status.Region
+		job.collection.SizeBytes = max(status.Attributes.SizeBytes, 1)
+		if ctx.Err() != nil || !status.IsLeader || !job.region.Span().Contains(region.Span()) {
 			continue
 		}
 		if err := s.collectRegion(ctx, region, job.collection); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
+	"tessel/internal/server"
 	"tessel/internal/testcluster"
 )
 
@@ -121,5 +122,21 @@ func TestStoreIgnoresGarbageCollectionOfAnotherCluster(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		require.Positive(t, redirectCount.Load())
 		requireAllRows(t, cluster)
+	})
+}
+
+func TestNewNodesJoinClusterOfMostMetaNodes(t *testing.T) {
+	runCluster(t, testcluster.Options{GatewayCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		metaDisk, _ := createForeignDisks(t)
+		cluster.ReplaceDisk("meta-1", metaDisk)
+		cluster.EditConfig("meta-1", func(config *server.Config) { config.Join = testcluster.ListMetaAddresses(1) })
+		cluster.Restart("meta-1")
+		cluster.Network.Partition([]string{"gateway-1", "store-4"}, []string{"meta-2", "meta-3"})
+		cluster.Restart("gateway-1")
+		cluster.AddStore()
+		time.Sleep(3 * time.Second)
+		cluster.Network.Heal()
+		cluster.WaitUntil("the new store has joined", func() bool { return getState(t, cluster, "store-4") == "active" })
+		require.NoError(t, cluster.Connect("gateway-1").Ping(t.Context()))
 	})
 }

@@ -56,3 +56,6 @@ func (s Stream[Message]) ToNode(id uint64) Stream[Message] {
 	s.nodeID = id
 	return s
 }
+
+// NewAnonymousClient returns a client on the same network that has no identity yet.
+func (c *Client) NewAnonymousClient() *Client { return NewClient(c.network) }

@@ -16,6 +16,7 @@ const (
 
 // startHeartbeats extends the primary lock until stop is called. A quick commit starts no goroutine.
 func (c *committer) startHeartbeats(ctx context.Context) (stop func()) {
+	c.calibrateStartTime(ctx)
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(heartbeatInterval, func() {
 		var notices sync.WaitGroup
@@ -30,6 +31,20 @@ func (c *committer) startHeartbeats(ctx context.Context) (stop func()) {
 	return func() {
 		timer.Stop()
 		cancel()
+	}
+}
+
+// calibrateStartTime makes the age of an old transaction, from which its locks get their expiry, that of
+// the oracle's clock. That clock is slow while it is ahead of the wall clock.
+func (c *committer) calibrateStartTime(ctx context.Context) {
+	if time.Since(c.startTime) < LockTTL {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, LockTTL)
+	defer cancel()
+	// Without the oracle, the commit fails at its own timestamp.
+	if currentTS, err := c.client.meta.GetTimestamp(ctx); err == nil {
+		c.startTime = time.Now().Add(-currentTS.Sub(c.StartTS))
 	}
 }
 

@@ -1,0 +1,49 @@
+package gateway_test
+
+import (
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/testcluster"
+)
+
+func TestReadAtWallTimeSeesExactlyEarlierCommits(t *testing.T) {
+	runOperationsTest(t, testcluster.Options{ShutdownTimeout: 10 * time.Second}, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY)")
+		var times []string
+		for id := range 6 {
+			if id == 2 {
+				f.Restart(f.GetMetaLeaderName())
+			}
+			f.first.run(fmt.Sprintf("BEGIN; SELECT count(*) FROM events; INSERT INTO events VALUES (%d); COMMIT", id))
+			time.Sleep(100 * time.Microsecond)
+			times = append(times, f.first.run("SELECT clock_timestamp()"))
+			time.Sleep(100 * time.Microsecond)
+		}
+		f.Restart(f.GetMetaLeaderName())
+		time.Sleep(20 * time.Second)
+		for index, text := range times {
+			f.second.run("SET tessel.read_timestamp = '" + text + "'")
+			f.second.requireResult("SELECT count(*) FROM events", fmt.Sprint(index+1))
+		}
+	})
+}
+
+func TestLocksOfOldTransactionExpireAfterClockWasSetBack(t *testing.T) {
+	var offset atomic.Int64
+	options := testcluster.Options{AllowsCommitFaults: true, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
+	runOperationsTest(t, options, func(t *testing.T, f fixture) {
+		offset.Store(int64(-time.Hour))
+		f.first.run("SET tessel.commit_fault = abandon_before_primary")
+		f.first.run("BEGIN; UPDATE accounts SET balance = 0")
+		time.Sleep(45 * time.Second)
+		f.first.requireError("COMMIT", "40000")
+		require.NotEqual(t, "0", f.second.run("SELECT count(*) FROM tessel.locks"))
+		time.Sleep(5 * time.Second)
+		f.second.requireResult("SELECT count(*) FROM tessel.locks", "0")
+	})
+}
