@@ -70,7 +70,7 @@ func (s *sampler) takeSample(ctx context.Context) (*sample, error) {
 	taken := &sample{}
 	var calls errgroup.Group
 	calls.Go(func() (err error) {
-		taken.status, err = s.Meta.GetClusterStatus(ctx)
+		taken.status, err = metaclient.Call(ctx, s.Meta, protocol.GetClusterStatus, &protocol.GetClusterStatusRequest{IncludesLostGateways: true})
 		return err
 	})
 	calls.Go(func() (err error) {

@@ -48,7 +48,7 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	sink.addGauge(isLeaderMetric, 1)
 	// Neither call fails.
-	status, _ := l.getClusterStatus(l.ctx, nil)
+	status, _ := l.getClusterStatus(l.ctx, &protocol.GetClusterStatusRequest{IncludesLostGateways: true})
 	activity, _ := l.getClusterActivity(l.ctx, nil)
 	nodes, nodeCounts := map[protocol.NodeID]*protocol.Node{}, map[[2]string]float64{}
 	for _, node := range status.Nodes {

@@ -119,9 +119,12 @@ func (l *leader) watchNodes(ctx context.Context, request *protocol.WatchNodesReq
 	})
 }
 
-func (l *leader) getClusterStatus(context.Context, *protocol.GetClusterStatusRequest) (*protocol.GetClusterStatusResponse, error) {
+func (l *leader) getClusterStatus(_ context.Context, request *protocol.GetClusterStatusRequest) (*protocol.GetClusterStatusResponse, error) {
 	response := &protocol.GetClusterStatusResponse{}
 	l.state.inspect(func() {
+		if request.GetIncludesLostGateways() {
+			response.Nodes = l.state.lostGateways.listStatuses()
+		}
 		response.ChangeCounts = proto.CloneOf(l.state.cluster.ChangeCounts)
 		for id, record := range l.state.nodes {
 			member := l.replica.Region().FindReplica(id)

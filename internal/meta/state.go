@@ -84,6 +84,7 @@ type state struct {
 	scheduler        *placement.Scheduler
 	// fingerprints has the sum of the fingerprints of each store's regions.
 	fingerprints map[protocol.NodeID]uint64
+	lostGateways lostGateways
 	// voterCounts and leaderCounts follow the routing table. The scheduler's counts anticipate running operators.
 	voterCounts, leaderCounts map[protocol.NodeID]int
 	// recentChanges is oldest first. It is not part of the stored state.
@@ -102,6 +103,7 @@ func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 		endpoints:     map[endpoint]protocol.NodeID{},
 		regions:       map[protocol.RegionID]*protocol.RegionRecord{},
 		fingerprints:  map[protocol.NodeID]uint64{},
+		lostGateways:  lostGateways{},
 		voterCounts:   map[protocol.NodeID]int{},
 		leaderCounts:  map[protocol.NodeID]int{},
 	}

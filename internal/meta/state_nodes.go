@@ -105,6 +105,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	if known != nil && s.endpoints[getEndpoint(known.Node)] == id {
 		delete(s.endpoints, getEndpoint(known.Node))
 	}
+	s.lostGateways.recordNode(record)
 	if record.IsDown && record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		delete(s.nodes, id)
 		s.writer.delete(nodeRecord, uint64(id))

@@ -1868,9 +1868,11 @@ func (x *DropSpanRequest) GetDropTimestamp() uint64 {
 }
 
 type GetClusterStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether to list, as down, the gateways that have failed and left the registry.
+	IncludesLostGateways bool `protobuf:"varint,1,opt,name=includes_lost_gateways,json=includesLostGateways,proto3" json:"includes_lost_gateways,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetClusterStatusRequest) Reset() {
@@ -1901,6 +1903,13 @@ func (x *GetClusterStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetClusterStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterStatusRequest) Descriptor() ([]byte, []int) {
 	return file_meta_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *GetClusterStatusRequest) GetIncludesLostGateways() bool {
+	if x != nil {
+		return x.IncludesLostGateways
+	}
+	return false
 }
 
 type GetClusterStatusResponse struct {
@@ -3083,8 +3092,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ffirst_region_id\x18\x01 \x01(\x04R\rfirstRegionId\"Z\n" +
 	"\x0fDropSpanRequest\x12 \n" +
 	"\x04span\x18\x01 \x01(\v2\f.tessel.SpanR\x04span\x12%\n" +
-	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\x85\x01\n" +
+	"\x0edrop_timestamp\x18\x02 \x01(\x04R\rdropTimestamp\"O\n" +
+	"\x17GetClusterStatusRequest\x124\n" +
+	"\x16includes_lost_gateways\x18\x01 \x01(\bR\x14includesLostGateways\"\x85\x01\n" +
 	"\x18GetClusterStatusResponse\x12(\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x12.tessel.NodeStatusR\x05nodes\x12?\n" +
 	"\rchange_counts\x18\x02 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"\xb1\x02\n" +

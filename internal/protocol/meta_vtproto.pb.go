@@ -544,6 +544,7 @@ func (m *GetClusterStatusRequest) CloneVT() *GetClusterStatusRequest {
 		return (*GetClusterStatusRequest)(nil)
 	}
 	r := new(GetClusterStatusRequest)
+	r.IncludesLostGateways = m.IncludesLostGateways
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2365,6 +2366,16 @@ func (m *GetClusterStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IncludesLostGateways {
+		i--
+		if m.IncludesLostGateways {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -3823,6 +3834,9 @@ func (m *GetClusterStatusRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IncludesLostGateways {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7307,6 +7321,26 @@ func (m *GetClusterStatusRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetClusterStatusRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesLostGateways", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesLostGateways = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

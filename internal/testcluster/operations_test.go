@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
 	"tessel/internal/server"
@@ -138,5 +139,28 @@ func TestStoreCutOffFromMetaHandsOverItsLeaders(t *testing.T) {
 		cluster.Network.Partition([]string{"store-1"}, cluster.ListNames("meta"))
 		time.Sleep(4 * time.Second)
 		require.False(t, isLeaderOfAnyRegion(cluster, "store-1"))
+	})
+}
+
+func TestLostGatewayStaysDownForMonitoring(t *testing.T) {
+	runCluster(t, testcluster.Options{GatewayCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		listGatewayStates := func() (states []string) {
+			status, err := metaclient.Call(t.Context(), cluster.Meta, protocol.GetClusterStatus, &protocol.GetClusterStatusRequest{IncludesLostGateways: true})
+			require.NoError(t, err)
+			for _, node := range status.Nodes {
+				if node.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
+					states = append(states, node.DescribeState())
+				}
+			}
+			return states
+		}
+		cluster.Connect("gateway-1")
+		cluster.Crash("gateway-1")
+		time.Sleep(40 * time.Second)
+		require.Empty(t, getState(t, cluster, "gateway-1"))
+		require.Equal(t, []string{"down"}, listGatewayStates())
+		cluster.Restart("gateway-1")
+		cluster.Connect("gateway-1")
+		require.Equal(t, []string{"active"}, listGatewayStates())
 	})
 }
