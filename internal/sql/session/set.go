@@ -60,6 +60,10 @@ func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 		return sqlerror.Unsupported("set_config() in a cursor or with a row limit")
 	}
 	s, t := x.session, &x.session.transaction
+	text, err := s.engine.convertReadTime(x.ctx, s.settings, name, text)
+	if err != nil {
+		return err
+	}
 	changed, err := s.settings.With(name, text)
 	if err != nil {
 		return err
