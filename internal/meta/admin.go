@@ -66,7 +66,7 @@ func (l *leader) forceChange(ctx context.Context, request *protocol.ChangeRegion
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SPLIT_AT:
 		return l.splitAndSpread(ctx, request.SplitKeys)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_SCATTER:
-		return l.scatter(ctx, request.Span.KeySpan())
+		return l.scatter(ctx, request.Span.KeySpan(), l.executeOperator)
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MERGE:
 		start = func() (*placement.Operator, error) { return scheduler.ForceMerge(id) }
 	case protocol.RegionChangeKind_REGION_CHANGE_KIND_MOVE:
@@ -164,8 +164,8 @@ func (l *leader) splitAndSpread(ctx context.Context, splitKeys []keys.Key) error
 			return err
 		}
 		// Among thousands of moves one may fail. Its seed gets a second attempt, and is then left to the balancer.
-		if span := (keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); l.scatter(ctx, span) != nil {
-			l.logFailure("scatter all new regions", l.scatter(ctx, span))
+		if span := (keys.Span{Start: splitKeys[0], End: splitKeys[len(splitKeys)-1]}); l.scatter(ctx, span, l.executeOptionalMove) != nil {
+			l.logFailure("scatter all new regions", l.scatter(ctx, span, l.executeOptionalMove))
 		}
 	}
 	return l.splitAt(ctx, splitKeys)
@@ -232,7 +232,7 @@ func sampleKeys(sorted []keys.Key, maxCount int) []keys.Key {
 	return sample
 }
 
-func (l *leader) scatter(ctx context.Context, span keys.Span) error {
+func (l *leader) scatter(ctx context.Context, span keys.Span, execute func(context.Context, *placement.Operator) error) error {
 	var ids []protocol.RegionID
 	for _, region := range l.cloneTable().Cut(span) {
 		if region != nil {
@@ -242,7 +242,7 @@ func (l *leader) scatter(ctx context.Context, span keys.Span) error {
 	// In key order, the regions that stay where they are would all be neighbors.
 	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	return l.changeEachRegion(ctx, slices.Values(ids), func(ctx context.Context, id protocol.RegionID) error {
-		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, l.executeOperator)
+		return l.forceOperator(ctx, func() (*placement.Operator, error) { return l.state.scheduler.ForceScatter(id) }, execute)
 	})
 }
 

@@ -64,6 +64,8 @@ func (l *leader) finishOperator(operator *placement.Operator, err error) error {
 func (l *leader) executeOperator(ctx context.Context, operator *placement.Operator) error {
 	if operator.SplitKey != nil {
 		return l.executeSteps(ctx, operator.Targets[0].RegionID, planSplit([]keys.Key{operator.SplitKey}))
+	} else if operator.Purpose == placement.PurposeBalanceReplica {
+		return l.executeOptionalMove(ctx, operator)
 	}
 	for _, target := range operator.Targets {
 		if err := l.executeSteps(ctx, target.RegionID, l.planPlacement(target, operator.Purpose)); err != nil {
@@ -74,6 +76,18 @@ func (l *leader) executeOperator(ctx context.Context, operator *placement.Operat
 		return nil
 	}
 	return l.executeSteps(ctx, operator.Targets[0].RegionID, planMerge(operator.Targets[1]))
+}
+
+// executeOptionalMove is executeOperator for one target, without retries toward a store that the region's leader cannot reach.
+func (l *leader) executeOptionalMove(ctx context.Context, operator *placement.Operator) error {
+	plan := l.planPlacement(operator.Targets[0], operator.Purpose)
+	return l.executeSteps(ctx, operator.Targets[0].RegionID, func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		step, err := plan(region, hasSucceeded)
+		if step != nil {
+			step.IsOptional = true
+		}
+		return step, err
+	})
 }
 
 // planPlacement moves one replica at a time, and then the leadership.

@@ -2553,7 +2553,9 @@ type ExecuteStepRequest struct {
 	// For MOVE: the store to leave, or 0.
 	SourceNodeId uint64 `protobuf:"varint,6,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	// For MOVE: the store to add, or 0. For TRANSFER_LEADER: the new leader.
-	TargetNodeId  uint64 `protobuf:"varint,7,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	TargetNodeId uint64 `protobuf:"varint,7,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	// Makes a failure permanent if the store cannot reach target_node_id.
+	IsOptional    bool `protobuf:"varint,20,opt,name=is_optional,json=isOptional,proto3" json:"is_optional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2635,6 +2637,13 @@ func (x *ExecuteStepRequest) GetTargetNodeId() uint64 {
 		return x.TargetNodeId
 	}
 	return 0
+}
+
+func (x *ExecuteStepRequest) GetIsOptional() bool {
+	if x != nil {
+		return x.IsOptional
+	}
+	return false
 }
 
 type ExecuteStepResponse struct {
@@ -3131,7 +3140,7 @@ const file_meta_proto_rawDesc = "" +
 	"\rRelayResponse\x12\x1f\n" +
 	"\vis_answered\x18\x01 \x01(\bR\n" +
 	"isAnswered\x12\x1a\n" +
-	"\bresponse\x18\x02 \x01(\fR\bresponse\"\x86\x02\n" +
+	"\bresponse\x18\x02 \x01(\fR\bresponse\"\xa7\x02\n" +
 	"\x12ExecuteStepRequest\x12*\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x16.tessel.RegionStepKindR\x04kind\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\x04R\bregionId\x12\x14\n" +
@@ -3140,7 +3149,9 @@ const file_meta_proto_rawDesc = "" +
 	"split_keys\x18\x04 \x03(\fR\tsplitKeys\x12&\n" +
 	"\x0fright_region_id\x18\x05 \x01(\x04R\rrightRegionId\x12$\n" +
 	"\x0esource_node_id\x18\x06 \x01(\x04R\fsourceNodeId\x12$\n" +
-	"\x0etarget_node_id\x18\a \x01(\x04R\ftargetNodeId\"\x82\x01\n" +
+	"\x0etarget_node_id\x18\a \x01(\x04R\ftargetNodeId\x12\x1f\n" +
+	"\vis_optional\x18\x14 \x01(\bR\n" +
+	"isOptional\"\x82\x01\n" +
 	"\x13ExecuteStepResponse\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +

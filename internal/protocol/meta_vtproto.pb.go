@@ -810,6 +810,7 @@ func (m *ExecuteStepRequest) CloneVT() *ExecuteStepRequest {
 	r.RightRegionId = m.RightRegionId
 	r.SourceNodeId = m.SourceNodeId
 	r.TargetNodeId = m.TargetNodeId
+	r.IsOptional = m.IsOptional
 	if rhs := m.SplitKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -2974,6 +2975,18 @@ func (m *ExecuteStepRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsOptional {
+		i--
+		if m.IsOptional {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.TargetNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TargetNodeId))
 		i--
@@ -4076,6 +4089,9 @@ func (m *ExecuteStepRequest) SizeVT() (n int) {
 	}
 	if m.TargetNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TargetNodeId))
+	}
+	if m.IsOptional {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8743,6 +8759,26 @@ func (m *ExecuteStepRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsOptional", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsOptional = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,9 @@ func (a *Agent) executeStep(ctx context.Context, step *protocol.ExecuteStepReque
 	err := a.changeRegion(ctx, status, step)
 	response := &protocol.ExecuteStepResponse{Regions: a.describeRegions(status.Region.Span()), IsPermanent: errors.Is(err, errTooFewRows)}
 	if err != nil {
+		if step.IsOptional && step.TargetNodeId != 0 && a.Host.IsSuspected(protocol.NodeID(step.TargetNodeId)) {
+			response.IsPermanent = true
+		}
 		response.Failure = fmt.Sprintf("could not change region %d: %v", step.RegionId, err)
 	}
 	return response, nil
