@@ -233,9 +233,12 @@ func TestGrantDoesNotExposeWhatWasRemovedBeforeIt(t *testing.T) {
 		historical, open := f.connectAs("ann"), f.connectAs("ann")
 		historical.run("SET tessel.read_timestamp = " + f.first.run("SHOW tessel.last_commit_timestamp"))
 		open.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+		readCommitted := f.connectAs("ann")
+		readCommitted.run("BEGIN; SELECT 1")
 		f.first.run("ALTER TABLE accounts DROP balance; GRANT SELECT ON accounts TO ann")
 		f.connectAs("ann").requireResult("SELECT count(*) FROM accounts", "3")
 		historical.requireDenied(readBalance)
 		open.requireDenied(readBalance)
+		readCommitted.requireError(readBalance, sqlerror.UndefinedColumn)
 	})
 }

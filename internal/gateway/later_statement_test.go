@@ -77,3 +77,13 @@ func TestCursorOutlastsTheReplacementOfItsTable(t *testing.T) {
 		ann.requireDenied("FETCH c")
 	})
 }
+
+func TestQueryChecksOnlyTheWritesOfItsTables(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
+		f.first.run("BEGIN; " + readBalance + " FOR UPDATE; INSERT INTO users VALUES (1, 'eve', 0)")
+		f.second.run(addToBalance)
+		f.first.requireResult("TABLE users", "1|eve|0")
+		f.first.requireError(readBalance, sqlerror.SerializationFailure)
+	})
+}

@@ -170,8 +170,8 @@ func TestLargeTransactionNeverReadsTwoRowsWithOneUniqueValue(t *testing.T) {
 	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
-		f.first.run("BEGIN; INSERT INTO accounts SELECT -i, 0 FROM generate_series(1, 2000) i; INSERT INTO users VALUES (1, 'eve')")
+		f.first.run("BEGIN; INSERT INTO users SELECT -i FROM generate_series(1, 2000) i; INSERT INTO users VALUES (1, 'eve')")
 		f.second.run("INSERT INTO users VALUES (2, 'eve')")
-		require.NotContains(t, f.first.listResponses(newQuery("SELECT * FROM users")), "SELECT 2", "the query returned both rows")
+		require.NotContains(t, f.first.listResponses(newQuery("SELECT * FROM users WHERE id > 0")), "SELECT 2", "the query returned both rows")
 	})
 }

@@ -31,6 +31,8 @@ type Transaction struct {
 	statementTS protocol.Timestamp
 	// writeCheck is nil unless the snapshot may be newer than the writes.
 	writeCheck *writeCheck
+	// usedStorageIDs is from SetUsedTables, and sorted.
+	usedStorageIDs []keys.TableID
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
@@ -75,7 +77,7 @@ func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
 	if readTS <= t.GetStatementTS() {
 		return
 	}
-	t.statementTS, t.laterSnapshots, t.writeCheck = readTS, append(t.laterSnapshots, readTS), nil
+	t.statementTS, t.laterSnapshots, t.writeCheck, t.usedStorageIDs = readTS, append(t.laterSnapshots, readTS), nil, nil
 	if t.HasWrites() {
 		t.writeCheck = &writeCheck{view: t, writer: &t.attempt}
 	}
@@ -265,7 +267,7 @@ func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
 	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: t.buffer.clone()}
 	if t.HasWrites() && view.startTS > t.startTS {
-		view.writeCheck = &writeCheck{view: view, writer: new(t.attempt)}
+		view.writeCheck, view.usedStorageIDs = &writeCheck{view: view, writer: new(t.attempt)}, t.usedStorageIDs
 	}
 	return view
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// checkChunkKeyCount bounds the keys of one request.
 	checkChunkKeyCount = 16 << 10
-	// A query checks all writes if there are at most minCheckedWriteCount, or checkedWritesPerRead for each one that it
+	// A query checks all writes of its tables if there are at most minCheckedWriteCount, or checkedWritesPerRead for each one that it
 	// reads. Otherwise it checks those that it reads, so that the cost of a long transaction is not quadratic.
 	minCheckedWriteCount, checkedWritesPerRead = 1024, 16
 )
@@ -47,9 +47,9 @@ func (c *writeCheck) checkMutations(ctx context.Context, mutations []mvcc.Mutati
 	if c == nil || c.isComplete.Load() {
 		return nil
 	}
-	isComplete := c.view.buffer.mutations.Len() <= max(minCheckedWriteCount, checkedWritesPerRead*len(mutations))
+	all, isComplete := c.view.listUsedWrites(max(minCheckedWriteCount, checkedWritesPerRead*len(mutations)))
 	if isComplete {
-		mutations = c.view.buffer.listMutations(keys.FullSpan())
+		mutations = all
 	}
 	// An increment applies to the row of any snapshot.
 	err := c.view.findConflict(ctx, *c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement })
@@ -57,6 +57,30 @@ func (c *writeCheck) checkMutations(ctx context.Context, mutations []mvcc.Mutati
 		c.isComplete.Store(true)
 	}
 	return err
+}
+
+// SetUsedTables names the tables and indexes that the current statement uses. The writes of others cannot affect its result.
+func (t *Transaction) SetUsedTables(storageIDs []keys.TableID) {
+	slices.Sort(storageIDs)
+	if storageIDs = slices.Compact(storageIDs); t.writeCheck != nil && !slices.Equal(storageIDs, t.usedStorageIDs) {
+		t.writeCheck.isComplete.Store(false)
+	}
+	t.usedStorageIDs = storageIDs
+}
+
+// listUsedWrites returns the mutations of the tables of SetUsedTables, unless it has named none or they exceed maxCount.
+func (t *Transaction) listUsedWrites(maxCount int) (mutations []mvcc.Mutation, isComplete bool) {
+	for i := 0; i < len(t.usedStorageIDs) && t.HasWrites(); i++ {
+		span := keys.TableSpan(t.usedStorageIDs[i])
+		t.buffer.mutations.Ascend(mvcc.Mutation{Key: span.Start}, func(mutation mvcc.Mutation) bool {
+			if !span.ContainsKey(mutation.Key) {
+				return false
+			}
+			mutations = append(mutations, mutation)
+			return len(mutations) <= maxCount
+		})
+	}
+	return mutations, len(t.usedStorageIDs) > 0 && len(mutations) <= maxCount
 }
 
 // CheckKey is the check of Get, for a caller that has the value of key from Peek.

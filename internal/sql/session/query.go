@@ -30,6 +30,7 @@ func (x *execution) getPlan() (*cachedPlan, error) {
 		x.writer.FailBind()
 		return nil, err
 	}
+	x.session.transaction.setUsedTables(planned)
 	if planned.ChangesSettings {
 		x.allowTimeZoneChange()
 	}

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 
+	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/settings"
@@ -74,6 +75,17 @@ func (x *execution) getStaleTimestamp() (protocol.Timestamp, error) {
 	return meta.GetStaleTimestamp(x.ctx, min(x.settings.MaxStaleness, meta.Retention()/2))
 }
 
+// setUsedTables selects the writes that the reads of planned check against its snapshot.
+func (t *transaction) setUsedTables(planned *cachedPlan) {
+	var storageIDs []keys.TableID
+	for _, dependency := range planned.Dependencies {
+		if dependency.Table != nil {
+			storageIDs = append(storageIDs, dependency.Table.ListStorageIDs()...)
+		}
+	}
+	t.buffer.Transaction.SetUsedTables(storageIDs)
+}
+
 // pinnedSnapshot is what a query reads whose Execute message did not directly follow its Bind.
 type pinnedSnapshot struct {
 	rows    *txn.Transaction
@@ -95,6 +107,11 @@ func (s *Session) PinSnapshot(name string) error {
 		if err := x.acquireSnapshot(); err != nil {
 			return err
 		}
+		planned, err := s.getPreparedPlan(ctx, x.prepared, x.snapshot)
+		if err != nil {
+			return err
+		}
+		s.transaction.setUsedTables(planned)
 		portal.pinned = &pinnedSnapshot{rows: x.freezeRows(), catalog: x.snapshot}
 		return nil
 	})

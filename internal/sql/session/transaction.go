@@ -190,7 +190,8 @@ func (x *execution) isTransactionReadOnly() bool {
 func (x *execution) listUntilCommit() (requests []Request, isCommitted bool) {
 	for i, request := range x.pipeline {
 		if statement := request.Portal.prepared.statement; statement.Node.GetTransactionStmt() != nil {
-			return x.pipeline[:i], statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT
+			isRefused := statement.Node.GetTransactionStmt().Chain && x.session.transaction.state == stateImplicit
+			return x.pipeline[:i], statement.getTransactionKind() == pg.TransactionStmtKind_TRANS_STMT_COMMIT && !isRefused
 		}
 	}
 	return x.pipeline, x.isFinal && x.session.transaction.state == stateImplicit
