@@ -16,3 +16,5 @@ Status: fixed
 - **Fix:** The rename removes the qualifiers.
 - **Cost:** None.
 - **Test:** `TestRenameTableWithQualifiedCheck` in `internal/gateway`
+
+[K113](K113.md) has the write that failed after `RELEASE`.

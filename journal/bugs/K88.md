@@ -8,3 +8,11 @@ Status: fixed
 - **Fix:** It commits with its pipeline. If that does anything else, the build runs inside the commit (K15).
 - **Cost:** A violation is reported at Sync, and the table's writers wait for such a build.
 - **Test:** `TestPipelineCommitsItsConstraintOnlyAtTheEnd` in `internal/gateway`
+
+## A pipeline that prepares a statement is not rerun
+
+- **Symptom:** It failed with 40001 if it had a named `Parse` or a `Close` after its first statement.
+- **Cause:** Those messages sent the earlier results, because a rerun could not undo them.
+- **Fix:** The results stay unsent. A failure before such a message restores the prepared statement.
+- **Cost:** None known.
+- **Test:** `TestPipelineThatPreparesAndClosesStatementsIsRerun` in `internal/gateway`

@@ -8,3 +8,11 @@ Status: fixed
 - **Fix:** `Table.GetAttributeNumber` leaves it out, for all catalogs and for RowDescription.
 - **Cost:** None.
 - **Test:** `TestAttributeNumbersOmitHiddenKey` in `internal/gateway`
+
+## RowDescription has no table or column number
+
+- **Symptom:** Both were 0, so JDBC's result metadata was wrong.
+- **Cause:** The planner did not record where a result column came from.
+- **Fix:** It records that for the columns of tables and views, also through subqueries and grouping.
+- **Cost:** None known.
+- **Test:** `TestRowDescriptionNamesTheOriginOfEachColumn` in `internal/gateway`
