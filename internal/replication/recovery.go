@@ -109,13 +109,20 @@ func (p *peer) fetchReports(regionIDs []uint64) []*protocol.LogPositionReport {
 	return response.Reports
 }
 
-// callForReports adds the nodes to request.
+// callForReports adds the nodes to request, and the range of the prefetch until that has succeeded.
 func (p *peer) callForReports(request *protocol.LogPositionsRequest) (*protocol.LogPositionsResponse, error) {
 	h := p.host
 	ctx, cancel := p.newCallContext(reportTimeout)
 	defer cancel()
 	request.ToNodeId, request.FromNodeId, request.Incarnation = uint64(p.nodeID), uint64(h.config.NodeID), h.incarnation
-	return protocol.ReportLogPositions.Call(ctx, h.config.Client, p.getAddress(), request)
+	if p.prefetchedReports.Load() == nil {
+		request.PrefetchStartId, request.PrefetchEndId = h.getPrefetchRange()
+	}
+	response, err := protocol.ReportLogPositions.Call(ctx, h.config.Client, p.getAddress(), request)
+	if err == nil && request.PrefetchEndId != 0 {
+		p.prefetchedReports.Store(&protocol.LogPositionsResponse{Prefetched: response.Prefetched})
+	}
+	return response, err
 }
 
 func (h *Host) handleReportLogPositions(

@@ -8,8 +8,9 @@ import (
 )
 
 // A restarted node creates the replicas of the splits that it has missed only while it catches up, and each then
-// needs a recovery. A voter may have failed by then. So the node asks each peer, at its first heartbeat, about the
-// newest regions from before the lost writes. Every node that lists it in such a region sends it heartbeats.
+// needs a recovery. A voter may have failed by then. So the node's first request to each peer also asks about
+// the newest regions from before the lost writes. It sends that request at the peer's first heartbeat at the
+// latest. Every node that lists it in such a region sends it heartbeats.
 //
 // A report must bound what the replica did on a lost disk state. For a replica that is new in this process,
 // all of that preceded the start, so any report from after the start does.
@@ -32,8 +33,7 @@ func (p *peer) prefetchReports() {
 		return
 	}
 	p.host.startTask(func() {
-		response, err := p.callForReports(&protocol.LogPositionsRequest{PrefetchStartId: startID, PrefetchEndId: endID})
-		p.prefetchedReports.Store(response)
+		_, err := p.callForReports(&protocol.LogPositionsRequest{})
 		p.isPrefetchRequested.Store(err == nil)
 	})
 }
