@@ -66,7 +66,7 @@ func (c *Client) suspectLeader() {
 	c.hasSuspicion.Notify()
 }
 
-// switchRelays sends the calls through the next meta node whenever the current one is unreachable.
+// switchRelays sends the calls through another meta node whenever the current one is unreachable.
 // No election ends a partition that separates the leader from this client alone.
 //
 // A switch cancels the calls in flight. With a constant timeout, a client whose responses are all slower than
@@ -77,10 +77,18 @@ func (c *Client) switchRelays(addresses []string) {
 	for timeutil.Sleep(c.ctx, retryDelay) && c.hasSuspicion.Wait(c.ctx) {
 		known, start := c.leader.Load(), time.Now()
 		timeout := minProbeTimeout << min(timeoutCount/len(addresses), maxProbeDoublingCount)
-		isReachable := c.probeLeader(known, timeout)
+		// The current path comes first, and then the other meta nodes in turn.
+		nextIndex := slices.Index(addresses, known.address) + 1
+		relays := slices.Concat(addresses[nextIndex:], addresses[:max(nextIndex-1, 0)])
+		index := findReachablePath(known.ctx, 1+len(relays), timeout, func(ctx context.Context, index int) bool {
+			if index == 0 {
+				return c.probeLeader(ctx, known)
+			}
+			return c.probeLeader(ctx, &leadership{address: relays[index-1], isRelayed: true, ctx: known.ctx})
+		})
+		isReachable := index == 0
 		if !isReachable {
-			next := addresses[(slices.Index(addresses, known.address)+1)%len(addresses)]
-			c.replaceLeadership(known, leadership{address: next, isRelayed: true, term: known.term})
+			c.replaceLeadership(known, leadership{address: relays[max(index-1, 0)], isRelayed: true, term: known.term})
 		}
 		if duration := time.Since(start); duration >= timeout {
 			timeoutCount++
@@ -93,9 +101,7 @@ func (c *Client) switchRelays(addresses []string) {
 	}
 }
 
-func (c *Client) probeLeader(known *leadership, timeout time.Duration) (isReachable bool) {
-	ctx, cancel := context.WithTimeout(known.ctx, timeout)
-	defer cancel()
+func (c *Client) probeLeader(ctx context.Context, known *leadership) (isReachable bool) {
 	var err error
 	if known.isRelayed || known.address == "" {
 		_, err = callLeader(ctx, c, known, protocol.GetTimestamps, &protocol.GetTimestampsRequest{})

@@ -57,6 +57,8 @@ type readState struct {
 	// dataSafeTS is the highest T that has passed by a comparison of logs at the current epoch.
 	dataSafeTS   protocol.Timestamp
 	confirmation stampedConfirmation
+	// hasBarrierTimedOut is set from the timeout of a barrier until a leader confirms another.
+	hasBarrierTimedOut bool
 	// waits are confirmed barriers whose index is not applied yet.
 	waits []*barrierWait
 }
@@ -171,7 +173,9 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		remaining := pending[:0]
 		for i, read := range pending {
 			if read.Err == nil && waits[i].outcome.Load() != waitPassed {
-				remaining = append(remaining, read)
+				if read.Err = read.Replica.checkLeaderContact(); read.Err == nil {
+					remaining = append(remaining, read)
+				}
 			}
 		}
 		if pending = remaining; len(pending) == 0 || isExpired() || time.Since(firstFailure) >= refusalTimeout {
@@ -180,6 +184,9 @@ func (h *Host) PassBarrier(ctx context.Context, readTS protocol.Timestamp, reads
 		time.Sleep(retryDelay)
 	}
 	for _, read := range pending {
+		if ctx.Err() == nil {
+			read.Replica.recordBarrierTimeout()
+		}
 		read.Err = newUnavailableError(read.Replica.regionID, "read barrier timed out: no leader, no quorum or a lagging replica")
 	}
 }
@@ -307,6 +314,7 @@ func (r *Replica) advanceWaitLocked(w *barrierWait) {
 		w.finish(waitFailed)
 	case hasQuorum && w.index <= r.appliedIndex:
 		r.reads.safeTS = max(r.reads.safeTS, w.round.readTS)
+		r.reads.hasBarrierTimedOut = false
 		w.finish(waitPassed)
 	case r.mayPassByComparison(w) && r.voters.isQuorum(w.coveredLogs):
 		r.reads.dataSafeTS = max(r.reads.dataSafeTS, w.round.readTS)

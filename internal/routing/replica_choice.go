@@ -24,7 +24,7 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 	if prefersFollower != followsHint && region.Leader != 0 {
 		// Meta's suspicion alone does not rule out a leader, which may only be cut off from meta.
 		leader := r.GetStore(region.Leader)
-		if leader.isHealthy() || attempt > 0 && leader.isReachable() ||
+		if leader.isHealthy() && !leader.isSuspected() || attempt > 0 && leader.isReachable() ||
 			replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER && leader.hasFailed.Load() && leader.chooseRelay(region) {
 			return leader
 		}
@@ -34,7 +34,7 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 	}
 	var storage [8]*Store
 	for _, isCandidate := range []func(*Store) bool{
-		func(store *Store) bool { return store.ID != region.Leader && store.isHealthy() },
+		func(store *Store) bool { return store.ID != region.Leader && store.isHealthy() && !store.isSuspected() },
 		(*Store).isReachable,
 		func(*Store) bool { return true },
 	} {
