@@ -95,7 +95,7 @@ func (m *machine) applyCommand(command *protocol.Command, minCommitTS protocol.T
 	case *protocol.Command_ExtendLock:
 		return m.applyExtendLock(operation.ExtendLock)
 	case *protocol.Command_Resolve:
-		return m.applyResolve(operation.Resolve.GetResolutions())
+		return m.applyResolve(operation.Resolve.GetResolutions(), operation.Resolve.GetKeys())
 	case *protocol.Command_Collect:
 		return m.applyCollect(operation.Collect)
 	default:

@@ -73,7 +73,7 @@ func (m *machine) decideOutcome(transaction Transaction, decide func(primary *lo
 			return Result{}, err
 		}
 	}
-	_, err = m.applyResolve([]*protocol.Resolution{{StartTs: uint64(transaction.StartTS), CommitTs: uint64(outcome.CommitTS)}})
+	_, err = m.applyResolve([]*protocol.Resolution{{StartTs: uint64(transaction.StartTS), CommitTs: uint64(outcome.CommitTS)}}, nil)
 	return outcome, err
 }
 
@@ -93,7 +93,8 @@ func (m *machine) applyExtendLock(extension *protocol.ExtendLock) (Result, error
 	return Result{}, primary.writeRecord(m.batch.Batch)
 }
 
-func (m *machine) applyResolve(resolutions []*protocol.Resolution) (Result, error) {
+// applyResolve resolves the groups that lock one of selectedKeys, or all groups if it is empty.
+func (m *machine) applyResolve(resolutions []*protocol.Resolution, selectedKeys [][]byte) (Result, error) {
 	resolvedBytes := 0
 	for _, resolution := range resolutions {
 		groups := m.region.locks.groups[protocol.Timestamp(resolution.GetStartTs())]
@@ -104,7 +105,8 @@ func (m *machine) applyResolve(resolutions []*protocol.Resolution) (Result, erro
 			})
 		}
 		for _, group := range groups {
-			if group.isResolved.Load() {
+			isLocked := func(key []byte) bool { return group.mutations.containsKey(key) }
+			if group.isResolved.Load() || len(selectedKeys) > 0 && !slices.ContainsFunc(selectedKeys, isLocked) {
 				continue
 			}
 			groupBytes := group.mutations.estimateChargedSize()

@@ -482,8 +482,10 @@ func (x *Resolution) GetCommitTs() uint64 {
 
 // Resolve applies outcomes to all locks that their transactions hold in the region.
 type Resolve struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Resolutions   []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Resolutions []*Resolution          `protobuf:"bytes,1,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
+	// If not empty, only the prewrites that lock one of these keys are resolved.
+	Keys          [][]byte `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -521,6 +523,13 @@ func (*Resolve) Descriptor() ([]byte, []int) {
 func (x *Resolve) GetResolutions() []*Resolution {
 	if x != nil {
 		return x.Resolutions
+	}
+	return nil
+}
+
+func (x *Resolve) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
 	}
 	return nil
 }
@@ -1866,9 +1875,10 @@ const file_store_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12\x19\n" +
 	"\bstart_ts\x18\x01 \x01(\x04R\astartTs\x12\x1b\n" +
-	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"?\n" +
+	"\tcommit_ts\x18\x02 \x01(\x04R\bcommitTs\"S\n" +
 	"\aResolve\x124\n" +
-	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\"\x9a\x01\n" +
+	"\vresolutions\x18\x01 \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\"\x9a\x01\n" +
 	"\x0fResolutionBatch\x12\x1d\n" +
 	"\n" +
 	"region_ids\x18\x01 \x03(\x04R\tregionIds\x124\n" +

@@ -72,7 +72,7 @@ func (s *Store) findLockFreeRegions(
 		}
 	}
 	closeErr := result.Close()
-	if err := s.resolveHolders(ctx, holders, 0); err != nil {
+	if err := s.resolveHolders(ctx, holders, 0, s.runOwnCommands); err != nil {
 		s.logger.Debug("cannot resolve all locks below the safe point", "error", err)
 	}
 	return regions, errors.Join(closeErr, ctx.Err())

@@ -1,33 +1,40 @@
 package store
 
 import (
+	"context"
 	"maps"
 	"sync"
 	"time"
 
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
-// liveWriterTable has the transactions whose gateways have said, within txn.LockTTL, that they are
-// still committing. It only delays the sweeper. The zero value is empty.
+// liveWriterTable has the transactions whose gateways have shown, within txn.LockTTL, that they are
+// still committing. It only delays their expiry. The zero value is empty.
+//
+// It counts its own intervals instead of reading a clock, so that a store that is starved of CPU, or a
+// jump of the oracle's time, does not pass for the silence of a gateway.
 type liveWriterTable struct {
 	mutex sync.Mutex
-	// noticeTimes is by start_ts.
-	noticeTimes map[protocol.Timestamp]time.Time
+	// elapsed is the sum of the intervals that runExpiry has counted.
+	elapsed time.Duration
+	// noticeTimes has, by start_ts, the value of elapsed at the last notice.
+	noticeTimes map[protocol.Timestamp]time.Duration
 }
 
-func (t *liveWriterTable) add(startTimestamps []uint64) {
+func (t *liveWriterTable) add(startTimestamps ...uint64) {
 	if len(startTimestamps) == 0 {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.noticeTimes == nil {
-		t.noticeTimes = map[protocol.Timestamp]time.Time{}
+		t.noticeTimes = map[protocol.Timestamp]time.Duration{}
 	}
 	for _, startTS := range startTimestamps {
-		t.noticeTimes[protocol.Timestamp(startTS)] = time.Now()
+		t.noticeTimes[protocol.Timestamp(startTS)] = t.elapsed
 	}
 }
 
@@ -38,8 +45,12 @@ func (t *liveWriterTable) contains(startTS protocol.Timestamp) bool {
 	return isLive
 }
 
-func (t *liveWriterTable) removeExpired() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Time) bool { return time.Since(noticeTime) >= txn.LockTTL })
+// runExpiry removes the expired notices, until ctx ends.
+func (t *liveWriterTable) runExpiry(ctx context.Context) {
+	for timeutil.Sleep(ctx, sweepInterval) {
+		t.mutex.Lock()
+		t.elapsed += sweepInterval
+		maps.DeleteFunc(t.noticeTimes, func(_ protocol.Timestamp, noticeTime time.Duration) bool { return t.elapsed-noticeTime >= txn.LockTTL })
+		t.mutex.Unlock()
+	}
 }

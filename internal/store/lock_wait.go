@@ -42,7 +42,7 @@ func (s *Store) admitPrewrite(ctx context.Context, command *protocol.RegionComma
 		}
 		if rollbacks := listRollbacks(check.Blockers, command.GetAbortedStartTimestamps()); len(rollbacks) > 0 {
 			s.metrics.abortedAttempts.Add(float64(len(rollbacks)))
-			if !waiter.resolveLocks(ctx, rollbacks) {
+			if !waiter.resolveLocks(ctx, check.Blockers, rollbacks) {
 				return check.Result, ctx.Err()
 			}
 		} else if older := findOlderBlocker(check.Blockers, priority); older != nil {
@@ -118,15 +118,20 @@ func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker)
 			resolutions = append(resolutions, newResolution(holders.list[i], outcome))
 		}
 	}
-	return len(resolutions) > 0 && w.resolveLocks(ctx, resolutions)
+	return len(resolutions) > 0 && w.resolveLocks(ctx, blockers, resolutions)
 }
 
-// resolveLocks proposes resolutions in the waiter's region. It returns false when ctx or the deadline has ended the wait.
-func (w *lockWaiter) resolveLocks(ctx context.Context, resolutions []*protocol.Resolution) bool {
+// resolveLocks applies resolutions to the prewrites of blockers only, so that the wait does not depend on the size of
+// their transactions. It returns false when ctx or the deadline has ended the wait.
+func (w *lockWaiter) resolveLocks(ctx context.Context, blockers []mvcc.Blocker, resolutions []*protocol.Resolution) bool {
+	command := txn.NewResolveCommand(resolutions...)
+	for _, blocker := range blockers {
+		command.GetResolve().Keys = append(command.GetResolve().Keys, blocker.Key)
+	}
 	resolveCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
 	if replica := w.store.host.GetReplica(w.regionID); replica != nil {
-		w.pauseAfterFailure(w.store.runOwnCommands(resolveCtx, newRegionCommand(replica.Region(), txn.NewResolveCommand(resolutions...))))
+		w.pauseAfterFailure(w.store.runOwnCommands(resolveCtx, newRegionCommand(replica.Region(), command)))
 	}
 	return ctx.Err() == nil && time.Now().Before(w.deadline)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"tessel/internal/mvcc"
@@ -20,12 +21,17 @@ const (
 	minSweptLockAge = time.Second
 	// decideTimeout bounds how long one unavailable primary region delays the other transactions' resolution.
 	decideTimeout = time.Second
+	// sweepResolveTimeout bounds how long the locks of a large transaction delay the decision on others.
+	sweepResolveTimeout = time.Second
 	// maxSweepBatchSize bounds the lock holders of one round of requests.
 	maxSweepBatchSize = 2048
 )
 
 // runSweeper resolves the expired locks of the regions that the store leads, until ctx ends.
 func (s *Store) runSweeper(ctx context.Context) {
+	var expiry sync.WaitGroup
+	defer expiry.Wait()
+	expiry.Go(func() { s.liveWriters.runExpiry(ctx) })
 	// Every sweep since watchStart has found a lock whose start_ts is at most watchedTS.
 	var watchedTS protocol.Timestamp
 	var watchStart time.Time
@@ -33,7 +39,6 @@ func (s *Store) runSweeper(ctx context.Context) {
 	var currentTS protocol.Timestamp
 	var currentTime time.Time
 	for timeutil.Sleep(ctx, sweepInterval) {
-		s.liveWriters.removeExpired()
 		oldestTS := s.rows.FindOldestLock()
 		if oldestTS == 0 || oldestTS > watchedTS {
 			watchedTS, watchStart = oldestTS, time.Now()
@@ -52,7 +57,7 @@ func (s *Store) runSweeper(ctx context.Context) {
 		issuedTS, err := s.meta.GetTimestamp(ctx)
 		if err == nil {
 			currentTS, currentTime = issuedTS, requestTime
-			err = s.resolveHolders(ctx, s.listSweptHolders(currentTS), currentTS)
+			err = s.resolveHolders(ctx, s.listSweptHolders(currentTS), currentTS, s.runSweeperCommands)
 		}
 		if err != nil && ctx.Err() == nil {
 			s.logger.Debug("cannot resolve all expired locks", "error", err)
@@ -74,7 +79,9 @@ func (s *Store) listSweptHolders(currentTS protocol.Timestamp) []mvcc.LockHolder
 
 // resolveHolders has the primaries' regions decide the holders' transactions, as txn.Client.DecideOutcomes
 // describes, and resolves the locks of the decided ones. It continues after an error.
-func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp) (err error) {
+func (s *Store) resolveHolders(
+	ctx context.Context, holders []mvcc.LockHolder, currentTS protocol.Timestamp, runCommands func(context.Context, ...*protocol.RegionCommand) error,
+) (err error) {
 	for len(holders) > 0 {
 		batch := holders[:min(len(holders), maxSweepBatchSize)]
 		holders = holders[len(batch):]
@@ -111,7 +118,14 @@ func (s *Store) resolveHolders(ctx context.Context, holders []mvcc.LockHolder, c
 			}
 			commands = append(commands, newRegionCommand(region, txn.NewResolveCommand(list...)))
 		}
-		err = errors.Join(err, decideErr, s.runOwnCommands(ctx, commands...))
+		err = errors.Join(err, decideErr, runCommands(ctx, commands...))
 	}
 	return err
+}
+
+// runSweeperCommands leaves the rest of a large resolution to the next sweep.
+func (s *Store) runSweeperCommands(ctx context.Context, commands ...*protocol.RegionCommand) error {
+	ctx, cancel := context.WithTimeout(ctx, sweepResolveTimeout)
+	defer cancel()
+	return s.runOwnCommands(ctx, commands...)
 }

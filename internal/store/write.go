@@ -13,7 +13,7 @@ import (
 
 // handleResolutions proposes at each region's current epoch: a decided outcome is valid in any region.
 func (s *Store) handleResolutions(batch *protocol.ResolutionBatch) {
-	s.liveWriters.add(batch.GetLiveStartTimestamps())
+	s.liveWriters.add(batch.GetLiveStartTimestamps()...)
 	for i := range min(len(batch.GetRegionIds()), len(batch.GetResolutions())) {
 		regionID := protocol.RegionID(batch.GetRegionIds()[i])
 		data, err := txn.NewResolveCommand(batch.GetResolutions()[i]).MarshalVT()
@@ -53,6 +53,9 @@ func (s *Store) runCommands(ctx context.Context, commands []*protocol.RegionComm
 		if prewrite := command.GetCommand().GetPrewrite(); prewrite != nil {
 			s.reservations.release(protocol.Timestamp(prewrite.GetPriority()))
 			s.metrics.countPrewrite(results[i].GetStatus())
+			s.liveWriters.add(prewrite.GetStartTs())
+		} else if extension := command.GetCommand().GetExtendLock(); extension != nil {
+			s.liveWriters.add(extension.GetTransaction().GetStartTs())
 		}
 	}
 	return results, nil
@@ -81,7 +84,7 @@ func (s *Store) prepareProposals(
 			if err != nil {
 				return nil, nil, err
 			}
-			if !isNeeded {
+			if !isNeeded || rollback.GetCurrentTs() != 0 && s.liveWriters.contains(protocol.Timestamp(rollback.GetTransaction().GetStartTs())) {
 				results[index] = &protocol.CommandResult{Status: outcome.Status, CommitTs: uint64(outcome.CommitTS)}
 				continue
 			}
