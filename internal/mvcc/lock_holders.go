@@ -54,6 +54,17 @@ func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
 	return oldestTS
 }
 
+// HasLocks reports whether the transaction at startTS has a lock in the region.
+func (e *Engine) HasLocks(regionID protocol.RegionID, startTS protocol.Timestamp) bool {
+	owner := e.getRegion(regionID)
+	if owner == nil {
+		return false
+	}
+	owner.mutex.RLock()
+	defer owner.mutex.RUnlock()
+	return len(owner.locks.groups[startTS]) > 0
+}
+
 // ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a
 // lock whose own expiry is at or before currentTS. Only the primary lock's expiry is authoritative.
 func (e *Engine) ListExpiredHolders(currentTS protocol.Timestamp, isSelected func(protocol.RegionID) bool) []LockHolder {

@@ -149,7 +149,7 @@ func (d dispatcher[Work, Batch]) sendBatch(ctx context.Context, batch Batch, ret
 	sent := d.listWork(batch)
 	if _, isStoreError := errors.AsType[*StoreError](err); err != nil && (!isStoreError || isUnavailable(err)) {
 		if retry.Attempt > 0 && errors.Is(err, ctx.Err()) && !isUnavailable(err) {
-			return d.router.newUnavailableError(d.getSpan(sent[0]), err)
+			return d.router.NewUnavailableError(d.getSpan(sent[0]), err)
 		}
 		return err
 	}

@@ -72,7 +72,7 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 		lookupErr = router.refreshRoutes(ctx, pending, refreshTimeout)
 	}
 	if ctx.Err() != nil {
-		return router.newUnavailableError(pending[0], ctx.Err())
+		return router.NewUnavailableError(pending[0], ctx.Err())
 	}
 	if time.Since(r.firstFailure) < UnavailableTimeout {
 		return nil
@@ -84,11 +84,11 @@ func (r *Retry) Wait(ctx context.Context, router *Router, pending []keys.Span, c
 		// The look-up's own timeout must not pass for the caller's.
 		cause = fmt.Errorf("%w (look-up at meta: %s)", cause, lookupErr.Error())
 	}
-	return router.newUnavailableError(pending[0], cause)
+	return router.NewUnavailableError(pending[0], cause)
 }
 
-// newUnavailableError names the first region of pending, or pending itself if that has no route.
-func (r *Router) newUnavailableError(pending keys.Span, cause error) error {
+// NewUnavailableError names the first region of pending, or pending itself if that has no route.
+func (r *Router) NewUnavailableError(pending keys.Span, cause error) error {
 	if region := r.Snapshot().Find(pending.Start); region != nil {
 		pending = region.Span
 		if reason, isWaiting := r.waitReasons.Load(region.ID); isWaiting {
@@ -112,7 +112,7 @@ func (r *Router) recordWaitReasons(routes []*protocol.RegionRoute) {
 // suspected. It explains a timeout that no rejection preceded.
 func (r *Router) CheckMajority(span keys.Span, cause error) error {
 	for _, region := range r.Snapshot().Cut(span) {
-		if region != nil && !r.hasHealthyMajority(region) {
+		if region != nil && !r.HasHealthyMajority(region) {
 			return &UnavailableError{Span: region.Span, Cause: cause}
 		}
 	}
@@ -134,7 +134,8 @@ func (r *Router) CheckAllMajorities(cause error) error {
 	return r.CheckMajority(keys.FullSpan(), cause)
 }
 
-func (r *Router) hasHealthyMajority(region *Region) bool {
+// HasHealthyMajority reports whether most voters of region are suspected neither by this router nor by meta.
+func (r *Router) HasHealthyMajority(region *Region) bool {
 	healthyCount := 0
 	for _, id := range region.Voters {
 		if r.GetStore(id).isHealthy() {

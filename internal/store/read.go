@@ -80,7 +80,7 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, err
 			s.metrics.barrierSeconds.Observe(result.BarrierWait.Seconds())
 			return result, nil
 		}
-		if closeErr := result.Close(); !isCollected || closeErr != nil {
+		if closeErr := result.Close(); !isCollected && !errors.Is(err, errLocksResolved) || closeErr != nil {
 			return nil, errors.Join(err, closeErr)
 		}
 	}
@@ -217,7 +217,7 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS proto
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	outcomes, err := s.transactions.LookUpOutcomes(ctx, holders.list, readTS)
+	outcomes, err := s.lookUpHolders(ctx, result.Views, holders.list, readTS)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
@@ -30,8 +31,10 @@ type Client struct {
 	secondaries chan secondaryLocks
 	deferred    *deferredResolutions
 
-	commits, stalledCommits *commitPipeline
-	stalledRegions          *stalledRegions
+	commits        *commitPipeline
+	stalledRegions *stalledRegions
+	// probes has the running calls of probeRegion.
+	probes singleflight.Group
 	// committingCount is the number of members in the running batches.
 	committingCount atomic.Int64
 
@@ -56,7 +59,7 @@ func NewClient(meta *metaclient.Client, router *routing.Router, limits GroupLimi
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.goroutines.Go(client.resolveSecondaries)
 	client.goroutines.Go(func() { client.deferred.run(client.ctx) })
-	client.commits, client.stalledCommits = client.startCommitPipeline(), client.startCommitPipeline()
+	client.commits = client.startCommitPipeline()
 	return client
 }
 

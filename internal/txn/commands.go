@@ -13,8 +13,6 @@ import (
 	"tessel/internal/transport"
 )
 
-var errRejectedTooLong = errors.New("its commands were rejected until their deadline")
-
 type writeMethod = transport.Method[protocol.WriteRequest, protocol.WriteResponse]
 
 // commandSender sends commands to the leaders of their items' regions, with one request per store,
@@ -30,9 +28,6 @@ type commandSender[Item any] struct {
 	isOnePerItem bool
 	// accept, if not nil, receives each result, concurrently. Its error ends the sending.
 	accept func(leader *routing.Store, region *routing.Region, items []Item, result *protocol.CommandResult) error
-	// rejectionDeadline, if not zero, is when a failed attempt ends the sending with a *routing.UnavailableError.
-	// Unlike a context's deadline, it does not cancel a request that is only slow.
-	rejectionDeadline time.Time
 	// onStall, if not nil, receives each region whose command has failed without bringing a newer route, concurrently.
 	onStall func(*routing.Region)
 }
@@ -43,19 +38,7 @@ func (s commandSender[Item]) send(ctx context.Context, client *Client, items []I
 	}
 	return routing.DispatchKeys(ctx, client.router, toLeader, items, s.getKey, func(ctx context.Context, batch routing.KeyBatch[Item]) ([]Item, error) {
 		client.deferred.sendTo(batch.Store)
-		rejected, err := s.sendBatch(ctx, client, batch)
-		if s.rejectionDeadline.IsZero() || time.Now().Before(s.rejectionDeadline) {
-			return rejected, err
-		}
-		if _, isStoreError := errors.AsType[*routing.StoreError](err); isStoreError {
-			rejected = batch.Regions[0].Items
-		}
-		for _, group := range batch.Regions {
-			if len(rejected) > 0 && group.Region.Span.ContainsKey(s.getKey(rejected[0])) {
-				return nil, &routing.UnavailableError{Span: group.Region.Span, Cause: errRejectedTooLong}
-			}
-		}
-		return rejected, err
+		return s.sendBatch(ctx, client, batch)
 	})
 }
 
@@ -100,7 +83,6 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 		case result.GetRegionError() != nil:
 			client.metrics.rejectedCommands.Inc()
 			client.router.UpdateRoutes(result.GetRegionError().GetRoutes())
-			s.reportStall(client, groups[i].Region)
 			rejected = append(rejected, groups[i].Items...)
 		case result.GetStatus() == mvcc.StatusInvalid:
 			return nil, fmt.Errorf("region %d refused a command as invalid", groups[i].Region.ID)
@@ -108,6 +90,12 @@ func (s commandSender[Item]) sendBatch(ctx context.Context, client *Client, batc
 			if err := s.accept(batch.Store, groups[i].Region, groups[i].Items, result); err != nil {
 				return nil, err
 			}
+		}
+	}
+	// Not before accept: a store that fails one prewrite of a request rejects the others, which is no stall.
+	for i, result := range response.GetResults() {
+		if result.GetRegionError() != nil {
+			s.reportStall(client, groups[i].Region)
 		}
 	}
 	return rejected, nil

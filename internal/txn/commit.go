@@ -80,12 +80,22 @@ func (t *Transaction) commitOnSnapshot(
 }
 
 func (t *Transaction) commitAttempt(ctx context.Context, current attempt, mutations []mvcc.Mutation, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
+	if err := t.client.waitForRegions(ctx, mutations, time.Now()); err != nil {
+		return 0, err
+	}
 	committer := t.client.newCommitter(current, mutations)
 	committer.afterPrewrite = t.AfterPrewrite
 	if t.HasLowestKeyAsPrimary {
 		committer.PrimaryKey = mutations[0].Key
 	}
-	return committer.run(ctx, beforeCommit)
+	commitTS, err := committer.run(ctx, beforeCommit)
+	if stall, isStall := errors.AsType[*stallError](err); isStall {
+		// The release of the locks may still be in flight, so only a rerun at a new start_ts can place them again.
+		if err = t.client.waitForRegions(ctx, mutations, stall.firstFailureTime); err == nil {
+			err = &ConflictError{priority: committer.priority, abortedStartTimestamps: committer.abortedStartTimestamps}
+		}
+	}
+	return commitTS, err
 }
 
 // committer runs the two-phase commit of one transaction.
@@ -99,10 +109,9 @@ type committer struct {
 	abortedStartTimestamps []uint64
 	// afterPrewrite is Transaction.AfterPrewrite.
 	afterPrewrite func(context.Context) error
-	// rejectionDeadline, if not zero, ends the retries of rejected prewrites early.
-	rejectionDeadline time.Time
-	// onStall is that of the prewrites' commandSender.
-	onStall func(*routing.Region)
+	// onStall, if not nil, is called whenever a prewrite finds its region stalled.
+	onStall func()
+	stalls  stallMonitor
 	// isBusy predicts that more requests will soon follow, which can carry this one's resolutions.
 	isBusy bool
 	// mutations is in key order and not empty, and chunks partitions it.
@@ -124,6 +133,7 @@ func (c *Client) newCommitter(current attempt, mutations []mvcc.Mutation) *commi
 		fault:       current.CommitFault,
 		mutations:   mutations,
 		chunks:      chunks,
+		stalls:      stallMonitor{client: c},
 
 		abortedStartTimestamps: current.abortedStartTimestamps,
 	}
@@ -151,7 +161,11 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
 	if err != nil {
 		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
-		_, _ = c.rollBack(ctx)
+		if _, isStall := errors.AsType[*stallError](err); isStall {
+			c.client.goroutines.Go(func() { _, _ = c.rollBack(ctx) })
+		} else {
+			_, _ = c.rollBack(ctx)
+		}
 		c.releaseLocks(ctx, 0, keys.Span{})
 		return 0, c.recordAbort(err)
 	}
@@ -188,33 +202,29 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 // recordAbort lets later attempts remove this one's locks, and returns err. It requires that no commit
 // was sent, or that the primary's region has recorded a rollback.
 func (c *committer) recordAbort(err error) error {
-	all := append(slices.Clip(c.abortedStartTimestamps), uint64(c.StartTS))
-	c.abortedStartTimestamps = all[max(len(all)-maxAbortedAttemptCount, 0):]
+	c.abortedStartTimestamps = appendAbortedAttempts(c.abortedStartTimestamps, uint64(c.StartTS))
 	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict {
 		conflict.abortedStartTimestamps = c.abortedStartTimestamps
 	}
 	return err
 }
 
+// appendAbortedAttempts returns the last maxAbortedAttemptCount of startTimestamps and added. It modifies neither.
+func appendAbortedAttempts(startTimestamps []uint64, added ...uint64) []uint64 {
+	for _, startTS := range added {
+		if !slices.Contains(startTimestamps, startTS) {
+			startTimestamps = append(slices.Clip(startTimestamps), startTS)
+		}
+	}
+	return startTimestamps[max(len(startTimestamps)-maxAbortedAttemptCount, 0):]
+}
+
 // prepare locks all keys and then takes a commit timestamp. In the other order, a reader above that
 // timestamp could pass a key whose lock is still on its way.
 func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (protocol.Timestamp, error) {
 	start := time.Now()
-	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
-	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0]); err != nil {
+	if err := c.prewriteChunks(ctx); err != nil {
 		return 0, err
-	}
-	if len(c.chunks) > 1 {
-		group, groupCtx := errgroup.WithContext(ctx)
-		group.SetLimit(maxConcurrentChunks)
-		for _, chunk := range c.chunks[1:] {
-			if groupCtx.Err() == nil {
-				group.Go(func() error { return c.prewrite(groupCtx, protocol.StoreWriteBulk, chunk) })
-			}
-		}
-		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
-			return 0, err
-		}
 	}
 	if c.afterPrewrite != nil {
 		if err := c.afterPrewrite(ctx); err != nil {
@@ -232,14 +242,54 @@ func (c *committer) prepare(ctx context.Context, beforeCommit BeforeCommit) (pro
 	return oracleCommitTS, err
 }
 
+// prewriteChunks locks all keys. It fails with a *stallError if a region stays stalled.
+func (c *committer) prewriteChunks(ctx context.Context) (err error) {
+	ctx, c.stalls.cancel = context.WithCancelCause(ctx)
+	defer func() {
+		if stall, isStall := errors.AsType[*stallError](context.Cause(ctx)); isStall && errors.Is(err, context.Canceled) {
+			err = stall
+		}
+		c.stalls.remove(keys.FullSpan())
+		c.stalls.cancel(nil)
+	}()
+	// The first chunk has the primary key. Were it late, the other chunks' locks could expire without it.
+	if err := c.prewrite(ctx, protocol.StoreWrite, c.chunks[0]); err != nil {
+		return err
+	}
+	if len(c.chunks) > 1 {
+		group, groupCtx := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentChunks)
+		for _, chunk := range c.chunks[1:] {
+			if groupCtx.Err() == nil {
+				group.Go(func() error { return c.prewrite(groupCtx, protocol.StoreWriteBulk, chunk) })
+			}
+		}
+		if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
 
 func (c *committer) prewrite(ctx context.Context, method writeMethod, mutations []mvcc.Mutation) error {
 	sender := commandSender[mvcc.Mutation]{
 		method: method, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
-		rejectionDeadline: c.rejectionDeadline, onStall: c.onStall, abortedStartTimestamps: c.abortedStartTimestamps,
+		onStall: c.recordStall, abortedStartTimestamps: c.abortedStartTimestamps,
 	}
 	return sender.send(ctx, c.client, mutations)
+}
+
+func (c *committer) recordStall(region *routing.Region) {
+	c.client.stalledRegions.add(region)
+	// A transaction within one region holds no lock elsewhere, and without a group it delays nobody.
+	if !region.Span.ContainsKey(c.mutations[0].Key) || !region.Span.ContainsKey(c.mutations[len(c.mutations)-1].Key) {
+		c.stalls.add(region)
+	}
+	if c.onStall != nil {
+		c.onStall()
+	}
 }
 
 func (c *committer) buildPrewrite(_ *routing.Region, mutations []mvcc.Mutation) *protocol.Command {
@@ -262,6 +312,7 @@ func (c *committer) buildPrewrite(_ *routing.Region, mutations []mvcc.Mutation) 
 
 func (c *committer) acceptPrewrite(leader *routing.Store, region *routing.Region, _ []mvcc.Mutation, result *protocol.CommandResult) error {
 	c.client.stalledRegions.remove(region)
+	c.stalls.remove(region.Span)
 	switch result.GetStatus() {
 	case mvcc.StatusOK:
 		c.mutex.Lock()

@@ -21,7 +21,8 @@ const (
 	// maxStartTSAge bounds the versions that a store searches for a duplicate of an increment.
 	maxStartTSAge = 200 * time.Millisecond
 	// groupRejectionTimeout is how long an unavailable region delays the members that do not write to it.
-	groupRejectionTimeout = 2 * time.Second
+	// It exceeds the time of a failover.
+	groupRejectionTimeout = 1500 * time.Millisecond
 	// conflictRetryTimeout bounds the retries of a write-only transaction after lock conflicts.
 	conflictRetryTimeout = 10 * time.Second
 	maxConflictBackoff   = 64 * time.Millisecond
@@ -39,19 +40,18 @@ type commitGroup struct {
 	attempt attempt
 	// isBusy is set if the gateway was committing several write-only transactions when the group began.
 	isBusy bool
-	// onStall is that of the prewrites' commandSender.
-	onStall func(*routing.Region)
+	// onStall is that of the committers.
+	onStall func()
 	// isStartTSUsed is set if attempt.startTS may have a rollback record.
-	isStartTSUsed bool
-	// isStalled is set if all members write to a region that was unavailable.
-	isStalled        bool
+	isStartTSUsed    bool
 	backoff          time.Duration
 	conflictDeadline time.Time
 }
 
 func (c *Client) newCommitGroup(members []*groupMember) commitGroup {
 	merged := members[0].attempt
-	for _, member := range members {
+	for _, member := range members[1:] {
+		merged.abortedStartTimestamps = appendAbortedAttempts(merged.abortedStartTimestamps, member.attempt.abortedStartTimestamps...)
 		if merged.priority = min(merged.priority, member.attempt.priority); member.attempt.startTS > merged.startTS {
 			merged.startTS, merged.startTime = member.attempt.startTS, member.attempt.startTime
 		}
@@ -81,12 +81,18 @@ func (g commitGroup) run(ctx context.Context) {
 		}
 		if splitCount > 0 {
 			g.client.metrics.groupSplits.Inc()
-			subgroup := g
-			subgroup.members, g.members = g.members[:splitCount], g.members[splitCount:]
-			g.isStalled = false
+			subgroup := g.splitMembers(splitCount)
 			subgroups.Go(func() { subgroup.run(ctx) })
 		}
 	}
+}
+
+// splitMembers moves the first count members, which have caused a failure, to a new group.
+func (g *commitGroup) splitMembers(count int) commitGroup {
+	subgroup := *g
+	subgroup.members, g.members = g.members[:count], g.members[count:]
+	g.conflictDeadline = time.Now().Add(conflictRetryTimeout)
+	return subgroup
 }
 
 func (g *commitGroup) removeFailedMembers() {
@@ -111,9 +117,12 @@ func (g *commitGroup) planRetry(ctx context.Context, err error) (splitCount int,
 		failedSpan = keys.PointSpan(duplicate.Key)
 	} else if full, isFull := errors.AsType[*DiskFullError](err); isFull {
 		failedSpan = keys.PointSpan(full.Key)
-	} else if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](err); isUnavailable && g.hasRejectionTimeout() {
-		g.isStalled = true
-		return g.moveWritersFirst(unavailable.Span) % len(g.members), false
+	} else if stall, isStall := errors.AsType[*stallError](err); isStall {
+		g.removeWriters(stall.span, err)
+		return 0, false
+	} else if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](err); isUnavailable && g.moveWritersFirst(unavailable.Span) > 0 {
+		g.removeWriters(unavailable.Span, err)
+		return 0, false
 	} else {
 		return 0, !errors.Is(err, errMemberLeft)
 	}
@@ -129,8 +138,19 @@ func (g *commitGroup) planRetry(ctx context.Context, err error) (splitCount int,
 	}
 }
 
-// hasRejectionTimeout reports whether the prewrite gives up on a region after groupRejectionTimeout.
-func (g *commitGroup) hasRejectionTimeout() bool { return len(g.members) > 1 && !g.isStalled }
+// removeWriters finishes the members that write to span with err, and the writers of other stalled regions with a *stallError.
+func (g *commitGroup) removeWriters(span keys.Span, err error) {
+	for _, member := range g.members {
+		member.attempt.abortedStartTimestamps = g.attempt.abortedStartTimestamps
+		member.isClaimed.Store(false)
+		member.attempt.startTime = time.Time{} // The member's next group must not use this start_ts again.
+	}
+	writerCount := g.moveWritersFirst(span)
+	for _, member := range g.members[:writerCount] {
+		member.finish(0, err)
+	}
+	g.members = g.client.removeStalledMembers(g.members[writerCount:])
+}
 
 // moveWritersFirst moves the members that write a key of span to the front, and returns their count.
 func (g *commitGroup) moveWritersFirst(span keys.Span) (writerCount int) {
@@ -153,8 +173,8 @@ func (g *commitGroup) commit(ctx context.Context) (protocol.Timestamp, error) {
 	}
 	committer := g.client.newCommitter(g.attempt, mutations)
 	committer.isBusy, committer.onStall = g.isBusy, g.onStall
-	if g.hasRejectionTimeout() {
-		committer.rejectionDeadline = time.Now().Add(groupRejectionTimeout)
+	if len(committer.chunks) == 1 {
+		committer.stalls.deadline = time.Now().Add(groupRejectionTimeout)
 	}
 	commitTS, err := committer.run(ctx, g.claimMembers)
 	g.attempt.abortedStartTimestamps = committer.abortedStartTimestamps

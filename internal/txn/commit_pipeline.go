@@ -1,18 +1,13 @@
 package txn
 
 import (
-	"errors"
 	"sync"
 	"sync/atomic"
-
-	"tessel/internal/routing"
+	"time"
 )
 
-// errRegionStalled returns a member that has sent nothing, to be queued in Client.stalledCommits.
-var errRegionStalled = errors.New("the transaction writes to a stalled region")
-
-// commitPipeline batches write-only transactions, and slows down when their groups take long. A client has
-// a second one for the writers of stalled regions, so that they share no group and no window with the others.
+// commitPipeline batches write-only transactions, and slows down when their groups take long. It returns
+// the writers of stalled regions with a *stallError, so that they share no group and no window with the others.
 type commitPipeline struct {
 	client *Client
 	queue  chan *groupMember
@@ -43,15 +38,8 @@ func (c *Client) startCommitPipeline() *commitPipeline {
 func (p *commitPipeline) commitBatch(members []*groupMember) {
 	c, routes := p.client, p.client.router.Snapshot()
 	observeSince(c.metrics.queueSeconds, members[0].queueTime)
-	if p != c.stalledCommits {
-		var stalledMembers []*groupMember
-		stalledMembers, members = c.stalledRegions.separateWriters(routes, members)
-		for _, member := range stalledMembers {
-			member.finish(0, errRegionStalled)
-		}
-		if len(members) == 0 {
-			return
-		}
+	if members = c.removeStalledMembers(members); len(members) == 0 {
+		return
 	}
 	isBusy := c.committingCount.Add(int64(len(members))) > 1
 	defer c.committingCount.Add(-int64(len(members)))
@@ -71,6 +59,15 @@ func (p *commitPipeline) commitBatch(members []*groupMember) {
 	running.Wait()
 }
 
+// removeStalledMembers finishes the members that write to a stalled region, and returns the others.
+func (c *Client) removeStalledMembers(members []*groupMember) []*groupMember {
+	writers, others := c.stalledRegions.separateWriters(c.router.Snapshot(), members)
+	for _, member := range writers {
+		member.finish(0, &stallError{firstFailureTime: time.Now()})
+	}
+	return others
+}
+
 // startGroup calls onRelease once, when the group has finished or must no longer delay the pipeline.
 func (p *commitPipeline) startGroup(members []*groupMember, isBusy bool, onRelease func()) {
 	c := p.client
@@ -81,12 +78,7 @@ func (p *commitPipeline) startGroup(members []*groupMember, isBusy bool, onRelea
 		onRelease()
 	})
 	group := c.newCommitGroup(members)
-	group.isBusy = isBusy
-	group.onStall = func(region *routing.Region) {
-		if c.stalledRegions.add(region); p != c.stalledCommits {
-			release()
-		}
-	}
+	group.isBusy, group.onStall = isBusy, release
 	c.goroutines.Go(func() {
 		defer release()
 		group.run(c.ctx)

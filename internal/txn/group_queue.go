@@ -9,6 +9,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
+	"tessel/internal/routing"
 )
 
 // A write-only transaction has read nothing and has only inserts and increments. Its start_ts means
@@ -53,13 +54,8 @@ func dependsOnSnapshot(mutation mvcc.Mutation) bool {
 func (t *Transaction) commitWriteOnly(
 	ctx context.Context, mutations []mvcc.Mutation, beforeCommit BeforeCommit,
 ) (protocol.Timestamp, error) {
-	member := &groupMember{
-		ctx: ctx, attempt: t.attempt, mutations: mutations, sizeBytes: t.buffer.sizeBytes, beforeCommit: beforeCommit,
-		queueTime: time.Now(), done: make(chan struct{}),
-	}
-	if member.sizeBytes > maxGroupMemberBytes || t.CommitFault.IsSet() {
-		t.client.newCommitGroup([]*groupMember{member}).run(ctx)
-	} else if err := t.client.waitForGroup(member); err != nil {
+	member := &groupMember{ctx: ctx, attempt: t.attempt, mutations: mutations, sizeBytes: t.buffer.sizeBytes, beforeCommit: beforeCommit}
+	if err := t.client.commitMember(member); err != nil {
 		return 0, err
 	}
 	conflict, isConflict := errors.AsType[*ConflictError](member.err)
@@ -83,14 +79,34 @@ func (c *Client) renewAttempt(ctx context.Context, current *attempt) error {
 	return err
 }
 
+// commitMember passes the member to one group after another while they return it with a *stallError. It returns nil when it is done.
+func (c *Client) commitMember(member *groupMember) error {
+	for waitStart, hasStalled := time.Now(), false; ; hasStalled = true {
+		if err := c.waitForRegions(member.ctx, member.mutations, waitStart); err != nil {
+			return err
+		}
+		member.queueTime, member.done = time.Now(), make(chan struct{})
+		if member.sizeBytes > maxGroupMemberBytes || member.attempt.CommitFault.IsSet() {
+			c.newCommitGroup([]*groupMember{member}).run(member.ctx)
+		} else if err := c.waitForGroup(member); err != nil {
+			return err
+		}
+		stall, isStall := errors.AsType[*stallError](member.err)
+		if !isStall {
+			return nil
+		}
+		if !hasStalled {
+			// The time in the queue of an overloaded gateway does not count.
+			waitStart = waitStart.Add(stall.firstFailureTime.Sub(member.queueTime))
+		} else if !stall.span.IsEmpty() && time.Since(waitStart) >= routing.UnavailableTimeout {
+			return c.router.NewUnavailableError(stall.span, errNoWritesAccepted)
+		}
+	}
+}
+
 // waitForGroup queues the member, and returns nil when it is done.
 func (c *Client) waitForGroup(member *groupMember) error {
 	err := submit(member.ctx, c, c.commits.queue, member, member.done)
-	if err == nil && errors.Is(member.err, errRegionStalled) {
-		c.metrics.stalledCommits.Inc()
-		member.done = make(chan struct{})
-		err = submit(member.ctx, c, c.stalledCommits.queue, member, member.done)
-	}
 	if err == nil {
 		return nil
 	}

@@ -38,7 +38,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 		wideBatches:         newCounter("wide_batches", "Batches of commits that wrote to so many stores that the next batch waited for them."),
 		partitionedBatches:  newCounter("partitioned_batches", "Batches of commits that were cut into several groups."),
 		windowWaits:         newCounter("window_waits", "Waits of a batch of commits for the end of a group, because too many requests were running."),
-		stalledCommits:      newCounter("stalled_commits", "Commits that were queued apart from the others, because a region of theirs accepted no writes."),
+		stalledCommits:      newCounter("stalled_commits", "Commits that waited without locks, because a region of theirs accepted no writes."),
 		groupRetries:        newCounter("group_retries", "Attempts of group commits that failed and were repeated."),
 	}
 }

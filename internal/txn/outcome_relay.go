@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 // maxRelayLookUpCount bounds the concurrent look-ups of a gateway's relay. A store's relay has one,
 // because its callbacks cannot overlap.
 const maxRelayLookUpCount = 4
+
+// relayResponseTimeout is how long a request waits for its look-ups before it gets mvcc.StatusIncomplete. They go on, and the
+// store asks again unless it no longer needs them: it cannot cancel a callback.
+const relayResponseTimeout = 500 * time.Millisecond
 
 // OutcomeRelay looks up outcomes on behalf of the stores that serve one read.
 //
@@ -95,9 +100,13 @@ func (r *OutcomeRelay) serveRequest(ctx context.Context, request *protocol.Outco
 	}
 	count := len(request.Transactions)
 	response := &protocol.OutcomesResponse{Statuses: make([]protocol.CommandStatus, count), CommitTimestamps: make([]uint64, count)}
+	timeout := time.After(relayResponseTimeout)
 	for i, entry := range r.findEntries(request.Transactions) {
 		select {
 		case <-entry.batch.done:
+		case <-timeout:
+			response.Statuses[i] = mvcc.StatusIncomplete
+			return response, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -151,9 +160,14 @@ func (r *OutcomeRelay) runBatch(batch *relayBatch) {
 
 // askCaller sets the outcomes at indexes through the relay of the handler's caller.
 func (c *Client) askCaller(ctx context.Context, transactions []mvcc.Transaction, indexes []int, readTS protocol.Timestamp, outcomes []Outcome) error {
-	response, err := protocol.RelayOutcomes.Call(ctx, newOutcomesRequest(transactions, indexes, readTS))
-	if err != nil {
-		return err
+	for ctx.Err() == nil {
+		response, err := protocol.RelayOutcomes.Call(ctx, newOutcomesRequest(transactions, indexes, readTS))
+		if err != nil {
+			return err
+		}
+		if !slices.Contains(response.GetStatuses(), mvcc.StatusIncomplete) {
+			return c.acceptOutcomes(response, transactions, indexes, outcomes)
+		}
 	}
-	return c.acceptOutcomes(response, transactions, indexes, outcomes)
+	return ctx.Err()
 }

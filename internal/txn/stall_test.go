@@ -124,9 +124,8 @@ func TestCommitsOnUnavailableRegionDoNotDelayOthers(t *testing.T) {
 				writers.Wait()
 				early, late := slices.Max(latencies[:detectionTime/interval]), slices.Max(latencies[detectionTime/interval:])
 				f.T.Logf("the longest commit took %s in the first %s, and %s later; median %s", early, detectionTime, late, slices.Sorted(slices.Values(latencies))[len(latencies)/2])
-				// Until the first failure, a commit may share a group with a stalled one. That group splits at
-				// the first rejection after 2 s, which takes up to 1.4 s, and its rollback times out after 1 s.
-				require.Less(f.T, early, 4500*time.Millisecond)
+				// Until the first failure, a commit may share a group with a stalled one.
+				require.Less(f.T, early, 2*time.Second)
 				require.Less(f.T, late, 20*time.Millisecond)
 			})
 		})

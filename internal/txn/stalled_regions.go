@@ -14,7 +14,7 @@ import (
 const stallTTL = 3 * time.Second
 
 // stalledRegions holds the regions whose last prewrite has failed without bringing a newer route. It
-// affects only how commits are batched.
+// affects only when commits start.
 type stalledRegions struct {
 	mutex sync.Mutex
 	// failureTimes is keyed by the routing table's entry, so a new leader or epoch ends a stall.
@@ -35,6 +35,13 @@ func (s *stalledRegions) remove(region *routing.Region) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.failureTimes, region)
+}
+
+func (s *stalledRegions) contains(region *routing.Region) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	failureTime, isFound := s.failureTimes[region]
+	return isFound && time.Since(failureTime) <= stallTTL
 }
 
 // separateWriters returns the members that write to a stalled region of routes, and the others.

@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
+	"tessel/internal/txn"
+)
+
+// lockRecheckInterval is how often a read that waits for outcomes checks that their locks still exist.
+const lockRecheckInterval = 100 * time.Millisecond
+
+// errLocksResolved means that new views need none of the outcomes that the old ones waited for.
+var errLocksResolved = errors.New("the locks of the views have been resolved")
+
+// lookUpHolders returns the outcomes of holders, which have the locks of views, or errLocksResolved. A gateway
+// can release its locks while their primary's region is unavailable.
+func (s *Store) lookUpHolders(ctx context.Context, views []ReadView, holders []mvcc.Transaction, readTS protocol.Timestamp) ([]txn.Outcome, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	done := make(chan struct{})
+	timer := time.AfterFunc(lockRecheckInterval, func() {
+		defer close(done)
+		for s.hasUnresolvedLocks(views) && timeutil.Sleep(ctx, lockRecheckInterval) {
+		}
+		cancel(errLocksResolved)
+	})
+	outcomes, err := s.transactions.LookUpOutcomes(ctx, holders, readTS)
+	if cancel(nil); !timer.Stop() {
+		<-done
+	}
+	if err != nil && errors.Is(context.Cause(ctx), errLocksResolved) {
+		return nil, errLocksResolved
+	}
+	return outcomes, err
+}
+
+func (s *Store) hasUnresolvedLocks(views []ReadView) (hasLocks bool) {
+	for _, view := range views {
+		view.View.VisitLockHolders(func(holder mvcc.Transaction) {
+			hasLocks = hasLocks || s.rows.HasLocks(view.read.Region.ID(), holder.StartTS)
+		})
+	}
+	return hasLocks
+}

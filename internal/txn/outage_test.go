@@ -1,0 +1,156 @@
+package txn_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
+	"tessel/internal/protocol"
+	"tessel/internal/routing"
+	"tessel/internal/testcluster"
+	"tessel/internal/txn"
+	"tessel/internal/txn/txntest"
+)
+
+// beginPayment inserts row lostRow+offset, which becomes the primary key, and changes availableRow.
+func beginPayment(f *txntest.Fixture, plan outagePlan, offset int, isWriteOnly bool) *txn.Transaction {
+	payment := f.Begin(f.Transactions)
+	require.NoError(f.T, payment.Insert(txntest.EncodeKey(plan.lostRow+offset), f.EncodeRow(5)))
+	if isWriteOnly {
+		require.NoError(f.T, payment.Increment(txntest.EncodeKey(plan.availableRow), f.EncodeDeltas(5)))
+	} else {
+		require.NoError(f.T, payment.Put(txntest.EncodeKey(plan.availableRow), f.EncodeRow(6)))
+	}
+	return payment
+}
+
+func assertRowIsRead(f *txntest.Fixture, row int, expectedCounter int64, timeout time.Duration, hasRelay bool) {
+	ctx, cancel := context.WithTimeout(f.T.Context(), timeout)
+	defer cancel()
+	reader := f.Begin(f.Transactions)
+	defer reader.Close()
+	if hasRelay {
+		relay := reader.NewOutcomeRelay(ctx)
+		defer relay.Close()
+		ctx = relay.Offer(ctx)
+	}
+	if value, err := reader.Get(ctx, txntest.EncodeKey(row)); assert.NoError(f.T, err) {
+		assert.Equal(f.T, expectedCounter, f.DecodeRow(value))
+	}
+}
+
+func TestWriterOfUnavailableRegionDoesNotBlockReadsOfOthers(t *testing.T) {
+	for name, isWriteOnly := range map[string]bool{"write-only": true, "on a snapshot": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+				plan := planOutage(f, true)
+				f.Commit(f.BeginPut(f.Transactions, 1, plan.availableRow))
+				for _, name := range plan.storeNames {
+					f.Isolate(name)
+				}
+				var writers sync.WaitGroup
+				defer writers.Wait()
+				// The first payment discovers the outage, and holds its lock until then.
+				for offset, timeout := range []time.Duration{4 * time.Second, 100 * time.Millisecond, 100 * time.Millisecond} {
+					payment := beginPayment(f, plan, offset, isWriteOnly)
+					writers.Go(func() { assertCommitIsUnavailable(f, plan, payment) })
+					time.Sleep(100 * time.Millisecond)
+					for _, hasRelay := range []bool{false, true} {
+						writers.Go(func() { assertRowIsRead(f, plan.availableRow, 1, timeout, hasRelay) })
+					}
+					time.Sleep(8 * time.Second)
+				}
+			})
+		})
+	}
+}
+
+func assertCommitIsUnavailable(f *txntest.Fixture, plan outagePlan, transaction *txn.Transaction) {
+	start := time.Now()
+	_, err := transaction.Commit(f.T.Context(), nil)
+	if unavailable, isUnavailable := errors.AsType[*routing.UnavailableError](err); assert.True(f.T, isUnavailable, err) {
+		assert.True(f.T, unavailable.Span.ContainsKey(txntest.EncodeKey(plan.lostRow)), err)
+	}
+	assert.WithinRange(f.T, time.Now(), start.Add(routing.UnavailableTimeout), start.Add(routing.UnavailableTimeout+3*time.Second))
+}
+
+func TestCommitsOnUnavailableRegionFailInTime(t *testing.T) {
+	t.Parallel()
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount, GroupLimits: txn.GroupLimits{MinWindowRequestCount: 16}}, func(f *txntest.Fixture) {
+		plan := planOutage(f, true)
+		f.Commit(f.BeginPut(f.Transactions, 1, plan.availableRow))
+		for _, name := range plan.storeNames {
+			f.Crash(name)
+		}
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for offset := range 40 {
+			payment := beginPayment(f, plan, offset, true)
+			writers.Go(func() { assertCommitIsUnavailable(f, plan, payment) })
+			time.Sleep(50 * time.Millisecond)
+		}
+	})
+}
+
+func TestCommitsThatWaitedForRegionApplyOnce(t *testing.T) {
+	t.Parallel()
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		const paymentCount = 40
+		plan := planOutage(f, false)
+		f.Commit(f.BeginPut(f.Transactions, 0, plan.availableRow))
+		for _, name := range plan.storeNames {
+			f.Isolate(name)
+		}
+		var writers sync.WaitGroup
+		for offset := range paymentCount {
+			payment := beginPayment(f, plan, offset, true)
+			writers.Go(func() {
+				_, err := payment.Commit(f.T.Context(), nil)
+				assert.NoError(f.T, err)
+			})
+			time.Sleep(100 * time.Millisecond)
+		}
+		f.Network.Heal()
+		writers.Wait()
+		assertRowIsRead(f, plan.availableRow, 5*paymentCount, time.Minute, false)
+	})
+}
+
+func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
+	if knownbug.AllowFailure(t, "K139", "the outcome of the commit is unknown") {
+		return
+	}
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		plan := planOutage(f, true)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		loseMajority := sync.OnceFunc(func() {
+			for _, name := range plan.storeNames {
+				f.Isolate(name)
+			}
+		})
+		for offset := range 300 {
+			// The primary key is in the region with the fewest rows of a group.
+			if offset%3 != 0 {
+				writers.Go(func() { assert.NoError(f.T, insertRow(f, txntest.EncodeKey(plan.availableRow+offset))) })
+				continue
+			}
+			writers.Go(func() {
+				member := f.Begin(f.Transactions)
+				assert.NoError(f.T, member.Insert(txntest.EncodeKey(plan.lostRow+offset), f.EncodeRow(1)))
+				_, err := member.Commit(f.T.Context(), func(context.Context, protocol.Timestamp) error {
+					loseMajority()
+					return nil
+				})
+				assert.Error(f.T, err)
+			})
+		}
+	})
+}
