@@ -27,7 +27,7 @@ const (
 	zoneCount          = 3
 
 	nodeFailoverBound = 1500 * time.Millisecond
-	// partitionBound applies if clients must discover several unreachable links, one after another.
+	// partitionBound applies to the partition of a zone.
 	partitionBound = 3 * time.Second
 )
 
@@ -80,11 +80,7 @@ func newFailovers() map[string]failover {
 	}
 	for targetName, drawTarget := range targets {
 		for faultName, inject := range nodeFaults {
-			bound := nodeFailoverBound
-			if faultName == "partial-partition" {
-				bound = partitionBound
-			}
-			failovers[faultName+"-"+targetName] = failover{bound: bound, inject: func(s *simulation) func() {
+			failovers[faultName+"-"+targetName] = failover{bound: nodeFailoverBound, inject: func(s *simulation) func() {
 				name := drawTarget(s)
 				s.logf("%s %s", faultName, name)
 				return inject(s, name)
