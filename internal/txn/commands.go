@@ -110,18 +110,18 @@ func (s commandSender[Item]) reportStall(client *Client, region *routing.Region)
 func getPrimaryKey(transaction mvcc.Transaction) keys.Key { return transaction.PrimaryKey }
 
 // sendToPrimary runs command in the region of the transaction's primary key, whose span it also returns.
-func (c *Client) sendToPrimary(
-	ctx context.Context, transaction mvcc.Transaction, command *protocol.Command,
-) (outcome Outcome, regionSpan keys.Span, err error) {
+func (c *committer) sendToPrimary(ctx context.Context, command *protocol.Command) (outcome Outcome, regionSpan keys.Span, err error) {
 	err = commandSender[mvcc.Transaction]{
 		method: protocol.StoreWrite,
 		getKey: getPrimaryKey,
 		build:  func(*routing.Region, []mvcc.Transaction) *protocol.Command { return command },
 		accept: func(_ *routing.Store, region *routing.Region, _ []mvcc.Transaction, result *protocol.CommandResult) error {
+			c.client.stalledRegions.remove(region)
 			outcome, regionSpan = newOutcome(result), region.Span
 			return nil
 		},
-	}.send(ctx, c, []mvcc.Transaction{transaction})
+		onStall: c.recordStall,
+	}.send(ctx, c.client, []mvcc.Transaction{c.Transaction})
 	return outcome, regionSpan, err
 }
 

@@ -109,7 +109,7 @@ type committer struct {
 	abortedStartTimestamps []uint64
 	// afterPrewrite is Transaction.AfterPrewrite.
 	afterPrewrite func(context.Context) error
-	// onStall, if not nil, is called whenever a prewrite finds its region stalled.
+	// onStall, if not nil, is called whenever a command finds its region stalled.
 	onStall func()
 	stalls  stallMonitor
 	// isBusy predicts that more requests will soon follow, which can carry this one's resolutions.
@@ -174,8 +174,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	}
 	commit := &protocol.Commit{Transaction: c.Ref(), CommitTs: uint64(oracleCommitTS)}
 	start := time.Now()
-	outcome, resolvedSpan, commitErr := c.client.sendToPrimary(ctx, c.Transaction,
-		&protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
+	outcome, resolvedSpan, commitErr := c.sendToPrimary(ctx, &protocol.Command{Operation: &protocol.Command_Commit{Commit: commit}})
 	if observeSince(c.client.metrics.outcomeSeconds, start); commitErr != nil {
 		// The commit may have been applied. The rollback returns whichever outcome came first.
 		if outcome, err = c.rollBack(ctx); err != nil {
@@ -276,19 +275,22 @@ func getMutationKey(mutation mvcc.Mutation) keys.Key { return mutation.Key }
 func (c *committer) prewrite(ctx context.Context, method writeMethod, mutations []mvcc.Mutation) error {
 	sender := commandSender[mvcc.Mutation]{
 		method: method, getKey: getMutationKey, build: c.buildPrewrite, accept: c.acceptPrewrite,
-		onStall: c.recordStall, abortedStartTimestamps: c.abortedStartTimestamps,
+		onStall: c.recordPrewriteStall, abortedStartTimestamps: c.abortedStartTimestamps,
 	}
 	return sender.send(ctx, c.client, mutations)
 }
 
 func (c *committer) recordStall(region *routing.Region) {
-	c.client.stalledRegions.add(region)
+	if c.client.stalledRegions.add(region); c.onStall != nil {
+		c.onStall()
+	}
+}
+
+func (c *committer) recordPrewriteStall(region *routing.Region) {
+	c.recordStall(region)
 	// A transaction within one region holds no lock elsewhere, and without a group it delays nobody.
 	if !region.Span.ContainsKey(c.mutations[0].Key) || !region.Span.ContainsKey(c.mutations[len(c.mutations)-1].Key) {
 		c.stalls.add(region)
-	}
-	if c.onStall != nil {
-		c.onStall()
 	}
 }
 
@@ -339,6 +341,6 @@ func (c *committer) acceptPrewrite(leader *routing.Store, region *routing.Region
 func (c *committer) rollBack(ctx context.Context) (Outcome, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), rollbackTimeout)
 	defer cancel()
-	outcome, _, err := c.client.sendToPrimary(ctx, c.Transaction, newRollbackCommand(c.Transaction, 0))
+	outcome, _, err := c.sendToPrimary(ctx, newRollbackCommand(c.Transaction, 0))
 	return outcome, err
 }

@@ -54,8 +54,7 @@ func (c *committer) extendPrimaryLock(ctx context.Context) error {
 		return err
 	}
 	extension := &protocol.ExtendLock{Transaction: c.Ref(), ExpiryTs: uint64(currentTS.Add(LockTTL))}
-	_, _, err = c.client.sendToPrimary(ctx, c.Transaction,
-		&protocol.Command{Operation: &protocol.Command_ExtendLock{ExtendLock: extension}})
+	_, _, err = c.sendToPrimary(ctx, &protocol.Command{Operation: &protocol.Command_ExtendLock{ExtendLock: extension}})
 	return err
 }
 

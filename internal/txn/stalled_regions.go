@@ -13,7 +13,7 @@ import (
 // stallTTL is above the time between two failures of a prewrite on a region without a leader.
 const stallTTL = 3 * time.Second
 
-// stalledRegions holds the regions whose last prewrite has failed without bringing a newer route. It
+// stalledRegions holds the regions whose last command has failed without bringing a newer route. It
 // affects only when commits start.
 type stalledRegions struct {
 	mutex sync.Mutex
