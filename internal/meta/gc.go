@@ -59,20 +59,22 @@ func (l *leader) dropSpan(ctx context.Context, request *protocol.DropSpanRequest
 }
 
 func (l *leader) runGC() {
+	var window *retentionWindow
+	l.state.inspect(func() { window = newRetentionWindow(l.config.Retention, protocol.Timestamp(l.state.gc.SafePoint)) })
 	for timeutil.Sleep(l.ctx, min(l.config.Retention/4, maxGCInterval)) {
-		l.logFailure("complete a round of garbage collection", l.collectGarbage())
+		l.logFailure("complete a round of garbage collection", l.collectGarbage(window))
 	}
 }
 
 // collectGarbage runs one round. Only after stores have resolved the locks below its safe point in
 // the whole key space may the next round delete the outcomes that those locks needed. Coverage is
 // by key range, since a list of regions misses one that merges into a region that is done.
-func (l *leader) collectGarbage() error {
+func (l *leader) collectGarbage(window *retentionWindow) error {
 	now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1})
 	if err != nil {
 		return err
 	}
-	limit := uint64(protocol.Timestamp(now.FirstTimestamp).Add(-l.config.Retention))
+	limit := uint64(window.advanceStart(protocol.Timestamp(now.FirstTimestamp)))
 	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
 		return err
 	}

@@ -1,0 +1,42 @@
+package meta
+
+import (
+	"time"
+
+	"tessel/internal/protocol"
+)
+
+// retentionWindow measures the retention on the monotonic clock, so that a jump of the oracle's time does not shorten it.
+type retentionWindow struct {
+	retention time.Duration
+	// samples is in order of time, and has at most one from before the window.
+	samples []retentionSample
+}
+
+// retentionSample is the oracle's time minus the retention, at sampleTime.
+type retentionSample struct {
+	startTS    protocol.Timestamp
+	sampleTime time.Time
+}
+
+// newRetentionWindow continues from safePoint, unless it is 0: the previous leader's clock may have been behind.
+func newRetentionWindow(retention time.Duration, safePoint protocol.Timestamp) *retentionWindow {
+	window := &retentionWindow{retention: retention}
+	if safePoint != 0 {
+		window.samples = []retentionSample{{startTS: safePoint, sampleTime: time.Now()}}
+	}
+	return window
+}
+
+// advanceStart returns the start of the window, given the oracle's currentTS.
+func (w *retentionWindow) advanceStart(currentTS protocol.Timestamp) protocol.Timestamp {
+	startTS := currentTS.Add(-w.retention)
+	w.samples = append(w.samples, retentionSample{startTS: startTS, sampleTime: time.Now()})
+	for len(w.samples) > 1 && time.Since(w.samples[1].sampleTime) >= w.retention {
+		w.samples = w.samples[1:]
+	}
+	for _, sample := range w.samples {
+		startTS = min(startTS, sample.startTS.Add(time.Since(sample.sampleTime)))
+	}
+	return startTS
+}
