@@ -1,0 +1,10 @@
+# K149: All statements fail while the catalog has no majority after a schema change
+
+Status: open
+
+- **Found by:** a chaos run
+- **Symptom:** If the catalog's region loses its majority during a schema change or up to 2 s after it, or a gateway starts meanwhile, statements on all tables fail with 58000.
+- **Cause:** The gateway knows that the schema may have changed, but not how.
+- **Fix:** None. [catalog-cache.md](../catalog-cache.md) describes a design for running gateways; a new gateway has no copy of the catalog at all.
+- **Cost:** None.
+- **Test:** `TestTablesAnswerIfTheCatalogLosesItsMajorityDuringAChange` in `internal/gateway`
