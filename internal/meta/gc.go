@@ -61,6 +61,10 @@ func (l *leader) dropSpan(ctx context.Context, request *protocol.DropSpanRequest
 func (l *leader) runGC() {
 	var window *retentionWindow
 	l.state.inspect(func() { window = newRetentionWindow(l.config.Retention, protocol.Timestamp(l.state.gc.SafePoint)) })
+	// A new cluster has no safe point yet. After an error, the first round takes the first sample.
+	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
+		window.advanceStart(protocol.Timestamp(now.FirstTimestamp))
+	}
 	for timeutil.Sleep(l.ctx, min(l.config.Retention/4, maxGCInterval)) {
 		l.logFailure("complete a round of garbage collection", l.collectGarbage(window))
 	}
