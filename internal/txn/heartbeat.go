@@ -63,8 +63,15 @@ func (c *committer) extendPrimaryLock(ctx context.Context) error {
 // prolong the overload. The notices do not wait for the extensions, whose store may be the slow one.
 func (c *committer) sendLivenessNotices(ctx context.Context) {
 	for timeutil.Sleep(ctx, livenessNoticeInterval) {
+		// Each voter of the primary's region may have become its leader since the prewrite.
+		var recipients []lockedRegion
+		if primary := c.client.router.Snapshot().Find(c.PrimaryKey); primary != nil {
+			for _, voter := range primary.Voters {
+				recipients = append(recipients, lockedRegion{store: c.client.router.GetStore(voter), region: primary})
+			}
+		}
 		c.mutex.Lock()
-		c.client.deferred.addLivenessNotices(c.lockedRegions, c.StartTS)
+		c.client.deferred.addLivenessNotices(append(recipients, c.lockedRegions...), c.StartTS)
 		c.mutex.Unlock()
 	}
 }
