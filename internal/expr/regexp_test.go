@@ -8,8 +8,8 @@ import (
 )
 
 // perlSyntaxPattern finds the generated syntax that only Tessel accepts: flags after the start, a quantified
-// anchor, a hyphen after a range or class, and a count of three digits.
-var perlSyntaxPattern = regexp.MustCompile(`.\(\?i\)|([$^]|\\[AZmMyY])( |\(\?#.*\))*([*+?]|\{\d)|\[.*(-.+|\\d|:\])-|[{,]\d{3}`)
+// anchor, a hyphen after a range or class, and a count of 1000.
+var perlSyntaxPattern = regexp.MustCompile(`.\(\?i\)|([$^]|\\[AZmMyY])( |\(\?#.*\))*([*+?]|\{\d)|\[.*(-.+|\\d|:\])-|\{(\d*,)?1000`)
 
 // drawRegexp returns a pattern that is usually valid.
 func drawRegexp(s sampler, depth int) (pattern string) {
