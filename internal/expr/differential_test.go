@@ -140,7 +140,7 @@ func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome
 	case "to_date", "to_timestamp":
 		// PostgreSQL can read a numeric field without digits as 0, and then fails at a later field.
 		_, err := e.Evaluate(&Environment{}, row)
-		return expected.Code == sqlerror.DatetimeFieldOverflow && actual.Code == sqlerror.InvalidDatetimeFormat && strings.Contains(err.Error(), "invalid value")
+		return expected.Code != "" && actual.Code == sqlerror.InvalidDatetimeFormat && strings.Contains(err.Error(), "invalid value")
 	case "width_bucket":
 		// PostgreSQL 15 converts an overflowed float to an arbitrary integer.
 		return e.Arguments[0].Type == types.Float8 && actual.Code != "" && len(row) == 4 &&

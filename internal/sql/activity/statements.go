@@ -36,7 +36,9 @@ type Statement struct {
 func NewStatement(text string) *Statement { return &Statement{NormalizedText: parser.Normalize(text)} }
 
 // NewUnparsedStatement returns a handle for any text that the parser rejects, whose literals cannot be told from the rest.
-func NewUnparsedStatement() *Statement { return &Statement{NormalizedText: "(statements that could not be parsed)"} }
+func NewUnparsedStatement() *Statement {
+	return &Statement{NormalizedText: "(statements that could not be parsed)"}
+}
 
 type statementCounters struct {
 	// isEvicted is set once the table no longer has these counters.
