@@ -142,6 +142,8 @@ func (c compiler) compileOperation(e *Expr, columns []int) node {
 		return &connectiveNode{splitter: splitter{columns: columns}, isOr: e.Kind == KindOr, operands: c.compileAll(e.Arguments)}
 	case KindCase:
 		return c.compileCase(e, columns)
+	case KindTry:
+		return &tryNode{expr: e, environment: c.environment, columns: columns, condition: c.compile(e.Arguments[0])}
 	case KindCoalesce:
 		return &coalesceNode{splitter: splitter{columns: columns}, resultType: e.Type, operands: c.compileAll(e.Arguments)}
 	}

@@ -28,6 +28,8 @@ func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datu
 		return e.evaluateConnective(environment, row)
 	case KindCase:
 		return e.evaluateCase(environment, row)
+	case KindTry:
+		return e.evaluateTry(environment, row)
 	case KindCoalesce:
 		for _, argument := range e.Arguments {
 			if value, err := argument.Evaluate(environment, row); err != nil || !value.IsNull() {

@@ -41,6 +41,8 @@ const (
 	KindCase
 	// KindCoalesce is the first of Arguments that is not NULL.
 	KindCoalesce
+	// KindTry is the condition Arguments[0], or TRUE where that fails.
+	KindTry
 )
 
 // Expr is a node of an expression tree. It is immutable once built, so trees may

@@ -53,6 +53,8 @@ func (e *Expr) Format(getColumnName func(column int) string) string {
 			text += " WHEN " + arguments[0] + " THEN " + arguments[1]
 		}
 		return text + " ELSE " + arguments[0] + " END"
+	case KindTry:
+		return formatCall("TRY", arguments)
 	default:
 		return formatCall("COALESCE", arguments)
 	}

@@ -99,7 +99,7 @@ func (b *binder) addNode(operator logical.Operator, defined []*expr.Expr, input 
 }
 
 // addFilter filters input by condition, which may be nil. An EXISTS or ANY among
-// its conjuncts becomes a semi join, and a negated one an anti join, unless it guards a later conjunct.
+// its conjuncts becomes a semi join, and a negated one an anti join.
 func (b *binder) addFilter(input *logical.Node, condition *expr.Expr) *logical.Node {
 	var remaining []*expr.Expr
 	conjuncts, lastGuardedIndex := condition.Conjuncts(), -1
@@ -113,9 +113,15 @@ func (b *binder) addFilter(input *logical.Node, condition *expr.Expr) *logical.N
 		if conjunct.Kind == expr.KindNot {
 			mark, kind = conjunct.Arguments[0], plan.AntiJoin
 		}
-		if definition := b.deferred[mark.Index]; mark.Kind == expr.KindColumn && definition.kind == plan.MarkJoin && i > lastGuardedIndex {
+		if definition := b.deferred[mark.Index]; mark.Kind == expr.KindColumn && definition.kind == plan.MarkJoin {
 			definition.kind = kind
 			input = b.joinSubquery(input, definition, nil)
+			if i < lastGuardedIndex {
+				// This mark is always true. It stands for the join, below which no condition that uses it can move.
+				isKept := []*expr.Expr{b.columns.NewColumn(types.Bool)}
+				input = logical.New(logical.Join{Kind: plan.MarkJoin}, isKept, input, logical.NewSingleRow())
+				remaining = append(remaining, isKept...)
+			}
 		} else {
 			remaining = append(remaining, conjunct)
 		}

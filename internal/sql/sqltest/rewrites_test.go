@@ -52,6 +52,10 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	subject := startCluster(t).withSegments
 	runScript(t, "testdata/sessions/guards.sql", startReference(t), subject)
 	mustExecute(t, subject, "EXPLAIN ANALYZE SELECT * FROM fields WHERE owner = ANY (ARRAY(SELECT generate_series(1, 1100))) AND id = ANY (ARRAY(SELECT generate_series(1, 1100)))")
+	explained := mustExecute(t, subject, "EXPLAIN SELECT id FROM fields WHERE (kind, account) IN (SELECT kind, max(account) FROM fields GROUP BY kind) AND id * id > 9")
+	require.Regexp(t, `(Hash|Lookup) (Semi|Inner) Join`, explained.format(true))
+	explained = mustExecute(t, subject, "EXPLAIN SELECT id FROM fields JOIN kinds USING (kind) WHERE is_number AND value::int = 4")
+	require.Regexp(t, `Scan on fields.*\n.*\n *Filter: .*value`, explained.format(true))
 	for _, guard := range []string{ // PostgreSQL may reorder these.
 		"JOIN kinds USING (kind) WHERE is_number",
 		"f JOIN kinds k ON f.kind = k.kind AND is_number",

@@ -48,7 +48,7 @@ func guardOperands(node *logical.Node, conjuncts []*expr.Expr) []*expr.Expr {
 }
 
 // guardConjuncts combines each conjunct that needs a guard from another table or from the gateway with its
-// guards: a.isNumber AND b.text::int > 0 becomes a.isNumber AND coalesce(a.isNumber AND b.text::int > 0, NULL).
+// guards, and leaves a copy that cannot fail to filter early: g AND c becomes g AND TRY(c) AND coalesce(g AND c, NULL).
 // Join equalities take no part, so that they remain keys.
 func guardConjuncts(node *logical.Node, conjuncts []*expr.Expr) (independent []*expr.Expr) {
 	var ordered []*expr.Expr
@@ -59,8 +59,7 @@ func guardConjuncts(node *logical.Node, conjuncts []*expr.Expr) (independent []*
 			ordered, used = append(ordered, conjunct), used.Union(logical.CollectColumns(conjunct))
 			isSerializable = isSerializable && conjunct.IsSerializable()
 			if len(ordered) > 1 && logical.NeedsGuard(conjunct, node.Used.Subtract(node.Outer)) && (!isSerializable || !isFromOneScan(node, used)) {
-				combinedCount = len(ordered)
-				continue
+				combinedCount, conjunct = len(ordered), expr.NewTry(conjunct)
 			}
 		}
 		independent = append(independent, conjunct)

@@ -150,6 +150,8 @@ func pushIntoSetOperation(node *logical.Node, operator logical.SetOperation, con
 func rejectsNulls(conditions []*expr.Expr, columns logical.ColumnSet) bool {
 	return slices.ContainsFunc(conditions, func(condition *expr.Expr) bool {
 		switch {
+		case condition.Kind == expr.KindTry: // A later condition repeats its operand.
+			return rejectsNulls(condition.Arguments, columns)
 		case condition.Kind == expr.KindOr:
 			return !slices.ContainsFunc(condition.Arguments, func(operand *expr.Expr) bool { return !rejectsNulls(operand.Conjuncts(), columns) })
 		case condition.Kind == expr.KindNot && condition.Arguments[0].Kind == expr.KindIsNull:

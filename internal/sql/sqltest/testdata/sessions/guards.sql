@@ -8,3 +8,5 @@ SELECT id FROM fields WHERE account = 5 AND kind = 0 AND value::int > 0;
 SELECT d, (SELECT min(id) FROM fields WHERE d <> 0 AND owner = 100 / d) FROM (VALUES (0), (5)) v (d);
 SELECT d, EXISTS (SELECT FROM fields WHERE d <> 0 AND account IN (1, 100 / d)) FROM (VALUES (0), (5)) v (d);
 SELECT id FROM fields WHERE owner = ANY (ARRAY(SELECT generate_series(5, 1100))) AND id = ANY (ARRAY(SELECT generate_series(1, 2200, 2))) ORDER BY owner DESC, id DESC;
+SELECT count(*) FROM fields f JOIN kinds k ON f.kind = k.kind AND is_number AND id - 8 > 0 WHERE 100 / (id - 8) > 1;
+SELECT count(*) FROM kinds k, fields WHERE is_number AND regexp_like(value, '^[0-9]+$') AND k.kind = value::int % 4;
