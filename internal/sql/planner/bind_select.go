@@ -162,13 +162,16 @@ func (b *binder) bindSimpleSelect(s *scope, statement *pg.SelectStmt) selection 
 // separateVolatileOutputs gives each repetition of a volatile output its own Index, which only Equal reads. Sorting
 // and grouping would otherwise take it for the first one, and evaluate both once.
 func separateVolatileOutputs(outputs []namedValue) {
-	var seen []*expr.Expr
+	seenByText := map[string][]*expr.Expr{}
 	for i, value := range listValues(outputs) {
-		if slices.ContainsFunc(seen, value.Equal) {
+		if !value.IsVolatile() {
+			continue
+		}
+		if text := value.String(); slices.ContainsFunc(seenByText[text], value.Equal) {
 			outputs[i].value = new(*value)
 			outputs[i].value.Index = i
-		} else if value.IsVolatile() {
-			seen = append(seen, value)
+		} else {
+			seenByText[text] = append(seenByText[text], value)
 		}
 	}
 }

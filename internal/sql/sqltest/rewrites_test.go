@@ -80,3 +80,23 @@ func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
 		})
 	}
 }
+
+func TestStatefulCallsInValuesAndUnusedSubqueries(t *testing.T) {
+	for name, statements := range map[string][]string{
+		"values":   {"INSERT INTO items (n) VALUES (currval('items_id_seq')), (7)"},
+		"subquery": {"SELECT CASE WHEN random() < 0 THEN (SELECT setval('items_id_seq', 9)) END", "INSERT INTO items VALUES (1, currval('items_id_seq'))"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if knownbug.ExpectFailure(t, "K175", "Not equal") {
+				return
+			}
+			subject := startCluster(t).withSegments
+			mustExecute(t, subject, "CREATE TABLE items (id serial PRIMARY KEY, n bigint)")
+			mustExecute(t, subject, "SELECT nextval('items_id_seq')")
+			for _, sql := range statements {
+				mustExecute(t, subject, sql)
+			}
+			require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT min(n) FROM items").rows)
+		})
+	}
+}

@@ -38,10 +38,13 @@ func keepsStatefulCalls(inner, merged []*expr.Expr) bool {
 	return len(mergedCalls) >= len(innerCalls) && slices.Equal(innerCalls, mergedCalls[:len(innerCalls)])
 }
 
+// maxComparedCallCount bounds the quadratic work of areIndependent. More calls count as dependent, which is always safe.
+const maxComparedCallCount = 32
+
 // areIndependent reports whether calls only take the next values of different sequences.
 func areIndependent(calls []*expr.Expr) bool {
 	for i, call := range calls {
-		if call.Function.Name != "nextval" || slices.ContainsFunc(calls[:i], func(other *expr.Expr) bool { return other.Arguments[0].Equal(call.Arguments[0]) }) {
+		if i == maxComparedCallCount || call.Function.Name != "nextval" || slices.ContainsFunc(calls[:i], func(other *expr.Expr) bool { return other.Arguments[0].Equal(call.Arguments[0]) }) {
 			return len(calls) == 1
 		}
 	}
