@@ -84,6 +84,7 @@ func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
 func TestStatefulCallsInValuesAndUnusedSubqueries(t *testing.T) {
 	for name, statements := range map[string][]string{
 		"values":   {"INSERT INTO items (n) VALUES (currval('items_id_seq')), (7)"},
+		"setval":   {"SELECT nextval('items_id_seq')", "INSERT INTO items SELECT setval('items_id_seq', 1), currval('items_id_seq')"},
 		"subquery": {"SELECT CASE WHEN random() < 0 THEN (SELECT setval('items_id_seq', 9)) END", "INSERT INTO items VALUES (1, currval('items_id_seq'))"},
 	} {
 		t.Run(name, func(t *testing.T) {
