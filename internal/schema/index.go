@@ -28,6 +28,7 @@ type Index struct {
 	Origin  IndexOrigin
 	// IsBuilding is set while older rows may lack entries. Writes maintain the index, and queries ignore it.
 	IsBuilding bool
+	Number     ObjectNumber `cbor:",omitempty"`
 }
 
 // EntryTable describes the entries of an index as a table, so that they are scanned like rows.

@@ -67,7 +67,8 @@ type Check struct {
 	NotNullColumnID ColumnID
 	// AddedVersion is the version of the table that has added the constraint, or 0 if release 0.1.0 has.
 	// It tells the constraint from an equal one that was dropped while it was being validated.
-	AddedVersion Version `cbor:",omitempty"`
+	AddedVersion Version      `cbor:",omitempty"`
+	Number       ObjectNumber `cbor:",omitempty"`
 }
 
 // Table is one version of a table's definition.
@@ -86,6 +87,8 @@ type Table struct {
 	Indexes        []Index
 	// LastColumnID is the highest ID ever assigned, dropped columns included.
 	LastColumnID ColumnID
+	// LastIndexNumber and LastCheckNumber are the numbers that AssignObjectNumbers has assigned last.
+	LastIndexNumber, LastCheckNumber ObjectNumber `cbor:",omitempty"`
 }
 
 // MaxColumnID limits the columns of a table, dropped ones included, as in PostgreSQL.

@@ -177,6 +177,8 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 		if err := relation.Table.Validate(); err != nil {
 			return nil, err
 		}
+		// New indexes and checks, and those of release 0.1.0, are stored without numbers until the table's next change.
+		relation.Table.AssignObjectNumbers()
 		relation.codec = rowcodec.New(relation.Table)
 		relation.indexCodecs = relation.codec.NewIndexCodecs()
 	}

@@ -15,7 +15,7 @@ import (
 // The limits of a table. pg_catalog numbers a table's indexes and constraints within one byte.
 const (
 	MaxIndexCount = 60
-	MaxCheckCount = 120
+	MaxCheckCount = schema.MaxCheckNumber
 	// maxKeyColumnCount is PostgreSQL's limit on the columns of an index.
 	maxKeyColumnCount = 32
 )

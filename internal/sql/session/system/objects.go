@@ -138,12 +138,13 @@ func describeRelation(relation *catalog.Relation) []class {
 // listIndexes returns the classes of a stored table's declared primary key and secondary indexes.
 func listIndexes(owner class) (classes []class) {
 	table, indexes := owner.table, owner.table.Indexes
+	firstNumber := schema.ObjectNumber(1)
 	if table.PrimaryKeyName != "" {
 		primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey, Origin: schema.OriginPrimaryKey}
-		indexes = append([]schema.Index{primaryKey}, indexes...)
+		indexes, firstNumber = append([]schema.Index{primaryKey}, indexes...), primaryKey.Number
 	}
-	for i, index := range indexes {
-		described := class{oid: owner.oid + firstIndexPart + 2*int64(i), schemaName: UserSchema, name: index.Name, kind: "i", table: table, index: &index}
+	for _, index := range indexes {
+		described := class{oid: owner.oid + firstIndexPart + 2*int64(index.Number-firstNumber), schemaName: UserSchema, name: index.Name, kind: "i", table: table, index: &index}
 		for _, ordinal := range index.Columns {
 			described.addColumn(schema.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
 		}
@@ -210,8 +211,9 @@ func listConstraints(table class) (constraints []constraint) {
 			constraints = append(constraints, constraint{index.oid + 1, index.name, keywords, formatKeyColumns(index), !index.index.IsBuilding, &index})
 		}
 	}
-	for i, check := range table.table.Checks {
-		constraints = append(constraints, constraint{table.oid + firstCheckPart + int64(i), check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil})
+	for _, check := range table.table.Checks {
+		oid := table.oid + firstCheckPart + int64(check.Number-1)
+		constraints = append(constraints, constraint{oid, check.Name, "CHECK", "(" + check.Expression + ")", !check.IsValidating, nil})
 	}
 	return constraints
 }
