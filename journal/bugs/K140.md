@@ -7,4 +7,5 @@ Status: open
 - **Cause:** A does not know how much of the block B has used, so it cannot tell whether the call moves the sequence forward or back. It starts a new counter, and B uses the old one until the commit.
 - **Fix:** None yet. Sharing the counter, as K62 does above all reserved values, would ignore a `setval` that resets a sequence. A fix must make every gateway return its block first.
 - **Cost:** None.
+- **Failed attempts:** Sharing the counter whenever the value may lie in an open block passed this bug's test, but ignored a `setval` that goes back: `TestSetvalDeterminesTheNextValueOnEachGateway` got 11 in place of 7.
 - **Test:** `TestUncommittedSetvalInsideAnotherGatewaysBlockRepeatsNoValue` in `internal/gateway`, an expected failure
