@@ -22,14 +22,14 @@ type Privileges struct {
 	IsSuperuser bool
 
 	// onAll applies to every relation, and byRelation only to those in Snapshot.
-	onAll      privilege.Set
-	byRelation map[keys.TableID]privilege.Set
+	onAll                         privilege.Set
+	byRelation, byDroppedRelation map[keys.TableID]privilege.Set
 }
 
 // ResolvePrivileges combines the grants to a role, to the roles that it inherits and to the public.
 // A dropped role has no privileges.
 func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
-	resolved := &Privileges{Snapshot: s, byRelation: map[keys.TableID]privilege.Set{}}
+	resolved := &Privileges{Snapshot: s, byRelation: map[keys.TableID]privilege.Set{}, byDroppedRelation: map[keys.TableID]privilege.Set{}}
 	if s.roles[id] == nil {
 		return resolved
 	}
@@ -44,9 +44,10 @@ func (s *Snapshot) ResolvePrivileges(id RoleID) *Privileges {
 	}
 	for _, role := range inherited {
 		for relationID, granted := range role.Grants {
-			// A historical read can name a dropped table, whose grants nobody can revoke any more.
 			if s.byID[relationID] != nil {
 				resolved.byRelation[relationID] |= granted
+			} else {
+				resolved.byDroppedRelation[relationID] |= granted
 			}
 		}
 	}
@@ -59,6 +60,16 @@ func (p *Privileges) Get(id keys.TableID) privilege.Set {
 		return privilege.AllOnTable | privilege.AllOnSequence
 	}
 	return p.onAll | p.byRelation[id]
+}
+
+// GetOnDropped returns the grants that relation had when it was dropped, or none if it exists. They cannot
+// be revoked any more, so they are limited to those on the relation that now has its name, if there is one.
+func (p *Privileges) GetOnDropped(relation *Relation) privilege.Set {
+	granted := p.byDroppedRelation[relation.ID]
+	if replacement := p.Snapshot.Lookup(relation.Name); replacement != nil {
+		granted &= p.Get(replacement.ID)
+	}
+	return granted
 }
 
 // GetCurrentSnapshot returns a catalog with every change that committed before the last timestamp

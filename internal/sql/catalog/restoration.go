@@ -163,6 +163,7 @@ func (r *Restoration) getNewRoleID(id RoleID) RoleID {
 // References to what had been dropped map to the ID 0, which PutRole removes.
 func (r *Restoration) putRole(editor *Editor, old Role) error {
 	role := old
+	role.DropTimestamps = nil
 	role.ID, role.MemberOf, role.Grants = r.getNewRoleID(old.ID), nil, map[keys.TableID]privilege.Set{}
 	if existing := editor.snapshot.roles[role.ID]; existing != nil {
 		role.MemberOf = slices.Clone(existing.MemberOf)

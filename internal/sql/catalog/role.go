@@ -3,12 +3,15 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 
 	"tessel/internal/credentials"
 	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/txn"
 )
@@ -38,6 +41,8 @@ type Role struct {
 	MemberOf []RoleID `cbor:",omitempty"`
 	// Grants is indexed by Relation.ID. It may hold dropped relations.
 	Grants map[keys.TableID]privilege.Set `cbor:",omitempty"`
+	// DropTimestamps has, for dropped relations in Grants, a timestamp from which no snapshot has the relation.
+	DropTimestamps map[keys.TableID]protocol.Timestamp `cbor:",omitempty"`
 }
 
 // NewAdministrator returns the role AdministratorID.
@@ -98,11 +103,10 @@ func (s *Snapshot) loadRoles(ctx context.Context, reader *txn.Transaction) error
 	return err
 }
 
-// PutRole creates the role, or replaces the one with its ID. It removes references to what has been dropped.
+// PutRole creates the role, or replaces the one with its ID. It removes obsolete memberships and grants.
 func (e *Editor) PutRole(role Role) error {
 	role.MemberOf = slices.DeleteFunc(slices.Clone(role.MemberOf), func(id RoleID) bool { return e.snapshot.roles[id] == nil })
-	role.Grants = maps.Clone(role.Grants)
-	maps.DeleteFunc(role.Grants, func(id keys.TableID, granted privilege.Set) bool { return granted == 0 || e.snapshot.byID[id] == nil })
+	e.pruneGrants(&role)
 	encoded, err := encodeValue(role)
 	if err != nil {
 		return err
@@ -110,6 +114,26 @@ func (e *Editor) PutRole(role Role) error {
 	e.snapshot = e.snapshot.cloneUncommitted()
 	e.snapshot.roles[role.ID] = &role
 	return e.transaction.Put(newSystemKey(rolesTableID, keys.TableID(role.ID)), encoded)
+}
+
+// pruneGrants keeps the grants on a dropped relation while a snapshot may still have it, so that DROP differs from REVOKE.
+func (e *Editor) pruneGrants(role *Role) {
+	grants, dropTimestamps := map[keys.TableID]privilege.Set{}, map[keys.TableID]protocol.Timestamp{}
+	for id, granted := range role.Grants {
+		if granted == 0 || id == 0 {
+			continue
+		}
+		if e.snapshot.byID[id] == nil && e.snapshot.WithoutUncommittedChanges().byID[id] == nil {
+			dropTS := cmp.Or(role.DropTimestamps[id], e.transaction.GetStatementTS())
+			hold, err := e.catalog.meta.HoldSafePoint(dropTS)
+			if hold.Release(); errors.Is(err, metaclient.ErrBelowSafePoint) {
+				continue
+			}
+			dropTimestamps[id] = dropTS
+		}
+		grants[id] = granted
+	}
+	role.Grants, role.DropTimestamps = grants, dropTimestamps
 }
 
 // DropRole removes the role with its grants and memberships.

@@ -88,13 +88,20 @@ func (x *execution) requirePrivileges(requirements ...requirement) error {
 // hasPrivileges also needs SELECT in the statement's own catalog, if that is not the current one.
 // Otherwise a new grant would expose the rows, columns and view definitions removed before it.
 func (x *execution) hasPrivileges(required requirement) bool {
-	if !x.privileges.Get(required.relation.ID).Contains(required.privileges) {
+	if !x.privileges.Get(required.relation.ID).Contains(required.privileges) && !x.hasPrivilegesOnDropped(required) {
 		return false
 	}
 	if x.privileges.IsSuperuser || x.snapshot == x.privileges.Snapshot || !required.privileges.Contains(privilege.Select) {
 		return true
 	}
 	return x.snapshot.ResolvePrivileges(x.session.roleID).Get(required.relation.ID).Contains(privilege.Select)
+}
+
+// hasPrivilegesOnDropped lets open cursors and transactions go on using a dropped relation. It excludes
+// a new read of the past, which could start at any time after the DROP.
+func (x *execution) hasPrivilegesOnDropped(required requirement) bool {
+	return x.privileges.GetOnDropped(required.relation).Contains(required.privileges) &&
+		(x.isFetched || !x.session.transaction.buffer.Transaction.IsReadOnly())
 }
 
 // restrictPlan returns the variant of planned that reveals no row that a view hides from the role.
@@ -114,18 +121,11 @@ func (x *execution) authorizeFetch(source *execution) error {
 	if err := x.refreshPrivileges(true); err != nil || source.plan == nil || x.privileges == source.privileges {
 		return err
 	}
+	source.isFetched = true
 	wasSuperuser, wasRestricted := source.privileges.IsSuperuser, source.restrictPlan(source.plan).isRestricted
 	source.privileges = x.privileges
-	for _, required := range source.plan.requirements {
-		isAllowed := source.hasPrivileges(required)
-		if current := x.privileges.Snapshot; current.LookupID(required.relation.ID) == nil {
-			// DROP removes the grants without revoking them. Those of a replacement apply instead.
-			replacement := current.Lookup(required.relation.Name)
-			isAllowed = replacement == nil || x.privileges.Get(replacement.ID).Contains(required.privileges)
-		}
-		if !isAllowed {
-			return newPermissionError(required.relation)
-		}
+	if err := source.requirePrivileges(source.plan.requirements...); err != nil {
+		return err
 	}
 	readsSystemTable := slices.ContainsFunc(source.plan.Dependencies, func(relation *planner.Relation) bool { return !relation.IsStored })
 	if (readsSystemTable && wasSuperuser && !x.privileges.IsSuperuser) || (!wasRestricted && source.restrictPlan(source.plan).isRestricted) {

@@ -37,6 +37,8 @@ type execution struct {
 	sink   func(*vector.Batch) error
 	// isSuspendable is set for a query that runs between other statements, and so may not change the session.
 	isSuspendable bool
+	// isFetched is set once a fetch has checked the privileges of such a query again.
+	isFetched bool
 	outcome
 	// hasSnapshot is set once acquireSnapshot has returned. pinned is that of the portal.
 	hasSnapshot bool
