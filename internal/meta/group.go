@@ -160,7 +160,7 @@ func (l *leader) runGroupRepair() {
 	for timeutil.Sleep(l.ctx, groupRepairInterval) {
 		group := l.replica.Region()
 		source, target := l.planGroupRepair(group)
-		if target != 0 || group.HasUnfinishedChange() {
+		if source != 0 || target != 0 || group.HasUnfinishedChange() {
 			l.config.Logger.Info("changing the members of the meta group", "removed_node_id", source, "added_node_id", target)
 			_, err := l.host.MoveReplica(l.ctx, firstRegionID, source, target)
 			l.logFailure("change the members of its group", err)
@@ -169,12 +169,19 @@ func (l *leader) runGroupRepair() {
 }
 
 // planGroupRepair returns a live meta node that is no member, or 0, and the member that it replaces, or 0.
+// A group with more members than addresses also removes one that has lost its address.
 func (l *leader) planGroupRepair(group *protocol.RegionDescriptor) (source, target protocol.NodeID) {
 	if group.HasUnfinishedChange() {
 		return 0, 0
 	}
 	l.state.mutex.Lock()
 	defer l.state.mutex.Unlock()
+	var replaced protocol.NodeID
+	for _, member := range group.Replicas {
+		if member.Node() != l.config.Node.ID() && l.state.nodes[member.Node()].GetNode().GetIsReplaced() {
+			replaced = member.Node()
+		}
+	}
 	for _, address := range l.config.Addresses {
 		node := l.state.nodes[l.state.endpoints[endpoint{address: address}]].GetNode()
 		if !node.GetIsLive() || node.Role != protocol.NodeRole_NODE_ROLE_META || group.FindReplica(node.ID()) != nil {
@@ -186,7 +193,10 @@ func (l *leader) planGroupRepair(group *protocol.RegionDescriptor) (source, targ
 				return member.Node(), node.ID()
 			}
 		}
-		return 0, node.ID()
+		return replaced, node.ID()
+	}
+	if len(group.Replicas) > len(l.config.Addresses) {
+		return replaced, 0
 	}
 	return 0, 0
 }

@@ -20,7 +20,16 @@ func (s *Service) readVoters() ([]protocol.NodeID, error) {
 		return nil, err
 	}
 	voters := listSettledVoters(group)
-	if len(s.config.Addresses) < len(voters) {
+	addressCount := len(voters)
+	for _, id := range voters {
+		record := &protocol.NodeRecord{}
+		if _, err := storage.ReadRecord(s.config.Engine, encodeRecordKey(nodeRecord, uint64(id)), record); err != nil {
+			return nil, err
+		} else if record.Node.GetIsReplaced() {
+			addressCount--
+		}
+	}
+	if len(s.config.Addresses) < addressCount {
 		return nil, fmt.Errorf("the meta group has %d voters and cannot shrink, but the addresses to join are only %v: list one for each voter",
 			len(voters), s.config.Addresses)
 	}

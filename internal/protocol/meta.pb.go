@@ -2203,7 +2203,7 @@ func (x *ListStoreSpansRequest) GetNodeId() uint64 {
 	return 0
 }
 
-// ListStoreSpansResponse has the key ranges of the regions that the store has, or is receiving, a replica of.
+// ListStoreSpansResponse has the key ranges of the regions in which the store is a voter.
 type ListStoreSpansResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"`

@@ -154,3 +154,21 @@ func TestGatewaysWithOneAddressKeepTheirSnapshots(t *testing.T) {
 		require.Len(t, findNodeIDs(t, cluster, "gateway"), 2)
 	})
 }
+
+func TestEmptyMetaNodeAtAnotherAddressReplacesLostOne(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		loadRows(t, cluster, accountTable, testRowCount, 8)
+		time.Sleep(time.Second)
+		cluster.Stop("meta-2")
+		cluster.ReplaceDisk("meta-3", cluster.CopyDisk("meta-2"))
+		cluster.ReplaceDisk("meta-2", nil)
+		for _, names := range [][]string{{"meta-2", "meta-3"}, cluster.ListNames("meta")} {
+			for _, name := range names {
+				cluster.Restart(name)
+			}
+			time.Sleep(10 * time.Second)
+			requireAllRows(t, cluster)
+			require.Len(t, getStatus(t, cluster).Nodes, 6)
+		}
+	})
+}

@@ -19,9 +19,9 @@ func countConflicts(candidate *store, group []*store) int {
 	for _, other := range group {
 		if other != candidate && other.Zone == candidate.Zone {
 			count++
-		}
-		if other != candidate && other.Machine == candidate.Machine {
-			count += machineConflictWeight
+			if other.Machine == candidate.Machine {
+				count += machineConflictWeight
+			}
 		}
 	}
 	return count
@@ -37,9 +37,9 @@ func sumConflicts(group []*store) int {
 
 // updateMinConflicts follows a change of the stores. If they now allow a better placement, it has the regions checked that lack it.
 func (s *Scheduler) updateMinConflicts() {
-	zones, machines := map[string]bool{}, map[string]bool{}
+	zones, machines := map[string]bool{}, map[[2]string]bool{}
 	for _, store := range s.listEligibleStores() {
-		zones[store.Zone], machines[store.Machine] = true, true
+		zones[store.Zone], machines[[2]string{store.Zone, store.Machine}] = true, true
 	}
 	previous := s.minConflicts
 	if s.minConflicts = countSharingPairs(len(zones)) + machineConflictWeight*countSharingPairs(len(machines)); s.minConflicts >= previous {

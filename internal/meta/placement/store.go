@@ -184,11 +184,13 @@ func (s *Scheduler) IsSlow(id protocol.NodeID) bool {
 	return s.stores[id] != nil && s.stores[id].isSlow
 }
 
-// ListSpans returns the key ranges of the store's replicas once the running operators have ended.
+// ListSpans returns the key ranges in which the store is a voter, and stays one after the running operators.
 func (s *Scheduler) ListSpans(id protocol.NodeID) (spans []keys.Span) {
 	if store := s.stores[id]; store != nil {
 		for region := range store.iterateRegions(replicaLoad, allTables) {
-			spans = append(spans, region.Region.Span)
+			if slices.Contains(region.Region.Voters, id) {
+				spans = append(spans, region.Region.Span)
+			}
 		}
 	}
 	return spans

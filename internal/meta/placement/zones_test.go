@@ -71,12 +71,21 @@ func TestRegionsReturnToThreeZones(t *testing.T) {
 	}
 }
 
-func TestSharedMachineCountsAcrossZones(t *testing.T) {
-	m := newZoneModel(t, "a1", "b1", "c1")
-	m.SetStore(StoreInfo{ID: 4, Zone: "c", Machine: "a1", State: StoreLive})
+func TestMachineNamesMayRepeatAcrossZones(t *testing.T) {
+	m := newZoneModel(t, "a1", "a2", "a3")
+	m.SetStore(StoreInfo{ID: 4, Zone: "b", Machine: "a1", State: StoreLive})
+	m.SetStore(StoreInfo{ID: 5, Zone: "c", Machine: "a1", State: StoreLive})
 	m.addMachines()
 	m.settle()
 	for id, region := range m.regions {
-		require.ElementsMatch(t, []protocol.NodeID{1, 2, 3}, listStoreIDs(region.stores), "region %d", id)
+		require.Subset(t, listStoreIDs(region.stores), []protocol.NodeID{4, 5}, "region %d", id)
 	}
+}
+
+func TestSpansOfStoreOmitRunningMoves(t *testing.T) {
+	m := newZoneModel(t, "a1", "b1", "c1")
+	m.addMachines("c2")
+	require.NotEmpty(t, m.Schedule(m.now))
+	require.Empty(t, m.ListSpans(4))
+	require.Len(t, m.ListSpans(1), len(m.regions))
 }
