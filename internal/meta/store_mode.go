@@ -24,7 +24,8 @@ func (l *leader) setStoreMode(ctx context.Context, request *protocol.SetStoreMod
 // two concurrent requests cannot each count on the other's store.
 func (s *state) applyStoreMode(request *protocol.SetStoreModeRequest) error {
 	store, err := s.findStoreByName(request.Name)
-	if err != nil || store.Mode == request.Mode {
+	// The success of a repeated drain also means that the store can stop now.
+	if err != nil || store.Mode == request.Mode && request.Mode != protocol.StoreMode_STORE_MODE_DRAIN {
 		return err
 	}
 	switch request.Mode {

@@ -164,3 +164,16 @@ func TestLostGatewayStaysDownForMonitoring(t *testing.T) {
 		require.Equal(t, []string{"active"}, listGatewayStates())
 	})
 }
+
+func TestRepeatedDrainChecksMajoritiesAgain(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		drain := func() error {
+			return cluster.Meta.SetStoreMode(t.Context(), "store-1", protocol.StoreMode_STORE_MODE_DRAIN)
+		}
+		require.NoError(t, drain())
+		require.NoError(t, drain())
+		cluster.Crash("store-2")
+		time.Sleep(5 * time.Second)
+		require.ErrorContains(t, drain(), "no majority")
+	})
+}
