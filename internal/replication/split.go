@@ -29,7 +29,8 @@ type SplitPoint struct {
 // that may have been used before must have passed CheckNewRegionIDs.
 //
 // measuredSizeBytes is the region's size when the points' sizes were measured. Later growth counts toward the
-// last part, where increasing keys and the remaining rows of a large transaction arrive.
+// last part, where increasing keys and the remaining rows of a large transaction arrive. Later garbage
+// collection shrinks all parts in proportion.
 func (h *Host) Split(
 	ctx context.Context, regionID protocol.RegionID, epoch protocol.Epoch, points []SplitPoint, measuredSizeBytes int64,
 ) ([]*protocol.RegionDescriptor, error) {
@@ -74,6 +75,11 @@ func (a *applier) applySplit(command *protocol.AdminCommand) {
 	evenSize := a.batch.Attributes.SizeBytes / int64(len(command.Regions))
 	if len(command.Sizes) > 0 {
 		command.Sizes[len(command.Sizes)-1] += max(a.batch.Attributes.SizeBytes-command.MeasuredSize, 0)
+	}
+	if sizeBytes := a.batch.Attributes.SizeBytes; sizeBytes < command.MeasuredSize {
+		for i, measured := range command.Sizes {
+			command.Sizes[i] = int64(float64(measured) * float64(sizeBytes) / float64(command.MeasuredSize))
+		}
 	}
 	var children []*Replica
 	for i, region := range command.Regions[1:] {
