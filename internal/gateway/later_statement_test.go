@@ -42,17 +42,53 @@ func TestRowInsertedAfterTheFirstStatementCanBeWritten(t *testing.T) {
 		} {
 			f.first.run("DELETE FROM jobs")
 			f.first.run("BEGIN; " + read)
-			var response string
-			for _, step := range append(c.steps, "COMMIT") {
-				if sql, isOther := strings.CutPrefix(step, other); isOther {
-					f.second.run(sql)
-				} else if !strings.HasPrefix(response, "error") {
-					responses := f.first.listResponses(newQuery(sql))
-					response = responses[len(responses)-1]
-				}
-			}
-			assert.Equal(t, c.response, response, c.steps)
+			assert.Equal(t, c.response, f.commitAfterSteps(c.steps), c.steps)
 			assert.Equal(t, c.state, f.first.run("ROLLBACK; SELECT state FROM jobs"), c.steps)
+		}
+	})
+}
+
+// commitAfterSteps runs steps and COMMIT, and returns the first error or the last tag. f.second runs those with the prefix "other: ".
+func (f fixture) commitAfterSteps(steps []string) (response string) {
+	for _, step := range append(steps, "COMMIT") {
+		if sql, isOther := strings.CutPrefix(step, "other: "); isOther {
+			f.second.run(sql)
+		} else if !strings.HasPrefix(response, "error") {
+			responses := f.first.listResponses(newQuery(sql))
+			response = responses[len(responses)-1]
+		}
+	}
+	return response
+}
+
+func TestRowWithAnotherKeyIsNotNew(t *testing.T) {
+	const read, write = "SELECT credit FROM users", "UPDATE users SET credit = 110 WHERE name = 'a'"
+	const add, move = "other: UPDATE users SET credit = credit + 50", "other: UPDATE users SET id = id + 10"
+	const insert, writeInserted = "other: INSERT INTO users VALUES (2, 'b', 100)", "UPDATE users SET credit = 110 WHERE name = 'b'"
+	const columns, conflict = " (id int PRIMARY KEY, name text, credit int); ", "error 40001"
+	const copyRows = "other: CREATE TABLE copied" + columns + "INSERT INTO copied TABLE users; "
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, c := range []struct {
+			steps    []string
+			response string
+		}{
+			{[]string{read, add, move, write}, conflict},
+			{[]string{read, add, move + "; INSERT INTO users VALUES (1, 'c', 0)", write}, conflict},
+			{[]string{read, "other: DELETE FROM users", "other: INSERT INTO users VALUES (2, 'a', 150)", write}, conflict},
+			{[]string{read, insert, read, add, move + " WHERE id = 2", writeInserted}, conflict},
+			{[]string{read, insert, writeInserted, read, move + ", credit = 150 WHERE id = 1", write}, conflict},
+			{[]string{read, add, copyRows + "DROP TABLE users", "SELECT 1", "other: ALTER TABLE copied RENAME TO users", write}, conflict},
+			{[]string{read, add, copyRows + "TRUNCATE users; INSERT INTO users TABLE copied", "UPDATE users SET credit = 110 WHERE id = 1"}, conflict},
+			{[]string{read, add, copyRows + "TRUNCATE users; INSERT INTO users TABLE copied", "TRUNCATE users", "INSERT INTO users VALUES (1, 'a', 110)"}, conflict},
+			{[]string{"SAVEPOINT s; TRUNCATE users", read, "ROLLBACK TO s", write}, "COMMIT"},
+			{[]string{add, move, read, write}, "COMMIT"},
+			{[]string{"INSERT INTO users VALUES (3, 'c', 0)", move, write}, "COMMIT"},
+			{[]string{read, add, insert, writeInserted, "other: DELETE FROM users WHERE id = 1"}, "COMMIT"},
+		} {
+			f.first.run("DROP TABLE IF EXISTS users, copied; CREATE TABLE users" + columns + "INSERT INTO users VALUES (1, 'a', 100)")
+			f.first.run("BEGIN; " + readBalance)
+			assert.Equal(t, c.response, f.commitAfterSteps(c.steps), c.steps)
+			assert.Equal(t, c.response == conflict, f.first.run("ROLLBACK; SELECT count(*) FROM users WHERE credit = 110") == "0", c.steps)
 		}
 	})
 }

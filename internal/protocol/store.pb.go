@@ -1322,8 +1322,10 @@ type RowsRequest struct {
 	// If not 0, each span must hold one key. The response then has, without values, the keys that a
 	// transaction has written or deleted after this timestamp, up to read_ts.
 	ChangedAfterTs uint64 `protobuf:"varint,4,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, the spans may hold many keys, and the values of the response are the encoded mvcc.CommitChanges after changed_after_ts.
+	ListsChanges  bool `protobuf:"varint,5,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RowsRequest) Reset() {
@@ -1382,6 +1384,13 @@ func (x *RowsRequest) GetChangedAfterTs() uint64 {
 		return x.ChangedAfterTs
 	}
 	return 0
+}
+
+func (x *RowsRequest) GetListsChanges() bool {
+	if x != nil {
+		return x.ListsChanges
+	}
+	return false
 }
 
 type RowsResponse struct {
@@ -1929,12 +1938,13 @@ const file_store_proto_rawDesc = "" +
 	"isReleased\"`\n" +
 	"\rReadRejection\x12\"\n" +
 	"\x05spans\x18\x01 \x03(\v2\f.tessel.SpanR\x05spans\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xac\x01\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"\xd1\x01\n" +
 	"\vRowsRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\"\n" +
 	"\x05spans\x18\x03 \x03(\v2\f.tessel.SpanR\x05spans\x12(\n" +
-	"\x10changed_after_ts\x18\x04 \x01(\x04R\x0echangedAfterTs\"u\n" +
+	"\x10changed_after_ts\x18\x04 \x01(\x04R\x0echangedAfterTs\x12#\n" +
+	"\rlists_changes\x18\x05 \x01(\bR\flistsChanges\"u\n" +
 	"\fRowsResponse\x12\x12\n" +
 	"\x04rows\x18\x01 \x01(\fR\x04rows\x123\n" +
 	"\trejection\x18\x02 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1c\n" +

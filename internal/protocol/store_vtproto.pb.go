@@ -538,6 +538,7 @@ func (m *RowsRequest) CloneVT() *RowsRequest {
 	r.ReadTs = m.ReadTs
 	r.ReplicaRead = m.ReplicaRead
 	r.ChangedAfterTs = m.ChangedAfterTs
+	r.ListsChanges = m.ListsChanges
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -1922,6 +1923,16 @@ func (m *RowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ListsChanges {
+		i--
+		if m.ListsChanges {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ChangedAfterTs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangedAfterTs))
 		i--
@@ -2892,6 +2903,9 @@ func (m *RowsRequest) SizeVT() (n int) {
 	}
 	if m.ChangedAfterTs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangedAfterTs))
+	}
+	if m.ListsChanges {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5784,6 +5798,26 @@ func (m *RowsRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsChanges", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ListsChanges = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,7 +80,23 @@ func (s *Store) readRows(ctx context.Context, request *protocol.RowsRequest, try
 	defer func() { err = errors.Join(err, iterator.Close(), result.Close()) }()
 	response = &protocol.RowsResponse{Rejection: result.Rejection}
 	for i, view := range result.Views {
-		if afterTS := protocol.Timestamp(request.GetChangedAfterTs()); afterTS != 0 {
+		afterTS := protocol.Timestamp(request.GetChangedAfterTs())
+		if request.GetListsChanges() {
+			if afterTS < view.read.Attributes.GCSafePoint {
+				return &protocol.RowsResponse{IsTooOld: true}, nil
+			}
+			if len(response.Rows) >= maxUnchargedResponseBytes {
+				response.Rejection = s.rejectFrom(result, i, keys.Min)
+				return response, nil
+			}
+			changes, err := view.View.ListChanges(ctx, afterTS, result.commitTimestamps)
+			if err != nil {
+				return nil, err
+			}
+			response.Rows = mvcc.AppendMutation(response.Rows, mvcc.Mutation{Key: view.View.Span.Start, Value: changes.Encode()})
+			continue
+		}
+		if afterTS != 0 {
 			isChanged, err := view.View.HasCommitAfter(&iterator, afterTS, result.commitTimestamps)
 			if err != nil {
 				return nil, err

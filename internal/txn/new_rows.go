@@ -11,6 +11,7 @@ import (
 
 // A write conflicts with every commit on its key after the transaction's first snapshot, with one exception: a row that
 // the first snapshot lacks, that no two snapshots have in different versions, and that is unchanged since the write's own.
+// It must not be a row that the transaction may have read under another key: see findMovedRow.
 
 // laterWrite is the first write of a key, in a snapshot after the first.
 type laterWrite struct {
@@ -32,9 +33,10 @@ func (t *Transaction) findConflictingRow(ctx context.Context, writer attempt, ch
 	for _, row := range changed {
 		writeTimestamps[string(row.Key)] = 0
 	}
+	lastWrites := map[keys.TableID]laterWrite{}
 	for _, write := range writer.laterWrites {
 		if _, isChanged := writeTimestamps[string(write.key)]; isChanged {
-			writeTimestamps[string(write.key)] = write.readTS
+			writeTimestamps[string(write.key)], lastWrites[keys.DecodeTableID(write.key)] = write.readTS, write
 		}
 	}
 	findWriteBefore := func(rows []mvcc.Patch, readTS protocol.Timestamp) keys.Key {
@@ -69,7 +71,11 @@ func (t *Transaction) findConflictingRow(ctx context.Context, writer attempt, ch
 		}
 		return bisect(rows, snapshots[len(snapshots)/2:])
 	}
-	return bisect(changed, slices.Compact(slices.Concat([]protocol.Timestamp{writer.startTS}, writer.laterSnapshots, []protocol.Timestamp{t.GetStatementTS()})))
+	snapshots := slices.Concat([]protocol.Timestamp{writer.startTS}, writer.laterSnapshots, []protocol.Timestamp{t.GetStatementTS()})
+	if key, err := bisect(changed, slices.Compact(snapshots)); key != nil || err != nil {
+		return key, err
+	}
+	return t.findMovedRow(ctx, writer.tableReads, lastWrites)
 }
 
 // requestRowsAt is requestRows for the keys of rows, at readTS.

@@ -19,6 +19,11 @@ func (t *Transaction) readRows(ctx context.Context, spans []keys.Span) ([]mvcc.P
 
 // requestRows is readRows with the changed_after_ts of protocol.RowsRequest.
 func (t *Transaction) requestRows(ctx context.Context, spans []keys.Span, changedAfterTS protocol.Timestamp) ([]mvcc.Patch, error) {
+	return t.dispatchRowsRequests(ctx, spans, changedAfterTS, false)
+}
+
+// dispatchRowsRequests is requestRows with the lists_changes of protocol.RowsRequest.
+func (t *Transaction) dispatchRowsRequests(ctx context.Context, spans []keys.Span, changedAfterTS protocol.Timestamp, listsChanges bool) ([]mvcc.Patch, error) {
 	if t.isFinished {
 		return nil, ErrFinished
 	}
@@ -33,6 +38,7 @@ func (t *Transaction) requestRows(ctx context.Context, spans []keys.Span, change
 	err := t.client.router.DispatchSpans(ctx, t.ReplicaRead, spans, func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
 		request := &protocol.RowsRequest{
 			ReadTs: uint64(t.GetStatementTS()), ReplicaRead: t.ReplicaRead, Spans: protocol.NewSpans(batch.Spans), ChangedAfterTs: uint64(changedAfterTS),
+			ListsChanges: listsChanges,
 		}
 		response, err := routing.Call(ctx, batch.Store, protocol.StoreReadRows, request)
 		if err != nil {

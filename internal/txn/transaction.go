@@ -55,6 +55,8 @@ type attempt struct {
 	// laterSnapshots has the timestamps of AdvanceSnapshot, in ascending order. A key's last entry in laterWrites counts.
 	laterSnapshots []protocol.Timestamp
 	laterWrites    []laterWrite
+	// tableReads is from RecordTableRead. It only grows, so frozen views can share it.
+	tableReads []*tableRead
 	// reservedSpans holds the keys that the attempt has reserved.
 	reservedSpans keys.SpanSet
 	CommitFault   CommitFault

@@ -6,6 +6,7 @@ import (
 
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/ddl"
 )
 
@@ -17,6 +18,7 @@ import (
 // Even a write by primary key may only read its row, and then conflicts with no other write.
 func (x *execution) recordTableReads(planned *cachedPlan) {
 	t := &x.session.transaction
+	isBlindInsert := planned.Write != nil && planned.Write.Kind == planner.Insert && planned.Query == nil && planned.Columns == nil
 	for _, dependency := range planned.Dependencies {
 		if dependency.Table == nil || !dependency.IsStored {
 			continue
@@ -24,6 +26,11 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 		read := catalog.TableRead{StorageID: dependency.Table.ID, ReadTS: t.buffer.Transaction.GetStatementTS()}
 		if x.pinned != nil {
 			read.ReadTS = x.pinned.rows.ReadTS()
+		}
+		// ROLLBACK TO may undo the transaction's own TRUNCATE or RENAME, so only the committed definition counts.
+		committed := x.snapshot.WithoutUncommittedChanges().LookupID(planned.snapshot.Lookup(dependency.Name).ID)
+		if !isBlindInsert && committed != nil && committed.Table.ID == read.StorageID {
+			t.buffer.Transaction.RecordTableRead(committed.Name, read.StorageID, read.ReadTS)
 		}
 		if index := slices.IndexFunc(t.tableReads, func(other catalog.TableRead) bool { return other.StorageID == read.StorageID }); index < 0 {
 			t.tableReads = append(t.tableReads, read)

@@ -248,8 +248,17 @@ func (x *execution) checkWritable(command string) error {
 
 // beginWrite checks that command may write table, and has the commit check the table's definition.
 func (x *execution) beginWrite(command string, table *catalog.Relation) error {
-	if t := &x.session.transaction; !slices.Contains(t.writtenTables, table) {
+	t := &x.session.transaction
+	if !slices.Contains(t.writtenTables, table) {
 		t.writtenTables = append(t.writtenTables, table)
 	}
-	return x.checkWritable(command)
+	if err := x.checkWritable(command); err != nil {
+		return err
+	}
+	// The write may depend on rows of a table that another transaction has replaced, with which no key would conflict.
+	committed := x.snapshot.WithoutUncommittedChanges().Lookup(table.Name)
+	if committed != nil && committed.Table != nil && t.buffer.Transaction.HasReadOtherStorage(table.Name, committed.Table.ID) {
+		return catalog.ErrTableChanged
+	}
+	return nil
 }
