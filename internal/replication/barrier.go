@@ -87,7 +87,7 @@ type barrierRound struct {
 	readTS protocol.Timestamp
 	// asksOneMember limits each wait to one probe at a time, if that can complete a quorum.
 	asksOneMember bool
-	// minPeerLatency is the lowest probeLatency of the peers that the last sendProbes asked.
+	// minPeerLatency is the lowest answerLatency of the peers that the last sendProbes asked.
 	minPeerLatency time.Duration
 	pendingCount   atomic.Int64
 	done           syncutil.Signal

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 )
 
 var dataOnly = BarrierOptions{IsDataOnly: true}
@@ -79,6 +80,10 @@ func TestBatchAsksOtherMemberWhenFirstIsSilent(t *testing.T) {
 		runVoters(t, func(t *testing.T, c *testCluster) {
 			c.splitEvenly(minSingleProbeCount)
 			c.waitUntilIdle()
+			// Earlier calls that failed, here for an incomplete request, must not delay the backup probes.
+			for _, p := range c.getHost(0).peers.listPeers() {
+				p.requestConfirmations(&protocol.BarrierRequest{RegionIds: []uint64{uint64(firstRegionID)}})
+			}
 			c.isolate(silentIndex)
 			host, start := c.getHost(0), time.Now()
 			reads := newReads(host.FindReplicas(keys.FullSpan()))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/protocol"
@@ -72,7 +73,7 @@ func (w *barrierWait) queueProbe(target stampedConfirmation) {
 
 func (b *barrierRound) sendProbes() {
 	for i, group := range b.probes {
-		if latency := time.Duration(group.peer.probeLatency.Load()); i == 0 || latency < b.minPeerLatency {
+		if latency := time.Duration(group.peer.answerLatency.Load()); i == 0 || latency < b.minPeerLatency {
 			b.minPeerLatency = latency
 		}
 		group.peer.barriers.push(group.probes...)
@@ -95,11 +96,11 @@ func (b *barrierRound) sendBackupProbes(waits []barrierWait) {
 	b.sendProbes()
 }
 
-// recordProbeLatency updates a moving average. A lost update does no harm.
-func (p *peer) recordProbeLatency(latency time.Duration) {
+// recordLatency updates a moving average. A lost update does no harm.
+func recordLatency(average *atomic.Int64, latency time.Duration) {
 	const sampleWeightDivisor = 4
-	average := p.probeLatency.Load()
-	p.probeLatency.Store(average + (int64(latency)-average)/sampleWeightDivisor)
+	previous := average.Load()
+	average.Store(previous + (int64(latency)-previous)/sampleWeightDivisor)
 }
 
 func (p *peer) confirmTerms(probes []barrierProbe) {
@@ -142,11 +143,12 @@ func (p *peer) requestConfirmations(request *protocol.BarrierRequest) *protocol.
 		defer cancel()
 		response, err := protocol.ConfirmTerms.Call(ctx, p.host.config.Client, p.getAddress(), request)
 		if err == nil && len(response.Answers) == count && len(response.LastIndexes) == count {
-			p.recordProbeLatency(time.Since(start))
+			recordLatency(&p.probeLatency, time.Since(start))
+			recordLatency(&p.answerLatency, time.Since(start))
 			return response
 		}
 	}
-	p.recordProbeLatency(barrierTimeout)
+	recordLatency(&p.probeLatency, barrierTimeout)
 	return &protocol.BarrierResponse{Answers: make([]uint64, count), LastIndexes: make([]uint64, count)}
 }
 

@@ -26,8 +26,9 @@ type peer struct {
 	learnedAddress atomic.Pointer[string]
 	liveness       liveness
 	barriers       batchRunner[barrierProbe]
-	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration.
-	probeLatency atomic.Int64
+	// probeLatency is the recent duration of a ConfirmTerms call, as a time.Duration. A failed call counts as
+	// barrierTimeout there, and not at all in answerLatency.
+	probeLatency, answerLatency atomic.Int64
 	// isReportRequested is true while a ReportLogPositions call is in flight.
 	isReportRequested atomic.Bool
 	// isPrefetchRequested is true unless prefetchReports has yet to run, or has failed.
