@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
@@ -39,6 +40,8 @@ type lockGroup struct {
 	priority  protocol.Timestamp
 	mutations MutationList // Not empty.
 	expiryTS  atomic.Uint64
+	// loadTime is when this replica got the group. No command may depend on it.
+	loadTime time.Time
 	// isResolved is set when a command writes the group's resolution to its batch. From then on
 	// commands ignore the group, but readers see it until the batch is committed.
 	isResolved atomic.Bool
@@ -58,6 +61,7 @@ func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
 		Transaction: Transaction{StartTS: protocol.Timestamp(prewrite.GetStartTs()), PrimaryKey: prewrite.GetPrimaryKey()},
 		priority:    protocol.Timestamp(prewrite.GetPriority()),
 		mutations:   mutations,
+		loadTime:    time.Now(),
 	}
 	group.expiryTS.Store(prewrite.GetExpiryTs())
 	return group, nil
@@ -65,7 +69,7 @@ func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
 
 // withMutations returns a group of the same transaction that holds mutations.
 func (g *lockGroup) withMutations(mutations MutationList) *lockGroup {
-	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations}
+	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations, loadTime: g.loadTime}
 	group.expiryTS.Store(g.expiryTS.Load())
 	return group
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -169,11 +170,13 @@ func (e *Engine) ReadOutcome(regionID protocol.RegionID, transaction Transaction
 }
 
 // CheckRollback reports whether a rollback needs a log entry. If not, the transaction has an outcome or
-// a primary lock that has not expired, and result is what the command would return.
-func (e *Engine) CheckRollback(regionID protocol.RegionID, rollback *protocol.Rollback) (result Result, isNeeded bool, err error) {
+// a primary lock that has not expired, and result is what the command would return. A lock that this replica has had
+// for less than minLockAge counts as not expired: a new leader may not have heard from its gateway yet.
+func (e *Engine) CheckRollback(regionID protocol.RegionID, rollback *protocol.Rollback, minLockAge time.Duration) (result Result, isNeeded bool, err error) {
 	transaction := NewTransaction(rollback.GetTransaction())
 	if primary := e.findPrimaryGroup(regionID, transaction); primary != nil {
-		return Result{Status: StatusPending}, !primary.outlasts(rollback), nil
+		isRecent := rollback.GetCurrentTs() != 0 && time.Since(primary.loadTime) < minLockAge
+		return Result{Status: StatusPending}, !isRecent && !primary.outlasts(rollback), nil
 	}
 	result, err = readOutcome(e.db, transaction)
 	return result, result.Status == StatusPending, err

@@ -80,7 +80,7 @@ func (s *Store) prepareProposals(
 		command := commands[index]
 		if rollback := command.GetCommand().GetRollback(); rollback != nil {
 			// Each store with an expired lock of the transaction asks at every sweep. Only the decision needs the log.
-			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback)
+			outcome, isNeeded, err := s.rows.CheckRollback(protocol.RegionID(command.GetRegionId()), rollback, txn.LockTTL)
 			if err != nil {
 				return nil, nil, err
 			}
