@@ -76,8 +76,8 @@ func TestMessageThatThePoolCannotHoldFailsOnlyItsStatement(t *testing.T) {
 
 func TestPreparedStatementsHoldMemoryUntilTheyAreClosed(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		// The constants are estimated at 12 MB, of a pool of 161 MB.
-		query := "SELECT 1 WHERE 1 IN (" + strings.Repeat("1,", 20_000) + "2)"
+		// Each statement retains its text of 8 MB, of a pool of 161 MB.
+		query := "SELECT /*" + strings.Repeat("x", 8_000_000) + "*/ 1"
 		var err error
 		for i := 0; i < 20 && err == nil; i++ {
 			_, err = f.first.Prepare(t.Context(), fmt.Sprint("statement_", i), query)

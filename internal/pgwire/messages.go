@@ -150,7 +150,7 @@ func (c *connection) handleParse(message *pgproto3.Parse) error {
 }
 
 func (c *connection) handleBind(message *pgproto3.Bind) error {
-	prepared, err := c.session.LookupPrepared(message.PreparedStatement)
+	prepared, err := c.session.LoadPrepared(message.PreparedStatement)
 	if err != nil {
 		return err
 	}

@@ -33,6 +33,8 @@ type sessionMemory struct {
 	heldBytes, settledBytes int64
 	// preparedBytes is the memory of the named statements, which are in Engine.preparedMemory.
 	preparedBytes int64
+	// settleCount is the number of calls of settleMemory.
+	settleCount uint64
 	// largeStatements has the texts that were admitted since settleMemory. Only the last still has its admission.
 	largeStatements []*admission.MemoryAccount
 }
@@ -62,9 +64,14 @@ func (s *Session) chargePrepared(name string, prepared *Prepared, sign int64) er
 		return nil
 	}
 	sizeBytes := objectBytes + int64(len(name))
-	m.preparedBytes += sign * (sizeBytes + statement.sizeBytes)
-	if statement.holderCount.Add(sign) == max(sign, 0) {
-		sizeBytes += statement.sizeBytes
+	if statement == nil {
+		sizeBytes += prepared.measureSource()
+		m.preparedBytes += sign * sizeBytes
+	} else {
+		m.preparedBytes += sign * (sizeBytes + statement.sizeBytes)
+		if statement.holderCount.Add(sign) == max(sign, 0) {
+			sizeBytes += statement.sizeBytes
+		}
 	}
 	if err := s.engine.preparedMemory.Add(sign * sizeBytes); err != nil && m.preparedBytes > guaranteedBytes {
 		return err
@@ -96,6 +103,7 @@ func (s *Session) settleMemory() {
 		account.Clear()
 	}
 	m.largeStatements = nil
+	m.settleCount++
 	s.writeResources.EndStatements()
 	heldBytes := m.heldBytes + s.settings.GetSize() + t.replacedSettingsBytes + objectBytes*int64(len(t.savepoints))
 	if t.state != stateNone {

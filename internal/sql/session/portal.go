@@ -86,7 +86,7 @@ func (s *Session) addPortal(name string, portal *Portal) error {
 	if err := charge(portal.sizeBytes); err != nil {
 		return err
 	}
-	if statement := portal.prepared.statement; name != "" && statement.holderCount.Load() == 0 {
+	if statement := portal.prepared.statement; (name != "" || portal.prepared.source != nil) && statement.holderCount.Load() == 0 {
 		portal.sizeBytes += statement.sizeBytes
 	}
 	s.memory.heldBytes += portal.sizeBytes

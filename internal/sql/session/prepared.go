@@ -3,13 +3,13 @@ package session
 import (
 	"context"
 	"slices"
+	"strings"
 	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -24,12 +24,14 @@ type Prepared struct {
 	// Columns is nil if the statement returns no rows.
 	Columns []planner.Column
 
+	// statement is nil in a named statement that retains only its source. loadPrepared returns a copy that has both.
 	statement *statement
+	source    *preparedSource
 	// isDescribed is false for a statement of a simple query, which may return any columns.
 	isDescribed bool
 	// checkedPlan is the last plan that matched the description.
 	checkedPlan weak.Pointer[cachedPlan]
-	// charged is the first value of statement, whose memory the session holds.
+	// charged is the first value of statement, whose memory the session holds. It is nil if source is set.
 	charged *statement
 	// literals has the time zone and the time of the preparation. It is nil except for a described SELECT, INSERT, UPDATE or DELETE.
 	literals *expr.Environment
@@ -68,11 +70,11 @@ func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) error {
 			return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
 		}
 		s.publishStatement(statements[0])
-		return s.prepareStatement(ctx, name, statements[0])
+		return s.prepareStatement(ctx, name, statements[0], preparedSource{sql: sql})
 	})
 }
 
-func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement) error {
+func (s *Session) prepareStatement(ctx context.Context, name string, statement *statement, source preparedSource) error {
 	switch {
 	case s.transaction.state == stateFailed && !statement.isAllowedAfterFailure():
 		return errFailedTransaction
@@ -90,6 +92,10 @@ func (s *Session) prepareStatement(ctx context.Context, name string, statement *
 	}
 	if last := len(s.memory.largeStatements) - 1; name != "" && last >= 0 && statement.sizeBytes > maxSmallStatementBytes {
 		s.memory.largeStatements[last].Clear() // The prepared statement takes over the charge.
+	}
+	if name != "" && !s.canRetain(statement) {
+		source.sql, source.declaredTypes, source.lastParsed = strings.Clone(source.sql), statement.declaredTypes, weak.Make(statement)
+		prepared.statement, prepared.charged, prepared.source = nil, nil, new(source)
 	}
 	err := s.setPrepared(name, prepared)
 	if err != nil {
@@ -205,7 +211,7 @@ func hasSameResultType(first, second []planner.Column) bool {
 // errChangedResultType has the message and the routine by which drivers know to prepare the statement again.
 var errChangedResultType = sqlerror.New(sqlerror.FeatureNotSupported, "cached plan must not change result type").WithRoutine("RevalidateCachedQuery")
 
-// LookupPrepared returns the prepared statement called name.
+// LookupPrepared returns the description of the prepared statement called name.
 func (s *Session) LookupPrepared(name string) (*Prepared, error) {
 	if prepared := s.prepared[name]; prepared != nil {
 		return prepared, nil
@@ -253,17 +259,15 @@ func (x *execution) runPrepare(node *pg.PrepareStmt) (err error) {
 		}
 		declaredTypes[i] = declaredTypes[i].WithoutModifier()
 	}
-	inner := parser.Statement{Node: node.Query, Source: x.prepared.statement.Source}
 	x.writer.SavePrepared(node.Name)
-	statement := newStatement(inner, declaredTypes)
-	statement.sizeBytes = x.prepared.statement.sizeBytes
-	return x.session.prepareStatement(x.ctx, node.Name, statement)
+	outer := x.prepared.statement
+	return x.session.prepareStatement(x.ctx, node.Name, newInnerStatement(outer, node, declaredTypes), preparedSource{sql: outer.Text, isPrepareCommand: true})
 }
 
 // runExecute continues the execution as that of the named statement.
 func (x *execution) runExecute(node *pg.ExecuteStmt) (_ CommandTag, err error) {
 	if x.executed == nil {
-		if x.executed, err = x.session.LookupPrepared(node.Name); err != nil {
+		if x.executed, err = x.session.loadPrepared(x.ctx, node.Name); err != nil {
 			return CommandTag{}, err
 		}
 	}
