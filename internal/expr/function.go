@@ -53,8 +53,10 @@ type Function struct {
 	// key identifies a built-in function on the wire. It is empty for others.
 	key    string
 	kernel kernel
-	// isInPlace and countResultElements, which may be nil, refine the estimate of a call's memory.
+	// isInPlace, scansJSON, searchesArray and countResultElements, which may be nil, refine the estimate of a call's memory.
 	isInPlace           bool
+	scansJSON           bool
+	searchesArray       bool
 	countResultElements func(arguments []types.Datum) int
 }
 

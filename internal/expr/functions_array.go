@@ -57,7 +57,7 @@ func (r *registry) defineArrays() {
 			return getOptional(arguments[0].Elements(), int(position-1), types.Null), nil
 		}
 		return types.Null, nil
-	})
+	}, searchingArray)
 	r.define("subscript(anyarray, int8, int8) anyarray", func(_ *Call, arguments []datum) (datum, error) {
 		end := max(min(arguments[2].Int(), int64(arguments[0].ArrayLength())), 0)
 		return types.NewArray(arguments[0].Elements()[min(max(arguments[1].Int(), 1)-1, end):end]), nil
@@ -67,7 +67,7 @@ func (r *registry) defineArrays() {
 			return types.NewInt(int64(index + 1)), nil
 		}
 		return types.Null, nil
-	}, acceptingNull)
+	}, acceptingNull, searchingArray)
 	r.define("array_positions(anyarray, anyelement) _int4", listPositions, acceptingNull)
 	r.define("array_replace(anyarray, anyelement, anyelement) anyarray", replaceElements, acceptingNull)
 	r.define("array_remove(anyarray, anyelement) anyarray", func(call *Call, arguments []datum) (datum, error) {

@@ -43,11 +43,11 @@ func (r *registry) defineInternal() {
 	r.internal = r.defineHidden(func() {
 		r.define(forTypes("$_agg(anyarray) $", jsonTypes)+";"+RowsJSON+"(_json) json", aggregateJSONArray)
 		r.define(forTypes("$_object_agg(any, any) $", jsonTypes), aggregateJSONObject)
-		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements)
-		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys)
-		r.define(forTypes("$_each $_each_text($) _$", jsonTypes), splitJSONObject)
-		r.define(forTypes(MemberKey+" "+MemberText+"($) text;"+MemberValue+"($) $", jsonTypes), getJSONMemberPart)
-		r.define(forTypes("$_to_record $_to_recordset($) _$", jsonTypes), listJSONRecords)
+		r.define(forTypes("$_array_elements($) _$; $_array_elements_text($) _text", jsonTypes), listJSONElements, listingJSONMembers)
+		r.define(forTypes("$_object_keys($) _text", jsonTypes), listJSONKeys, listingJSONMembers)
+		r.define(forTypes("$_each $_each_text($) _$", jsonTypes), splitJSONObject, listingJSONMembers)
+		r.define(forTypes(MemberKey+" "+MemberText+"($) text;"+MemberValue+"($) $", jsonTypes), getJSONMemberPart, scanningJSON)
+		r.define(forTypes("$_to_record $_to_recordset($) _$", jsonTypes), listJSONRecords, listingJSONMembers)
 		r.define("regexp_matches(text, text, text?) _text", liftRegexp(listMatches, optionGlobalFlags))
 		r.define(HashFraction+"(bytea) float8", func(_ *Call, arguments []datum) (datum, error) {
 			return types.NewFloat(float64(xxhash.Sum64String(arguments[0].Text())>>11) / (1 << 53)), nil
@@ -57,9 +57,9 @@ func (r *registry) defineInternal() {
 		r.defineRegression()
 		r.define(nullIfConverted+"(anyelement, any) anyelement", nullifyIfConvertedEquals, acceptingNull)
 		r.define(ScalarSubquery+"(anyarray) anyelement", getOnlyElement)
-		r.define(RowJSON+"(any...) json", encodeRowJSON, acceptingNull)
+		r.define(RowJSON+"(any...) json", encodeRowJSON, acceptingNull, scanningJSON)
 		r.define(RowKey+"(any...) bytea", encodeRowKey, acceptingNull)
-		r.define("string_to_table(text, text, text?) _text", splitString, acceptingNull)
+		r.define("string_to_table(text, text, text?) _text", splitString, acceptingNull, splittingAtDelimiter)
 		r.define("regexp_split_to_table(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags))
 	})
 }

@@ -16,19 +16,19 @@ const jsonTypes = "json jsonb"
 
 func (r *registry) defineJSON() {
 	r.define(forTypes("->($, text) $; ->($, int4) $; #>($, _text) $; $_extract_path($, text, text...) $;"+
-		"->>($, text) text; ->>($, int4) text; #>>($, _text) text; $_extract_path_text($, text, text...) text", jsonTypes), extractJSON)
-	r.define(forTypes("$_typeof($) text", jsonTypes), liftString(getJSONType))
+		"->>($, text) text; ->>($, int4) text; #>>($, _text) text; $_extract_path_text($, text, text...) text", jsonTypes), extractJSON, scanningJSON)
+	r.define(forTypes("$_typeof($) text", jsonTypes), liftString(getJSONType), scanningJSON)
 	r.define(forTypes("$_array_length($) int4", jsonTypes), func(_ *Call, arguments []datum) (datum, error) {
 		if jsonType := getJSONType(arguments[0].Text()); jsonType != "array" {
 			return types.Null, sqlerror.New(sqlerror.InvalidParameterValue, "cannot get array length of a JSON %s", jsonType)
 		}
 		return types.NewInt(int64(countJSONMembers(arguments[0].Text()))), nil
-	})
+	}, scanningJSON)
 	r.define(forTypes("to_$(any) $", jsonTypes)+"; array_to_json(anyarray) json", func(call *Call, arguments []datum) (datum, error) {
 		return types.ParseText(call.Expr.Type, encodeJSON(call, call.Expr.Arguments[0].Type, arguments[0]), nil)
-	})
-	r.define(forTypes("$_build_array(any...) $", jsonTypes), buildJSONArray, acceptingNull)
-	r.define(forTypes("$_build_object(any...) $", jsonTypes), buildJSONObject, acceptingNull)
+	}, embeddingJSON)
+	r.define(forTypes("$_build_array(any...) $", jsonTypes), buildJSONArray, acceptingNull, embeddingJSON)
+	r.define(forTypes("$_build_object(any...) $", jsonTypes), buildJSONObject, acceptingNull, embeddingJSON)
 
 	contains := liftJSONPair(func(call *Call, document, pattern any) (datum, error) {
 		// Only at the top level does an array contain a scalar.

@@ -13,7 +13,7 @@ func (r *registry) defineRegexp() {
 	r.define("regexp_like(text, text, text?) bool", liftRegexp(matchPattern, optionFlags))
 	r.define("regexp_count(text, text) int4", liftRegexp(countMatches))
 	r.define("regexp_match(text, text, text?) _text", liftRegexp(findGroups, optionFlags))
-	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags), listingMatches)
+	r.define("regexp_split_to_array(text, text, text?) _text", liftRegexp(splitByPattern, optionFlags))
 	r.define("regexp_substr(text, text) text", liftRegexp(findSubstring))
 	r.define("regexp_instr(text, text) int4", liftRegexp(findPosition))
 	r.define("regexp_replace(text, text, text, text?) text", liftRegexp(replaceMatches, optionReplacement, optionGlobalFlags))
@@ -53,12 +53,26 @@ type regexpSearch struct {
 	text, replacement string
 	// isGlobal selects all matches instead of the first.
 	isGlobal bool
+	call     *Call
+	// unreservedBytes is the memory of the result that addElement has not reported yet.
+	unreservedBytes int64
+}
+
+// addElement appends to the elements of an array result, and charges the call for it.
+func (s *regexpSearch) addElement(elements *[]string, element string) error {
+	*elements = append(*elements, element)
+	if s.unreservedBytes += types.DecodedElementBytes + int64(len(element)); s.unreservedBytes < minWorkingBytes {
+		return nil
+	}
+	sizeBytes := s.unreservedBytes
+	s.unreservedBytes = 0
+	return s.call.reserve(sizeBytes)
 }
 
 // liftRegexp lifts a function of (text, pattern, options...).
 func liftRegexp(compute func(*regexpSearch) (datum, error), options ...regexpOption) implementation {
 	return func(call *Call, arguments []datum) (_ datum, err error) {
-		s := regexpSearch{monitor: (*regexpMonitor)(call.Environment), text: arguments[0].Text()}
+		s := regexpSearch{call: call, monitor: (*regexpMonitor)(call.Environment), text: arguments[0].Text()}
 		source, flags := arguments[1].Text(), ""
 		for i, argument := range arguments[2:] {
 			switch options[i] {
@@ -168,8 +182,7 @@ func findGroups(s *regexpSearch) (datum, error) {
 func listMatches(s *regexpSearch) (datum, error) {
 	var literals []string
 	err := s.visitMatches(func(spans []regex.Span) error {
-		literals = append(literals, types.FormatText(types.Text.Array(), s.listGroups(spans), nil))
-		return nil
+		return s.addElement(&literals, types.FormatText(types.Text.Array(), s.listGroups(spans), nil))
 	})
 	return newTextArray(literals), err
 }
@@ -181,7 +194,9 @@ func splitByPattern(s *regexpSearch) (datum, error) {
 	s.isGlobal = true
 	err := s.visitMatches(func(spans []regex.Span) error {
 		if match := spans[0]; match.Start < len(s.text) && match.End > end {
-			parts, end = append(parts, s.text[end:match.Start]), match.End
+			part := s.text[end:match.Start]
+			end = match.End
+			return s.addElement(&parts, part)
 		}
 		return nil
 	})

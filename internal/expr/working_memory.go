@@ -2,6 +2,7 @@ package expr
 
 import (
 	"strings"
+	"unsafe"
 
 	"tessel/internal/types"
 )
@@ -12,7 +13,7 @@ const (
 	// minLongNumericBytes replaces it for numbers, whose functions take superlinear time. The planner then leaves
 	// the call to the execution, which can be canceled.
 	minLongNumericBytes = 128
-	// A call is assumed to copy an array copiesPerCall times, and a text once.
+	// A call is assumed to copy an array or a JSON document copiesPerCall times, and a text once.
 	copiesPerCall = 2
 	// minWorkingBytes is the estimate below which a call reports no working memory.
 	minWorkingBytes = 4 << 20
@@ -76,12 +77,16 @@ func (c *Call) estimateWorkingMemory(arguments []types.Datum) (sizeBytes int64) 
 	for i, argument := range arguments {
 		text := argument.Text()
 		switch argumentType := e.Arguments[i].Type; {
+		case argumentType.IsArray && e.searchesArray():
+			sizeBytes += int64(unsafe.Sizeof(argument)) * int64(argument.ArrayLength())
 		case argumentType.IsArray:
 			sizeBytes += copiesPerCall*int64(len(text)) + types.DecodedElementBytes*int64(argument.ArrayLength())
-		case isJSON(argumentType):
-			sizeBytes += types.EstimateParseMemory(argumentType, text)
 		case e.Kind == KindCast:
 			sizeBytes += types.EstimateParseMemory(e.Type, text)
+		case isJSON(argumentType) && (e.Function == nil || !e.Function.scansJSON):
+			sizeBytes += types.EstimateParseMemory(types.JSONB, text)
+		case isJSON(argumentType):
+			sizeBytes += copiesPerCall * int64(len(text))
 		default:
 			sizeBytes += int64(len(text))
 		}
@@ -90,6 +95,26 @@ func (c *Call) estimateWorkingMemory(arguments []types.Datum) (sizeBytes int64) 
 		sizeBytes += types.DecodedElementBytes * int64(e.Function.countResultElements(arguments))
 	}
 	return sizeBytes
+}
+
+// searchesArray reports whether e only lists the elements of an array, to compare them or to return one.
+func (e *Expr) searchesArray() bool {
+	return e.Kind == KindAny || e.Kind == KindAll || e.Function != nil && e.Function.searchesArray
+}
+
+// searchingArray marks a function that builds nothing from the elements of its array.
+func searchingArray(function *Function) { function.searchesArray = true }
+
+// scanningJSON marks a function that reads its documents as text.
+func scanningJSON(function *Function) { function.scansJSON = true }
+
+// embeddingJSON marks a function that copies documents into its result, which decodes them only if it is jsonb.
+func embeddingJSON(function *Function) { function.scansJSON = function.Result == types.JSON }
+
+// listingJSONMembers marks a function that returns an element for each member at the top level of a document.
+func listingJSONMembers(function *Function) {
+	scanningJSON(function)
+	function.countResultElements = func(arguments []types.Datum) int { return countJSONMembers(arguments[0].Text()) }
 }
 
 // inPlace marks a function that neither copies nor decodes its arguments.
@@ -103,11 +128,6 @@ func splittingAtDelimiter(function *Function) {
 		}
 		return strings.Count(arguments[0].Text(), arguments[1].Text())
 	}
-}
-
-// listingMatches marks a function that lists the matches of a pattern in its first argument. Each character may be one.
-func listingMatches(function *Function) {
-	function.countResultElements = func(arguments []types.Datum) int { return len(arguments[0].Text()) }
 }
 
 // parsingTemplate marks a function whose second argument is a template. Each character may be an item of it.

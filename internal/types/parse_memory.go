@@ -1,10 +1,6 @@
 package types
 
-import (
-	"strings"
-
-	"tessel/internal/sqlerror"
-)
+import "tessel/internal/sqlerror"
 
 const (
 	// DecodedElementBytes estimates the peak memory for each element while an array or a JSON document is decoded or built.
@@ -46,9 +42,27 @@ func (m *parseMeter) addElement(sourceBytes, parsedBytes int) error {
 // EstimateParseMemory returns about the most bytes that parsing text as a value of type t takes.
 func EstimateParseMemory(t Type, text string) int64 {
 	sizeBytes := 2 * int64(len(text))
-	if t.IsArray || t.Kind == KindJSON || t.Kind == KindJSONB {
-		// An object is a map, which takes several elements' memory even for one member.
-		sizeBytes += DecodedElementBytes * int64(strings.Count(text, ",")+strings.Count(text, "[")+3*strings.Count(text, "{"))
+	if t.IsArray || t.Kind == KindJSONB {
+		sizeBytes += DecodedElementBytes * estimateElementCount(text)
 	}
 	return sizeBytes
+}
+
+// estimateElementCount counts the delimiters of an array or a JSON document that are outside its quoted strings.
+func estimateElementCount(text string) (count int64) {
+	isQuoted := false
+	for i := 0; i < len(text); i++ {
+		switch character := text[i]; {
+		case character == '\\':
+			i++
+		case character == '"':
+			isQuoted = !isQuoted
+		case isQuoted:
+		case character == ',' || character == '[':
+			count++
+		case character == '{':
+			count += 3 // An object is a map, which takes several elements' memory even for one member.
+		}
+	}
+	return count
 }
