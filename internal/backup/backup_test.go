@@ -25,3 +25,9 @@ func TestMemoryLimitBoundsConcurrentFiles(t *testing.T) {
 		}
 	})
 }
+
+func TestPanicOnAFileFailsOnlyTheJob(t *testing.T) {
+	job, manifest := Job{ReportProgress: func(string) {}}, &archive.Manifest{Parts: []archive.Part{{RowCount: 1}}}
+	err := job.visitFiles(t.Context(), manifest, "read", func(context.Context, archive.Part) error { panic("injected defect") })
+	require.ErrorContains(t, err, "panic: injected defect")
+}

@@ -7,4 +7,4 @@ Status: fixed
 - **Cause:** Only `/sys/fs/cgroup/memory.max` was read, which is the root group's.
 - **Fix:** `automemlimit` finds the lowest limit of the process's group and its ancestors. `tessel cluster start` uses it too.
 - **Cost:** One more dependency.
-- **Test:** None: the library reads `/proc/self`, so a test needs a writable control group. Its source was read; the fix was not run under a nested limit.
+- **Test:** `TestAvailableMemoryFollowsNestedControlGroups` in `internal/server`, on files that imitate version 2 control groups. It needs the privilege to change its root directory. The fix was not run under a real nested limit.
