@@ -1,0 +1,177 @@
+# Bugs
+
+Each file has the finder, the symptom, the cause, the fix, its cost and the test. Some bugs came with the fix of another, and were in no release.
+
+## Open
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [K10](K10.md) | Silent differences that the manual listed | partly fixed |
+| [K16](K16.md) | The console hides unavailable regions and killed gateways | open |
+| [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | open |
+| [K34](K34.md) | Recovery can take over 1.5 s | open |
+| [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
+| [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
+| [K135](K135.md) | The object ID of an index or check changes when an earlier one is dropped | open |
+| [K137](K137.md) | A large transaction can read a commit that conflicts with its writes | open |
+| [K138](K138.md) | A subquery or a join key runs before its guard | open |
+| [K139](K139.md) | All members of a commit group share an unknown outcome | open |
+| [K140](K140.md) | Values repeat after a setval inside another gateway's block | open |
+| [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
+| [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
+| [K167](K167.md) | Writers wait for a build whose transaction does anything else | open |
+| [K168](K168.md) | The build of a failed gateway leaves a definition that restricts writes | open |
+| [K169](K169.md) | A DROP hides an earlier REVOKE from an open cursor | open |
+| [K170](K170.md) | A query at REPEATABLE READ is denied after its table is dropped | open |
+| [K175](K175.md) | Sequence calls in VALUES and in unused subqueries | open |
+
+## Closed
+
+| Bug | Title | Status |
+| --- | --- | --- |
+| [K1](K1.md) | A commit overtakes a schema change | fixed |
+| [K2](K2.md) | A migration loses a concurrent write | fixed |
+| [K3](K3.md) | An old disk loses acknowledged writes after a wait of 10 s | fixed |
+| [K4](K4.md) | Diverged replicas answer differently, and a repair deletes the only copy | fixed |
+| [K5](K5.md) | A statement at READ COMMITTED misses an acknowledged write | fixed |
+| [K6](K6.md) | Views, checks and defaults are stored with another meaning | fixed |
+| [K7](K7.md) | Time zones differ from PostgreSQL | fixed |
+| [K8](K8.md) | Templates drop digits and signs | fixed |
+| [K9](K9.md) | Grouping sets, DISTINCT ON, subscripts and numbers differ from PostgreSQL | fixed |
+| [K11](K11.md) | A rerun does not restore currval | fixed |
+| [K12](K12.md) | A write conflict is reported as a duplicate key | fixed |
+| [K13](K13.md) | A portal sees writes made after its Bind | fixed |
+| [K14](K14.md) | A backup ignores tessel.read_timestamp | fixed |
+| [K15](K15.md) | A build that fails in COMMIT leaves the transaction committed | fixed |
+| [K17](K17.md) | The console drops errors, and its zoom slides | fixed |
+| [K18](K18.md) | One SELECT exhausts the memory of all stores | fixed |
+| [K19](K19.md) | Open cursors and clients that do not read exhaust a gateway | fixed |
+| [K20](K20.md) | Parsing, planning and write buffers are in no budget | fixed |
+| [K21](K21.md) | Work goes on after a cancellation or a timeout | fixed |
+| [K22](K22.md) | With 300 clients a join almost never finishes | fixed |
+| [K23](K23.md) | A nested control group's memory limit is missed | fixed |
+| [K24](K24.md) | A large update never commits beside small ones | fixed |
+| [K25](K25.md) | A forgotten transaction holds back garbage collection for ever, and empty segments pile up | fixed |
+| [K26](K26.md) | A query waits until the partition of a zone ends | fixed |
+| [K28](K28.md) | Nested EXISTS and LATERAL are slow on small tables | disproved as a hang; the plan is still slow |
+| [K29](K29.md) | An open cursor survives REVOKE | fixed |
+| [K30](K30.md) | The expiry alert ignores the authority, and SASLprep differs from libpq's | fixed |
+| [K31](K31.md) | Writers wait for the whole clean-up of a large crashed transaction | fixed |
+| [K32](K32.md) | Writers of an unavailable region delay the rest of their commit group | fixed |
+| [K33](K33.md) | A partial partition stalls clients for over 1.5 s | fixed |
+| [K36](K36.md) | On starved cores, a live writer's locks expire | fixed |
+| [K37](K37.md) | One broken S3 download fails a restore, and an endpoint loses its region | fixed |
+| [K38](K38.md) | asyncpg's default pool fails | fixed |
+| [K39](K39.md) | The test of a waiting meta group fails | not reproduced on this code |
+| [K40](K40.md) | `TestFailover` fails in some seeds | not in this code |
+| [K41](K41.md) | Tests were changed after they failed, without a check | checked |
+| [K42](K42.md) | Checks of unreleased work were not made | checked |
+| [K43](K43.md) | A damaged manifest or a missing write-ahead log goes unnoticed | fixed |
+| [K44](K44.md) | A rerun keeps a setting that the first attempt computed | fixed |
+| [K45](K45.md) | A rerun does something else than the client was told | fixed |
+| [K46](K46.md) | A reused region ID deletes rows | fixed |
+| [K47](K47.md) | An old meta disk goes unnoticed | fixed |
+| [K48](K48.md) | Nodes accept the messages of another cluster | fixed |
+| [K49](K49.md) | Nested rollbacks make a commit ignore schema changes | fixed |
+| [K50](K50.md) | A failed build takes other connections' writes with it | fixed |
+| [K51](K51.md) | An insert overwrites rows through the hidden key | fixed |
+| [K52](K52.md) | Input is silently stored as another value | fixed |
+| [K53](K53.md) | Variances beside DISTINCT, and aggregates of volatile inputs | fixed |
+| [K54](K54.md) | ORDER BY is lost beside a correlated subquery | fixed |
+| [K55](K55.md) | IN compares a real column as double precision | fixed |
+| [K56](K56.md) | Existence checks ignore the snapshot | fixed |
+| [K57](K57.md) | Deferred checks change results | fixed |
+| [K58](K58.md) | ROLLBACK TO keeps a past snapshot | fixed |
+| [K59](K59.md) | A unique index keeps the entry of a deleted row | fixed |
+| [K60](K60.md) | A constraint becomes valid without validation | fixed |
+| [K61](K61.md) | ALTER TABLE removes another object than in PostgreSQL | fixed |
+| [K62](K62.md) | Sequence calls are reordered or skipped | fixed |
+| [K63](K63.md) | set_config with NULL keeps the old value | fixed |
+| [K64](K64.md) | A literal in a view or check is stored as the previous day | fixed |
+| [K65](K65.md) | A transaction's increments are applied in another order | fixed |
+| [K66](K66.md) | nullif and window arguments differ from PostgreSQL | fixed |
+| [K67](K67.md) | 23505 names an index that is not unique | fixed |
+| [K68](K68.md) | Errors and EXPLAIN ANALYZE show values that a role may not read | fixed |
+| [K69](K69.md) | A statement evades the depth limit and ends the gateway | fixed |
+| [K70](K70.md) | A wide default exhausts a store in a segment build, also after each restart | fixed |
+| [K71](K71.md) | Any role exhausts the gateway's memory with custom settings | fixed |
+| [K72](K72.md) | Planning, regclass and jsonb functions ignore a cancellation | fixed |
+| [K73](K73.md) | A statement outlives its client behind pipelined input | fixed |
+| [K74](K74.md) | A writer of an unavailable region blocks reads of its other rows | fixed |
+| [K75](K75.md) | A change of the meta group stops the cluster | fixed |
+| [K76](K76.md) | Regions keep two replicas in one zone | fixed |
+| [K77](K77.md) | Decommissioning a lost store empties its replacement | fixed |
+| [K78](K78.md) | `/ready` and a drain succeed too early, and a slow store blocks merges | fixed |
+| [K79](K79.md) | Two gateways with one address evict each other | fixed |
+| [K80](K80.md) | Abandoned locks outlive 5 s | fixed |
+| [K81](K81.md) | Without a meta leader, statements fail after 30 s | fixed |
+| [K82](K82.md) | A meta failover makes one `merge_region` merge twice | fixed |
+| [K83](K83.md) | A small sequence is exhausted early | fixed |
+| [K84](K84.md) | Emptied regions report sizes too large to merge | fixed |
+| [K85](K85.md) | Queries within the limits fail at the transport's 256 MiB | fixed |
+| [K86](K86.md) | Valid queries fail | fixed |
+| [K87](K87.md) | Drivers never prepare an outdated statement again | fixed |
+| [K88](K88.md) | A pipeline commits a constraint before it fails | fixed |
+| [K89](K89.md) | The idle-transaction timeout ends a running COPY | fixed |
+| [K90](K90.md) | Column numbers count the hidden key | fixed |
+| [K91](K91.md) | A damaged backup manifest is reported as another release's format | fixed |
+| [K92](K92.md) | A read just inside the retention window loses its snapshot | fixed |
+| [K93](K93.md) | ON CONFLICT skips a row beside an index build | fixed |
+| [K94](K94.md) | A row that an increment grew makes a backup unrestorable | fixed |
+| [K95](K95.md) | Two backups to one location both succeed | fixed |
+| [K96](K96.md) | Stored regclass values name other tables after a restore | fixed |
+| [K97](K97.md) | A backup with over 131,072 relations is unreadable | fixed |
+| [K98](K98.md) | A backup under several new directories is lost in a power loss | fixed |
+| [K99](K99.md) | A store without a staged snapshot file answers without its rows | fixed |
+| [K100](K100.md) | verify --repair deletes the only complete replica | fixed |
+| [K101](K101.md) | Leadership alternates between two stores that cannot reach the oracle | fixed |
+| [K102](K102.md) | A deposed leader answers an existence probe | fixed |
+| [K103](K103.md) | An increment exceeds the digits of numeric | fixed |
+| [K104](K104.md) | Exchange recovery may duplicate rows after a choice among equal values | fixed |
+| [K105](K105.md) | A read at a timestamptz misses earlier commits | fixed |
+| [K106](K106.md) | A slow transaction starves on a hot row | fixed |
+| [K107](K107.md) | tessel.locks fails when one region has very many locks | fixed |
+| [K108](K108.md) | A parameter is stored in a default or a check | fixed |
+| [K109](K109.md) | A fatal error hides a commit | fixed |
+| [K110](K110.md) | FOR UPDATE does not cover the rows that OFFSET skips | fixed |
+| [K111](K111.md) | Privilege functions ignore a revocation at an old snapshot | fixed |
+| [K112](K112.md) | Equal aggregates of volatile calls share one result | fixed |
+| [K113](K113.md) | The transaction modes can change after a savepoint | fixed |
+| [K114](K114.md) | An interrupted restore reports a failure although it is visible | fixed |
+| [K115](K115.md) | A restore exhausts the memory of a small gateway | fixed |
+| [K116](K116.md) | A rotation of the password locks out the commands of a local cluster | fixed |
+| [K117](K117.md) | A scan's segment build fills the disk and stops writes | fixed |
+| [K118](K118.md) | A store on an old disk skips a voter whose address another store took | fixed |
+| [K119](K119.md) | A sealed copy counts as a proof beside an old meta disk | fixed |
+| [K120](K120.md) | A crash during a start destroys the proof of the disk | fixed |
+| [K121](K121.md) | Queries on `char(n)` that 0.1.0 answered are refused | fixed |
+| [K122](K122.md) | A view from 0.1.0 blocks schema changes, or CASCADE drops it | fixed |
+| [K123](K123.md) | Regular expressions that 0.1.0 accepted are refused | fixed |
+| [K124](K124.md) | A regular expression exhausts memory, takes quadratic time or ignores the timeout | fixed |
+| [K125](K125.md) | A backup with a `regclass` column cannot be restored | fixed |
+| [K126](K126.md) | The return of an abandoned store deletes later writes | fixed |
+| [K127](K127.md) | A rollback to 0.1.0 erases a quarantine | fixed |
+| [K129](K129.md) | A quarantined replica counts as healthy | fixed |
+| [K130](K130.md) | A new node joins a foreign cluster | fixed |
+| [K131](K131.md) | One stalled S3 download fails a restore | fixed |
+| [K132](K132.md) | A large INSERT with a smallserial is slow | fixed |
+| [K133](K133.md) | The catalogs report defaults in the client's spelling | fixed |
+| [K134](K134.md) | A fence between stores outlasts the outage if one is cut off from meta | fixed |
+| [K136](K136.md) | A statement misses its own set_config | fixed |
+| [K141](K141.md) | A migration by primary key loses a write | fixed |
+| [K142](K142.md) | An upsert returns half of another commit | fixed |
+| [K143](K143.md) | A later statement conflicts with rows that its snapshot has | fixed |
+| [K144](K144.md) | ROLLBACK TO does not recover after a failed rerun | fixed |
+| [K145](K145.md) | A rerun is refused after an unrelated schema change | fixed |
+| [K146](K146.md) | A cursor is denied after its table is dropped | fixed |
+| [K148](K148.md) | A failed schema change disables the catalog cache | fixed |
+| [K150](K150.md) | Frequent meta failovers prevent all repair | fixed |
+| [K151](K151.md) | A clock jump fails snapshots within the retention | fixed |
+| [K152](K152.md) | Each query checks all writes of its transaction again | fixed |
+| [K153](K153.md) | Unchecked command tags before a refused COMMIT AND CHAIN | fixed |
+| [K154](K154.md) | psycopg 3 hangs on some responses over TLS | fixed |
+| [K162](K162.md) | An IN subquery that guards a later condition takes quadratic time | fixed |
+| [K163](K163.md) | New replicas of a restarted store wait for a voter that had already reported | fixed |
+| [K164](K164.md) | A guard moves above a join | fixed |
+| [K165](K165.md) | A filter with a cast is not pushed below a join | fixed |
+| [K173](K173.md) | Two quadratic loops of the planner ignore the timeout | fixed |
