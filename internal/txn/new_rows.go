@@ -91,7 +91,8 @@ func (t *Transaction) requestRowsAt(ctx context.Context, rows []mvcc.Patch, read
 // skipNewRows follows a commit that has failed with conflict. If all its conflicts are exceptions, it
 // returns an attempt with a start_ts above them, which can commit the same mutations. Otherwise it fails.
 func (t *Transaction) skipNewRows(ctx context.Context, conflict *ConflictError, mutations []mvcc.Mutation) (attempt, error) {
-	if conflict.status != mvcc.StatusWriteConflict ||
+	// The insert of a new row may have committed and still have its lock.
+	if (conflict.status != mvcc.StatusWriteConflict && conflict.status != mvcc.StatusLocked) ||
 		!slices.ContainsFunc(t.laterWrites, func(write laterWrite) bool { return slices.Equal(write.key, conflict.Key) }) {
 		return attempt{}, conflict
 	}
