@@ -40,6 +40,8 @@ type Engine struct {
 	statements statementCache
 	// preparedMemory has each statement that at least one session has prepared under a name.
 	preparedMemory admission.MemoryAccount
+	// cursorMemory has the large batches of all cursors. As one account, they cannot take the reserve for small ones.
+	cursorMemory admission.MemoryAccount
 	// parserPermits bounds the large texts that are being parsed, on the goroutines of parsers.
 	parserPermits syncutil.Semaphore
 	parsers       sync.WaitGroup
@@ -61,6 +63,7 @@ func NewEngine(config Config) *Engine {
 		config:         config,
 		statements:     statementCache{generationBytes: min(config.Memory.GetLimit()/cacheGenerationsPerPool, maxCacheGenerationBytes)},
 		preparedMemory: admission.MemoryAccount{Pool: config.Memory},
+		cursorMemory:   admission.MemoryAccount{Pool: config.Memory},
 		parserPermits:  syncutil.NewSemaphore(exec.GetMaxWorkerCount()),
 		implicitCommit: activity.NewStatement("COMMIT"),
 		registry:       system.NewRegistry(),

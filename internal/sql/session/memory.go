@@ -14,8 +14,6 @@ import (
 const (
 	// objectBytes estimates a prepared statement, a portal, a savepoint or a logged statement apart from its text and parameters.
 	objectBytes = 256
-	// cursorBytes estimates the goroutines and batches of a suspended query.
-	cursorBytes = 512 << 10
 	// minChargedParameterBytes is the size from which a parameter is charged before it is decoded.
 	minChargedParameterBytes = 1 << 10
 	// A session gets guaranteedBytes for its requests, and for its prepared statements, even from a full pool. It could

@@ -49,8 +49,10 @@ type Portal struct {
 type cursor struct {
 	columns  []planner.Column
 	buffered []*vector.Batch
-	// memory has cursorBytes, and the rows that bufferRows has kept.
+	// memory has the rows that bufferRows has kept.
 	memory admission.MemoryAccount
+	// hasLargeBatches is set by chargeBatches.
+	hasLargeBatches bool
 	// query is nil if the statement has run to completion, with the result tag.
 	query       *exec.Cursor
 	cancelQuery context.CancelCauseFunc
@@ -107,7 +109,7 @@ func (s *Session) LookupPortal(name string) (*Portal, error) {
 func (s *Session) ClosePortal(name string) {
 	if portal := s.portals[name]; portal != nil {
 		if portal.cursor.closeQuery(); portal.cursor != nil {
-			portal.cursor.memory.Clear()
+			s.releaseCursor(portal.cursor)
 		}
 		s.memory.heldBytes -= portal.sizeBytes
 		delete(s.portals, name)
@@ -155,7 +157,7 @@ func (c *cursor) bufferRows(batch *vector.Batch, memoryLimit int64) error {
 	if err := c.memory.Add(batch.MemorySize()); err != nil {
 		return err
 	}
-	if c.memory.GetUsed()-cursorBytes > memoryLimit {
+	if c.memory.GetUsed() > memoryLimit {
 		return sqlerror.New(sqlerror.OutOfMemory, "the result of a suspended statement exceeds tessel.query_memory_limit of %d bytes", memoryLimit)
 	}
 	c.buffered = append(c.buffered, batch.Clone())
@@ -179,6 +181,11 @@ func (c *cursor) fetch(ctx context.Context, rowLimit int64, emit func(*vector.Ba
 			if batch == nil {
 				c.closeQuery()
 				break
+			}
+			if batch.RowCount > maxSmallBatchRowCount {
+				if err := c.chargeBatches(); err != nil {
+					return 0, err
+				}
 			}
 			c.buffered = append(c.buffered, batch)
 		}
@@ -245,7 +252,8 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
 	x.session.transaction.forbidRerun()
 	x.cursor, opened.source, opened.memory.Pool = opened, x, x.session.engine.config.Memory
-	if err := opened.memory.Resize(cursorBytes); err != nil {
+	x.session.memory.heldBytes += cursorBytes
+	if err := x.session.memory.addRetained(cursorBytes); err != nil {
 		return err
 	}
 	opened.tag, err = run()

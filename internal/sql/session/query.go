@@ -89,6 +89,9 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
 		suspended.environment.Session, suspended.isSuspendable, x.cursor.source = &suspended, true, &suspended
 		x.cursor.query = exec.Open(suspended.ctx, planned.Query, suspended.newOptions(planned, nil))
+		if generatesRows(planned.Query) {
+			return tag, x.cursor.chargeBatches()
+		}
 		return tag, nil
 	}
 	lockedTables := make([]*catalog.Relation, len(planned.Locks))
