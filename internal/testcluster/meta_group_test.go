@@ -107,6 +107,8 @@ func TestNewMetaGroupRefusesTwoAddressesOfOneNode(t *testing.T) {
 				if redirected, err := cluster.Network.Host("meta-1").Dial(context.Background(), "meta-2:7000"); err == nil {
 					return redirected
 				}
+				// meta-2 does not listen yet. An open connection to alias would keep meta-1 from dialing again.
+				_ = conn.Close()
 			}
 			return conn
 		}})
