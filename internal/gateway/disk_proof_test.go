@@ -99,3 +99,20 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 		require.Equal(t, "101", f.first.run("SELECT sum(id) FROM events"), "the moved region has lost a row")
 	})
 }
+
+func TestEmptyNodeWithNameOfStoppedStoreLosesNoRows(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K176", "the region has lost acknowledged rows") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{})
+		f.loseRowsOnOldDisk()
+		for _, disk := range []*vfs.MemFS{nil, f.CopyDisk("store-2")} {
+			f.ReplaceDisk("store-2", disk)
+			// The cluster may refuse a node, as long as it keeps the rows.
+			f.RestartExpectingFailure("store-2")
+			time.Sleep(15 * time.Second)
+		}
+		require.Equal(t, "202", f.first.run("SELECT sum(id) FROM events"), "the region has lost acknowledged rows")
+	})
+}

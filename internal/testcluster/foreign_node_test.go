@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
+	"tessel/internal/knownbug"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
 )
@@ -138,5 +139,26 @@ func TestNewNodesJoinClusterOfMostMetaNodes(t *testing.T) {
 		cluster.Network.Heal()
 		cluster.WaitUntil("the new store has joined", func() bool { return getState(t, cluster, "store-4") == "active" })
 		require.NoError(t, cluster.Connect("gateway-1").Ping(t.Context()))
+	})
+}
+
+func TestEmptyMetaNodeJoinsClusterOfMostMetaNodes(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K177", "meta-5 failed: .*belongs to cluster") {
+		return
+	}
+	runCluster(t, testcluster.Options{MetaCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
+		metaDisk, _ := createForeignDisks(t)
+		oldNodeIDs := findNodeIDs(t, cluster, "meta-5")
+		cluster.ReplaceDisk("meta-5", nil)
+		cluster.ReplaceDisk("meta-1", metaDisk)
+		cluster.EditConfig("meta-1", func(config *server.Config) { config.Join = testcluster.ListMetaAddresses(1) })
+		cluster.Restart("meta-1")
+		time.Sleep(3 * time.Second)
+		cluster.Network.Partition([]string{"meta-5"}, []string{"meta-2", "meta-3", "meta-4"})
+		cluster.Restart("meta-5")
+		time.Sleep(3 * time.Second)
+		cluster.Network.Heal()
+		time.Sleep(15 * time.Second)
+		require.NotSubset(t, oldNodeIDs, findNodeIDs(t, cluster, "meta-5"), "the empty meta node has not joined")
 	})
 }
