@@ -9,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -165,9 +164,6 @@ func TestBackupSavesTheStateAtTheReadTimestamp(t *testing.T) {
 }
 
 func TestLargeTransactionNeverReadsTwoRowsWithOneUniqueValue(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K137", "the query returned both rows") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, credit int)")
 		f.first.run("BEGIN; INSERT INTO users SELECT -i FROM generate_series(1, 2000) i; INSERT INTO users VALUES (1, 'eve')")

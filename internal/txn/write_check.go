@@ -12,13 +12,8 @@ import (
 // Buffered writes take no locks, so a snapshot that AdvanceSnapshot has moved may have a commit on one of their keys. The
 // transaction then cannot commit, and a query that merged both would show a part of that commit, or two rows with one unique value.
 
-const (
-	// checkChunkKeyCount bounds the keys of one request.
-	checkChunkKeyCount = 16 << 10
-	// A query checks all writes of its tables if there are at most minCheckedWriteCount, or checkedWritesPerRead for each one that it
-	// reads. Otherwise it checks those that it reads, so that the cost of a long transaction is not quadratic.
-	minCheckedWriteCount, checkedWritesPerRead = 1024, 16
-)
+// checkChunkKeyCount bounds the keys of one request.
+const checkChunkKeyCount = 16 << 10
 
 // writeCheck finds the conflicts between the writes of a transaction or frozen view and its snapshot. A nil one finds none.
 type writeCheck struct {
@@ -47,7 +42,7 @@ func (c *writeCheck) checkMutations(ctx context.Context, mutations []mvcc.Mutati
 	if c == nil || c.isComplete.Load() {
 		return nil
 	}
-	all, isComplete := c.view.listUsedWrites(max(minCheckedWriteCount, checkedWritesPerRead*len(mutations)))
+	all, isComplete := c.view.listUsedWrites()
 	if isComplete {
 		mutations = all
 	}
@@ -68,8 +63,8 @@ func (t *Transaction) SetUsedTables(storageIDs []keys.TableID) {
 	t.usedStorageIDs = storageIDs
 }
 
-// listUsedWrites returns the mutations of the tables of SetUsedTables, unless it has named none or they exceed maxCount.
-func (t *Transaction) listUsedWrites(maxCount int) (mutations []mvcc.Mutation, isComplete bool) {
+// listUsedWrites returns the mutations of the tables of SetUsedTables, unless it has named none.
+func (t *Transaction) listUsedWrites() (mutations []mvcc.Mutation, isComplete bool) {
 	for i := 0; i < len(t.usedStorageIDs) && t.HasWrites(); i++ {
 		span := keys.TableSpan(t.usedStorageIDs[i])
 		t.buffer.mutations.Ascend(mvcc.Mutation{Key: span.Start}, func(mutation mvcc.Mutation) bool {
@@ -77,10 +72,10 @@ func (t *Transaction) listUsedWrites(maxCount int) (mutations []mvcc.Mutation, i
 				return false
 			}
 			mutations = append(mutations, mutation)
-			return len(mutations) <= maxCount
+			return true
 		})
 	}
-	return mutations, len(t.usedStorageIDs) > 0 && len(mutations) <= maxCount
+	return mutations, len(t.usedStorageIDs) > 0
 }
 
 // CheckKey is the check of Get, for a caller that has the value of key from Peek.
