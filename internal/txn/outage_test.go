@@ -156,3 +156,28 @@ func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 		}
 	})
 }
+
+func TestCanceledCommitDoesNotBlockReadsOfAvailableRegions(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K178", "context deadline exceeded") {
+		return
+	}
+	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
+		plan := planOutage(f, true)
+		f.Commit(f.BeginPut(f.Transactions, 1, plan.availableRow))
+		payment := beginPayment(f, plan, 0, false)
+		for _, name := range plan.storeNames {
+			f.Crash(name)
+		}
+		ctx, cancel := context.WithCancel(f.T.Context())
+		defer time.AfterFunc(2*time.Second, cancel).Stop()
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		writer.Go(func() {
+			_, err := payment.Commit(ctx, nil)
+			assert.ErrorIs(f.T, err, context.Canceled)
+		})
+		time.Sleep(100 * time.Millisecond)
+		// The timeout covers the documented 2.5 s and the delay until the reader checks the lock again.
+		assertRowIsRead(f, plan.availableRow, 1, 2800*time.Millisecond, false)
+	})
+}
