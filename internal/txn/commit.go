@@ -161,7 +161,7 @@ func (c *committer) run(ctx context.Context, beforeCommit BeforeCommit) (protoco
 	oracleCommitTS, err := c.prepare(ctx, beforeCommit)
 	if err != nil {
 		// No commit was sent, so the locks can be rolled back even if the primary's region does not answer.
-		if _, isStall := errors.AsType[*stallError](err); isStall {
+		if _, isStall := errors.AsType[*stallError](err); isStall || ctx.Err() != nil {
 			c.client.goroutines.Go(func() { _, _ = c.rollBack(ctx) })
 		} else {
 			_, _ = c.rollBack(ctx)

@@ -158,9 +158,7 @@ func TestGroupMembersOnAvailableRegionsKnowTheirOutcome(t *testing.T) {
 }
 
 func TestCanceledCommitDoesNotBlockReadsOfAvailableRegions(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K178", "context deadline exceeded") {
-		return
-	}
+	t.Parallel()
 	txntest.Run(t, testcluster.Options{StoreCount: outageStoreCount}, func(f *txntest.Fixture) {
 		plan := planOutage(f, true)
 		f.Commit(f.BeginPut(f.Transactions, 1, plan.availableRow))
