@@ -18,7 +18,7 @@ type BoundedAccount struct {
 
 // NewBoundedAccount returns an account whose limit is maxBytes, or less in a small pool.
 func (p *MemoryPool) NewBoundedAccount(maxBytes int64) *BoundedAccount {
-	return &BoundedAccount{account: MemoryAccount{Pool: p, keepsAdmission: true}, demand: p.NewAdmission(min(maxBytes, p.limit/boundedAccountDivisor), time.Now())}
+	return &BoundedAccount{account: MemoryAccount{Pool: p}, demand: p.NewAdmission(min(maxBytes, p.limit/boundedAccountDivisor), time.Now())}
 }
 
 // GetLimit returns the size in bytes at which the caller should stop adding.

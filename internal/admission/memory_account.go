@@ -25,8 +25,6 @@ type MemoryAccount struct {
 	charged, reserved atomic.Int64
 	mutex             sync.Mutex
 	admittedShare     int64
-	// keepsAdmission exempts the account from revocation.
-	keepsAdmission bool
 }
 
 // Add records growth, which may be negative, even if it returns an error. Only positive growth fails, with SQLSTATE 53200.
@@ -70,7 +68,7 @@ func (a *MemoryAccount) getTarget() int64 {
 	return max(a.used.Load()&^(chargeStep-1), a.reserved.Load())
 }
 
-// Reserve waits until the pool has room for demand, and then guarantees the account that size, unless it is an admission that is revoked.
+// Reserve waits until the pool has room for demand, and then guarantees the account that size.
 // It returns the cause of ctx, or SQLSTATE 53200 if the wait cannot end or has stalled.
 func (a *MemoryAccount) Reserve(ctx context.Context, demand Demand) error {
 	if a.Pool == nil {
@@ -106,9 +104,6 @@ func (a *MemoryAccount) EndReservation() {
 func (a *MemoryAccount) replaceReservation(demand Demand) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !a.keepsAdmission && (demand.IsAdmission || a.admittedShare > 0) {
-		a.Pool.setRevocable(a, demand.IsAdmission)
-	}
 	a.reserved.Store(demand.SizeBytes)
 	held := a.charged.Load() + demand.SizeBytes
 	a.charged.Store(min(held, a.getTarget()))

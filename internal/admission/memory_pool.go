@@ -52,9 +52,6 @@ type MemoryPool struct {
 	// waiters is sorted by startTime. waiterCount is its length.
 	waiters       []*memoryWaiter
 	lastGrantTime time.Time
-	// revocable has the accounts whose admissions a waiter may end, oldest first.
-	revocable          []*MemoryAccount
-	lastRevocationTime time.Time
 }
 
 // Demand is a request for memory that may wait.
@@ -222,7 +219,7 @@ func (p *MemoryPool) acquire(ctx context.Context, demand Demand) error {
 	if waiter == nil {
 		return nil
 	}
-	startTime, timer := time.Now(), time.NewTimer(p.getRevocationInterval())
+	timer := time.NewTimer(p.stallTimeout)
 	defer timer.Stop()
 	for {
 		select {
@@ -235,9 +232,8 @@ func (p *MemoryPool) acquire(ctx context.Context, demand Demand) error {
 			return nil
 		case <-timer.C:
 		}
-		p.revokeOldestAdmission()
-		if remaining := p.stallTimeout - min(p.measureStall(), time.Since(startTime)); remaining > 0 {
-			timer.Reset(min(remaining, p.getRevocationInterval()))
+		if remaining := p.stallTimeout - p.measureStall(); remaining > 0 {
+			timer.Reset(remaining)
 		} else if p.withdraw(waiter) {
 			return p.newRefusal(demand.SizeBytes)
 		}

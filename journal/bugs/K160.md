@@ -1,10 +1,11 @@
-# K160: Waiting COPY streams hold all admissions
+# K160: Waiting COPY streams delay other large statements
 
-Status: fixed
+Status: open
 
-- **Found by:** independent testing of queries, before the fix of K22 was released
-- **Symptom:** Beside six `COPY` streams that waited for their clients, each statement above 2 MiB waited 5 s in a nearly empty pool.
-- **Cause:** An admission reserved up to 32 MiB until its statement ended or returned a row, however long that took and however little it used.
-- **Fix:** While less than half of the pool is really in use, waiters revoke the oldest admission, one in each twentieth of the stall timeout (250 ms on a gateway, 3 s on a store). Its holder stays charged for what it uses. Index builds and `ANALYZE` keep theirs, because they size their work by it. Ending the admission at each read from the client was rejected: it exempts fast streams from queueing, and misses long queries.
-- **Cost:** A statement whose admission was revoked can get 53200 within the size that it had reserved. Speed was not measured.
-- **Test:** `TestWaitingCopyStreamsDoNotStallOtherStatements` in `internal/gateway`, and `TestWaiterRevokesAnAdmissionOnlyWhileThePoolHasRoom` in `internal/admission`
+- **Found by:** independent testing of queries
+- **Symptom:** Six `COPY` streams that waited for their clients delayed every statement above 2 MiB by 5 s, on a gateway of 660 MiB. 0.1.0 had no admissions.
+- **Cause:** A statement keeps its admission to the memory pool until it ends.
+- **Fix:** None. Only accounts that have stopped growing should lose their admissions.
+- **Failed attempts:** `dbb9023` revoked the oldest admission while the pool had room. One or two of 48 concurrent streams then failed with 53200, which is worse than a delay, so it was reverted.
+- **Cost:** None.
+- **Test:** `TestWaitingCopyStreamsDoNotStallOtherStatements` in `internal/gateway`, an expected failure

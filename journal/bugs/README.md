@@ -7,23 +7,28 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | Bug | Title | Status |
 | --- | --- | --- |
 | [K10](K10.md) | Silent differences that the manual listed | partly fixed |
-| [K16](K16.md) | The console hides unavailable regions and killed gateways | open |
 | [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | open |
 | [K34](K34.md) | Recovery can take over 1.5 s | open |
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
-| [K135](K135.md) | The object ID of an index or check changes when an earlier one is dropped | open |
-| [K137](K137.md) | A large transaction can read a commit that conflicts with its writes | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | open |
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
 | [K140](K140.md) | Values repeat after a setval inside another gateway's block | open |
 | [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
+| [K155](K155.md) | Old disks from before a move supersede the current replicas | open |
+| [K160](K160.md) | Waiting COPY streams delay other large statements | open |
 | [K167](K167.md) | Writers wait for a build whose transaction does anything else | open |
 | [K168](K168.md) | The build of a failed gateway leaves a definition that restricts writes | open |
-| [K169](K169.md) | A DROP hides an earlier REVOKE from an open cursor | open |
-| [K170](K170.md) | A query at REPEATABLE READ is denied after its table is dropped | open |
 | [K175](K175.md) | Sequence calls in VALUES and in unused subqueries | open |
+| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | open |
+| [K177](K177.md) | An empty meta node joins the first cluster that answers | open |
+| [K179](K179.md) | A clock jump refuses a read timestamp within the retention | open |
+| [K180](K180.md) | An unrelated deletion fails the update of a new row | open |
+| [K181](K181.md) | An update is lost if its row changes its key in several commits | open |
+| [K182](K182.md) | A filter fails on rows that its guard on another table excludes | open |
+| [K183](K183.md) | A stale transaction is denied after its table is dropped | open |
+| [K184](K184.md) | Each move of a region restarts the expiry of an abandoned lock | open |
 
 ## Closed
 
@@ -43,6 +48,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K13](K13.md) | A portal sees writes made after its Bind | fixed |
 | [K14](K14.md) | A backup ignores tessel.read_timestamp | fixed |
 | [K15](K15.md) | A build that fails in COMMIT leaves the transaction committed | fixed |
+| [K16](K16.md) | The console hides unavailable regions and killed gateways | fixed |
 | [K17](K17.md) | The console drops errors, and its zoom slides | fixed |
 | [K18](K18.md) | One SELECT exhausts the memory of all stores | fixed |
 | [K19](K19.md) | Open cursors and clients that do not read exhaust a gateway | fixed |
@@ -157,7 +163,9 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K132](K132.md) | A large INSERT with a smallserial is slow | fixed |
 | [K133](K133.md) | The catalogs report defaults in the client's spelling | fixed |
 | [K134](K134.md) | A fence between stores outlasts the outage if one is cut off from meta | fixed |
+| [K135](K135.md) | The object ID of an index or check changes when an earlier one is dropped | fixed |
 | [K136](K136.md) | A statement misses its own set_config | fixed |
+| [K137](K137.md) | A large transaction can read a commit that conflicts with its writes | fixed |
 | [K141](K141.md) | A migration by primary key loses a write | fixed |
 | [K142](K142.md) | An upsert returns half of another commit | fixed |
 | [K143](K143.md) | A later statement conflicts with rows that its snapshot has | fixed |
@@ -170,8 +178,20 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K152](K152.md) | Each query checks all writes of its transaction again | fixed |
 | [K153](K153.md) | Unchecked command tags before a refused COMMIT AND CHAIN | fixed |
 | [K154](K154.md) | psycopg 3 hangs on some responses over TLS | fixed |
+| [K156](K156.md) | A meta group of three gains a fourth voter and cannot restart | fixed |
+| [K157](K157.md) | Machine names that repeat across zones put two replicas in one zone | fixed |
+| [K158](K158.md) | `/ready` waits for a whole rebalance | fixed |
+| [K159](K159.md) | A driver's statement cache fills the memory pool | fixed |
+| [K161](K161.md) | Calls on values of a few megabytes fail by estimate alone | fixed |
 | [K162](K162.md) | An IN subquery that guards a later condition takes quadratic time | fixed |
 | [K163](K163.md) | New replicas of a restarted store wait for a voter that had already reported | fixed |
 | [K164](K164.md) | A guard moves above a join | fixed |
 | [K165](K165.md) | A filter with a cast is not pushed below a join | fixed |
+| [K166](K166.md) | A repeated drain skips its check | fixed |
+| [K169](K169.md) | A DROP hides an earlier REVOKE from an open cursor | fixed |
+| [K170](K170.md) | A query at REPEATABLE READ is denied after its table is dropped | fixed |
+| [K171](K171.md) | Failed calls delay the backup probes of a read barrier | fixed |
+| [K172](K172.md) | One-row cursors take the reserve for small statements | fixed |
 | [K173](K173.md) | Two quadratic loops of the planner ignore the timeout | fixed |
+| [K174](K174.md) | A row with a new storage key counts as inserted | fixed |
+| [K178](K178.md) | A canceled commit keeps its locks while its primary's region is unavailable | fixed |

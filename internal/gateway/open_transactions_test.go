@@ -1,0 +1,66 @@
+package gateway_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
+	"tessel/internal/testcluster"
+)
+
+func TestRowThatMovesInSeveralCommitsLosesNoUpdate(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K181", `actual  : "110"`) {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE ranks (rank int PRIMARY KEY, name text, balance int); INSERT INTO ranks VALUES (1, 'ann', 100)")
+		f.first.run("BEGIN; SELECT balance FROM ranks WHERE name = 'ann'")
+		f.second.run("INSERT INTO ranks VALUES (2, 'bob', 0)")
+		f.second.run("UPDATE ranks SET rank = 3 - rank")
+		f.second.run("UPDATE ranks SET balance = balance + 50 WHERE name = 'ann'")
+		_, _ = f.first.Exec(t.Context(), "UPDATE ranks SET balance = 110 WHERE name = 'ann'; COMMIT") // The balance shows the outcome.
+		f.second.requireResult("SELECT balance FROM ranks WHERE name = 'ann'", "150")
+	})
+}
+
+func TestStaleTransactionKeepsGrantsOfDroppedTable(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K183", "permission denied") {
+		return
+	}
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE USER auditor; GRANT SELECT ON accounts TO auditor")
+		time.Sleep(time.Second)
+		auditor := f.connectAs("auditor")
+		auditor.run("SET tessel.max_staleness = '100ms'")
+		auditor.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY")
+		require.Equal(t, "100", auditor.run(readBalance))
+		f.first.run("DROP TABLE accounts")
+		time.Sleep(2 * time.Second)
+		auditor.requireResult(readBalance, "100")
+	})
+}
+
+func TestAbandonedLockExpiresWhileItsRegionMoves(t *testing.T) {
+	if knownbug.AllowFailure(t, "K184", "the lock has outlived its bound") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const fromRegion = " FROM tessel.regions WHERE table_name = 'items'"
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true})
+		f.first.run("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 0)")
+		regionID := f.second.run("SELECT region_id" + fromRegion)
+		f.first.run("SET tessel.commit_fault = abandon_before_primary")
+		_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
+		require.Error(t, err)
+		for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(500 * time.Millisecond) {
+			previousStores := f.second.run("SELECT replica_nodes" + fromRegion)
+			f.second.run("CALL tessel.move_region(" + regionID + ")")
+			added := f.second.run("SELECT unnest(replica_nodes)" + fromRegion + " EXCEPT SELECT unnest('" + previousStores + "'::text[]) LIMIT 1")
+			f.second.run("CALL tessel.transfer_leader(" + regionID + ", '" + added + "')")
+		}
+		require.Equal(t, "0", f.second.run("SELECT count(*) FROM tessel.locks"), "the lock has outlived its bound")
+	})
+}
