@@ -58,8 +58,9 @@ func TestAbandonedLockExpiresWhileItsRegionMoves(t *testing.T) {
 		for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(500 * time.Millisecond) {
 			previousStores := f.second.run("SELECT replica_nodes" + fromRegion)
 			f.second.run("CALL tessel.move_region(" + regionID + ")")
-			added := f.second.run("SELECT unnest(replica_nodes)" + fromRegion + " EXCEPT SELECT unnest('" + previousStores + "'::text[]) LIMIT 1")
-			f.second.run("CALL tessel.transfer_leader(" + regionID + ", '" + added + "')")
+			// The balancer can undo the move, so this prefers a new store but accepts any.
+			added := f.second.run("SELECT store FROM (SELECT unnest(replica_nodes) AS store" + fromRegion + ") AS stores ORDER BY store = ANY ('" + previousStores + "'::text[]) LIMIT 1")
+			_, _ = f.second.Exec(t.Context(), "CALL tessel.transfer_leader("+regionID+", '"+added+"')") // It can also remove that replica now.
 		}
 		require.Equal(t, "0", f.second.run("SELECT count(*) FROM tessel.locks"), "the lock has outlived its bound")
 	})
