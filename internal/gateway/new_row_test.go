@@ -2,28 +2,60 @@ package gateway_test
 
 import (
 	"testing"
-	"testing/synctest"
 
-	"github.com/stretchr/testify/require"
-
-	"tessel/internal/knownbug"
-	"tessel/internal/testcluster"
+	"github.com/stretchr/testify/assert"
 )
 
+const (
+	rankColumns = " (rank int PRIMARY KEY, name text, balance int); "
+	createRanks = "DROP TABLE IF EXISTS ranks, renamed; CREATE TABLE ranks" + rankColumns + "INSERT INTO ranks VALUES (1, 'ann', 100), (9, 'eve', 0)"
+	insertRank  = "other: INSERT INTO ranks VALUES (2, 'bob', 0)"
+)
+
+func TestRowThatMovesInSeveralCommitsLosesNoUpdate(t *testing.T) {
+	const read, write = "SELECT balance FROM ranks WHERE name = 'ann'", "UPDATE ranks SET balance = 110 WHERE name = 'ann'"
+	const deposit, swap = "other: UPDATE ranks SET balance = balance + 50 WHERE name = 'ann'", "other: UPDATE ranks SET rank = 3 - rank WHERE rank IN (1, 2)"
+	const reload = "other: TRUNCATE ranks; INSERT INTO ranks VALUES (1, 'ann', 150); ALTER TABLE ranks RENAME TO renamed"
+	const writeRenamed, createIndex = "UPDATE renamed SET balance = 110", "other: CREATE INDEX by_name ON ranks (name, balance)"
+	// These keys exceed the memory for exact reads.
+	const insertMany = "INSERT INTO ranks SELECT -i FROM generate_series(1, 1500) i ON CONFLICT DO NOTHING"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, steps := range [][]string{
+			{read, insertRank, swap, deposit, write},
+			{read, deposit, insertRank, swap, "UPDATE ranks SET balance = 110 WHERE rank = 2"},
+			{"SELECT balance FROM ranks WHERE rank = 1", insertRank, swap, deposit, write},
+			{"other: " + insertMany, insertMany, "SELECT balance FROM ranks WHERE rank = 1", insertRank, swap, deposit, write},
+			{createIndex, read, insertRank, swap, deposit, write},
+			{createIndex, read, "other: DROP INDEX by_name", insertRank, swap, deposit, write},
+			{"DECLARE c CURSOR FOR " + read, insertRank, swap, deposit, read + " FOR UPDATE", read, "FETCH c", write},
+			{read, insertRank, swap, "other: DELETE FROM ranks WHERE rank = 2", "other: INSERT INTO ranks VALUES (3, 'ann', 150)", write},
+			{read, reload, writeRenamed},
+			{read, reload, "TRUNCATE renamed", "INSERT INTO renamed VALUES (1, 'ann', 110)"},
+			{read, deposit, "other: CREATE TABLE renamed" + rankColumns + "INSERT INTO renamed TABLE ranks; DROP TABLE ranks", writeRenamed},
+		} {
+			f.first.run(createRanks)
+			f.first.run("BEGIN")
+			assert.Equal(t, "error 40001", f.commitAfterSteps(steps), steps)
+			f.first.run("ROLLBACK")
+		}
+	})
+}
+
 func TestUpdateOfNewRowCommitsBesideUnrelatedDeletion(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K180", `actual  : "error 40001"`) {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1})
-		f.first.run("CREATE TABLE jobs (id int PRIMARY KEY, state text); INSERT INTO jobs VALUES (1, 'done')")
-		f.first.run("BEGIN ISOLATION LEVEL READ COMMITTED")
-		require.Equal(t, "COMMIT", f.commitAfterSteps([]string{
-			"SELECT count(*) FROM jobs",
-			"other: INSERT INTO jobs VALUES (2, 'new')",
-			"other: DELETE FROM jobs WHERE id = 1",
-			"UPDATE jobs SET state = 'running' WHERE id = 2",
-		}))
-		f.first.requireResult("TABLE jobs", "2|running")
+	const readAll, readRange = "SELECT count(*) FROM ranks", "SELECT count(*) FROM ranks WHERE rank < 5"
+	const write, deleteLast = "UPDATE ranks SET balance = 7 WHERE rank = 2", "other: DELETE FROM ranks WHERE rank = 9"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, steps := range [][]string{
+			{readAll, insertRank, deleteLast, write},
+			{readRange, deleteLast, insertRank, write, readAll, readAll},
+			{"SELECT name FROM ranks WHERE rank = 1", deleteLast, insertRank, write},
+			{readRange, insertRank + "; UPDATE ranks SET balance = 1 WHERE rank = 9", write},
+			{readAll, "other: UPDATE ranks SET balance = 1; INSERT INTO ranks VALUES (3)", insertRank, "other: UPDATE ranks SET name = 'b' WHERE rank = 2", write},
+		} {
+			f.first.run(createRanks)
+			f.first.run("BEGIN")
+			assert.Equal(t, "COMMIT", f.commitAfterSteps(steps), steps)
+			assert.Equal(t, "7", f.first.run("ROLLBACK; SELECT balance FROM ranks WHERE rank = 2"), steps)
+		}
 	})
 }

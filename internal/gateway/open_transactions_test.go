@@ -11,21 +11,6 @@ import (
 	"tessel/internal/testcluster"
 )
 
-func TestRowThatMovesInSeveralCommitsLosesNoUpdate(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K181", `actual  : "110"`) {
-		return
-	}
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		f.first.run("CREATE TABLE ranks (rank int PRIMARY KEY, name text, balance int); INSERT INTO ranks VALUES (1, 'ann', 100)")
-		f.first.run("BEGIN; SELECT balance FROM ranks WHERE name = 'ann'")
-		f.second.run("INSERT INTO ranks VALUES (2, 'bob', 0)")
-		f.second.run("UPDATE ranks SET rank = 3 - rank")
-		f.second.run("UPDATE ranks SET balance = balance + 50 WHERE name = 'ann'")
-		_, _ = f.first.Exec(t.Context(), "UPDATE ranks SET balance = 110 WHERE name = 'ann'; COMMIT") // The balance shows the outcome.
-		f.second.requireResult("SELECT balance FROM ranks WHERE name = 'ann'", "150")
-	})
-}
-
 func TestStaleTransactionKeepsGrantsOfDroppedTable(t *testing.T) {
 	if knownbug.ExpectFailure(t, "K183", "permission denied") {
 		return

@@ -18,6 +18,8 @@ const (
 	ChangeInsert ChangeKind = 1 << iota
 	ChangeUpdate
 	ChangeDelete
+	// ChangeSeveralUpdates accompanies ChangeUpdate if the commit has updated more than one row.
+	ChangeSeveralUpdates
 )
 
 // CommitChanges maps the timestamp of a commit to the union of its effects.
@@ -37,8 +39,26 @@ func (c CommitChanges) Encode() (encoded []byte) {
 // AddEncoded merges a result of Encode into c.
 func (c CommitChanges) AddEncoded(encoded []byte) {
 	for change := range slices.Chunk(encoded, encodedChangeBytes) {
-		c[protocol.Timestamp(binary.BigEndian.Uint64(change[1:]))] |= ChangeKind(change[0])
+		c.addChange(protocol.Timestamp(binary.BigEndian.Uint64(change[1:])), ChangeKind(change[0]))
 	}
+}
+
+// addChange adds effects on rows that c does not cover yet.
+func (c CommitChanges) addChange(commitTS protocol.Timestamp, kind ChangeKind) {
+	if c[commitTS]&kind&ChangeUpdate != 0 {
+		kind |= ChangeSeveralUpdates
+	}
+	c[commitTS] |= kind
+}
+
+// HasKind reports whether a commit has one of the bits of kinds.
+func (c CommitChanges) HasKind(kinds ChangeKind) bool {
+	for _, kind := range c {
+		if kind&kinds != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // ListChanges returns the changes of the view's span in (afterTS, ReadTS]. commitTimestamps is as in BuildPatches.
@@ -60,7 +80,7 @@ func (v *View) ListChanges(
 				kind = ChangeUpdate
 			}
 		}
-		changes[commitTS] |= kind
+		changes.addChange(commitTS, kind)
 		return previous.Err()
 	}
 	for _, run := range v.locks {

@@ -2,72 +2,94 @@ package txn
 
 import (
 	"context"
+	"maps"
 	"slices"
-	"sync/atomic"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 )
 
-// tableRead is the first read of the table with storageID under name.
-type tableRead struct {
-	name      string
-	storageID keys.TableID
-	readTS    protocol.Timestamp
-	// No row of the table has moved in (readTS, checkedTS].
-	checkedTS atomic.Uint64
-}
+// A key that the first snapshot lacks may hold a row that the transaction has read under another key. Versions do not record
+// where a row came from, so a write of such a key conflicts unless one of two facts excludes that:
+//
+//   - Every row that the transaction had read in the table was unchanged when the key got its last version.
+//   - No row can have reached the key: the table has no deletion, and no commit on the key has updated another row.
 
-// RecordTableRead notes that a statement reads, updates, deletes or locks rows of a table, in the snapshot at readTS.
-func (t *Transaction) RecordTableRead(name string, storageID keys.TableID, readTS protocol.Timestamp) {
-	if !slices.ContainsFunc(t.tableReads, func(read *tableRead) bool {
-		return read.storageID == storageID && read.name == name && read.readTS <= readTS
-	}) {
-		t.tableReads = append(t.tableReads, &tableRead{name: name, storageID: storageID, readTS: readTS})
+// findMovedRow returns a key of rows that may hold a row which reads has under another key, or nil. rows is in key order.
+// lastWrites has the last write among them for each storage ID.
+func (t *Transaction) findMovedRow(ctx context.Context, reads *readSet, rows []mvcc.Patch, lastWrites map[keys.TableID]laterWrite) (keys.Key, error) {
+	if reads == nil {
+		return nil, nil
 	}
-}
-
-// HasReadOtherStorage reports whether RecordTableRead has received name with another ID than storageID.
-func (t *Transaction) HasReadOtherStorage(name string, storageID keys.TableID) bool {
-	return slices.ContainsFunc(t.tableReads, func(read *tableRead) bool { return read.storageID != storageID && read.name == name })
-}
-
-// findMovedRow returns a key of lastWrites whose table may have a row that one of reads saw under another key,
-// or nil. lastWrites has the last write of an inserted key for each storage ID.
-func (t *Transaction) findMovedRow(ctx context.Context, reads []*tableRead, lastWrites map[keys.TableID]laterWrite) (keys.Key, error) {
-	for _, read := range reads {
-		write := lastWrites[read.storageID]
-		afterTS := max(read.readTS, protocol.Timestamp(read.checkedTS.Load()))
-		if afterTS >= write.readTS {
-			continue
-		}
-		if mayHaveMoved, err := t.mayHaveMovedRows(ctx, keys.TableSpan(read.storageID), afterTS, write.readTS); err != nil {
+	for _, tableID := range slices.Sorted(maps.Keys(lastWrites)) {
+		write := lastWrites[tableID]
+		if mayHaveMoved, err := t.mayHaveMovedRows(ctx, reads, mvcc.SelectPatches(rows, keys.TableSpan(tableID)), write.readTS); err != nil {
 			return nil, err
 		} else if mayHaveMoved {
 			return write.key, nil
 		}
-		read.checkedTS.Store(uint64(write.readTS))
 	}
 	return nil, nil
 }
 
-// mayHaveMovedRows reports whether a row may have left its key in span during (afterTS, readTS]. That key
-// was then deleted, or received another row from the commit that inserted the new key.
-func (t *Transaction) mayHaveMovedRows(ctx context.Context, span keys.Span, afterTS, readTS protocol.Timestamp) (bool, error) {
-	reader := Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: readTS}}
-	rows, err := reader.dispatchRowsRequests(ctx, []keys.Span{span}, afterTS, true)
+// mayHaveMovedRows is findMovedRow for the rows of one table, which are unchanged since writeTS.
+func (t *Transaction) mayHaveMovedRows(ctx context.Context, reads *readSet, rows []mvcc.Patch, writeTS protocol.Timestamp) (bool, error) {
+	tableID := keys.DecodeTableID(rows[0].Key)
+	readSpans, firstTS := reads.listSpans(tableID, writeTS)
+	if len(readSpans) == 0 {
+		return false, nil
+	}
+	rowChanges, err := t.listChanges(ctx, listRowSpans(rows), firstTS, writeTS)
+	if err != nil || len(rowChanges) == 0 {
+		return false, err
+	}
+	lastCommitTS := slices.Max(slices.Collect(maps.Keys(rowChanges)))
+	readSpans, _ = reads.listSpans(tableID, lastCommitTS)
+	inputs := checkedCommit{tableID: tableID, firstReadTS: firstTS, readSpanCount: len(readSpans)}
+	maps.DeleteFunc(rowChanges, func(commitTS protocol.Timestamp, _ mvcc.ChangeKind) bool {
+		inputs.commitTS = commitTS
+		_, isSafe := reads.safeCommits.Load(inputs)
+		return isSafe
+	})
+	if len(rowChanges) == 0 {
+		return false, nil
+	}
+	readChanges, err := t.listChanges(ctx, readSpans, firstTS, lastCommitTS)
 	if err != nil {
 		return false, err
 	}
+	if readChanges.HasKind(mvcc.ChangeUpdate | mvcc.ChangeDelete) {
+		tableChanges, err := t.listChanges(ctx, []keys.Span{keys.TableSpan(tableID)}, firstTS, writeTS)
+		if err != nil || tableChanges.HasKind(mvcc.ChangeDelete) {
+			return true, err
+		}
+		for commitTS := range rowChanges {
+			if kind := tableChanges[commitTS]; kind != mvcc.ChangeInsert && kind != mvcc.ChangeUpdate {
+				return true, nil
+			}
+		}
+	}
+	for inputs.commitTS = range rowChanges {
+		reads.safeCommits.Store(inputs, nil)
+	}
+	return false, nil
+}
+
+// checkedCommit identifies a commit on written keys of a table, and the reads that it was compared with. A cursor can add to those later.
+type checkedCommit struct {
+	tableID               keys.TableID
+	commitTS, firstReadTS protocol.Timestamp
+	readSpanCount         int
+}
+
+// listChanges returns the effects on spans of the commits in (afterTS, readTS].
+func (t *Transaction) listChanges(ctx context.Context, spans []keys.Span, afterTS, readTS protocol.Timestamp) (mvcc.CommitChanges, error) {
+	reader := Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: readTS}}
+	rows, err := reader.dispatchRowsRequests(ctx, spans, afterTS, true)
 	changes := mvcc.CommitChanges{}
 	for _, row := range rows {
 		changes.AddEncoded(row.Value)
 	}
-	for _, kind := range changes {
-		if kind != mvcc.ChangeInsert && kind != mvcc.ChangeUpdate {
-			return true, nil
-		}
-	}
-	return false, nil
+	return changes, err
 }

@@ -26,6 +26,10 @@ func (t *Transaction) RequireUnchanged(key keys.Key) {
 	}
 }
 
+// ForbidNewRows ends the exception for later writes. It follows the removal of a table or index that the transaction
+// has read, whose rows may now be under any key.
+func (t *Transaction) ForbidNewRows() { t.hasLostReads = true }
+
 // findConflictingRow returns the key of a row of changed that is no exception, or nil. changed holds, in key
 // order, written keys with a commit between the first snapshot of writer and the snapshot of t.
 func (t *Transaction) findConflictingRow(ctx context.Context, writer attempt, changed []mvcc.Patch) (keys.Key, error) {
@@ -75,17 +79,21 @@ func (t *Transaction) findConflictingRow(ctx context.Context, writer attempt, ch
 	if key, err := bisect(changed, slices.Compact(snapshots)); key != nil || err != nil {
 		return key, err
 	}
-	return t.findMovedRow(ctx, writer.tableReads, lastWrites)
+	return t.findMovedRow(ctx, writer.reads, changed, lastWrites)
 }
 
 // requestRowsAt is requestRows for the keys of rows, at readTS.
 func (t *Transaction) requestRowsAt(ctx context.Context, rows []mvcc.Patch, readTS, changedAfterTS protocol.Timestamp) ([]mvcc.Patch, error) {
+	reader := Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: readTS}}
+	return reader.requestRows(ctx, listRowSpans(rows), changedAfterTS)
+}
+
+func listRowSpans(rows []mvcc.Patch) []keys.Span {
 	spans := make([]keys.Span, len(rows))
 	for i, row := range rows {
 		spans[i] = keys.PointSpan(row.Key)
 	}
-	reader := Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: readTS}}
-	return reader.requestRows(ctx, spans, changedAfterTS)
+	return spans
 }
 
 // skipNewRows follows a commit that has failed with conflict. If all its conflicts are exceptions, it

@@ -33,6 +33,8 @@ type Transaction struct {
 	writeCheck *writeCheck
 	// usedStorageIDs is from SetUsedTables, and sorted.
 	usedStorageIDs []keys.TableID
+	// hasLostReads is set by ForbidNewRows.
+	hasLostReads bool
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
 	hasRead    atomic.Bool
 	isFinished bool
@@ -55,8 +57,8 @@ type attempt struct {
 	// laterSnapshots has the timestamps of AdvanceSnapshot, in ascending order. A key's last entry in laterWrites counts.
 	laterSnapshots []protocol.Timestamp
 	laterWrites    []laterWrite
-	// tableReads is from RecordTableRead. It only grows, so frozen views can share it.
-	tableReads []*tableRead
+	// reads is nil without TrackReads. Frozen views share it.
+	reads *readSet
 	// reservedSpans holds the keys that the attempt has reserved.
 	reservedSpans keys.SpanSet
 	CommitFault   CommitFault
@@ -139,6 +141,9 @@ func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, e
 		}
 	}
 	rows, err := t.readRows(ctx, spans)
+	for i := 0; t.reads != nil && i < len(rows); i++ {
+		t.reads.addSpan(keys.PointSpan(rows[i].Key), t.GetStatementTS())
+	}
 	values := make([][]byte, len(rowKeys))
 	for i := 0; i < len(rowKeys) && err == nil; i++ {
 		switch mutation, isBuffered := t.buffer.get(rowKeys[i]); {
@@ -187,6 +192,7 @@ func (t *Transaction) Scan(ctx context.Context, span keys.Span) ([]Row, error) {
 // It counts as a read of span, so a caller that reads through the stores itself must always call it.
 func (t *Transaction) GetPatches(ctx context.Context, span keys.Span) ([]mvcc.Patch, error) {
 	t.hasRead.Store(true)
+	t.reads.addSpan(span, t.GetStatementTS())
 	mutations := t.buffer.listMutations(span)
 	if err := t.writeCheck.checkMutations(ctx, mutations); err != nil {
 		return nil, err
@@ -236,7 +242,7 @@ func (t *Transaction) write(mutation mvcc.Mutation) error {
 		return ErrFinished
 	case t.IsReadOnly():
 		return ErrReadOnly
-	case len(t.laterSnapshots) == 0 || mutation.MustNotExist:
+	case len(t.laterSnapshots) == 0 || mutation.MustNotExist || t.hasLostReads:
 		return t.buffer.add(mutation)
 	}
 	_, isRewrite := t.buffer.get(mutation.Key)
@@ -267,7 +273,7 @@ func (t *Transaction) RollbackTo(savepoint Savepoint) {
 // Its reads fail with a *ConflictError where the snapshot has a commit that contradicts the writes.
 func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
-	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: t.buffer.clone()}
+	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS(), reads: t.reads}, buffer: t.buffer.clone()}
 	if t.HasWrites() && view.startTS > t.startTS {
 		view.writeCheck, view.usedStorageIDs = &writeCheck{view: view, writer: new(t.attempt)}, t.usedStorageIDs
 	}

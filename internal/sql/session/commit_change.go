@@ -29,8 +29,9 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 		}
 		// ROLLBACK TO may undo the transaction's own TRUNCATE or RENAME, so only the committed definition counts.
 		committed := x.snapshot.WithoutUncommittedChanges().LookupID(planned.snapshot.Lookup(dependency.Name).ID)
-		if !isBlindInsert && committed != nil && committed.Table.ID == read.StorageID {
-			t.buffer.Transaction.RecordTableRead(committed.Name, read.StorageID, read.ReadTS)
+		if !isBlindInsert && committed != nil && committed.Table.ID == read.StorageID && !slices.Contains(t.readTables, committed) {
+			t.readTables = append(t.readTables, committed)
+			t.buffer.Transaction.RecordTableRead(read.StorageID, committed.Table.ListStorageIDs())
 		}
 		if index := slices.IndexFunc(t.tableReads, func(other catalog.TableRead) bool { return other.StorageID == read.StorageID }); index < 0 {
 			t.tableReads = append(t.tableReads, read)

@@ -2,6 +2,7 @@ package session
 
 import (
 	"context"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -47,6 +48,9 @@ func (x *execution) advanceSnapshot() error {
 		if !current.HasDefinitions(t.writtenTables) {
 			return catalog.ErrTableChanged
 		}
+		if slices.ContainsFunc(t.readTables, func(read *catalog.Relation) bool { return hasLostStorage(read, current.LookupID(read.ID)) }) {
+			t.buffer.Transaction.ForbidNewRows()
+		}
 		t.snapshot = current
 	}
 	if err == nil {
@@ -54,6 +58,13 @@ func (x *execution) advanceSnapshot() error {
 		s.lastReadTS = readTS
 	}
 	return err
+}
+
+// hasLostStorage reports whether current, which is nil for a dropped table, lacks the rows or an index of previous.
+func hasLostStorage(previous, current *catalog.Relation) bool {
+	return current == nil || current != previous && slices.ContainsFunc(previous.Table.ListStorageIDs(), func(storageID keys.TableID) bool {
+		return !slices.Contains(current.Table.ListStorageIDs(), storageID)
+	})
 }
 
 func (x *execution) getStatementTimestamp() (protocol.Timestamp, error) {

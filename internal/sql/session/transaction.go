@@ -50,6 +50,8 @@ type transaction struct {
 	writtenTables []*catalog.Relation
 	// tableReads must still be current if the transaction replaces their data.
 	tableReads []catalog.TableRead
+	// readTables has the committed definitions under which statements have read, updated, deleted or locked rows.
+	readTables []*catalog.Relation
 
 	// initial is the state before the first snapshot, and log holds the statements since then, unless isRerunForbidden.
 	initial          *initialState
@@ -98,7 +100,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 
 func (t *transaction) releaseSnapshot() {
 	t.buffer.Close()
-	t.snapshot, t.writtenTables, t.tableReads, t.isProvisional = nil, nil, nil, false
+	t.snapshot, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, false
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
@@ -204,6 +206,9 @@ func (s *Session) adoptTransaction(ctx context.Context, opened *txn.Transaction)
 		opened.Close()
 		return err
 	}
+	if hasStatementSnapshots(s.settings) {
+		opened.TrackReads()
+	}
 	s.transaction.buffer = dml.NewBuffer(opened, &s.writeResources)
 	s.transaction.snapshot, s.lastReadTS = snapshot, opened.ReadTS()
 	return nil
@@ -257,7 +262,9 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 	}
 	// The write may depend on rows of a table that another transaction has replaced, with which no key would conflict.
 	committed := x.snapshot.WithoutUncommittedChanges().Lookup(table.Name)
-	if committed != nil && committed.Table != nil && t.buffer.Transaction.HasReadOtherStorage(table.Name, committed.Table.ID) {
+	if committed != nil && committed.Table != nil && slices.ContainsFunc(t.readTables, func(read *catalog.Relation) bool {
+		return (read.Name == committed.Name || read.ID == committed.ID) && read.Table.ID != committed.Table.ID
+	}) {
 		return catalog.ErrTableChanged
 	}
 	return nil
