@@ -123,3 +123,25 @@ func TestQueryChecksOnlyTheWritesOfItsTables(t *testing.T) {
 		f.first.requireError(readBalance, sqlerror.SerializationFailure)
 	})
 }
+
+func TestLookUpAfterManyWritesChecksOnlyRelatedWrites(t *testing.T) {
+	const conflict = "error 40001"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, team int); CREATE INDEX ON users (team, email); INSERT INTO users VALUES (3, 'bob', 1)")
+		f.first.run("BEGIN; TABLE users; INSERT INTO users SELECT -i, i::text, -i FROM generate_series(1, 500) i")
+		f.first.run("INSERT INTO users VALUES (1, 'eve', 5); UPDATE users SET team = 7 WHERE id = 3; SAVEPOINT s")
+		f.second.run("INSERT INTO users VALUES (2, 'eve', 5); UPDATE users SET team = 7, email = 'rob' WHERE id = 3")
+		for query, expected := range map[string]string{
+			"SELECT * FROM users WHERE id = -9":          "SELECT 1",
+			"SELECT * FROM users WHERE email = '9'":      "SELECT 1",
+			"SELECT * FROM users WHERE team IN (-9, 10)": "SELECT 1",
+			"SELECT * FROM users WHERE id IN (1, 2)":     conflict,
+			"SELECT * FROM users WHERE email = 'rob'":    conflict,
+			"SELECT email FROM users WHERE team = 5":     conflict,
+			"SELECT id FROM users WHERE team = 7":        conflict,
+		} {
+			assert.Contains(t, f.first.listResponses(newQuery(query)), expected, query)
+			f.first.run("ROLLBACK TO s")
+		}
+	})
+}

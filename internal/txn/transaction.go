@@ -31,8 +31,8 @@ type Transaction struct {
 	statementTS protocol.Timestamp
 	// writeCheck is nil unless the snapshot may be newer than the writes.
 	writeCheck *writeCheck
-	// usedStorageIDs is from SetUsedTables, and sorted.
-	usedStorageIDs []keys.TableID
+	// usedTables is from SetUsedTables.
+	usedTables []Table
 	// hasLostReads is set by ForbidNewRows.
 	hasLostReads bool
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
@@ -81,7 +81,7 @@ func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
 	if readTS <= t.GetStatementTS() {
 		return
 	}
-	t.statementTS, t.laterSnapshots, t.writeCheck, t.usedStorageIDs = readTS, append(t.laterSnapshots, readTS), nil, nil
+	t.statementTS, t.laterSnapshots, t.writeCheck, t.usedTables = readTS, append(t.laterSnapshots, readTS), nil, nil
 	if t.HasWrites() {
 		t.writeCheck = &writeCheck{view: t, writer: &t.attempt}
 	}
@@ -188,12 +188,15 @@ func (t *Transaction) Scan(ctx context.Context, span keys.Span) ([]Row, error) {
 	return rows, nil
 }
 
-// GetPatches returns the transaction's writes in span. Later writes do not change the result.
-// It counts as a read of span, so a caller that reads through the stores itself must always call it.
-func (t *Transaction) GetPatches(ctx context.Context, span keys.Span) ([]mvcc.Patch, error) {
+// GetPatches returns the transaction's writes in spans, which are sorted and disjoint. Later writes do not change the result.
+// It counts as a read of spans, so a caller that reads through the stores itself must always call it.
+func (t *Transaction) GetPatches(ctx context.Context, spans ...keys.Span) ([]mvcc.Patch, error) {
 	t.hasRead.Store(true)
-	t.reads.addSpan(span, t.GetStatementTS())
-	mutations := t.buffer.listMutations(span)
+	var mutations []mvcc.Mutation
+	for _, span := range spans {
+		t.reads.addSpan(span, t.GetStatementTS())
+		mutations = append(mutations, t.buffer.listMutations(span)...)
+	}
 	if err := t.writeCheck.checkMutations(ctx, mutations); err != nil {
 		return nil, err
 	}
@@ -275,7 +278,7 @@ func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
 	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS(), reads: t.reads}, buffer: t.buffer.clone()}
 	if t.HasWrites() && view.startTS > t.startTS {
-		view.writeCheck, view.usedStorageIDs = &writeCheck{view: view, writer: new(t.attempt)}, t.usedStorageIDs
+		view.writeCheck, view.usedTables = &writeCheck{view: view, writer: new(t.attempt)}, t.usedTables
 	}
 	return view
 }

@@ -48,7 +48,7 @@ func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, delive
 }
 
 func (r *Reader) newGather(ctx context.Context, request *exec.GatherRequest) (*gather, error) {
-	patches, err := r.Transaction.GetPatches(ctx, getBounds(request.Spans))
+	patches, err := r.Transaction.GetPatches(ctx, request.Spans...)
 	g := &gather{Reader: r, request: request, patches: patches}
 	if request.Annotate != nil {
 		g.statistics.stores = map[protocol.NodeID]struct{}{}

@@ -7,6 +7,7 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
 )
@@ -88,13 +89,13 @@ func (x *execution) getStaleTimestamp() (protocol.Timestamp, error) {
 
 // setUsedTables selects the writes that the reads of planned check against its snapshot.
 func (t *transaction) setUsedTables(planned *cachedPlan) {
-	var storageIDs []keys.TableID
+	var tables []txn.Table
 	for _, dependency := range planned.Dependencies {
-		if dependency.Table != nil {
-			storageIDs = append(storageIDs, dependency.Table.ListStorageIDs()...)
+		if dependency.Table != nil && dependency.IsStored {
+			tables = append(tables, dml.TableKeys{Relation: planned.snapshot.Lookup(dependency.Name)})
 		}
 	}
-	t.buffer.Transaction.SetUsedTables(storageIDs)
+	t.buffer.Transaction.SetUsedTables(tables)
 }
 
 // pinnedSnapshot is what a query reads whose Execute message did not directly follow its Bind.
