@@ -12,9 +12,6 @@ import (
 )
 
 func TestStaleTransactionKeepsGrantsOfDroppedTable(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K183", "permission denied") {
-		return
-	}
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE USER auditor; GRANT SELECT ON accounts TO auditor")
 		time.Sleep(time.Second)
@@ -25,6 +22,8 @@ func TestStaleTransactionKeepsGrantsOfDroppedTable(t *testing.T) {
 		f.first.run("DROP TABLE accounts")
 		time.Sleep(2 * time.Second)
 		auditor.requireResult(readBalance, "100")
+		auditor.run("COMMIT; SET tessel.read_timestamp = '" + auditor.run("SHOW tessel.last_read_timestamp") + "'")
+		auditor.requireDenied(readBalance)
 	})
 }
 

@@ -1,10 +1,10 @@
 # K183: A stale transaction is denied after its table is dropped
 
-Status: open
+Status: fixed
 
 - **Found by:** independent testing of the fixes
-- **Symptom:** An open `REPEATABLE READ` transaction under `tessel.max_staleness` gets 42501, as in 0.1.0.
-- **Cause:** The fix of K170 excludes stale reads.
-- **Fix:** None yet.
+- **Symptom:** An open `REPEATABLE READ` transaction under `tessel.max_staleness` got 42501, as in 0.1.0.
+- **Cause:** The fix of K170 excluded all reads of the past, because one can start at any time after the `DROP`.
+- **Fix:** Such a transaction keeps the grants if the table still existed at its first query.
 - **Cost:** None.
-- **Test:** `TestStaleTransactionKeepsGrantsOfDroppedTable` in `internal/gateway`, an expected failure
+- **Test:** `TestStaleTransactionKeepsGrantsOfDroppedTable` in `internal/gateway`

@@ -98,10 +98,11 @@ func (x *execution) hasPrivileges(required requirement) bool {
 }
 
 // hasPrivilegesOnDropped lets open cursors and transactions go on using a dropped relation. It excludes
-// a new read of the past, which could start at any time after the DROP.
+// a read of the past that has started after the DROP.
 func (x *execution) hasPrivilegesOnDropped(required requirement) bool {
+	t := &x.session.transaction
 	return x.privileges.GetOnDropped(required.relation).Contains(required.privileges) &&
-		(x.isFetched || !x.session.transaction.buffer.Transaction.IsReadOnly())
+		(x.isFetched || !t.buffer.Transaction.IsReadOnly() || t.firstCatalog.LookupID(required.relation.ID) != nil)
 }
 
 // restrictPlan returns the variant of planned that reveals no row that a view hides from the role.

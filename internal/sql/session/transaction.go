@@ -1,6 +1,7 @@
 package session
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -44,6 +45,8 @@ type transaction struct {
 	snapshot *catalog.Snapshot
 	// firstCall is that statement.
 	firstCall call
+	// firstCatalog was the current catalog at that statement. It is newer than a snapshot of the past.
+	firstCatalog *catalog.Snapshot
 	// isProvisional is set while the snapshot may be slightly stale. See provisional.go.
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
@@ -100,7 +103,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 
 func (t *transaction) releaseSnapshot() {
 	t.buffer.Close()
-	t.snapshot, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, false
+	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, nil, false
 }
 
 // FailTransaction applies an error: it rolls back an implicit transaction and marks an explicit one as failed.
@@ -144,7 +147,11 @@ func (x *execution) acquireSnapshot() error {
 		x.snapshot = x.pinned.catalog
 	}
 	s.transaction.buffer.Transaction.ReplicaRead = x.settings.ReplicaRead
-	return x.refreshPrivileges(x.settings.ReadTimestamp != 0)
+	if err := x.refreshPrivileges(x.settings.ReadTimestamp != 0); err != nil {
+		return err
+	}
+	s.transaction.firstCatalog = cmp.Or(s.transaction.firstCatalog, x.privileges.Snapshot)
+	return nil
 }
 
 func (x *execution) openTransaction() (*txn.Transaction, error) {
