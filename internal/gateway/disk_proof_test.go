@@ -101,18 +101,59 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 }
 
 func TestEmptyNodeWithNameOfStoppedStoreLosesNoRows(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K176", "the region has lost acknowledged rows") {
-		return
+	for name, loseRows := range map[string]func(fixture){
+		"gateway knows the writes": func(f fixture) {
+			f.loseRowsOnOldDisk()
+		},
+		"gateway and old store restart during the wait": func(f fixture) {
+			f.loseRowsOnOldDisk()
+			time.Sleep(5 * time.Second)
+			f.cyclePower("gateway-1", "gateway-2", "store-1")
+		},
+		"only meta knows the writes": func(f fixture) {
+			f.loseRowsOnOldDiskAfter(func() {
+				time.Sleep(time.Second)
+				f.Crash("gateway-1")
+				f.Crash("gateway-2")
+			})
+			f.cyclePower(append(f.ListNames("meta"), "gateway-1", "gateway-2")...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startFixture(t, testcluster.Options{})
+				loseRows(f)
+				for _, disk := range []*vfs.MemFS{nil, f.CopyDisk("store-2")} {
+					f.ReplaceDisk("store-2", disk)
+					f.Restart("store-2")
+					time.Sleep(15 * time.Second)
+				}
+				client{f.Connect("gateway-1"), t}.requireResult("SELECT sum(id) FROM events", "202")
+			})
+		})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{})
-		f.loseRowsOnOldDisk()
-		for _, disk := range []*vfs.MemFS{nil, f.CopyDisk("store-2")} {
-			f.ReplaceDisk("store-2", disk)
-			// The cluster may refuse a node, as long as it keeps the rows.
-			f.RestartExpectingFailure("store-2")
-			time.Sleep(15 * time.Second)
+}
+
+func (f fixture) cyclePower(names ...string) {
+	for _, name := range names {
+		f.Crash(name)
+	}
+	for _, name := range names {
+		f.Restart(name)
+	}
+}
+
+func TestPowerLossOfStoresBesideEmptyDiskNeedsNoOperator(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+		for _, name := range f.ListNames("store") {
+			f.Crash(name)
 		}
-		require.Equal(t, "202", f.first.run("SELECT sum(id) FROM events"), "the region has lost acknowledged rows")
+		f.ReplaceDisk("store-2", nil)
+		for _, name := range f.ListNames("store") {
+			f.Restart(name)
+		}
+		f.first.requireResult("SELECT sum(id) FROM events", "1")
 	})
 }

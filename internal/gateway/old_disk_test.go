@@ -12,7 +12,10 @@ import (
 
 // loseRowsOnOldDisk leaves the rows 100 and 101 of events only on store-2, which is down. store-1 has acknowledged
 // them while it was cut off from meta, so its disk counter does not reveal that it has restarted on an earlier copy.
-func (f fixture) loseRowsOnOldDisk() {
+func (f fixture) loseRowsOnOldDisk() { f.loseRowsOnOldDiskAfter(func() {}) }
+
+// loseRowsOnOldDiskAfter calls beforeCrash between the last insert and the crashes of store-1 and store-2.
+func (f fixture) loseRowsOnOldDiskAfter(beforeCrash func()) {
 	f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
 	time.Sleep(time.Second)
 	f.first.run("CALL tessel.transfer_leader(" + f.first.run("SELECT max(region_id) FROM tessel.regions") + ", 'store-2')")
@@ -22,6 +25,7 @@ func (f fixture) loseRowsOnOldDisk() {
 	oldDisk := f.CopyDisk("store-1")
 	f.first.run("INSERT INTO events VALUES (100)")
 	f.first.run("INSERT INTO events VALUES (101)")
+	beforeCrash()
 	f.Crash("store-1")
 	f.Crash("store-2")
 	f.ReplaceDisk("store-1", oldDisk)

@@ -48,6 +48,8 @@ type Conditions struct {
 	DiskFreeBytes                                atomic.Uint64
 	// ListQuarantinedSpans is nil until a store has opened its replicas.
 	ListQuarantinedSpans atomic.Pointer[func() []keys.Span]
+	// ListSyncMarks is nil until a store has opened its replicas.
+	ListSyncMarks atomic.Pointer[func() map[uint64]uint64]
 	// Activity is a sample that no heartbeat has taken yet, or nil.
 	Activity atomic.Pointer[protocol.StoreActivity]
 }
@@ -60,6 +62,13 @@ func (c *Conditions) GetQuarantinedSpans() (spans []*protocol.Span) {
 		}
 	}
 	return spans
+}
+
+func (c *Conditions) getSyncMarks() map[uint64]uint64 {
+	if listMarks := c.ListSyncMarks.Load(); listMarks != nil {
+		return (*listMarks)()
+	}
+	return nil
 }
 
 // Member is a node's membership. Join must not run concurrently with Run or RecordCounter.
@@ -194,7 +203,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
 			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit,
-			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(),
+			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(), SyncMarks: m.Conditions.getSyncMarks(),
 		})
 		switch {
 		case ctx.Err() != nil:

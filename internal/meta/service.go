@@ -145,6 +145,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.GetTimestamps, (*leader).getTimestamps)
 	handleAsLeader(s, protocol.RaiseCatalogWatermark, (*leader).raiseCatalogWatermark)
 	handleAsLeader(s, protocol.Heartbeat, (*leader).recordHeartbeat)
+	handleAsLeader(s, protocol.FindLostSyncs, (*leader).findLostSyncs)
 	handleAsLeader(s, protocol.WatchNodes, (*leader).watchNodes)
 	handleAsLeader(s, protocol.GetClusterStatus, (*leader).getClusterStatus)
 	handleAsLeader(s, protocol.GetClusterActivity, (*leader).getClusterActivity)

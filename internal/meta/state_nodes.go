@@ -70,6 +70,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
 		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()), IsCatchingUp: request.IsCatchingUp,
+		SyncMarks: s.mergeSyncMarks(known.GetSyncMarks(), request.SyncMarks),
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }

@@ -38,6 +38,7 @@ type Client struct {
 	refusals     refusalTracker
 	timestamps   timestampBatcher
 	holds        holdRegistry
+	syncMarks    syncMarkRegistry
 	directory    atomic.Pointer[Directory]
 	regionSize   atomic.Uint64
 	// listHeartbeatRelays is nil before UseHeartbeatRelays.
@@ -54,6 +55,7 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	client.refusals = refusalTracker{addressCount: len(addresses), hasRefusal: syncutil.NewSignal(), refusals: map[string]refusal{}}
 	client.timestamps.hasPending = make(chan struct{}, 1)
 	client.holds.counts = map[protocol.Timestamp]int{}
+	client.syncMarks.marks = map[storeRun]uint64{}
 	client.directory.Store(&Directory{})
 	for _, address := range addresses {
 		client.goroutines.Go(func() { client.watchLeadership(address) })

@@ -1128,7 +1128,9 @@ type HeartbeatRequest struct {
 	// Whether the store has restarted, and some of its replicas do not count in quorums yet.
 	IsCatchingUp bool `protobuf:"varint,21,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// Whether the store's link or disk is so slow that it takes no leadership.
-	IsSlow        bool `protobuf:"varint,22,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,22,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// The SyncMark of a store and of its peers, by node ID.
+	SyncMarks     map[uint64]uint64 `protobuf:"bytes,24,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1240,13 @@ func (x *HeartbeatRequest) GetIsSlow() bool {
 		return x.IsSlow
 	}
 	return false
+}
+
+func (x *HeartbeatRequest) GetSyncMarks() map[uint64]uint64 {
+	if x != nil {
+		return x.SyncMarks
+	}
+	return nil
 }
 
 type HeartbeatResponse struct {
@@ -2976,6 +2985,104 @@ func (x *ReportLoadRequest) GetRegions() []*RegionLoad {
 	return nil
 }
 
+type FindLostSyncsRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// For some ended runs of the store, the last SyncMark that its disk has.
+	DiskMarks     []uint64 `protobuf:"fixed64,2,rep,packed,name=disk_marks,json=diskMarks,proto3" json:"disk_marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLostSyncsRequest) Reset() {
+	*x = FindLostSyncsRequest{}
+	mi := &file_meta_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLostSyncsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLostSyncsRequest) ProtoMessage() {}
+
+func (x *FindLostSyncsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLostSyncsRequest.ProtoReflect.Descriptor instead.
+func (*FindLostSyncsRequest) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *FindLostSyncsRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *FindLostSyncsRequest) GetDiskMarks() []uint64 {
+	if x != nil {
+		return x.DiskMarks
+	}
+	return nil
+}
+
+type FindLostSyncsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether a node has received a later mark of one of those runs.
+	IsFound       bool `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindLostSyncsResponse) Reset() {
+	*x = FindLostSyncsResponse{}
+	mi := &file_meta_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindLostSyncsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindLostSyncsResponse) ProtoMessage() {}
+
+func (x *FindLostSyncsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindLostSyncsResponse.ProtoReflect.Descriptor instead.
+func (*FindLostSyncsResponse) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *FindLostSyncsResponse) GetIsFound() bool {
+	if x != nil {
+		return x.IsFound
+	}
+	return false
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
@@ -3047,7 +3154,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xc7\x03\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xcd\x04\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3061,7 +3168,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x15known_timestamp_limit\x18\x0f \x01(\x04R\x13knownTimestampLimit\x12:\n" +
 	"\x19receive_time_microseconds\x18\x14 \x01(\x04R\x17receiveTimeMicroseconds\x12$\n" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x12\x17\n" +
-	"\ais_slow\x18\x16 \x01(\bR\x06isSlow\"\xa9\x04\n" +
+	"\ais_slow\x18\x16 \x01(\bR\x06isSlow\x12F\n" +
+	"\n" +
+	"sync_marks\x18\x18 \x03(\v2'.tessel.HeartbeatRequest.SyncMarksEntryR\tsyncMarks\x1a<\n" +
+	"\x0eSyncMarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa9\x04\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3176,7 +3288,13 @@ const file_meta_proto_rawDesc = "" +
 	"\tsplit_key\x18\x05 \x01(\fR\bsplitKey\"Z\n" +
 	"\x11ReportLoadRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
-	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions*J\n" +
+	"\aregions\x18\x02 \x03(\v2\x12.tessel.RegionLoadR\aregions\"N\n" +
+	"\x14FindLostSyncsRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"2\n" +
+	"\x15FindLostSyncsResponse\x12\x19\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound*J\n" +
 	"\bNodeRole\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x00\x12\x12\n" +
 	"\x0eNODE_ROLE_META\x10\x01\x12\x15\n" +
@@ -3216,7 +3334,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3267,46 +3385,50 @@ var file_meta_proto_goTypes = []any{
 	(*GetMetaPeerStatusResponse)(nil),    // 46: tessel.GetMetaPeerStatusResponse
 	(*RegionLoad)(nil),                   // 47: tessel.RegionLoad
 	(*ReportLoadRequest)(nil),            // 48: tessel.ReportLoadRequest
-	(*Span)(nil),                         // 49: tessel.Span
-	(*RegionRoute)(nil),                  // 50: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 51: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 52: tessel.RegionDescriptor
+	(*FindLostSyncsRequest)(nil),         // 49: tessel.FindLostSyncsRequest
+	(*FindLostSyncsResponse)(nil),        // 50: tessel.FindLostSyncsResponse
+	nil,                                  // 51: tessel.HeartbeatRequest.SyncMarksEntry
+	(*Span)(nil),                         // 52: tessel.Span
+	(*RegionRoute)(nil),                  // 53: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 54: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 55: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	49, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	52, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	50, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	53, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	51, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	2,  // 9: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	52, // 10: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	5,  // 11: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	50, // 12: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	49, // 13: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 14: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 15: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	49, // 16: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 17: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 18: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 19: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	49, // 20: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	52, // 21: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	49, // 22: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 23: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 24: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 25: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 26: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	52, // 27: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	47, // 28: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	54, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	51, // 9: tessel.HeartbeatRequest.sync_marks:type_name -> tessel.HeartbeatRequest.SyncMarksEntry
+	2,  // 10: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
+	55, // 11: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	5,  // 12: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	53, // 13: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	52, // 14: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 15: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 16: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	52, // 17: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 18: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 19: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 20: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	52, // 21: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	55, // 22: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	52, // 23: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 24: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 25: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 26: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 27: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	55, // 28: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	47, // 29: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3322,7 +3444,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   44,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

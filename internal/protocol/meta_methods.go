@@ -33,6 +33,7 @@ var (
 	DropSpan              = transport.NewMethod[DropSpanRequest, MetaAck]("meta.DropSpan", transport.ClassDefault)
 	GetClusterStatus      = transport.NewMethod[GetClusterStatusRequest, GetClusterStatusResponse]("meta.GetClusterStatus", transport.ClassDefault)
 	ChangeRegions         = transport.NewMethod[ChangeRegionsRequest, ChangeRegionsResponse]("meta.ChangeRegions", transport.ClassDefault)
+	FindLostSyncs         = transport.NewMethod[FindLostSyncsRequest, FindLostSyncsResponse]("meta.FindLostSyncs", transport.ClassDefault)
 	SetStoreMode          = transport.NewMethod[SetStoreModeRequest, ChangeRegionsResponse]("meta.SetStoreMode", transport.ClassDefault)
 )
 

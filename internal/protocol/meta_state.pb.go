@@ -338,8 +338,10 @@ type NodeRecord struct {
 	IsCatchingUp bool `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The timestamp limit when the node ceased to be live, or 0.
 	SilenceTimestamp uint64 `protobuf:"varint,9,opt,name=silence_timestamp,json=silenceTimestamp,proto3" json:"silence_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Those of the store's heartbeats.
+	SyncMarks     map[uint64]uint64 `protobuf:"bytes,10,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -433,6 +435,13 @@ func (x *NodeRecord) GetSilenceTimestamp() uint64 {
 		return x.SilenceTimestamp
 	}
 	return 0
+}
+
+func (x *NodeRecord) GetSyncMarks() map[uint64]uint64 {
+	if x != nil {
+		return x.SyncMarks
+	}
+	return nil
 }
 
 // RegionRecord is a region in the routing table.
@@ -938,7 +947,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
 	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\xcc\x02\n" +
+	"clockLeads\"\xcc\x03\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -949,7 +958,13 @@ const file_meta_state_proto_rawDesc = "" +
 	"\ais_down\x18\x06 \x01(\bR\x06isDown\x122\n" +
 	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\x12$\n" +
 	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12+\n" +
-	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\"|\n" +
+	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\x12@\n" +
+	"\n" +
+	"sync_marks\x18\n" +
+	" \x03(\v2!.tessel.NodeRecord.SyncMarksEntryR\tsyncMarks\x1a<\n" +
+	"\x0eSyncMarksEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
@@ -995,7 +1010,7 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
@@ -1006,37 +1021,39 @@ var file_meta_state_proto_goTypes = []any{
 	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
 	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
 	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
-	nil,                          // 9: tessel.UpdateNodesCommand.CopysetsEntry
-	(*RegionChangeCounts)(nil),   // 10: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 11: tessel.DropSpanRequest
-	(*Span)(nil),                 // 12: tessel.Span
-	(*Node)(nil),                 // 13: tessel.Node
-	(*RegionStatus)(nil),         // 14: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 15: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 16: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 17: tessel.SetStoreModeRequest
+	nil,                          // 9: tessel.NodeRecord.SyncMarksEntry
+	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
+	(*RegionChangeCounts)(nil),   // 11: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 12: tessel.DropSpanRequest
+	(*Span)(nil),                 // 13: tessel.Span
+	(*Node)(nil),                 // 14: tessel.Node
+	(*RegionStatus)(nil),         // 15: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 16: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 17: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 18: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	10, // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	11, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	12, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	11, // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	12, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	13, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
 	2,  // 3: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
-	13, // 4: tessel.NodeRecord.node:type_name -> tessel.Node
-	14, // 5: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	14, // 6: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	9,  // 7: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	15, // 8: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 9: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	16, // 10: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 11: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	11, // 12: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	17, // 13: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	2,  // 14: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	14, // 4: tessel.NodeRecord.node:type_name -> tessel.Node
+	9,  // 5: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
+	15, // 6: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	15, // 7: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 8: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	16, // 9: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 10: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	17, // 11: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 12: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	12, // 13: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	18, // 14: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	2,  // 15: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1069,7 +1086,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

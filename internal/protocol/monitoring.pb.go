@@ -778,8 +778,10 @@ type GatewayCall struct {
 	ListsSessions   bool           `protobuf:"varint,3,opt,name=lists_sessions,json=listsSessions,proto3" json:"lists_sessions,omitempty"`
 	ListsStatements bool           `protobuf:"varint,4,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The store whose marks to list, or 0.
+	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GatewayCall) Reset() {
@@ -847,6 +849,13 @@ func (x *GatewayCall) GetSignal() *SessionSignal {
 	return nil
 }
 
+func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
+	if x != nil {
+		return x.SyncMarkNodeId
+	}
+	return 0
+}
+
 // GatewayAnswer is one gateway's response to a GatewayCall.
 type GatewayAnswer struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -860,6 +869,8 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
+	// The last SyncMark that the gateway has received of each of the store's runs.
+	SyncMarks     []uint64 `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +952,13 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 		return x.SignalResult
 	}
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
+}
+
+func (x *GatewayAnswer) GetSyncMarks() []uint64 {
+	if x != nil {
+		return x.SyncMarks
+	}
+	return nil
 }
 
 type CallGatewaysResponse struct {
@@ -1156,13 +1174,14 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xcc\x01\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xf7\x01\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
 	"\x0elists_sessions\x18\x03 \x01(\bR\rlistsSessions\x12)\n" +
 	"\x10lists_statements\x18\x04 \x01(\bR\x0flistsStatements\x12-\n" +
-	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\"\xb7\x02\n" +
+	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12)\n" +
+	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\"\xd6\x02\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1173,7 +1192,9 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\"G\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12\x1d\n" +
+	"\n" +
+	"sync_marks\x18\b \x03(\x06R\tsyncMarks\"G\n" +
 	"\x14CallGatewaysResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.tessel.GatewayAnswerR\aanswers\"c\n" +
 	"\x17PollGatewayCallsRequest\x12\x17\n" +

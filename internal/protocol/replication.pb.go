@@ -95,7 +95,9 @@ type RaftBatch struct {
 	FromNodeId uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// Concatenated envelopes, in the encoding of package replication.
-	Envelopes     []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	Envelopes []byte `protobuf:"bytes,3,opt,name=envelopes,proto3" json:"envelopes,omitempty"`
+	// The SyncMark of the sender.
+	SyncMark      uint64 `protobuf:"fixed64,4,opt,name=sync_mark,json=syncMark,proto3" json:"sync_mark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *RaftBatch) GetEnvelopes() []byte {
 	return nil
 }
 
+func (x *RaftBatch) GetSyncMark() uint64 {
+	if x != nil {
+		return x.SyncMark
+	}
+	return 0
+}
+
 // PeerHeartbeat tells a node that the sender is running.
 type PeerHeartbeat struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -176,8 +185,10 @@ type PeerHeartbeat struct {
 	IsLinkSlow bool  `protobuf:"varint,11,opt,name=is_link_slow,json=isLinkSlow,proto3" json:"is_link_slow,omitempty"`
 	// The oracle has left a request of the sender unanswered for so long that it would hand over a leadership.
 	IsOracleUnreachable bool `protobuf:"varint,13,opt,name=is_oracle_unreachable,json=isOracleUnreachable,proto3" json:"is_oracle_unreachable,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The SyncMark of the sender.
+	SyncMark      uint64 `protobuf:"fixed64,15,opt,name=sync_mark,json=syncMark,proto3" json:"sync_mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerHeartbeat) Reset() {
@@ -299,6 +310,13 @@ func (x *PeerHeartbeat) GetIsOracleUnreachable() bool {
 		return x.IsOracleUnreachable
 	}
 	return false
+}
+
+func (x *PeerHeartbeat) GetSyncMark() uint64 {
+	if x != nil {
+		return x.SyncMark
+	}
+	return 0
 }
 
 // BarrierRequest asks for the confirmation of terms. The lists are parallel.
@@ -1151,7 +1169,7 @@ type HostState struct {
 	FencedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=fenced_node_ids,json=fencedNodeIds,proto3" json:"fenced_node_ids,omitempty"`
 	// The disk may have lost whole replicas of the regions with lower IDs.
 	LostRegionIdLimit uint64 `protobuf:"varint,8,opt,name=lost_region_id_limit,json=lostRegionIdLimit,proto3" json:"lost_region_id_limit,omitempty"`
-	// The mirror has shown that the disk is old, and the recoveries from that may be unfinished.
+	// The mirror or another node has shown that the disk is old, and the recoveries from that may be unfinished.
 	IsKnownOld bool `protobuf:"varint,9,opt,name=is_known_old,json=isKnownOld,proto3" json:"is_known_old,omitempty"`
 	// See Host.MayHaveLostCommits.
 	MayHaveLostCommits bool `protobuf:"varint,10,opt,name=may_have_lost_commits,json=mayHaveLostCommits,proto3" json:"may_have_lost_commits,omitempty"`
@@ -1159,8 +1177,10 @@ type HostState struct {
 	MirroredRunId uint64 `protobuf:"fixed64,11,opt,name=mirrored_run_id,json=mirroredRunId,proto3" json:"mirrored_run_id,omitempty"`
 	// Raises lost_region_id_limit to what the peers have seen.
 	ReportedRegionIdLimit uint64 `protobuf:"varint,12,opt,name=reported_region_id_limit,json=reportedRegionIdLimit,proto3" json:"reported_region_id_limit,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The SyncMark of the disk at each start without a proof whose recoveries may be unfinished.
+	UnprovenMarks []uint64 `protobuf:"fixed64,13,rep,packed,name=unproven_marks,json=unprovenMarks,proto3" json:"unproven_marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HostState) Reset() {
@@ -1275,6 +1295,13 @@ func (x *HostState) GetReportedRegionIdLimit() uint64 {
 		return x.ReportedRegionIdLimit
 	}
 	return 0
+}
+
+func (x *HostState) GetUnprovenMarks() []uint64 {
+	if x != nil {
+		return x.UnprovenMarks
+	}
+	return nil
 }
 
 // RecoveryState marks a replica that may lack entries or votes which it has promised.
@@ -1786,13 +1813,14 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"i\n" +
+	"\x11replication.proto\x12\x06tessel\x1a\fcommon.proto\"\x86\x01\n" +
 	"\tRaftBatch\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x1c\n" +
-	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\"\xd0\x03\n" +
+	"\tenvelopes\x18\x03 \x01(\fR\tenvelopes\x12\x1b\n" +
+	"\tsync_mark\x18\x04 \x01(\x06R\bsyncMark\"\xed\x03\n" +
 	"\rPeerHeartbeat\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -1811,7 +1839,8 @@ const file_replication_proto_rawDesc = "" +
 	" \x01(\x03R\alatency\x12 \n" +
 	"\fis_link_slow\x18\v \x01(\bR\n" +
 	"isLinkSlow\x122\n" +
-	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachable\"\xd9\x01\n" +
+	"\x15is_oracle_unreachable\x18\r \x01(\bR\x13isOracleUnreachable\x12\x1b\n" +
+	"\tsync_mark\x18\x0f \x01(\x06R\bsyncMark\"\xd9\x01\n" +
 	"\x0eBarrierRequest\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x01 \x01(\x04R\btoNodeId\x12\x1d\n" +
@@ -1892,7 +1921,7 @@ const file_replication_proto_rawDesc = "" +
 	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\x12#\n" +
 	"\rjournal_start\x18\x05 \x01(\x04R\fjournalStart\x121\n" +
 	"\brecovery\x18\x06 \x01(\v2\x15.tessel.RecoveryStateR\brecovery\x12%\n" +
-	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xcf\x03\n" +
+	"\x0eis_quarantined\x18\a \x01(\bR\risQuarantined\"\xf6\x03\n" +
 	"\tHostState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\x04R\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12 \n" +
@@ -1908,7 +1937,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x15may_have_lost_commits\x18\n" +
 	" \x01(\bR\x12mayHaveLostCommits\x12&\n" +
 	"\x0fmirrored_run_id\x18\v \x01(\x06R\rmirroredRunId\x127\n" +
-	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimit\"7\n" +
+	"\x18reported_region_id_limit\x18\f \x01(\x04R\x15reportedRegionIdLimit\x12%\n" +
+	"\x0eunproven_marks\x18\r \x03(\x06R\runprovenMarks\"7\n" +
 	"\rRecoveryState\x12&\n" +
 	"\x0fexempt_node_ids\x18\x01 \x03(\x04R\rexemptNodeIds\"V\n" +
 	"\x10PendingIngestion\x12\x1d\n" +

@@ -27,6 +27,7 @@ func (m *RaftBatch) CloneVT() *RaftBatch {
 	r := new(RaftBatch)
 	r.FromNodeId = m.FromNodeId
 	r.ToNodeId = m.ToNodeId
+	r.SyncMark = m.SyncMark
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -60,6 +61,7 @@ func (m *PeerHeartbeat) CloneVT() *PeerHeartbeat {
 	r.Latency = m.Latency
 	r.IsLinkSlow = m.IsLinkSlow
 	r.IsOracleUnreachable = m.IsOracleUnreachable
+	r.SyncMark = m.SyncMark
 	if rhs := m.Envelopes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -372,6 +374,11 @@ func (m *HostState) CloneVT() *HostState {
 		copy(tmpContainer, rhs)
 		r.FencedNodeIds = tmpContainer
 	}
+	if rhs := m.UnprovenMarks; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnprovenMarks = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -588,6 +595,12 @@ func (m *RaftBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SyncMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMark))
+		i--
+		dAtA[i] = 0x21
+	}
 	if len(m.Envelopes) > 0 {
 		i -= len(m.Envelopes)
 		copy(dAtA[i:], m.Envelopes)
@@ -637,6 +650,12 @@ func (m *PeerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SyncMark != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SyncMark))
+		i--
+		dAtA[i] = 0x79
 	}
 	if m.IsOracleUnreachable {
 		i--
@@ -1567,6 +1586,15 @@ func (m *HostState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnprovenMarks) > 0 {
+		for iNdEx := len(m.UnprovenMarks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnprovenMarks[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnprovenMarks)*8))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.ReportedRegionIdLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportedRegionIdLimit))
 		i--
@@ -2156,6 +2184,9 @@ func (m *RaftBatch) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SyncMark != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2206,6 +2237,9 @@ func (m *PeerHeartbeat) SizeVT() (n int) {
 	}
 	if m.IsOracleUnreachable {
 		n += 2
+	}
+	if m.SyncMark != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2563,6 +2597,9 @@ func (m *HostState) SizeVT() (n int) {
 	if m.ReportedRegionIdLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportedRegionIdLimit))
 	}
+	if len(m.UnprovenMarks) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UnprovenMarks)*8)) + len(m.UnprovenMarks)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2843,6 +2880,16 @@ func (m *RaftBatch) UnmarshalVT(dAtA []byte) error {
 				m.Envelopes = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMark", wireType)
+			}
+			m.SyncMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SyncMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3176,6 +3223,16 @@ func (m *PeerHeartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOracleUnreachable = bool(v != 0)
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SyncMark", wireType)
+			}
+			m.SyncMark = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SyncMark = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5651,6 +5708,58 @@ func (m *HostState) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 13:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnprovenMarks = append(m.UnprovenMarks, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnprovenMarks) == 0 {
+					m.UnprovenMarks = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnprovenMarks = append(m.UnprovenMarks, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnprovenMarks", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -40,6 +40,9 @@ type Config struct {
 	// IsReplaced, if not nil, reports whether a new node has taken over the address of a node, whose disk
 	// is then lost. It must not block.
 	IsReplaced func(protocol.NodeID) bool
+	// FindLostSyncs, if not nil, reports whether another node has received a protocol.SyncMark of this one that
+	// follows one of diskMarks in its run.
+	FindLostSyncs func(ctx context.Context, diskMarks []uint64) (isFound bool, err error)
 	// HasRoutingTable makes replicas wait for replaced and abandoned voters too, until Host.PermitNewTimelines.
 	HasRoutingTable bool
 	// FirstNewRegionID is above the ID of each region that existed before this process started, so the disk

@@ -1,6 +1,10 @@
 package replication
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // A region that has resumed without a voter is in a new timeline, whose log may lack entries that the voter has
 // applied. Raft would not notice: a follower acknowledges its whole committed log without comparing it.
@@ -46,9 +50,12 @@ func (r *Replica) detectDivergenceLocked(request *raftpb.Message) bool {
 
 // noteTimeline records a term or an epoch that the owner of some of the replica's keys has reached.
 func (r *Replica) noteTimeline(termOrEpoch uint64) {
-	timeline := getTimeline(termOrEpoch)
-	for known := r.knownTimeline.Load(); known < timeline && !r.knownTimeline.CompareAndSwap(known, timeline); {
-		known = r.knownTimeline.Load()
+	raiseValue(&r.knownTimeline, getTimeline(termOrEpoch))
+}
+
+func raiseValue(target *atomic.Uint64, value uint64) {
+	for known := target.Load(); known < value && !target.CompareAndSwap(known, value); {
+		known = target.Load()
 	}
 }
 

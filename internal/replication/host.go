@@ -143,7 +143,7 @@ func (h *Host) loadReplicas() error {
 	}
 	h.logWriter.initialize(h, sequences)
 	hasUnfinishedRecovery := slices.ContainsFunc(storedReplicas, func(stored *storedReplica) bool { return stored.vote.Recovery != nil })
-	h.disk.state.IsKnownOld = proof.isKnownOld || h.disk.state.IsKnownOld && hasUnfinishedRecovery
+	h.disk.recordStart(proof, hasUnfinishedRecovery)
 	h.disk.isRegionIDLimitUnverified = h.config.IsCounterUnverified && !proof.isComplete || hasUnfinishedRecovery
 	batch := engine.NewBatch()
 	for _, stored := range storedReplicas {

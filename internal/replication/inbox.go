@@ -79,6 +79,7 @@ func (h *Host) handleRaftBatch(batch *protocol.RaftBatch, path *transport.ReplyP
 		source.replyPath, source.replyDeadline = path, h.getTick()+replyPathTicks
 		source.outboxMutex.Unlock()
 	}
+	source.raiseSyncMark(batch.SyncMark)
 	h.receiveEnvelopes(source, batch.Envelopes)
 }
 

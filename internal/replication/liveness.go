@@ -91,6 +91,7 @@ func (h *Host) handleHeartbeat(heartbeat *protocol.PeerHeartbeat) {
 	}
 	p := h.peers.getPeer(protocol.NodeID(heartbeat.FromNodeId))
 	p.learnedAddress.Store(&heartbeat.FromAddress)
+	p.raiseSyncMark(heartbeat.SyncMark)
 	h.receiveEnvelopes(p, heartbeat.Envelopes)
 	p.prefetchReports()
 	l := &p.liveness
@@ -188,6 +189,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 			IsUsable:            !isSilent && !h.isStalled(now),
 			ExpectsHeartbeats:   sharesRegion,
 			Envelopes:           p.takeBackgroundEnvelopes(),
+			SyncMark:            h.disk.syncMark.Load(),
 			IsDiskSlow:          h.isDiskSlow(nil),
 			SendTime:            int64(time.Since(h.startTime)),
 			ClockOffset:         int64(clockOffset),

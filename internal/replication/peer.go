@@ -35,6 +35,11 @@ type peer struct {
 	isPrefetchRequested atomic.Bool
 	// hasReportedRegionIDLimit is true once a response has had a region_id_limit.
 	hasReportedRegionIDLimit atomic.Bool
+	// syncMark is the highest protocol.SyncMark in the node's messages, or 0.
+	syncMark atomic.Uint64
+	// replacementCheck runs checkForLostSyncs once the node is replaced, and then sets isReplacementChecked.
+	replacementCheck     sync.Once
+	isReplacementChecked atomic.Bool
 	// prefetchedReports is nil until it has succeeded.
 	prefetchedReports atomic.Pointer[protocol.LogPositionsResponse]
 
@@ -112,7 +117,7 @@ func (p *peer) getAddress() string {
 }
 
 func (p *peer) flushLocked() {
-	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox}
+	batch := &protocol.RaftBatch{FromNodeId: uint64(p.host.config.NodeID), ToNodeId: uint64(p.nodeID), Envelopes: p.outbox, SyncMark: p.host.disk.syncMark.Load()}
 	isReplied := p.host.getTick() < p.replyDeadline && protocol.RaftBatches.Reply(p.replyPath, batch)
 	if !isReplied {
 		if address := p.getAddress(); address != "" {

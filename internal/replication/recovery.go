@@ -27,7 +27,7 @@ func (h *Host) getPeerState(nodeID protocol.NodeID) peerState {
 		return peerSilent
 	case p.liveness.isAbandoned.Load():
 		return peerAbandoned
-	case p.isReplaced() && !h.disk.state.IsKnownOld:
+	case p.isReplaced() && h.maySkipReplacedPeer(p):
 		return peerReplaced
 	default:
 		return peerSilent

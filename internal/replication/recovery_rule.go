@@ -25,10 +25,10 @@ import (
 // refuses every copy of the disk whose record is no longer true. Neither counts if meta may have lost that counter,
 // and meta's own nodes have only the mirror.
 //
-// A also resumes without B if an operator abandons B, or if B's disk was replaced and the mirror does not show
-// that A's is old. Entries may then be lost, so A moves to a new timeline: a range of terms above any that B can
-// have reached. If B returns, it serves no read until it has applied an entry of that timeline, which it can only
-// if its log has not diverged.
+// A also resumes without B if an operator abandons B, or if B's disk was replaced and neither the mirror nor
+// another node (see sync_marks.go) shows that A's is old. Entries may then be lost, so A moves to a new timeline: a
+// range of terms above any that B can have reached. If B returns, it serves no read until it has applied an entry of
+// that timeline, which it can only if its log has not diverged.
 //
 // Package protocolmodel checks the rule.
 

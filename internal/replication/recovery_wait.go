@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 
 	"tessel/internal/protocol"
 )
@@ -47,6 +48,7 @@ func (r *Replica) DescribeWait() string {
 type waitReporter struct {
 	// nextWarnings holds the tick of the next warning about each awaited node.
 	nextWarnings map[protocol.NodeID]tick
+	diskCheck    sync.Once
 }
 
 // reportWaits takes the number of replicas that wait for each node.
@@ -57,6 +59,10 @@ func (w *waitReporter) reportWaits(h *Host, now tick, waitingCounts map[protocol
 			nextWarnings[nodeID] = now + stuckWarningTicks
 			h.config.Logger.Warn("replicas wait for an unreachable voter", "replica_count", count, "peer_node_id", nodeID, "reason", "each "+h.describeWait(h.config.Address, nodeID))
 		}
+	}
+	if total > 0 {
+		// The gateways may restart, and forget their marks, before the node is replaced.
+		w.diskCheck.Do(func() { h.startTask(h.checkForLostSyncs) })
 	}
 	w.nextWarnings = nextWarnings
 	h.metrics.waitingReplicas.Set(float64(total))

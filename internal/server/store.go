@@ -99,6 +99,7 @@ func startStore(ctx context.Context, node *node) error {
 	}
 	node.addCleanup(regions.Close)
 	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
+	member.Conditions.ListSyncMarks.Store(new(regions.Host().ListSyncMarks))
 	router.UseFailureDetector(regions.Host().IsSuspected)
 	router.ServeRelay(server)
 	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)

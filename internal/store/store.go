@@ -138,6 +138,11 @@ func Open(config Config) (*Store, error) {
 		FirstNewRegionID:    config.FirstNewRegionID,
 		RecordDiskCounter:   config.RecordDiskCounter,
 		Mirror:              config.Mirror,
+		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (bool, error) {
+			request := &protocol.FindLostSyncsRequest{NodeId: uint64(config.NodeID), DiskMarks: diskMarks}
+			response, err := metaclient.Call(ctx, config.Meta, protocol.FindLostSyncs, request)
+			return response.GetIsFound(), err
+		},
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)
 		},

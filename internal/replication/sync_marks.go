@@ -1,0 +1,50 @@
+package replication
+
+import "tessel/internal/timeutil"
+
+// An empty disk at a peer's address does not prove that the peer's earlier disk is gone. So before a store without a
+// proof skips that peer, it looks for evidence that its own disk is old.
+//
+// Each Raft message carries the sender's protocol.SyncMark. A store passes on its peers' marks to meta in its
+// heartbeats, and to the gateway in the response to each write. A disk is old if it ends a run before such a mark.
+
+func (p *peer) raiseSyncMark(mark uint64) { raiseValue(&p.syncMark, mark) }
+
+// ListSyncMarks returns the last protocol.SyncMark of this node and of those that share a region with it, by node ID.
+func (h *Host) ListSyncMarks() map[uint64]uint64 {
+	marks := map[uint64]uint64{uint64(h.config.NodeID): h.disk.syncMark.Load()}
+	for _, p := range h.peers.listPeers() {
+		if mark := p.syncMark.Load(); mark != 0 && p.regionCount.Load() > 0 {
+			marks[uint64(p.nodeID)] = mark
+		}
+	}
+	return marks
+}
+
+func (h *Host) hasMarksToCheck() bool {
+	return h.config.FindLostSyncs != nil && len(h.disk.state.UnprovenMarks) > 0
+}
+
+// maySkipReplacedPeer is false until a check, which the first call starts, has found no lost sync.
+func (h *Host) maySkipReplacedPeer(p *peer) bool {
+	p.replacementCheck.Do(func() {
+		h.startTask(func() {
+			h.checkForLostSyncs()
+			p.isReplacementChecked.Store(h.ctx.Err() == nil)
+		})
+	})
+	return p.isReplacementChecked.Load() && !h.disk.isKnownOld.Load()
+}
+
+// checkForLostSyncs returns when it has an answer, or the host closes.
+func (h *Host) checkForLostSyncs() {
+	for isPending := h.hasMarksToCheck(); isPending; isPending = timeutil.Sleep(h.ctx, tickInterval) {
+		isFound, err := h.config.FindLostSyncs(h.ctx, h.disk.state.UnprovenMarks)
+		if isFound && !h.disk.isKnownOld.Swap(true) {
+			h.config.Logger.Warn("the data directory is old: another node has seen a later sync of this store")
+		}
+		if err == nil {
+			return
+		}
+	}
+}
