@@ -8,7 +8,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
 )
@@ -59,44 +58,6 @@ func TestSealedCopyIsNoProofBesideOldMetaDisk(t *testing.T) {
 		f.requireWaitForSecondStore()
 		f.Restart("store-2")
 		f.first.requireResult("SELECT sum(id) FROM events", "101")
-	})
-}
-
-// restoreDisksFromBeforeMove commits row 100 on three new stores, which it stops and returns. meta-1, store-1 and
-// store-3 then run on disks that do not know those stores, and store-2 on an empty one.
-func (f fixture) restoreDisksFromBeforeMove() (newNames []string) {
-	f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
-	time.Sleep(time.Second)
-	oldDisks := map[string]*vfs.MemFS{"meta-1": f.CopyDisk("meta-1"), "store-1": f.CopyDisk("store-1"), "store-2": nil, "store-3": f.CopyDisk("store-3")}
-	for _, name := range f.ListNames("store") {
-		newNames = append(newNames, f.AddStore())
-		f.waitForState(newNames[len(newNames)-1], "active")
-		f.first.run("CALL tessel.start_decommission('" + name + "')")
-		f.waitForState(name, "decommissioned")
-	}
-	f.first.run("INSERT INTO events VALUES (100)")
-	for _, name := range append(f.ListNames("store"), "meta-1") {
-		f.Crash(name)
-	}
-	for name, disk := range oldDisks {
-		f.ReplaceDisk(name, disk)
-		f.Restart(name)
-	}
-	time.Sleep(7 * time.Second)
-	return newNames
-}
-
-func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
-	if knownbug.AllowFailure(t, "K155", "the moved region has lost a row") {
-		return
-	}
-	synctest.Test(t, func(t *testing.T) {
-		f := startFixture(t, testcluster.Options{MetaCount: 1})
-		for _, name := range f.restoreDisksFromBeforeMove() {
-			f.Restart(name)
-		}
-		time.Sleep(15 * time.Second)
-		require.Equal(t, "101", f.first.run("SELECT sum(id) FROM events"), "the moved region has lost a row")
 	})
 }
 

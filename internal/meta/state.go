@@ -177,8 +177,7 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 	case *protocol.MetaCommand_RaiseTimestampLimit:
 		s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, kind.RaiseTimestampLimit)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
-		s.cluster.CatalogWatermark = max(s.cluster.CatalogWatermark, kind.RaiseCatalogWatermark)
-		s.catalogWatermark.Store(s.cluster.CatalogWatermark)
+		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
 	case *protocol.MetaCommand_AllocateRegionIds:
 		result = protocol.RegionID(s.cluster.LastRegionId + 1)
 		s.cluster.LastRegionId += uint64(kind.AllocateRegionIds)
@@ -232,4 +231,9 @@ func (*state) Split(*replication.ApplyBatch, []*protocol.RegionDescriptor) ([]re
 
 func (*state) Merge(*replication.ApplyBatch, *protocol.RegionDescriptor, replication.RegionMachine) error {
 	return errSingleRegion
+}
+
+func (s *state) raiseCatalogWatermark(watermark uint64) {
+	s.cluster.CatalogWatermark = max(s.cluster.CatalogWatermark, watermark)
+	s.catalogWatermark.Store(s.cluster.CatalogWatermark)
 }

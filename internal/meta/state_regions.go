@@ -57,6 +57,10 @@ func (s *state) updateRegion(status *protocol.RegionStatus, mergeHoldEnd int64) 
 		return
 	}
 	for _, other := range removed {
+		if supersedesFork(descriptor, other.Route.Region) {
+			// The gateways may have cached the catalog of the fork.
+			s.raiseCatalogWatermark(s.cluster.TimestampLimit)
+		}
 		if other.ID != region.ID {
 			s.unindexRegion(s.regions[other.ID])
 			s.scheduler.RemoveRegion(other.ID)
@@ -72,6 +76,11 @@ func (s *state) updateRegion(status *protocol.RegionStatus, mergeHoldEnd int64) 
 	}
 	s.indexRegion(region, record)
 	s.writer.put(regionRecord, uint64(region.ID), record)
+}
+
+// supersedesFork reports whether next continues the history that previous has left, when it resumed on old disks.
+func supersedesFork(next, previous *protocol.RegionDescriptor) bool {
+	return previous.Fork != nil && previous.Fork.Epoch < next.Fork.GetEpoch() && next.Fork.Epoch < previous.Epoch
 }
 
 // countChanges counts the changes that lead from known, which may be nil, and removed to region.

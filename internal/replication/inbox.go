@@ -130,10 +130,10 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		r.stepLocalLocked(e.message)
 		return
 	}
-	if e.peer.liveness.isFenced.Load() {
+	if e.peer.liveness.isFenced.Load() || r.isInForkLocked(e.peer) {
 		return
 	} else if e.kind == replicaRemoved || e.kind == regionMerged {
-		if r.noteTimeline(uint64(e.epoch)); e.kind == regionMerged || e.epoch > r.epoch {
+		if r.noteTimeline(uint64(e.epoch)); e.kind == regionMerged || e.epoch > r.epoch && !r.mayBeForkLocked(e.epoch) {
 			r.startRemovalLocked(e.kind == regionMerged)
 		}
 		return
@@ -174,6 +174,10 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 		// The sender is in its own, older descriptor, and replica IDs are never reused.
 		notice := newNotice(replicaRemoved, e)
 		notice.epoch = r.epoch
+		output.send(&notice)
+		return nil
+	} else if r.mayBeSupersededForkLocked(e.epoch) {
+		notice := newNotice(replicaMissing, e)
 		output.send(&notice)
 		return nil
 	}

@@ -56,6 +56,9 @@ func (r *Replica) tickRecoveryLocked(round *tickRound) {
 }
 
 func (r *Replica) addReportLocked(p *peer, report *protocol.LogPositionReport) {
+	if r.noteForkLocked(report.Region) || r.isInForkLocked(p) {
+		report = &protocol.LogPositionReport{}
+	}
 	report = report.CloneVT()
 	report.MinReplicaId = uint64(tombstone{protocol.ReplicaID(report.MinReplicaId), report.TombstoneTimeline}.getMinReplicaID(r.state.Region.Epoch))
 	r.recovery.addReport(p.nodeID, report)

@@ -18,6 +18,9 @@ func (h *Host) RemoveStaleReplicas(ctx context.Context, current *protocol.Region
 	}
 	defer h.tasks.Done()
 	for _, r := range h.FindReplicas(current.Span()) {
+		if r.noteFork(current) {
+			continue
+		}
 		region := r.Region()
 		isMerged := isMergedAway(region, current)
 		isRemoved := region.ID() == current.ID() && region.Epoch < current.Epoch &&

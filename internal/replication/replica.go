@@ -73,6 +73,9 @@ type Replica struct {
 	log  raftLog
 	// outsider is the last sender that is in a newer descriptor than state.Region.
 	outsider *member
+	// fork is the last that noteFork has accepted, or nil. forkEpoch is the highest epoch of their descriptors.
+	fork      *protocol.TimelineFork
+	forkEpoch uint64
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.

@@ -41,6 +41,7 @@ func enterTimeline(state *protocol.RegionState, term uint64) *protocol.RegionSta
 		return state
 	}
 	next := state.CloneVT()
+	next.Region.Fork = newFork(state.Region)
 	next.Region.Epoch = getTimeline(term) << timelineBits
 	next.Region.NextReplicaId = next.Region.Epoch
 	return next

@@ -87,6 +87,7 @@ func (a *Agent) runAudits(ctx context.Context) {
 			}
 		}
 		if isComplete {
+			a.Host.SupersedeForks()
 			a.isAudited.Store(true)
 			a.permitNewTimelines()
 		}

@@ -1,0 +1,86 @@
+package gateway_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/membership"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+// restoreDisksFromBeforeMove replaces the stores movedNames by new ones, commits row 100 and a column, and stops and
+// returns the new stores. meta-1, store-1 and store-3 then run on disks that do not know those, and store-2 is down.
+func (f fixture) restoreDisksFromBeforeMove(movedNames []string) (newNames []string) {
+	f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+	time.Sleep(time.Second)
+	oldDisks := map[string]*vfs.MemFS{"meta-1": f.CopyDisk("meta-1"), "store-1": f.CopyDisk("store-1"), "store-3": f.CopyDisk("store-3")}
+	for _, name := range movedNames {
+		newNames = append(newNames, f.AddStore())
+		f.waitForState(newNames[len(newNames)-1], "active")
+		f.first.run("CALL tessel.start_decommission('" + name + "')")
+		f.waitForState(name, "decommissioned")
+	}
+	f.first.run("CALL tessel.split_at('events', 50)")
+	f.first.run("ALTER TABLE events ADD COLUMN amount int; INSERT INTO events VALUES (100, 7)")
+	time.Sleep(time.Second)
+	for _, name := range append(f.ListNames("store"), "meta-1") {
+		f.Crash(name)
+	}
+	for name, disk := range oldDisks {
+		f.ReplaceDisk(name, disk)
+		f.Restart(name)
+	}
+	// A gateway that kept running would show that the disks are old.
+	f.cyclePower(f.ListNames("gateway")...)
+	time.Sleep(7 * time.Second)
+	return newNames
+}
+
+func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
+	for name, test := range map[string]struct {
+		movedNames    []string
+		isAbandoned   bool
+		startInterval time.Duration
+	}{
+		"all moved":               {movedNames: []string{"store-1", "store-2", "store-3"}},
+		"stores start one by one": {movedNames: []string{"store-1", "store-2", "store-3"}, startInterval: 15 * time.Second},
+		"old store is a member":   {movedNames: []string{"store-1", "store-2"}},
+		"empty store is a member": {movedNames: []string{"store-1", "store-3"}},
+		"abandoned store returns": {movedNames: []string{"store-1", "store-3"}, isAbandoned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startFixture(t, testcluster.Options{MetaCount: 1})
+				downNames := f.restoreDisksFromBeforeMove(test.movedNames)
+				if test.isAbandoned {
+					downNames = append(downNames, "store-2")
+					_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, "store-2")
+					require.NoError(t, err)
+				} else {
+					f.ReplaceDisk("store-2", nil)
+					f.Restart("store-2")
+				}
+				f.first = client{f.Connect("gateway-1"), t}
+				f.first.run("SELECT FROM events")
+				time.Sleep(7 * time.Second)
+				for _, name := range downNames {
+					f.Restart(name)
+					time.Sleep(test.startInterval)
+				}
+				time.Sleep(15 * time.Second)
+				f.first.requireResult("SELECT sum(id) FROM events", "101")
+				f.first.requireResult("SELECT sum(amount) FROM events", "7")
+				f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+				f.Crash(downNames[0])
+				f.first.run("INSERT INTO events VALUES (2), (200)")
+				f.first.requireResult("SELECT sum(id) FROM events", "303")
+			})
+		})
+	}
+}
