@@ -41,7 +41,7 @@ func (h *Host) checkForLostSyncs() {
 	for isPending := h.hasMarksToCheck(); isPending; isPending = timeutil.Sleep(h.ctx, tickInterval) {
 		isFound, err := h.config.FindLostSyncs(h.ctx, h.disk.state.UnprovenMarks)
 		if isFound && !h.disk.isKnownOld.Swap(true) {
-			h.config.Logger.Warn("the data directory is old: another node has seen a later sync of this store")
+			h.config.Logger.Warn("another node has seen a sync that this disk lacks, so its replicas skip no replaced voter")
 		}
 		if err == nil {
 			return
