@@ -1,11 +1,13 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,6 +28,9 @@ const (
 // target is the node's address or ID, or its name if the meta group has a leader. No SQL is involved, because the
 // catalog or the meta group itself may be among the regions that wait.
 func AbandonNode(ctx context.Context, client *transport.Client, metaAddresses []string, target string) (replicaCount uint64, err error) {
+	if err := discoverCluster(ctx, client, metaAddresses); err != nil {
+		return 0, err
+	}
 	// The meta nodes come first: while they wait, nobody can list the stores.
 	if replicaCount, err := sendAbandonRequests(ctx, client, metaAddresses, target); replicaCount > 0 || errors.Is(err, errNodeIsLive) {
 		return replicaCount, filterUnreachable(err)
@@ -61,6 +66,16 @@ func AbandonNode(ctx context.Context, client *transport.Client, metaAddresses []
 		replicaCount, err = replicaCount+count, errors.Join(err, sendErr)
 	}
 	return replicaCount, err
+}
+
+func discoverCluster(ctx context.Context, client *transport.Client, metaAddresses []string) error {
+	ctx, cancel := context.WithTimeout(ctx, metaclient.UnavailableTimeout)
+	defer cancel()
+	var lastFailure atomic.Pointer[error]
+	if err := metaclient.DiscoverClusterID(ctx, client, metaAddresses, func(err error) { lastFailure.Store(&err) }); err != nil {
+		return fmt.Errorf("fewer than half of the meta nodes %v have answered for one cluster: %w", metaAddresses, *cmp.Or(lastFailure.Load(), &err))
+	}
+	return nil
 }
 
 var errNodeIsLive = errors.New("the node is sending heartbeats, so it cannot be abandoned")

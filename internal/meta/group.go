@@ -15,6 +15,7 @@ import (
 	"tessel/internal/replication"
 	"tessel/internal/storage"
 	"tessel/internal/timeutil"
+	"tessel/internal/transport"
 )
 
 const (
@@ -65,22 +66,31 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	response := &protocol.GetMetaPeerStatusResponse{NodeId: s.config.Node.NodeId, HasState: hasState, RecordedDiskCounter: sender.DiskCounter}
 	_, witnessed, witnessErr := replication.ReadIncarnations(s.config.Engine, request.Sender.ID())
 	response.WitnessedIncarnation, response.IsStateCurrent = witnessed, s.isStateCurrent()
+	response.ClusterId = s.config.Client.Identity.GetClusterID()
+	response.AdmitsSender = s.serving.Load() != nil && slices.Contains(s.config.Addresses, request.Sender.GetAddress())
 	if hasGroup {
 		response.InitialGroup = group
 	}
 	return response, errors.Join(groupErr, stateErr, senderErr, witnessErr)
 }
 
+// peerCall returns the status of the node at Config.Addresses[index].
+type peerCall func(ctx context.Context, index int) (*protocol.GetMetaPeerStatusResponse, error)
+
+func (s *Service) newPeerCall(client *transport.Client) peerCall {
+	return func(ctx context.Context, index int) (*protocol.GetMetaPeerStatusResponse, error) {
+		return protocol.GetMetaPeerStatus.Call(ctx, client, s.config.Addresses[index], &protocol.GetMetaPeerStatusRequest{Sender: s.config.Node})
+	}
+}
+
 // pollPeers returns the status of the meta nodes that answer, this one included, and the addresses of the others.
-func (s *Service) pollPeers(ctx context.Context) (statuses []*protocol.GetMetaPeerStatusResponse, silent []string) {
+func (s *Service) pollPeers(ctx context.Context, call peerCall) (statuses []*protocol.GetMetaPeerStatusResponse, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, peerPollTimeout)
 	defer cancel()
 	responses := make([]*protocol.GetMetaPeerStatusResponse, len(s.config.Addresses))
 	var calls sync.WaitGroup
-	for i, address := range s.config.Addresses {
-		calls.Go(func() {
-			responses[i], _ = protocol.GetMetaPeerStatus.Call(ctx, s.config.Client, address, &protocol.GetMetaPeerStatusRequest{Sender: s.config.Node})
-		})
+	for i := range responses {
+		calls.Go(func() { responses[i], _ = call(ctx, i) })
 	}
 	calls.Wait()
 	for i, response := range responses {
@@ -101,12 +111,14 @@ func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, er
 	if err != nil {
 		return nil, err
 	}
+	discovery := s.newClusterDiscovery()
+	defer discovery.close()
 	for lastLogTime := time.Now(); ; {
 		voters, err := s.readVoters()
 		if err != nil {
 			return nil, err
 		}
-		statuses, silent := s.pollPeers(ctx)
+		statuses, silent := discovery.pollPeers(ctx, voters)
 		var nodeIDs []protocol.NodeID
 		var initialGroup *protocol.RegionDescriptor
 		groupExists := false
@@ -129,14 +141,19 @@ func (s *Service) joinGroup(ctx context.Context) (*protocol.RegionDescriptor, er
 		if !groupExists && len(silent) == 0 && s.config.Node.Address == slices.Min(s.config.Addresses) {
 			initialGroup, groupExists = newFirstDescriptor(nodeIDs), true
 		}
+		isAdmitted := s.config.Client.Identity.GetClusterID() != 0 || initialGroup != nil || len(voters) > 0
 		if hasQuorum, err := s.hasStartQuorum(ctx, voters, nodeIDs); err != nil {
 			return nil, err
-		} else if groupExists && hasQuorum {
+		} else if groupExists && hasQuorum && isAdmitted {
 			return initialGroup, s.saveInitialGroup(initialGroup)
 		}
 		if time.Since(lastLogTime) >= waitLogInterval {
 			lastLogTime = time.Now()
-			s.config.Logger.Info("waiting for other meta nodes", "addresses", silent)
+			if groupExists && !isAdmitted {
+				s.config.Logger.Info("waiting for a meta leader whose --join has this node's address", "silent_addresses", silent)
+			} else {
+				s.config.Logger.Info("waiting for other meta nodes", "addresses", silent)
+			}
 		}
 		if !timeutil.Sleep(ctx, peerPollInterval) {
 			return nil, ctx.Err()

@@ -97,6 +97,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 	if err != nil {
 		return nil, err
 	}
+	config.Meta.Connect()
 	service.host, err = replication.Open(replication.Config{
 		NodeID:         config.Node.ID(),
 		Address:        config.Node.Address,

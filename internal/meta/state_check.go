@@ -136,7 +136,7 @@ func (s *Service) askPeersForCurrentState(ctx context.Context) {
 	if s.isStateCurrent() {
 		return
 	}
-	statuses, _ := s.pollPeers(ctx)
+	statuses, _ := s.pollPeers(ctx, s.newPeerCall(s.config.Client))
 	current := slices.DeleteFunc(statuses, func(status *protocol.GetMetaPeerStatusResponse) bool { return !status.IsStateCurrent })
 	if 2*len(current) > len(s.config.Addresses) {
 		s.host.SetMayHaveLostCommits(false)

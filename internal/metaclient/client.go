@@ -32,6 +32,7 @@ type Client struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	connect    func()
 
 	leader       atomic.Pointer[leadership]
 	hasSuspicion syncutil.Signal
@@ -49,6 +50,13 @@ type Client struct {
 
 // New returns a client of the meta nodes at addresses. It does not wait for them.
 func New(transportClient *transport.Client, addresses []string) *Client {
+	client := NewUnconnected(transportClient, addresses)
+	client.Connect()
+	return client
+}
+
+// NewUnconnected returns a client that knows no leader, and so sends nothing, before Connect.
+func NewUnconnected(transportClient *transport.Client, addresses []string) *Client {
 	client := &Client{transport: transportClient, hasSuspicion: syncutil.NewSignal()}
 	client.ctx, client.cancel = context.WithCancel(context.Background())
 	client.replaceLeadership(nil, leadership{})
@@ -57,12 +65,14 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	client.holds.counts = map[protocol.Timestamp]int{}
 	client.syncMarks.marks = map[storeRun]uint64{}
 	client.directory.Store(&Directory{})
-	for _, address := range addresses {
-		client.goroutines.Go(func() { client.watchLeadership(address) })
-	}
-	if len(addresses) > 1 {
-		client.goroutines.Go(func() { client.switchRelays(addresses) })
-	}
+	client.connect = sync.OnceFunc(func() {
+		for _, address := range addresses {
+			client.goroutines.Go(func() { client.watchLeadership(address) })
+		}
+		if len(addresses) > 1 {
+			client.goroutines.Go(func() { client.switchRelays(addresses) })
+		}
+	})
 	requester := newTimestampRequester(client, addresses)
 	for range maxTimestampRequestCount {
 		client.goroutines.Go(func() { client.sendTimestampBatches(requester) })
@@ -70,6 +80,9 @@ func New(transportClient *transport.Client, addresses []string) *Client {
 	client.goroutines.Go(client.watchNodes)
 	return client
 }
+
+// Connect starts the search for the leader, unless that has begun.
+func (c *Client) Connect() { c.connect() }
 
 // Close fails the calls in flight and stops the client's goroutines.
 func (c *Client) Close() {

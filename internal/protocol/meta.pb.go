@@ -2776,8 +2776,12 @@ type GetMetaPeerStatusResponse struct {
 	WitnessedIncarnation uint64 `protobuf:"varint,10,opt,name=witnessed_incarnation,json=witnessedIncarnation,proto3" json:"witnessed_incarnation,omitempty"`
 	// The node runs its replica, and has no reason to doubt its disk.
 	IsStateCurrent bool `protobuf:"varint,11,opt,name=is_state_current,json=isStateCurrent,proto3" json:"is_state_current,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// 0 if the node does not know it yet.
+	ClusterId uint64 `protobuf:"varint,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The node leads its group, whose addresses include that of the sender.
+	AdmitsSender  bool `protobuf:"varint,13,opt,name=admits_sender,json=admitsSender,proto3" json:"admits_sender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetMetaPeerStatusResponse) Reset() {
@@ -2848,6 +2852,20 @@ func (x *GetMetaPeerStatusResponse) GetWitnessedIncarnation() uint64 {
 func (x *GetMetaPeerStatusResponse) GetIsStateCurrent() bool {
 	if x != nil {
 		return x.IsStateCurrent
+	}
+	return false
+}
+
+func (x *GetMetaPeerStatusResponse) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
+func (x *GetMetaPeerStatusResponse) GetAdmitsSender() bool {
+	if x != nil {
+		return x.AdmitsSender
 	}
 	return false
 }
@@ -3269,7 +3287,7 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
 	"\x18GetMetaPeerStatusRequest\x12$\n" +
-	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xa3\x02\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xe7\x02\n" +
 	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
@@ -3277,7 +3295,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x15recorded_disk_counter\x18\x04 \x01(\x04R\x13recordedDiskCounter\x123\n" +
 	"\x15witnessed_incarnation\x18\n" +
 	" \x01(\x04R\x14witnessedIncarnation\x12(\n" +
-	"\x10is_state_current\x18\v \x01(\bR\x0eisStateCurrent\"\x98\x01\n" +
+	"\x10is_state_current\x18\v \x01(\bR\x0eisStateCurrent\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\f \x01(\x04R\tclusterId\x12#\n" +
+	"\radmits_sender\x18\r \x01(\bR\fadmitsSender\"\x98\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +

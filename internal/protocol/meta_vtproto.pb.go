@@ -891,6 +891,8 @@ func (m *GetMetaPeerStatusResponse) CloneVT() *GetMetaPeerStatusResponse {
 	r.RecordedDiskCounter = m.RecordedDiskCounter
 	r.WitnessedIncarnation = m.WitnessedIncarnation
 	r.IsStateCurrent = m.IsStateCurrent
+	r.ClusterId = m.ClusterId
+	r.AdmitsSender = m.AdmitsSender
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3229,6 +3231,21 @@ func (m *GetMetaPeerStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AdmitsSender {
+		i--
+		if m.AdmitsSender {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.ClusterId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsStateCurrent {
 		i--
 		if m.IsStateCurrent {
@@ -4320,6 +4337,12 @@ func (m *GetMetaPeerStatusResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WitnessedIncarnation))
 	}
 	if m.IsStateCurrent {
+		n += 2
+	}
+	if m.ClusterId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterId))
+	}
+	if m.AdmitsSender {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -9460,6 +9483,45 @@ func (m *GetMetaPeerStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStateCurrent = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdmitsSender", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AdmitsSender = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,8 +12,8 @@ import (
 
 const foreignMetaLogInterval = 10 * time.Second
 
-// startMetaClient sets n.meta. If clusterID is 0, a store or gateway first discovers it. A meta node cannot
-// wait for that, and takes the ID of the first peer that has one.
+// startMetaClient sets n.meta. If clusterID is 0, a store or gateway first discovers it. A meta node must
+// answer its peers meanwhile, so meta.Open discovers it, and then connects the client.
 func (n *node) startMetaClient(ctx context.Context, clusterID uint64) error {
 	n.client.Identity.SetClusterID(clusterID)
 	if clusterID == 0 && n.description.Role != protocol.NodeRole_NODE_ROLE_META {
@@ -27,7 +27,10 @@ func (n *node) startMetaClient(ctx context.Context, clusterID uint64) error {
 			return err
 		}
 	}
-	n.meta = metaclient.New(n.client, n.config.Join)
+	n.meta = metaclient.NewUnconnected(n.client, n.config.Join)
+	if n.client.Identity.GetClusterID() != 0 {
+		n.meta.Connect()
+	}
 	n.addCleanup(n.meta.Close)
 	n.tasks.Go(func() error { return n.watchForeignMajority(ctx) })
 	return nil

@@ -12,9 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/keys"
-	"tessel/internal/knownbug"
+	"tessel/internal/membership"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
+	"tessel/internal/transport"
 )
 
 const testRowCount = 20
@@ -126,12 +127,35 @@ func TestStoreIgnoresGarbageCollectionOfAnotherCluster(t *testing.T) {
 	})
 }
 
+// startForeignMetaNode replaces meta-1 by the only meta node of another cluster.
+func startForeignMetaNode(t *testing.T, cluster *testcluster.Cluster) {
+	metaDisk, _ := createForeignDisks(t)
+	cluster.ReplaceDisk("meta-1", metaDisk)
+	cluster.EditConfig("meta-1", func(config *server.Config) { config.Join = testcluster.ListMetaAddresses(1) })
+	cluster.Restart("meta-1")
+}
+
+func TestAbandonAsksClusterOfMostMetaNodes(t *testing.T) {
+	runCluster(t, testcluster.Options{}, func(t *testing.T, cluster *testcluster.Cluster) {
+		loadRows(t, cluster, accountTable, testRowCount, 8)
+		startForeignMetaNode(t, cluster)
+		cluster.Crash("store-1")
+		cluster.Crash("store-2")
+		cluster.Restart("store-1")
+		time.Sleep(7 * time.Second)
+		cluster.Network.Partition([]string{"operator"}, []string{"meta-2", "meta-3"})
+		time.AfterFunc(time.Second, cluster.Network.Heal)
+		client := transport.NewClient(cluster.Network.Host("operator"))
+		defer client.Close()
+		replicaCount, err := membership.AbandonNode(t.Context(), client, testcluster.ListMetaAddresses(3), "store-2")
+		require.NoError(t, err)
+		require.Positive(t, replicaCount)
+	})
+}
+
 func TestNewNodesJoinClusterOfMostMetaNodes(t *testing.T) {
 	runCluster(t, testcluster.Options{GatewayCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
-		metaDisk, _ := createForeignDisks(t)
-		cluster.ReplaceDisk("meta-1", metaDisk)
-		cluster.EditConfig("meta-1", func(config *server.Config) { config.Join = testcluster.ListMetaAddresses(1) })
-		cluster.Restart("meta-1")
+		startForeignMetaNode(t, cluster)
 		cluster.Network.Partition([]string{"gateway-1", "store-4"}, []string{"meta-2", "meta-3"})
 		cluster.Restart("gateway-1")
 		cluster.AddStore()
@@ -143,16 +167,10 @@ func TestNewNodesJoinClusterOfMostMetaNodes(t *testing.T) {
 }
 
 func TestEmptyMetaNodeJoinsClusterOfMostMetaNodes(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K177", "meta-5 failed: .*belongs to cluster") {
-		return
-	}
 	runCluster(t, testcluster.Options{MetaCount: 5}, func(t *testing.T, cluster *testcluster.Cluster) {
-		metaDisk, _ := createForeignDisks(t)
 		oldNodeIDs := findNodeIDs(t, cluster, "meta-5")
 		cluster.ReplaceDisk("meta-5", nil)
-		cluster.ReplaceDisk("meta-1", metaDisk)
-		cluster.EditConfig("meta-1", func(config *server.Config) { config.Join = testcluster.ListMetaAddresses(1) })
-		cluster.Restart("meta-1")
+		startForeignMetaNode(t, cluster)
 		time.Sleep(3 * time.Second)
 		cluster.Network.Partition([]string{"meta-5"}, []string{"meta-2", "meta-3", "meta-4"})
 		cluster.Restart("meta-5")
