@@ -97,7 +97,7 @@ func (r *Replica) postponeCampaignLocked(ticks tick) {
 // mayVotesBeSyncingLocked reports whether slow disks explain why the current term has no leader yet. A campaign
 // would then discard its votes. The local disk stands for those of the other voters.
 func (r *Replica) mayVotesBeSyncingLocked(now tick) bool {
-	return now < r.election.voteTick+electionSyncCount*r.host.logWriter.estimateSyncTicks(now)
+	return now < r.election.voteTick+r.host.logWriter.estimateSyncTicks(now, electionSyncCount)
 }
 
 func (r *Replica) tickFollowerLocked(round *tickRound) {

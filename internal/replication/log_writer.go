@@ -135,9 +135,10 @@ func (w *logWriter) getSyncTicks(now tick) tick {
 	return 0
 }
 
-// estimateSyncTicks returns the whole ticks that the last or the current sync has taken, up to diskStallTicks.
-func (w *logWriter) estimateSyncTicks(now tick) tick {
-	return min(max(tick(time.Duration(w.lastSyncDuration.Load())/tickInterval), w.getSyncTicks(now)-1), diskStallTicks)
+// estimateSyncTicks returns the whole ticks of syncCount syncs as long as the last or the current one, each up to diskStallTicks.
+func (w *logWriter) estimateSyncTicks(now tick, syncCount int64) tick {
+	lastTicks := tick(time.Duration(syncCount*w.lastSyncDuration.Load()) / tickInterval)
+	return min(max(lastTicks, tick(syncCount)*(w.getSyncTicks(now)-1)), tick(syncCount)*diskStallTicks)
 }
 
 func (w *logWriter) isStalled(now tick) bool { return w.getSyncTicks(now) > diskStallTicks }
