@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/membership"
+	"tessel/internal/protocol"
 	"tessel/internal/testcluster"
 )
 
@@ -150,5 +151,33 @@ func TestOldMetaDiskWaitsForVoterWithOnlyCopy(t *testing.T) {
 		require.NoError(t, err)
 		f.second.run("INSERT INTO payments VALUES (10)")
 		f.first.requireResult("SELECT id FROM payments", "10")
+	})
+}
+
+func TestMetaDiskFromBeforeFirstStoreIssuesNoOldTimestamp(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		var offset atomic.Int64
+		cluster := testcluster.StartMetaGroup(t, testcluster.Options{MetaCount: 1, StoreCount: 1, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }})
+		_, err := cluster.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		oldDisk, storeName := cluster.CopyDisk("meta-1"), cluster.AddStore()
+		time.Sleep(time.Minute)
+		previous, err := cluster.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		cluster.Crash(storeName)
+		cluster.Crash("meta-1")
+		offset.Store(int64(-time.Hour))
+		cluster.ReplaceDisk("meta-1", oldDisk)
+		cluster.Restart("meta-1")
+		timestamps := make(chan protocol.Timestamp, 1)
+		other := cluster.NewClient("other")
+		go func() {
+			timestamp, _ := other.Meta.GetTimestamp(t.Context()) // 0 fails the comparison.
+			timestamps <- timestamp
+		}()
+		time.Sleep(3 * time.Second)
+		cluster.Restart(storeName)
+		require.Greater(t, <-timestamps, previous)
 	})
 }

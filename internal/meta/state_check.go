@@ -110,7 +110,8 @@ func (l *leader) runStateCheck() {
 	}
 }
 
-// hasHalfOfStoresReported counts the stores with replicas, which no timeout changes.
+// hasHalfOfStoresReported counts the stores with replicas, which no timeout changes. A state without any may
+// be from before the first store joined.
 func (l *leader) hasHalfOfStoresReported() bool {
 	storeCount, reporterCount := 0, 0
 	l.state.inspect(func() {
@@ -123,7 +124,7 @@ func (l *leader) hasHalfOfStoresReported() bool {
 			}
 		}
 	})
-	return 2*reporterCount >= storeCount
+	return 2*reporterCount >= max(storeCount, 1)
 }
 
 func (s *Service) isStateCurrent() bool {
