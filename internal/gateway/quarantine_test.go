@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tessel/internal/sqlerror"
 )
 
@@ -32,5 +34,20 @@ func TestDecommissionCompletesBesideQuarantinedReplica(t *testing.T) {
 			return f.first.run("SELECT state FROM tessel.nodes WHERE name = 'store-1'") == "decommissioned"
 		})
 		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+	})
+}
+
+func TestRepairBesideDrainedStoreFailsAtOnce(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.damageRows("store-2", "diverged")
+		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.first.run("CALL tessel.start_drain('store-2')")
+		startTime := time.Now()
+		f.verifyReplicas(true, sqlerror.ObjectNotInPrerequisiteState)
+		require.Less(t, time.Since(startTime), 10*time.Second)
+		f.first.run("CALL tessel.resume_store('store-2')")
+		time.Sleep(5 * time.Second)
+		f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+		f.first.run("CALL tessel.start_drain('store-1')")
 	})
 }

@@ -222,6 +222,7 @@ func (r *round) compareResponses(region *routing.Region, responses []*protocol.C
 // again, or an error if it has repaired nothing.
 func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span, error) {
 	var spans []keys.Span
+	var rebuildErr error
 	isChanged := false
 	for _, id := range slices.Sorted(maps.Keys(r.findings)) {
 		found := r.findings[id]
@@ -230,14 +231,16 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 			found.isQuarantined = r.quarantineReplica(ctx, found.region, found.badStore)
 		}
 		if mayRepair && found.isQuarantined {
-			if err := r.replaceReplica(ctx, found.region, found.badStore); err != nil {
+			if err := r.replaceReplica(ctx, found.region, found.badStore); errors.Is(err, errNoFreeStore) {
+				rebuildErr = err
+			} else if err != nil {
 				return nil, err
 			}
 		}
 		spans, isChanged = append(spans, found.region.Span), isChanged || found.badStore != 0 || found.hasBadSegments
 	}
 	if mayRepair && isChanged {
-		return keys.NewSpanSet(spans...).Spans(), nil
+		return keys.NewSpanSet(spans...).Spans(), rebuildErr
 	}
 	failure := sqlerror.New(sqlerror.DataCorrupted, "%d regions have copies that differ or could not be verified", len(r.findings))
 	if !r.Repairs && isChanged {
@@ -276,12 +279,28 @@ func (r *round) replaceReplica(ctx context.Context, region *routing.Region, stor
 		regions, err := r.Meta.ListRegions(ctx, region.Span)
 		if err != nil || !slices.ContainsFunc(regions, isBeingRebuilt) {
 			return err
+		} else if !r.hasFreeStore(region, storeID) {
+			return errNoFreeStore
 		}
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "region %d has got no new replica within %s", region.ID, rebuildTimeout)
+}
+
+var errNoFreeStore = sqlerror.New(sqlerror.ObjectNotInPrerequisiteState, "the bad replicas are removed, but no active store with free disk space can take the new ones").
+	WithHint("Resume or add a store. The replicas are then copied without another repair.")
+
+// hasFreeStore reports whether a store can take the replica that was removed from removedID, which may be restarting.
+func (r *round) hasFreeStore(region *routing.Region, removedID protocol.NodeID) bool {
+	for id, store := range *r.Meta.GetDirectory() {
+		isCandidate := id == removedID || store.IsLive && !slices.Contains(region.Voters, id)
+		if isCandidate && store.Mode == protocol.StoreMode_STORE_MODE_ACTIVE && !store.IsDiskFull {
+			return true
+		}
+	}
+	return false
 }
 
 // isBeingRebuilt reports whether the region has only the two voters that a removal leaves.
