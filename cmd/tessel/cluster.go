@@ -71,7 +71,7 @@ func checkFlagsMatch(flags *pflag.FlagSet, options *localcluster.Options, existi
 
 func newClusterRestartCommand() *cobra.Command {
 	var directory string
-	command := newCommand("restart NAME", "Start one node again, killing it first if it runs", func(_ *cobra.Command, arguments []string) error {
+	command := newCommand("restart NAME", "Start one node again, killing it first if it runs", func(command *cobra.Command, arguments []string) error {
 		executable, err := os.Executable()
 		if err != nil {
 			return err
@@ -80,7 +80,10 @@ func newClusterRestartCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return cluster.Restart(executable, arguments[0])
+		if err := cluster.Restart(executable, arguments[0]); err != nil {
+			return err
+		}
+		return cluster.WaitForListener(command.Context(), arguments[0])
 	})
 	command.Args = cobra.ExactArgs(1)
 	addDataDirFlag(command, &directory, clusterDirectoryDescription)

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -84,6 +85,7 @@ func Create(directory string, options Options) (*Cluster, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
+	removeOrphanedMirrors()
 	return cluster, cluster.save()
 }
 
@@ -118,6 +120,7 @@ func (c *Cluster) update(change func() error) (err error) {
 func (c *Cluster) Start(ctx context.Context, executable string) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	c.linkMirrorDirectory()
 	var started []*Node
 	err := c.update(func() error {
 		if err := c.prepareCredentials(); err != nil {
@@ -156,6 +159,23 @@ func (c *Cluster) Restart(executable, name string) error {
 		}
 		return node.start(executable, c.getArguments(node), c.getEnvironment(node), func(error) {})
 	})
+}
+
+// WaitForListener returns once the named node, if it is a gateway, accepts connections. Those wait until it has joined.
+func (c *Cluster) WaitForListener(ctx context.Context, name string) error {
+	node, err := c.FindNode(name)
+	if err != nil || node.Role != RoleGateway {
+		return err
+	}
+	for {
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", node.Address); err == nil {
+			return conn.Close()
+		} else if isRunning, err := node.IsRunning(); !isRunning {
+			return errors.Join(err, fmt.Errorf("%s has ended; the last line of %s is: %s", name, node.GetLogPath(), node.readLastLogLine()))
+		} else if !timeutil.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
 }
 
 // Stop ends every node, paused ones too.

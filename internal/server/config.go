@@ -108,6 +108,8 @@ type Config struct {
 	GetClockOffset func() time.Duration
 	// Mirror replaces the directory in /dev/shm that outlives the process, for a node on an in-memory network.
 	Mirror replication.MirrorDirectory
+	// MirrorSubdirectory, if not empty, holds the node's file within CreateBootDirectory.
+	MirrorSubdirectory string
 	// Hooks lets a simulation stall the disk of a meta node or store, or pause it.
 	Hooks storage.Hooks
 	// GroupLimits lets a simulation with a few stores reach the commit paths of a large cluster.

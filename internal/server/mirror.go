@@ -3,6 +3,7 @@ package server
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 
@@ -16,7 +17,11 @@ func (n *node) findMirrorDirectory() replication.MirrorDirectory {
 	if n.config.Mirror.FS != nil || !n.ownsProcess() {
 		return n.config.Mirror
 	}
-	path, err := createBootDirectory()
+	path, err := CreateBootDirectory()
+	if err == nil {
+		path = filepath.Join(path, n.config.MirrorSubdirectory)
+		err = os.MkdirAll(path, 0o700)
+	}
 	if err != nil {
 		n.config.Logger.Warn("the node has no directory in /dev/shm, so a crash of its process counts as a power loss", "error", err)
 		return replication.MirrorDirectory{}
@@ -24,8 +29,8 @@ func (n *node) findMirrorDirectory() replication.MirrorDirectory {
 	return replication.MirrorDirectory{FS: vfs.Default, Path: path}
 }
 
-// createBootDirectory returns a directory that is private to the user, and whose name changes with every boot.
-func createBootDirectory() (string, error) {
+// CreateBootDirectory returns a directory that is private to the user, and whose name changes with every boot.
+func CreateBootDirectory() (string, error) {
 	bootID, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if err != nil {
 		return "", err
