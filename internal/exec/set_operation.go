@@ -43,6 +43,7 @@ func (x *execution) runUnionAll(node *plan.Node, out consumer) error {
 
 // rowCounter counts the occurrences of each distinct row.
 type rowCounter struct {
+	keys   expr.Evaluators
 	rows   *keytable.Table
 	counts []int64
 	memory reservation
@@ -50,14 +51,19 @@ type rowCounter struct {
 
 // getIDs returns the index in counts of each row of batch.
 func (c *rowCounter) getIDs(batch *vector.Batch) ([]uint32, error) {
-	ids := c.rows.Insert(batch.Columns, batch.RowCount)
+	keys, err := c.keys.Evaluate(batch)
+	if err != nil {
+		return nil, err
+	}
+	ids := c.rows.Insert(keys, batch.RowCount)
 	c.counts = append(c.counts, make([]int64, len(c.rows.NewRows()))...)
 	return ids, c.memory.resize(c.rows.MemorySize() + 8*int64(cap(c.counts)))
 }
 
 // runSetOperation counts the right rows. Each left row then consumes one occurrence.
 func (x *execution) runSetOperation(node *plan.Node, out consumer) error {
-	counter := rowCounter{rows: keytable.New(node.Types), memory: x.budget.newReservation("hash table of a set operation")}
+	keys := expr.CompileAll(expr.ListComparisonKeys(node.Types), x.environment)
+	counter := rowCounter{keys: keys, rows: keytable.New(node.Types), memory: x.budget.newReservation("hash table of a set operation")}
 	defer counter.memory.release()
 	err := x.run(node.Inputs[1], newSerialConsumer(func(batch *vector.Batch) error {
 		ids, err := counter.getIDs(batch)
@@ -109,7 +115,7 @@ func (x *execution) runRecursiveUnion(node *plan.Node, out consumer) error {
 		return next(batch)
 	}
 	if !node.IsAll {
-		receive = x.newDistinctSink(node, node.ListColumns(), &distinctMemory, receive)
+		receive = x.newDistinctSink(node, expr.ListComparisonKeys(node.Types), &distinctMemory, receive)
 	}
 	runStep, workRows := x.prepareRecursiveStep(node, receive), vector.NewBatch(node.Types)
 	err := x.run(node.Inputs[0], newSerialConsumer(receive))

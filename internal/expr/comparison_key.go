@@ -52,6 +52,15 @@ func NewComparisonKey(e *Expr) *Expr {
 	return &Expr{Kind: KindCall, Type: types.Bytea, Function: builtins.jsonKey, Arguments: []*Expr{e}}
 }
 
+// ListComparisonKeys returns the NewComparisonKey of each column of a row with columnTypes.
+func ListComparisonKeys(columnTypes []types.Type) []*Expr {
+	keys := make([]*Expr, len(columnTypes))
+	for i, columnType := range columnTypes {
+		keys[i] = NewComparisonKey(NewColumn(i, columnType))
+	}
+	return keys
+}
+
 // CheckComparable returns an error unless NewComparisonKey applies to values of type t.
 func CheckComparable(t types.Type) error {
 	switch {
@@ -78,12 +87,8 @@ func checkDatumComparisons(call *Expr) error {
 
 // compareAs is types.Compare on the comparison keys of two values of type t.
 func compareAs(t types.Type, a, b datum) (int, error) {
-	if t.Kind == types.KindPaddedChar && !a.IsNull() && !b.IsNull() {
-		_, a = convertPadding(t, t.WithoutPadding(), a)
-		_, b = convertPadding(t, t.WithoutPadding(), b)
-	}
 	if t != types.JSONB {
-		return types.Compare(a, b), nil
+		return types.CompareWithoutPadding(t, a, b), nil
 	}
 	aKey, aErr := computeJSONKey(a)
 	bKey, bErr := computeJSONKey(b)

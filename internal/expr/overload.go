@@ -186,9 +186,8 @@ func (r *Resolver) SelectOverload(name string, signatures []Signature, arguments
 		return Overload{}, newResolutionError(name, inputs, len(candidates) > 1)
 	}
 	selected := candidates[0]
-	// array_agg keeps the length of char(n), with which it also allows DISTINCT.
-	if slices.Contains(paddingFunctions, name) || (name == "array_agg" && arguments[0].Type.Kind == types.KindPaddedChar) {
-		selected.element = withPadding(selected.element)
+	if slices.Contains(paddingFunctions, name) || (slices.Contains(selectingAggregates, name) && arguments[len(arguments)-1].Type.Kind == types.KindPaddedChar) {
+		selected.element = selected.element.WithPadding()
 	}
 	overload := Overload{Index: selected.index, Result: selected.bind(signatures[selected.index].Result)}
 	overload.Arguments = make([]*Expr, len(arguments))

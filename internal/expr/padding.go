@@ -4,52 +4,39 @@ import (
 	"slices"
 	"strings"
 
-	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
-// A char(n) datum has no trailing spaces, so that it compares as text does; its type restores them on output. An
-// expression that selects among values of several lengths has types.KindPaddedChar, whose datums keep them.
-
-// withPadding returns t with KindPaddedChar in place of a KindChar that has no length.
-func withPadding(t types.Type) types.Type {
-	if t.Kind == types.KindChar && t.Modifier == 0 {
-		t.Kind = types.KindPaddedChar
-	}
-	return t
-}
-
-// trimmedConstructs compare the datums of their common type directly.
-var trimmedConstructs = []string{"INTERSECT", "EXCEPT"}
+// A char(n) datum has no trailing spaces, so that it compares as text does; its type restores them on output. A
+// bpchar without a length has types.KindPaddedChar, whose datums keep them.
 
 // paddingFunctions return or print their polymorphic arguments, and compare them with compareAs if at all.
 var paddingFunctions = strings.Fields(`lag lead first_value last_value nth_value greatest least unnest subscript
 	|| array_append array_prepend array_cat array_remove array_replace quote_literal quote_nullable
-	array_to_string array_to_json to_json to_jsonb json_agg jsonb_agg`)
+	array_to_string array_to_json to_json to_jsonb json_agg jsonb_agg ` + ScalarSubquery)
+
+// selectingAggregates return values of their last argument, and keep its length or its padding.
+var selectingAggregates = strings.Fields("array_agg any_value min max mode percentile_disc")
 
 // convertPadding converts a value of a cast in which padding shows. It returns the type of the result.
 func convertPadding(source, target types.Type, value datum) (types.Type, datum) {
-	var convert func(datum) (datum, error)
-	var result types.Type
 	switch {
 	case source.WithoutPadding().Kind == types.KindChar && (source.IsArray && !target.IsArray || !source.IsArray && !isTextual(target)):
 		// Such a cast parses the text format, which has the padding.
 		return types.Text, types.NewString(types.FormatText(source, value, nil))
-	case source.Kind == types.KindChar && target.Kind == types.KindPaddedChar && source.IsArray == target.IsArray:
-		result, convert = target, func(element datum) (datum, error) {
+	case source.Kind == types.KindChar && target.Kind == types.KindPaddedChar:
+		pad := func(element datum) (datum, error) {
 			return types.NewString(types.FormatText(source.Element(), element, nil)), nil
 		}
-	case source.Kind == types.KindPaddedChar && source.IsArray == target.IsArray:
-		result, convert = source.WithoutPadding(), func(element datum) (datum, error) { return trimPadding(element), nil }
+		if source.IsArray {
+			value, _ = types.MapElements(value, pad)
+		} else {
+			value, _ = pad(value)
+		}
+		return target, value
 	default:
-		return source, value
+		return source.WithoutPadding(), types.TrimPadding(source, value)
 	}
-	if source.IsArray {
-		value, _ = types.MapElements(value, convert)
-	} else {
-		value, _ = convert(value)
-	}
-	return result, value
 }
 
 // DropPadding converts a KindPaddedChar to a KindChar, whose datums compare directly. It returns any other e unchanged.
@@ -60,7 +47,13 @@ func DropPadding(e *Expr) *Expr {
 	return &Expr{Kind: KindCast, Type: e.Type.WithoutPadding(), Arguments: []*Expr{e}}
 }
 
-func trimPadding(value datum) datum { return types.NewString(strings.TrimRight(value.Text(), " ")) }
+// SkipPaddingCast returns the operand of e if e is a cast that only removes padding, and otherwise e.
+func SkipPaddingCast(e *Expr) *Expr {
+	if e.Kind == KindCast && e.Arguments[0].Type.Kind == types.KindPaddedChar && isRelabeling(e.Arguments[0].Type.WithoutPadding(), e.Type) {
+		return e.Arguments[0]
+	}
+	return e
+}
 
 // paddingMark separates a value from its padding. It occurs in no text, and sorts before every character.
 const paddingMark = "\x00"
@@ -68,7 +61,7 @@ const paddingMark = "\x00"
 func (r *registry) definePadding() {
 	functions := r.defineHidden(func() {
 		r.define("mark_padding(text) text", func(_ *Call, arguments []datum) (datum, error) {
-			value := trimPadding(arguments[0]).Text()
+			value := strings.TrimRight(arguments[0].Text(), " ")
 			return types.NewString(value + paddingMark + arguments[0].Text()[len(value):]), nil
 		})
 		r.define("unmark_padding(text) text", func(_ *Call, arguments []datum) (datum, error) {
@@ -85,7 +78,7 @@ func MarkPadding(e *Expr) *Expr {
 
 // UnmarkPadding is the inverse of MarkPadding.
 func UnmarkPadding(e *Expr) *Expr {
-	return &Expr{Kind: KindCall, Type: withPadding(types.Char), Function: builtins.unmarkPadding, Arguments: []*Expr{e}}
+	return &Expr{Kind: KindCall, Type: types.Char.WithPadding(), Function: builtins.unmarkPadding, Arguments: []*Expr{e}}
 }
 
 // restorePadding pads the first argument of a call that sees the trailing spaces of char(n). operand is that argument before its coercion.
@@ -96,9 +89,7 @@ func restorePadding(call, operand *Expr) (err error) {
 	switch {
 	case operand.Type.Kind == types.KindPaddedChar:
 		call.Arguments[0] = operand
-	case operand.Type.Kind != types.KindChar:
-	case operand.Type.MaxLength() == 0:
-		return sqlerror.Unsupported("%s on a character value without a declared length", call.Function.Name)
+	case operand.Type.Kind != types.KindChar || operand.Type.MaxLength() == 0:
 	default:
 		call.Arguments[0], err = new(Resolver).Call("rpad", operand, NewConstant(types.NewInt(int64(operand.Type.MaxLength())), types.Int4))
 	}

@@ -36,6 +36,7 @@ func (r *Resolver) Parameter(index int) *Expr {
 	for len(r.ParameterTypes) <= index {
 		r.ParameterTypes = append(r.ParameterTypes, types.Unknown)
 	}
+	r.ParameterTypes[index] = r.ParameterTypes[index].WithPadding()
 	return NewParameter(index, r.ParameterTypes[index])
 }
 
@@ -61,7 +62,7 @@ func (r *Resolver) ResolveUnknown(e *Expr) (*Expr, error) {
 // no such cast, the code is CannotCoerce for Explicit and otherwise DatatypeMismatch.
 func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Expr, error) {
 	if context == Explicit && e.Type != target {
-		target = withPadding(target)
+		target = target.WithPadding()
 	}
 	if e.Kind == KindParameter && isUnknown(e.Type) {
 		if isUnknown(r.getType(e)) {
@@ -170,8 +171,8 @@ func (r *Resolver) CoerceToCommonType(construct string, operands ...*Expr) ([]*E
 	if err != nil {
 		return nil, common, err
 	}
-	if !slices.Contains(trimmedConstructs, construct) && slices.ContainsFunc(operands, func(operand *Expr) bool { return operand.Type != common }) {
-		common = withPadding(common)
+	if slices.ContainsFunc(operands, func(operand *Expr) bool { return operand.Type != common }) {
+		common = common.WithPadding()
 	}
 	coerced, err := mapOperands(operands, func(operand *Expr) (*Expr, error) { return r.Coerce(operand, common, Implicit) })
 	return coerced, common, err
@@ -388,7 +389,7 @@ func (r *Resolver) NullIf(left, right *Expr) (*Expr, error) {
 	case isDated(leftType):
 		return r.Coerce(call, leftType, Assignment)
 	case common == types.Char && (leftType.Kind == types.KindPaddedChar || leftType.Kind == types.KindVarchar) && !leftType.IsArray:
-		if operands[0], err = r.Coerce(left, withPadding(types.Char), Implicit); err != nil {
+		if operands[0], err = r.Coerce(left, types.Char.WithPadding(), Implicit); err != nil {
 			return nil, err
 		}
 		call.Type = operands[0].Type
@@ -405,7 +406,7 @@ func (r *Resolver) Array(arrayType types.Type, elements ...*Expr) (*Expr, error)
 		return nil, sqlerror.Unsupported("a multidimensional array")
 	}
 	var err error
-	elementType := arrayType.Element()
+	elementType := arrayType.Element().WithPadding()
 	switch {
 	case arrayType.IsArray:
 		elements, err = mapOperands(elements, func(element *Expr) (*Expr, error) { return r.Coerce(element, elementType, Explicit) })

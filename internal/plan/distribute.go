@@ -166,7 +166,7 @@ func distribute(node *Node) placement {
 		if len(node.Types) == 0 {
 			return placeAtGateway(node, left, right)
 		}
-		return left.partitionBy(left.node.ListColumns()).extend(node, right.partitionBy(right.node.ListColumns()).node)
+		return left.partitionBy(expr.ListComparisonKeys(left.node.Types)).extend(node, right.partitionBy(expr.ListComparisonKeys(right.node.Types)).node)
 	case KindGather:
 		broadcasts := node.withInputs(node.Inputs[1:]...).mapInputs(Distribute).Inputs
 		return placement{node: node.withInputs(slices.Concat(node.Inputs[:1], broadcasts)...)}

@@ -1,9 +1,10 @@
 // Package rowcodec converts rows to and from the keys and values of the row store.
 //
 // A key is the table prefix followed by the primary key columns. Keys compare as
-// their columns do under types.Compare, so values that are equal in SQL have one
-// key: 1.0 and 1.00, 0 and -0, '1 day' and '24 hours'. A key column of such a
-// type is therefore stored in the value too, and read from there.
+// their columns do in SQL, so values that are equal have one
+// key: 1.0 and 1.00, 0 and -0, '1 day' and '24 hours', the bpchar 'a' and 'a '.
+// A key column of such a type is therefore stored in the value too, and read from
+// there. Release 0.1.0 stored a bpchar only in the key.
 //
 // A value is a version byte followed by fields that are tagged with column IDs.
 // A reader skips the fields of dropped columns, and substitutes the column's
@@ -12,6 +13,7 @@
 package rowcodec
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -49,8 +51,9 @@ func New(table *schema.Table) *Codec {
 func (c *Codec) Table() *schema.Table { return c.table }
 
 func (c *Codec) isStoredInValue(ordinal int) bool {
-	class := c.table.Columns[ordinal].Type.Class()
-	return (class != types.ClassInt && class != types.ClassString) || !c.table.IsKeyColumn(ordinal)
+	columnType := c.table.Columns[ordinal].Type
+	class := columnType.Class()
+	return (class != types.ClassInt && class != types.ClassString) || columnType.Kind == types.KindPaddedChar || !c.table.IsKeyColumn(ordinal)
 }
 
 // AppendKey appends the key of row, which has one datum per column of the table.
@@ -104,14 +107,27 @@ func (c *Codec) DecodeRow(key keys.Key, value []byte) ([]types.Datum, error) {
 	reader := newFieldReader(value)
 	for _, ordinal := range c.valueOrdinals {
 		column := &c.table.Columns[ordinal]
-		if row[ordinal] = column.MissingValue; reader.seek(column.ID) {
+		if reader.seek(column.ID) {
 			row[ordinal] = reader.getDatum()
+		} else {
+			row[ordinal] = c.getAbsentValue(ordinal, key)
 		}
 	}
 	if reader.isCorrupt {
 		return nil, c.newCorruptRowError()
 	}
 	return row, nil
+}
+
+// getAbsentValue returns the column at ordinal of the row with key, whose value has no field for it.
+func (c *Codec) getAbsentValue(ordinal int, key keys.Key) types.Datum {
+	column := &c.table.Columns[ordinal]
+	if column.Type.Kind == types.KindPaddedChar && c.table.IsKeyColumn(ordinal) {
+		if keyValues, _ := c.decodeKeyPrefix(key); len(keyValues) == len(c.keyTypes) {
+			return keyValues[slices.Index(c.table.PrimaryKey, ordinal)]
+		}
+	}
+	return column.MissingValue
 }
 
 // decodeKeyPrefix returns the complete leading columns of key and the bytes after them.

@@ -23,9 +23,10 @@ type Decoder struct {
 }
 
 type valueOutput struct {
-	column *schema.Column
-	class  types.Class
-	values *vector.Vector
+	ordinal int
+	column  *schema.Column
+	class   types.Class
+	values  *vector.Vector
 }
 
 // NewDecoder returns a decoder whose batch has the columns at ordinals.
@@ -34,7 +35,7 @@ func (c *Codec) NewDecoder(ordinals []int) *Decoder {
 	for i, ordinal := range ordinals {
 		column, values := &c.table.Columns[ordinal], d.batch.Columns[i]
 		if c.isStoredInValue(ordinal) {
-			d.valueOutputs = append(d.valueOutputs, valueOutput{column, column.Type.Class(), values})
+			d.valueOutputs = append(d.valueOutputs, valueOutput{ordinal, column, column.Type.Class(), values})
 			continue
 		}
 		keyIndex := slices.Index(c.table.PrimaryKey, ordinal)
@@ -60,7 +61,7 @@ func (d *Decoder) Finish() *vector.Batch { return d.batch }
 // AppendRow decodes one row and does not retain key or value. After an error,
 // the decoder must be Reset.
 func (d *Decoder) AppendRow(key keys.Key, value []byte) error {
-	if len(key) < keys.TablePrefixLength || !d.appendKeyColumns(key[keys.TablePrefixLength:]) || !d.appendValueColumns(value) {
+	if len(key) < keys.TablePrefixLength || !d.appendKeyColumns(key[keys.TablePrefixLength:]) || !d.appendValueColumns(key, value) {
 		return d.codec.newCorruptRowError()
 	}
 	d.batch.RowCount++
@@ -100,13 +101,13 @@ func (d *Decoder) appendKeyColumns(data []byte) (isValid bool) {
 	return true
 }
 
-func (d *Decoder) appendValueColumns(value []byte) (isValid bool) {
+func (d *Decoder) appendValueColumns(key keys.Key, value []byte) (isValid bool) {
 	reader := newFieldReader(value)
 	for _, output := range d.valueOutputs {
 		values := output.values
 		switch {
 		case !reader.seek(output.column.ID):
-			values.AppendDatum(output.column.MissingValue)
+			values.AppendDatum(d.codec.getAbsentValue(output.ordinal, key))
 		case reader.kind == fieldInt && output.class == types.ClassInt,
 			reader.kind == fieldFixedPoint && len(values.Ints) > 0 && reader.scale == values.Scale:
 			appendInt(values, reader.getInt())

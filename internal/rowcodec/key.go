@@ -42,6 +42,9 @@ func AppendKeyDatum(buffer []byte, valueType types.Type, value types.Datum) []by
 		if valueType.Kind == types.KindUUID {
 			return append(append(buffer, markerValue), value.Text()...)
 		}
+		if valueType.Kind == types.KindPaddedChar {
+			value = types.TrimPadding(valueType, value)
+		}
 		buffer = append(append(buffer, markerValue), strings.ReplaceAll(value.Text(), "\x00", escapedZero)...)
 		return append(buffer, stringTerminator...)
 	case types.ClassNumeric:

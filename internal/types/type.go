@@ -46,8 +46,8 @@ const (
 	// The next two kinds occur only with IsArray. See tuple.go.
 	KindInt2Vector
 	KindExpandedElement
-	// KindPaddedChar is the type bpchar of an expression whose values may differ in length. Unlike those of KindChar,
-	// its datums include their trailing spaces, so they do not compare as SQL does. No table has such a column.
+	// KindPaddedChar is the type bpchar of a column, parameter or expression whose values may differ in length. Unlike those of KindChar,
+	// its datums include their trailing spaces, so they do not compare as SQL does.
 	KindPaddedChar
 	kindCount
 )
@@ -176,14 +176,6 @@ func ListTypes() []Type {
 		}
 	}
 	return all
-}
-
-// WithoutPadding returns t with KindChar in place of KindPaddedChar.
-func (t Type) WithoutPadding() Type {
-	if t.Kind == KindPaddedChar {
-		t.Kind = KindChar
-	}
-	return t
 }
 
 // LookupOID returns the type with PostgreSQL's object ID oid.

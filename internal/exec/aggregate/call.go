@@ -27,6 +27,8 @@ type call struct {
 	strictIndex int
 	// distinct is nil, or holds each (group, arguments) that has been accumulated.
 	distinct *keytable.Table
+	// argumentKeys converts the values of the arguments to their keys in distinct.
+	argumentKeys expr.Evaluators
 	// counts has the accumulated rows of each group if hasOwnCounts. Until a row is
 	// ignored, those are the row counts of the table.
 	counts       []int64
@@ -65,6 +67,7 @@ func (c *call) initialize(definition *plan.AggregateCall, environment *expr.Envi
 	}
 	if c.IsDistinct {
 		c.distinct = keytable.New(slices.Concat([]types.Type{types.Int8}, plan.ListTypes(c.Arguments)))
+		c.argumentKeys = expr.CompileAll(expr.ListComparisonKeys(plan.ListTypes(c.Arguments)), environment)
 	}
 }
 
@@ -160,7 +163,7 @@ func (c *call) selectRows(batch *vector.Batch, groups []uint32) (err error) {
 		c.retainRows(c.rowBuffer)
 	}
 	if c.distinct != nil && len(c.groups) > 0 {
-		c.retainRows(c.findFirstOccurrences())
+		return c.retainFirstOccurrences()
 	}
 	return nil
 }
@@ -179,15 +182,20 @@ func (c *call) gatherInputColumns(batch *vector.Batch, rows []uint32) *vector.Ba
 	return &c.filtered
 }
 
-func (c *call) findFirstOccurrences() []uint32 {
+func (c *call) retainFirstOccurrences() error {
+	keys, err := c.argumentKeys.Evaluate(&vector.Batch{Columns: c.values, RowCount: len(c.groups)})
+	if err != nil {
+		return err
+	}
 	c.groupWords.Reset(types.Int8)
 	c.groupWords.Resize(len(c.groups))
 	for row, group := range c.groups {
 		c.groupWords.Ints[row] = int64(group)
 	}
-	c.distinctKeys = append(append(c.distinctKeys[:0], &c.groupWords), c.values[:len(c.Arguments)]...)
+	c.distinctKeys = append(append(c.distinctKeys[:0], &c.groupWords), keys...)
 	c.distinct.Insert(c.distinctKeys, len(c.groups))
-	return c.distinct.NewRows()
+	c.retainRows(c.distinct.NewRows())
+	return nil
 }
 
 // retainRows reduces groups and values to the given ascending rows.

@@ -102,7 +102,7 @@ func concatenate(texts, delimiters *vector.Vector, rows []uint32) types.Datum {
 func findMode(values *vector.Vector) (mode types.Datum) {
 	runStart, longestRunLength := 0, 0
 	for row := range values.Length {
-		if types.Compare(values.Get(row), values.Get(runStart)) != 0 {
+		if types.CompareWithoutPadding(values.Type, values.Get(row), values.Get(runStart)) != 0 {
 			runStart = row
 		}
 		if runLength := row + 1 - runStart; runLength > longestRunLength {

@@ -12,7 +12,7 @@ func newExtreme(valueType types.Type, isMaximum bool) accumulator {
 	if valueType.Class() == types.ClassInt {
 		return &intExtreme{isMaximum: isMaximum}
 	}
-	extreme := &datumExtreme{isMaximum: isMaximum, prefersLast: valueType.Kind != types.KindPaddedChar || valueType.IsArray}
+	extreme := &datumExtreme{valueType: valueType, isMaximum: isMaximum, prefersLast: valueType.Kind != types.KindPaddedChar || valueType.IsArray}
 	extreme.combine = func(state, value types.Datum) (types.Datum, error) {
 		if extreme.isBetter(value, state) {
 			return value.Clone(), nil
@@ -24,7 +24,7 @@ func newExtreme(valueType types.Type, isMaximum bool) accumulator {
 
 // isBetter reports whether value replaces the earlier best.
 func (a *datumExtreme) isBetter(value, best types.Datum) bool {
-	if order := types.Compare(value, best); order != 0 {
+	if order := types.CompareWithoutPadding(a.valueType, value, best); order != 0 {
 		return order > 0 == a.isMaximum
 	}
 	return a.prefersLast && value != best
@@ -34,6 +34,7 @@ func (a *datumExtreme) isBetter(value, best types.Datum) bool {
 // first reduces a batch to one row per group, by comparing physical values.
 type datumExtreme struct {
 	fold
+	valueType types.Type
 	isMaximum bool
 	// prefersLast chooses among equal values that print differently, such as 1.0 and 1.00, as PostgreSQL does.
 	prefersLast bool

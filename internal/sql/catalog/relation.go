@@ -179,6 +179,9 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 		}
 		// New indexes and checks, and those of release 0.1.0, are stored without numbers until the table's next change.
 		relation.Table.AssignObjectNumbers()
+		for i, column := range relation.Table.Columns {
+			relation.Table.Columns[i].Type = column.Type.WithPadding() // Release 0.1.0 stored a bpchar as KindChar.
+		}
 		relation.codec = rowcodec.New(relation.Table)
 		relation.indexCodecs = relation.codec.NewIndexCodecs()
 	}

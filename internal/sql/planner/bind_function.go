@@ -147,12 +147,12 @@ func (b *binder) bindAggregate(s *scope, name string, node *pg.FuncCall) *expr.E
 			}
 		}
 	}
-	if node.AggDistinct || node.AggWithinGroup {
-		arguments = mapSlice(arguments, expr.DropPadding)
-	}
 	call, convertResult := b.resolveAggregate(name, arguments)
 	if call.Function == plan.Mode || (node.AggDistinct && call.Function != plan.Count) {
 		rejectComparisonKeys(name, arguments)
+	}
+	if node.AggDistinct && len(orderBy) == 0 && call.Type.Kind == types.KindPaddedChar {
+		orderBy = []plan.SortKey{{Expr: call.Arguments[0]}} // The implicit order of DISTINCT would compare the padding.
 	}
 	call.IsDistinct, call.OrderBy, call.Filter = node.AggDistinct, orderBy, filter
 	return convertResult(b.addAggregate(s, call))
@@ -186,9 +186,6 @@ func (s *scope) bindSharedClause(node *pg.Node, bind func() *expr.Expr) *expr.Ex
 func (b *binder) resolveAggregate(name string, arguments []*expr.Expr) (call plan.AggregateCall, convertResult logical.Rewriter) {
 	if (name == "min" || name == "max") && len(arguments) == 1 && arguments[0].Type == (types.Type{Kind: types.KindPaddedChar}) {
 		return must(plan.ResolveAggregate(b.resolver, name, []*expr.Expr{expr.MarkPadding(arguments[0])})), expr.UnmarkPadding
-	}
-	if name == "min" || name == "max" {
-		arguments = mapSlice(arguments, expr.DropPadding)
 	}
 	if call = must(plan.ResolveAggregate(b.resolver, name, arguments)); call.Function == plan.Min || call.Function == plan.Max {
 		rejectComparisonKeys(name, call.Arguments)

@@ -248,11 +248,11 @@ func requireComparable(values ...*expr.Expr) {
 	}
 }
 
-// rejectComparisonKeys is requireComparable for an operator that cannot use expr.NewComparisonKey.
+// rejectComparisonKeys is requireComparable for an operator that does not support the comparison keys of jsonb.
 func rejectComparisonKeys(construct string, values []*expr.Expr) {
 	requireComparable(values...)
 	for _, value := range values {
-		rejectIf(expr.NewComparisonKey(value) != value, construct+" on type "+value.Type.String())
+		rejectIf(value.Type == types.JSONB, construct+" on type "+value.Type.String())
 	}
 }
 

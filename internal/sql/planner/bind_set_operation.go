@@ -9,7 +9,6 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/sql/planner/logical"
 	"tessel/internal/sqlerror"
-	"tessel/internal/types"
 )
 
 func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relation {
@@ -26,23 +25,9 @@ func (b *binder) bindSetOperation(outer *scope, statement *pg.SelectStmt) relati
 	result := b.combineRelations(operation, keyword, left, b.bindSelect(outer, statement.Rarg))
 	if operation.Kind != logical.Union {
 		rejectComparisonKeys(keyword, listValues(result.columns))
-		for i, column := range result.columns {
-			result.columns[i].value = b.restoreLeftPadding(keyword, column.value, left.columns[i].value)
-		}
 	} else if !statement.All {
 		requireComparable(listValues(result.columns)...)
 		result.node = removeDuplicates(result.node, listValues(result.columns))
-	}
-	return result
-}
-
-// restoreLeftPadding gives a char result of INTERSECT or EXCEPT the length of left, from which its values come.
-func (b *binder) restoreLeftPadding(keyword string, result, left *expr.Expr) *expr.Expr {
-	if result.Type.Kind != types.KindChar || result.Type == left.Type {
-		return result
-	}
-	if left.Type.Kind == types.KindChar {
-		return must(b.resolver.Coerce(result, left.Type, expr.Assignment))
 	}
 	return result
 }

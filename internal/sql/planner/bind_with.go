@@ -131,13 +131,7 @@ func (b *binder) bindCommonTable(table *commonTable) relation {
 	}
 
 	operandScope := b.bindWith(outer, statement)
-	initial := b.bindCopy(operandScope, statement.Larg)
-	if !statement.All {
-		for i, column := range initial.columns {
-			initial.columns[i].value = expr.DropPadding(column.value)
-		}
-	}
-	initial = rename(initial)
+	initial := rename(b.bindCopy(operandScope, statement.Larg))
 	id := b.columns.NewColumn(types.Void)
 	state.workTable = new(b.readWorkTable(logical.WorkTable{ID: id, RowCount: initial.node.RowCount}, initial.columns))
 	step := b.bindCopy(operandScope, statement.Rarg)

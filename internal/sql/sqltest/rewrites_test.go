@@ -43,6 +43,8 @@ func TestSubscriptsCountAsNesting(t *testing.T) {
 
 func TestGroupingByAddedPrimaryKey(t *testing.T) { compareOnCluster(t, "added_primary_key") }
 
+func TestUnconstrainedBpcharKeepsTrailingSpaces(t *testing.T) { compareOnCluster(t, "bpchar") }
+
 func TestNullifKeepsSkippedLocalTime(t *testing.T) { compareOnCluster(t, "nullif") }
 
 func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t, "stateful_calls") }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tessel/internal/expr"
+	"tessel/internal/types"
 )
 
 // Constraint is a condition that compares a column with values that are the same
@@ -35,6 +36,9 @@ func MatchConstraint(condition *expr.Expr, columns ColumnSet) (constraint Constr
 		return Constraint{}, false
 	}
 	column, values := condition.Arguments[0], condition.Arguments[1:]
+	if column.Type.Kind == types.KindChar {
+		column = expr.SkipPaddingCast(column) // Keys have no padding either.
+	}
 	matches = column.Kind == expr.KindColumn && columns.Contains(column.Index) &&
 		!slices.ContainsFunc(values, func(value *expr.Expr) bool { return !IsConstantOver(value, columns) })
 	return Constraint{column, condition.Kind, comparison, values}, matches

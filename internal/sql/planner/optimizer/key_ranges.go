@@ -118,7 +118,7 @@ func (b keyRangeBuilder) addImpliedBounds(conditions []*expr.Expr) []*expr.Expr 
 	for _, condition := range conditions {
 		if condition.Kind == expr.KindCompare {
 			extended = append(extended, b.unwrapCast(logical.OrientComparison(condition, b.columns))...)
-		} else if condition.Kind == expr.KindCall && condition.Function.Name == "~~" {
+		} else if condition.Kind == expr.KindCall && condition.Function.Name == "~~" && condition.Arguments[0].Type.Kind != types.KindPaddedChar {
 			extended = append(extended, boundPatternPrefix(condition.Arguments[0], condition.Arguments[1])...)
 		}
 	}
@@ -132,6 +132,9 @@ func (b keyRangeBuilder) unwrapCast(comparison *expr.Expr) []*expr.Expr {
 		return nil
 	}
 	column := cast.Arguments[0]
+	if comparison.Comparison == expr.Equal && cast.Type.Kind != types.KindChar && expr.SkipPaddingCast(cast) == column {
+		return []*expr.Expr{expr.NewCompare(expr.Equal, column, value)}
+	}
 	low, high := convertBound(value, column.Type.WithoutModifier(), cast.Type)
 	switch {
 	case low == nil:

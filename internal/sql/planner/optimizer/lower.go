@@ -330,7 +330,7 @@ func (l *lowering) lowerWindow(node *logical.Node, window logical.Window, r requ
 // lowerSort lowers a Sort node, and then applies limit unless that is nil.
 func (l *lowering) lowerSort(node *logical.Node, limit *plan.Limit, r request) stream {
 	sort, needed := node.Operator.(logical.Sort), r.columns.Union(node.Used)
-	inputRequest := request{columns: needed, order: sort.Keys}
+	inputRequest := request{columns: needed, order: logical.Rewriter(expr.SkipPaddingCast).ApplyToKeys(sort.Keys)}
 	if limit != nil && limit.Count != nil {
 		inputRequest.limit = &plan.Limit{Count: limit.Count, Offset: limit.Offset, IsPartial: true}
 	}

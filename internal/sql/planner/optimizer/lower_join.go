@@ -49,15 +49,17 @@ func matchLookup(right *logical.Node, leftKeys, rightKeys []*expr.Expr) *lookup 
 	leftKeys, rightKeys = slices.Clone(leftKeys), slices.Clone(rightKeys)
 	usesJoinKey := false
 	for _, column := range scan.ListKeyColumns() {
+		rightKey := expr.DropPadding(column)
 		if constraint, index := logical.FindConstraint(filter, column, scan.Outputs, logical.Constraint.IsEquality); index >= 0 {
 			result.leftKeys = append(result.leftKeys, constraint.Values[0])
-		} else if index := logical.FindColumn(rightKeys, column.Index); index >= 0 {
+		} else if index := logical.FindColumn(logical.Rewriter(expr.SkipPaddingCast).ApplyAll(rightKeys), column.Index); index >= 0 {
+			rightKey = rightKeys[index]
 			result.leftKeys, usesJoinKey = append(result.leftKeys, leftKeys[index]), true
 			leftKeys, rightKeys = slices.Delete(leftKeys, index, index+1), slices.Delete(rightKeys, index, index+1)
 		} else {
 			break
 		}
-		result.rightKeys = append(result.rightKeys, column)
+		result.rightKeys = append(result.rightKeys, rightKey)
 	}
 	if !usesJoinKey {
 		return nil

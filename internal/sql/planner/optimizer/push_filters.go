@@ -134,6 +134,9 @@ func substitute(condition *expr.Expr, columns, values []*expr.Expr) *expr.Expr {
 
 func pushIntoSetOperation(node *logical.Node, operator logical.SetOperation, conditions []*expr.Expr) *logical.Node {
 	pushed, kept := partition(conditions, func(condition *expr.Expr) bool {
+		if operator.Kind != logical.Union && mayDistinguishEqualValues(condition) {
+			return false
+		}
 		return !slices.ContainsFunc(operator.InputColumns, func(values []*expr.Expr) bool { return substitute(condition, node.Defined, values) == nil })
 	})
 	inputs := make([]*logical.Node, len(node.Inputs))
@@ -144,6 +147,16 @@ func pushIntoSetOperation(node *logical.Node, operator logical.SetOperation, con
 		inputs[i] = pushFilters(input, expr.NewAnd(substituted...).Conjuncts())
 	}
 	return logical.NewFilter(node.WithInputs(inputs...), kept...)
+}
+
+// mayDistinguishEqualValues reports whether condition may differ for values of a column that are equal, such as 1.0 and 1.00.
+func mayDistinguishEqualValues(condition *expr.Expr) bool {
+	return condition.Contains(func(call *expr.Expr) bool {
+		return (call.Function != nil || call.Kind == expr.KindCast && expr.SkipPaddingCast(call) == call) && call.Contains(func(operand *expr.Expr) bool {
+			class := operand.Type.Class()
+			return operand.Kind == expr.KindColumn && (class != types.ClassInt && class != types.ClassString || operand.Type.Kind == types.KindPaddedChar)
+		})
+	})
 }
 
 // rejectsNulls reports whether some condition is not true if all of columns are NULL.

@@ -222,7 +222,9 @@ func (w *Writer) updateRow(ctx context.Context, oldRow, newRow []types.Datum) (e
 		return err
 	}
 	w.encodeRow(newRow)
-	isMoved := slices.ContainsFunc(w.Write.Table.PrimaryKey, func(ordinal int) bool { return types.Compare(oldRow[ordinal], newRow[ordinal]) != 0 })
+	isMoved := slices.ContainsFunc(w.Write.Table.PrimaryKey, func(ordinal int) bool {
+		return types.CompareWithoutPadding(w.Write.Table.Columns[ordinal].Type, oldRow[ordinal], newRow[ordinal]) != 0
+	})
 	if isMoved {
 		err = w.moveRow(w.Table.Codec().AppendKey(nil, oldRow))
 	} else {

@@ -1,0 +1,43 @@
+CREATE TABLE tags (code bpchar PRIMARY KEY, alias bpchar UNIQUE, label bpchar, list bpchar[], fixed char(4), note text);
+CREATE INDEX ON tags (label);
+INSERT INTO tags VALUES ('a  ', 'x ', 'p ', '{"a ",b}', 'a', 'a'), ('b', 'y  ', 'p ', '{"c  "}', 'c', 'b '), ('c ', NULL, 'q   ', NULL, 'z', 'c');
+-- fails
+INSERT INTO tags (code) VALUES ('a');
+-- fails
+INSERT INTO tags (code, alias) VALUES ('d', 'x    ');
+INSERT INTO tags (code) VALUES ('b   ') ON CONFLICT (code) DO UPDATE SET code = excluded.code RETURNING code;
+UPDATE tags SET code = 'c  ', alias = 'z ' WHERE code = 'c' RETURNING *;
+UPDATE tags SET alias = 'x   ' WHERE alias = 'x';
+ALTER TABLE tags ADD COLUMN added bpchar DEFAULT 'k ';
+SELECT *, concat(code, '|'), code || '|', length(code), octet_length(code), code LIKE '_  ', code ~ ' $', to_json(list) FROM tags ORDER BY code DESC;
+SELECT code FROM tags WHERE code IN ('a ', 'b') ORDER BY code;
+SELECT code FROM tags WHERE code > 'a' AND code <= 'c';
+SELECT code FROM tags WHERE code = 'a '::text OR code = 'b'::text;
+SELECT code FROM tags WHERE code = 'a '::text;
+SELECT code FROM tags WHERE code LIKE 'a %';
+SELECT code, alias FROM tags WHERE alias = 'x';
+SELECT code, label, note FROM tags WHERE label = 'p';
+SELECT a.code, b.code FROM tags a JOIN tags b ON a.fixed = b.code;
+SELECT a.code, b.code FROM tags a JOIN tags b ON a.note = b.code;
+SELECT code FROM (VALUES ('a'::bpchar), ('b ')) v (probe) JOIN tags ON code = probe;
+SELECT code FROM (VALUES ('a'), ('b ')) v (probe) JOIN tags ON code = probe;
+SELECT code FROM tags INTERSECT SELECT code FROM tags WHERE note <> 'c';
+SELECT code FROM tags EXCEPT ALL SELECT fixed FROM tags;
+SELECT * FROM (SELECT code FROM tags EXCEPT SELECT fixed FROM tags) s WHERE octet_length(code) = 3;
+SELECT * FROM (SELECT 1.0 AS n EXCEPT SELECT 1.00) s WHERE n::text = '1.0';
+SELECT mode() WITHIN GROUP (ORDER BY label), percentile_disc(0.5) WITHIN GROUP (ORDER BY code), min(list), max(list), max(code) FROM tags;
+SELECT array_agg(DISTINCT label), jsonb_agg(DISTINCT label), string_agg(DISTINCT label, ','), json_object_agg(code, label ORDER BY code) FROM tags;
+SELECT cardinality(array_agg(DISTINCT v)), count(DISTINCT v), mode() WITHIN GROUP (ORDER BY v)::text FROM tags, unnest(ARRAY[code, fixed, 'c']) v;
+SELECT coalesce((SELECT label FROM tags WHERE note = 'a'), 'n'), ARRAY(SELECT code FROM tags ORDER BY code);
+WITH RECURSIVE r (v) AS (SELECT 'a '::bpchar UNION SELECT code FROM r, tags) SELECT v FROM r;
+SELECT code FROM tags WHERE fixed = ANY (ARRAY['a ']::bpchar[]);
+-- parameters: a  | {"c "}
+SELECT code, concat($1::bpchar, '|') FROM tags WHERE fixed = $1 OR code = ANY ($2);
+PREPARE echo (bpchar, bpchar[]) AS SELECT $1, $2, code FROM tags WHERE code = $1 AND code = ANY ($2);
+EXECUTE echo ('a ', '{"a    "}');
+PREPARE add_tag AS INSERT INTO tags (code, fixed, list) VALUES ($1, $2, $3) RETURNING *;
+EXECUTE add_tag ('e ', 'e      ', '{"e "}');
+CREATE TABLE copied_tags AS SELECT coalesce(alias, fixed) AS code FROM tags;
+INSERT INTO copied_tags SELECT fixed FROM tags UNION ALL SELECT note::bpchar FROM tags;
+SELECT * FROM copied_tags;
+DROP TABLE tags, copied_tags;
