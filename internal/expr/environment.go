@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 )
 
@@ -20,6 +21,8 @@ type Environment struct {
 	TimeZone      TimeZone `cbor:"4,keyasint"`
 	// Literals, if not nil, is the environment in which the statement was prepared, and in which its literals are read.
 	Literals *Environment `cbor:"5,keyasint,omitempty"`
+	// ParameterErrors holds, by index, the errors of subqueries that have failed to set their parameter.
+	ParameterErrors map[int]*sqlerror.Error `cbor:"6,keyasint,omitempty"`
 	// Session is available to the functions in Resolver.Functions.
 	Session any `cbor:"-"`
 	// Monitor may be nil. Each row of a batch may be a call such as repeat(name, 1000000).

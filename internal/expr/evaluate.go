@@ -23,6 +23,9 @@ func (e *Expr) Evaluate(environment *Environment, row []types.Datum) (types.Datu
 		if e.Index >= len(environment.Parameters) {
 			return types.Null, sqlerror.New(sqlerror.UndefinedParameter, "there is no parameter $%d", e.Index+1)
 		}
+		if err := environment.ParameterErrors[e.Index]; err != nil {
+			return types.Null, new(*err)
+		}
 		return environment.Parameters[e.Index], nil
 	case KindAnd, KindOr:
 		return e.evaluateConnective(environment, row)

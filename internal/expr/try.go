@@ -1,23 +1,27 @@
 package expr
 
 import (
-	"strings"
-
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
-// NewTry returns a filter that may run before the guards of condition. It keeps the rows for which condition raises a data exception.
+// NewTry returns a filter that may run before the guards of condition. It keeps the rows for which condition raises a value error.
 func NewTry(condition *Expr) *Expr { return newPredicate(KindTry, condition) }
 
-func isDataException(err error) bool {
-	return err != nil && strings.HasPrefix(string(sqlerror.GetCode(err)), "22")
+// IsValueError reports whether the operands of an expression may have caused err, unlike a cancellation or a fault of the cluster.
+func IsValueError(err error) bool {
+	switch sqlerror.GetCode(err)[:2] {
+	case "0A", "21", "22", "3F", "42", "54":
+		return true
+	default:
+		return false
+	}
 }
 
 func (e *Expr) evaluateTry(environment *Environment, row []types.Datum) (types.Datum, error) {
 	value, err := e.Arguments[0].Evaluate(environment, row)
-	if isDataException(err) {
+	if IsValueError(err) {
 		return types.NewBool(true), nil
 	}
 	return value, err
@@ -33,7 +37,7 @@ type tryNode struct {
 }
 
 func (n *tryNode) evaluate(in input) (*vector.Vector, error) {
-	if values, err := n.condition.evaluate(in); !isDataException(err) {
+	if values, err := n.condition.evaluate(in); !IsValueError(err) {
 		return values, err
 	}
 	if in.rows == nil {

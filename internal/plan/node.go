@@ -35,6 +35,7 @@ const (
 	KindWorkTable
 	KindExchange
 	KindStage
+	KindFallback
 )
 
 // Node is one operator. Only the fields that its constructor sets are used.
@@ -63,6 +64,8 @@ type Node struct {
 	VirtualScan   *VirtualScan   `cbor:"-"`
 	TableFunction TableFunction  `cbor:"-"`
 	InitPlanKind  InitPlanKind   `cbor:"-"`
+	// DefersErrors makes an InitPlan raise a value error of its subquery only where the result is used.
+	DefersErrors bool `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`
 	// HasSharedKey is set for a Stage in which every Exchange reads a Gather, and has the first

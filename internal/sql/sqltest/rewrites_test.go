@@ -71,7 +71,7 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 
 func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
 	for name, sql := range map[string]string{
-		"subquery": "SELECT CASE WHEN d <> 0 THEN (SELECT sum(i / d) FROM generate_series(1, 3) i) END FROM generate_series(0, 1) d",
+		"subquery": "SELECT d <> 0 AND (SELECT sum(i / d) FROM generate_series(1, 3) i) > 0 FROM generate_series(0, 1) d",
 		"join key": "SELECT FROM (VALUES ('x'), ('1')) a (t), generate_series(1, 3) i WHERE length(t) > i AND t::int = i",
 	} {
 		t.Run(name, func(t *testing.T) {

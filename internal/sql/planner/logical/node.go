@@ -73,11 +73,7 @@ type Node struct {
 // New returns a node with its properties derived.
 func New(operator Operator, defined []*expr.Expr, inputs ...*Node) *Node {
 	node := &Node{Operator: operator, Defined: defined, Inputs: inputs, Size: 1}
-	var expressions []*expr.Expr
-	operator.MapExpressions(func(e *expr.Expr) *expr.Expr {
-		expressions = append(expressions, e)
-		return e
-	})
+	expressions := node.ListExpressions()
 	node.Used, node.IsVolatile = CollectColumns(expressions...), slices.ContainsFunc(expressions, (*expr.Expr).IsVolatile)
 	var available ColumnSet
 	node.Outer = node.Used
@@ -105,6 +101,15 @@ func New(operator Operator, defined []*expr.Expr, inputs ...*Node) *Node {
 		node.RowCount = min(max(node.estimateRowCount(), 1), maxRowCount)
 	}
 	return node
+}
+
+// ListExpressions returns the expressions of the operator of n.
+func (n *Node) ListExpressions() (expressions []*expr.Expr) {
+	n.Operator.MapExpressions(func(e *expr.Expr) *expr.Expr {
+		expressions = append(expressions, e)
+		return e
+	})
+	return expressions
 }
 
 // WithInputs returns n with other inputs.

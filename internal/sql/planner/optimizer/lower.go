@@ -19,6 +19,7 @@ type lowering struct {
 	parameterCount int
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
+	hasBarrier      bool
 }
 
 // request is what a parent needs from a node.
@@ -211,7 +212,7 @@ func (l *lowering) lowerOperator(node *logical.Node, r request) stream {
 		input.node = plan.NewFilter(addRankLimit(input.node, condition), condition)
 		return input
 	case logical.Barrier:
-		l.barrierOperands = append(l.barrierOperands, operator.Operands...)
+		l.barrierOperands, l.hasBarrier = append(l.barrierOperands, operator.Operands...), true
 		return l.lower(node.Inputs[0], r)
 	case logical.Project:
 		return l.lowerProject(node, operator, r)

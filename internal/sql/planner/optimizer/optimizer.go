@@ -31,8 +31,7 @@ func Optimize(query logical.Query) *plan.Node {
 	for _, initPlan := range query.InitPlans {
 		l.addParameter(initPlan.Column.Index)
 	}
-	root := l.rewrite(query.Root)
-	result, used := l.lowerColumns(root, query.Outputs), root.Outer
+	result, used := l.lowerQuery(query.Root, query.Outputs)
 	for _, initPlan := range slices.Backward(query.InitPlans) {
 		if !used.Contains(initPlan.Column.Index) {
 			continue
@@ -41,15 +40,30 @@ func Optimize(query logical.Query) *plan.Node {
 		if initPlan.Kind == plan.InitPlanExists {
 			subquery = limitToOneRow(subquery)
 		}
-		subquery = l.rewrite(subquery)
-		result = plan.NewInitPlan(result, l.lowerColumns(subquery, initPlan.Values), initPlan.Kind, l.parameters[initPlan.Column.Index])
-		used = used.Union(subquery.Outer)
+		// Below a barrier, a deferred error would reveal that a hidden row has reached it.
+		defersErrors := !l.hasBarrier
+		lowered, outer := l.lowerQuery(subquery, initPlan.Values)
+		result = plan.NewInitPlan(result, lowered, initPlan.Kind, l.parameters[initPlan.Column.Index])
+		result.DefersErrors, used = defersErrors, used.Union(outer)
 	}
 	if operands := l.barrierOperands; len(operands) > 0 {
 		result = plan.NewInitPlan(result, plan.NewValues(plan.ListTypes(operands), [][]*expr.Expr{operands}), plan.InitPlanScalar, l.parameterCount)
 	}
 	markRowByRow(result, listStatefulCalls(query.FinalExpressions), false)
 	return plan.Distribute(result)
+}
+
+// lowerQuery returns the plan of outputs over root, and its outer columns. A guarded subquery runs once per
+// row, which is far slower than a join, so that plan runs only if the one without guards fails.
+func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr) (*plan.Node, logical.ColumnSet) {
+	root = guardSubqueries(root, outputs, hasStatefulSubquery)
+	rewritten := l.rewrite(root)
+	result := l.lowerColumns(rewritten, outputs)
+	if guarded := guardSubqueries(root, outputs, hasFallibleSubquery); guarded != root {
+		guarded = l.rewrite(guarded)
+		return plan.NewFallback(result, l.lowerColumns(guarded, outputs)), rewritten.Outer.Union(guarded.Outer)
+	}
+	return result, rewritten.Outer
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

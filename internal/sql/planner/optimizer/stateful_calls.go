@@ -9,15 +9,8 @@ import (
 )
 
 // hasStatefulCall reports whether the subtree node must run even if none of its columns is used.
-func hasStatefulCall(node *logical.Node) (isFound bool) {
-	if !node.IsVolatile {
-		return false
-	}
-	node.Operator.MapExpressions(func(e *expr.Expr) *expr.Expr {
-		isFound = isFound || e.HasStatefulCall()
-		return e
-	})
-	return isFound || slices.ContainsFunc(node.Inputs, hasStatefulCall)
+func hasStatefulCall(node *logical.Node) bool {
+	return node.IsVolatile && (slices.ContainsFunc(node.ListExpressions(), (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(node.Inputs, hasStatefulCall))
 }
 
 func listStatefulCalls(expressions []*expr.Expr) (calls []*expr.Expr) {

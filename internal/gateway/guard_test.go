@@ -1,15 +1,8 @@
 package gateway_test
 
-import (
-	"testing"
-
-	"tessel/internal/knownbug"
-)
+import "testing"
 
 func TestGuardOnAnotherTableCoversEveryError(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K182", `relation "missing" does not exist`) {
-		return
-	}
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run(`CREATE TABLE guards (id int PRIMARY KEY, is_valid bool); INSERT INTO guards VALUES (1, true), (2, false);
 			CREATE TABLE inputs (id int PRIMARY KEY, name text); INSERT INTO inputs VALUES (1, 'guards'), (2, 'missing')`)

@@ -1,0 +1,81 @@
+package exec
+
+import (
+	"maps"
+
+	"tessel/internal/expr"
+	"tessel/internal/plan"
+	"tessel/internal/sqlerror"
+	"tessel/internal/types"
+	"tessel/internal/vector"
+)
+
+func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
+	if node.InitPlanKind == plan.InitPlanRows {
+		return x.runWithStoredRows(node, out)
+	}
+	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
+	scope := x.withParameters(node.Index, value)
+	if node.DefersErrors && expr.IsValueError(err) {
+		scope.environment.ParameterErrors = map[int]*sqlerror.Error{node.Index: sqlerror.From(err)}
+		maps.Copy(scope.environment.ParameterErrors, x.environment.ParameterErrors)
+	} else if err != nil {
+		return err
+	}
+	return scope.run(node.Inputs[0], out)
+}
+
+// runWithStoredRows runs an InitPlan that fills a work table, which may spill.
+func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
+	rows := newPartitionSet(x.budget)
+	defer rows.Release()
+	read, err := x.storeRows(node.Inputs[1], rows)
+	if node.DefersErrors && expr.IsValueError(err) {
+		read = func(sink) error { return err }
+	} else if err != nil {
+		return err
+	}
+	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
+}
+
+func (x *execution) runFallback(node *plan.Node, out consumer) error {
+	rows := newPartitionSet(x.budget)
+	defer rows.Release()
+	read, err := x.storeRows(node.Inputs[0], rows)
+	if expr.IsValueError(err) {
+		return x.run(node.Inputs[1], out)
+	} else if err != nil {
+		return err
+	}
+	return read(out.newSink())
+}
+
+// storeRows adds the output of node to rows, and returns their reader.
+func (x *execution) storeRows(node *plan.Node, rows *PartitionSet) (workTable, error) {
+	writer := x.newChunkWriter(node.Types, partitioning{}, rows.Add)
+	err := getFirstError(x.run(node, newSerialConsumer(writer.add)), writer.close())
+	return func(next sink) error { return rows.Visit(AllPartitions(), 0, x.newChunksReader(node, next)) }, err
+}
+
+func (x *execution) evaluateSubquery(subquery *plan.Node, kind plan.InitPlanKind) (types.Datum, error) {
+	buffer := x.newRowBuffer(subquery, "result of a subquery")
+	defer buffer.release()
+	err := x.runUntil(subquery, func(batch *vector.Batch) (bool, error) {
+		if kind == plan.InitPlanScalar && buffer.rows.RowCount+batch.RowCount > 1 {
+			return true, expr.NewCardinalityError()
+		}
+		return kind == plan.InitPlanExists, buffer.add(batch)
+	})
+	switch rows := buffer.rows; {
+	case err != nil:
+		return types.Null, err
+	case kind == plan.InitPlanExists:
+		return types.NewBool(rows.RowCount > 0), nil
+	case kind == plan.InitPlanArray:
+		return types.NewArray(rows.Columns[0].ListDatums()), nil
+	case rows.RowCount == 0:
+		return types.Null, nil
+	default:
+		return rows.Columns[0].Get(0), nil
+	}
+}
