@@ -33,6 +33,7 @@ const (
 type dateTimeParser struct {
 	// isTimeOnly makes a lone number HHMMSS instead of YYMMDD.
 	isTimeOnly bool
+	kind       Kind
 	seen       fieldSet
 
 	year, month, day          int64
@@ -52,7 +53,7 @@ type dateTimeParser struct {
 
 // parseDateTime parses a value of type date, time, timestamp or timestamptz.
 func parseDateTime(t Type, text string, zone *time.Location) (int64, error) {
-	parser := dateTimeParser{isTimeOnly: t.Kind == KindTime}
+	parser := dateTimeParser{isTimeOnly: t.Kind == KindTime, kind: t.Kind}
 	if special, ok := parseSpecialTimestamp(trimSpace(text)); ok && t.Kind != KindTime {
 		if t.Kind == KindDate {
 			return TimestampToDate(special), nil
@@ -123,7 +124,7 @@ func (p *dateTimeParser) parseTokens(text string) (ok bool) {
 		case tokenNumber:
 			// In a time, PostgreSQL takes 2024.123 before a zone name for a day of the year.
 			nextKind, _, _ := cutToken(rest)
-			ok = p.parseNumber(token) && (!p.isTimeOnly || nextKind != tokenCompound || !strings.Contains(token, "."))
+			ok = p.parseNumber(token) && (!p.isTimeOnly || !isFirst || nextKind != tokenCompound || !strings.Contains(token, "."))
 		case tokenClock:
 			ok = p.parseClock(token)
 		case tokenSigned:
@@ -132,7 +133,7 @@ func (p *dateTimeParser) parseTokens(text string) (ok bool) {
 			isDate := !p.has(monthField | dayField)
 			if p.isTimeOnly {
 				nextKind, _, _ := cutToken(rest)
-				isDate = isFirst && nextKind == tokenClock
+				isDate = isFirst && (nextKind == tokenClock || getLastTokenKind(rest) == tokenCompound)
 			}
 			ok = isDate && p.parseCompoundDate(token) || !isDate && p.parseCompoundZone(token)
 		case tokenWord:
@@ -158,7 +159,7 @@ func (p *dateTimeParser) parseNumber(token string) bool {
 		return p.parsePackedTime(token)
 	case fraction != "" || len(digits) > maxFieldDigits:
 		return false
-	case len(digits) >= len("YYMMDD"):
+	case len(digits) >= len("YYMMDD") && (p.seen&dateFields == 0 || !p.has(timeField)):
 		yearDigits, monthAndDay := digits[:len(digits)-4], parseDigits(digits[len(digits)-4:])
 		p.year, p.month, p.day, p.isShortYear = parseDigits(yearDigits), monthAndDay/100, monthAndDay%100, len(yearDigits) == 2
 		return p.claim(dateFields)
@@ -213,9 +214,10 @@ func (p *dateTimeParser) parseCompoundDate(token string) bool {
 				return false
 			}
 		}
-		if rest == "" {
+		// PostgreSQL takes any character after a field for a separator, which is harmless only for these two.
+		if rest == "" || strings.EqualFold(rest, "z") {
 			break
-		} else if isDigit(rest[0]) || isLetter(rest[0]) {
+		} else if isDigit(rest[0]) && rest[0] != '0' || isLetter(rest[0]) {
 			return false
 		}
 	}
@@ -230,11 +232,29 @@ func (p *dateTimeParser) parseCompoundDate(token string) bool {
 
 // parseCompoundZone reads a zone such as Europe/Paris, or a time with an offset such as 030405-08.
 func (p *dateTimeParser) parseCompoundZone(token string) bool {
-	if !isDigit(token[0]) {
+	if word, offset := cutLetters(token); word != "" {
+		if p.allowsZonePrefix(strings.ToLower(word)) {
+			token = "UTC" + offset
+		}
 		return p.parseZoneName(token)
 	}
 	index := strings.IndexByte(token, '-')
 	return index >= 0 && (p.isTimeOnly || p.has(dateFields)) && p.parsePackedTime(token[:index]) && p.parseOffset(token[index:])
+}
+
+// allowsZonePrefix reports whether word may start a POSIX zone. PostgreSQL reads "pm-05" as such
+// a zone, which loses the meridiem and inverts the offset, so only a type without them accepts it.
+func (p *dateTimeParser) allowsZonePrefix(word string) bool {
+	switch word {
+	case "am", "ad", "at", "on":
+		return p.kind != KindTimestampTZ
+	case "pm":
+		return p.kind == KindDate
+	case "bc":
+		return p.kind == KindTime
+	default:
+		return word == "z"
+	}
 }
 
 // cutColonFields consumes up to three numbers that are separated by colons.

@@ -65,6 +65,13 @@ func cutToken(text string) (kind tokenKind, token, rest string) {
 	return tokenEnd, "", ""
 }
 
+func getLastTokenKind(text string) (last tokenKind) {
+	for kind, _, rest := cutToken(text); kind != tokenEnd; kind, _, rest = cutToken(rest) {
+		last = kind
+	}
+	return last
+}
+
 func measureNumericToken(text string) (tokenKind, int) {
 	end := skipDigitsAnd(text, 0, "")
 	if end == len(text) {
@@ -107,7 +114,7 @@ func isDateTimeKeyword(word string) bool {
 }
 
 // customaryNamePattern tells the names of months and days that PostgreSQL knows from other prefixes, such as Satur.
-var customaryNamePattern = regexp.MustCompile(`(?i)^(...|sept|tues|thurs?|march|april|june|july|august|.*(day|ary|ber))$`)
+var customaryNamePattern = regexp.MustCompile(`(?i)^(...|sept|tues|weds|thurs?|march|april|june|july|august|.*(day|ary|ber))$`)
 
 // isNameOrAbbreviation reports whether word is at least the first three letters of name.
 func isNameOrAbbreviation(word, name string) bool {
@@ -130,5 +137,5 @@ func isWeekday(word string) bool {
 			return true
 		}
 	}
-	return false
+	return strings.EqualFold(word, "weds")
 }

@@ -68,7 +68,7 @@ func (p *intervalParser) accumulate(total *int64, count, length int64) {
 	*total, p.hasOverflow = sum, p.hasOverflow || !isProductValid || !isSumValid
 }
 
-// add adds value units, and returns false if the unit occurred before.
+// add adds value units, and returns false if that conflicts with an earlier field.
 func (p *intervalParser) add(value quantity, unit Unit) bool {
 	length := unit.Length()
 	p.accumulate(&p.months, value.whole, int64(length.Months))
@@ -87,7 +87,8 @@ func (p *intervalParser) add(value quantity, unit Unit) bool {
 	p.accumulate(&p.microseconds, int64(math.Copysign(math.Ceil(math.Abs(microseconds)-0.5), microseconds)), 1)
 	isFirst := p.seenUnits&(1<<unit) == 0
 	p.seenUnits |= 1 << unit
-	return isFirst
+	// PostgreSQL would drop the microseconds of a fraction that follows a time.
+	return isFirst && (!p.hasClock || math.Abs(microseconds) <= 0.5)
 }
 
 func (p *intervalParser) parseFields(text string, defaultUnit Unit) (ok bool) {
@@ -132,8 +133,7 @@ func (p *intervalParser) addClock(token string) bool {
 // addQuantity adds the number in token. It returns following without the number's unit.
 func (p *intervalParser) addQuantity(token, following string, defaultUnit Unit) (rest string, ok bool) {
 	value, suffix, ok := p.cutQuantity(token)
-	// PostgreSQL would drop a part of a fraction that follows a time.
-	if !ok || (p.hasClock && value.fraction != 0) {
+	if !ok {
 		return "", false
 	}
 	if suffix != "" {
@@ -172,6 +172,8 @@ func (p *intervalParser) parseDesignated(text, designators string, units ...Unit
 		if !ok || rest == "" {
 			return false
 		}
+		// PostgreSQL reads the whole number as a float, whose fraction has fewer digits.
+		value.fraction = float64(value.whole) + value.fraction - float64(value.whole)
 		index := strings.IndexByte(designators, rest[0])
 		if index < 0 || !p.add(value, units[index]) {
 			return false
