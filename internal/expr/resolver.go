@@ -67,9 +67,9 @@ func (r *Resolver) Coerce(e *Expr, target types.Type, context CastContext) (*Exp
 	if e.Kind == KindParameter && isUnknown(e.Type) {
 		if isUnknown(r.getType(e)) {
 			r.ParameterTypes[e.Index] = target.WithoutModifier()
-			if IsCatalogReference(target) {
+			if IsCatalogReference(target.Element()) {
 				// Only a function with access to the catalog can read the name.
-				r.ParameterTypes[e.Index] = types.Text
+				r.ParameterTypes[e.Index] = types.Type{Kind: types.KindText, IsArray: target.IsArray}
 			}
 		}
 		e = r.Parameter(e.Index)

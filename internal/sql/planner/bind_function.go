@@ -95,6 +95,10 @@ func orderNamedArguments(name string, arguments []*pg.Node) []*pg.Node {
 
 // callFunction resolves a scalar function. The bounds of an int2vector are one less than those of an array.
 func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
+	if name == "substring" && len(arguments) == 3 && isString(arguments[1]) && isString(arguments[2]) &&
+		(!isUntypedParameter(arguments[1]) || !isUntypedParameter(arguments[2])) {
+		arguments = []*expr.Expr{arguments[0], must(b.resolver.Call("similar_to_escape", arguments[1:]...))}
+	}
 	result := must(b.resolver.Call(name, arguments...))
 	if result.Function != nil && result.Function.Volatility == expr.Volatile {
 		b.volatileCallCount++
@@ -104,6 +108,14 @@ func (b *binder) callFunction(name string, arguments []*expr.Expr) *expr.Expr {
 		return must(b.resolver.Operator("-", result, newInteger(1)))
 	}
 	return result
+}
+
+func isString(e *expr.Expr) bool {
+	return e.Type == types.Unknown || e.Type.Category() == types.CategoryString
+}
+
+func isUntypedParameter(e *expr.Expr) bool {
+	return e.Kind == expr.KindParameter && e.Type == types.Unknown
 }
 
 // requireScalarSyntax rejects the parts of a call that only an aggregate may have.

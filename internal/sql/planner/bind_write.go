@@ -147,7 +147,7 @@ func (b *binder) bindAssignments(s *scope, table *schema.Table, assignments []*p
 func (b *binder) bindReturning(s *scope, row []*expr.Expr, targets []*pg.Node, result *boundStatement) {
 	if len(targets) > 0 {
 		returned := b.bindTargets(s.enterClause("RETURNING", 0), targets)
-		values := mapSlice(listValues(returned), b.resolveUnknown)
+		values := mapSlice(listValues(returned), b.resolveOutput)
 		result.Columns, result.Write.Returning = b.describeColumns(returned, values), toRowExpressions(row, values)
 	}
 }

@@ -41,6 +41,7 @@ type Relation struct {
 type Column struct {
 	Name string
 	Type types.Type
-	// Origin is set only in a result.
-	Origin Origin
+	// Origin and SourceType are set only in a result. SourceType is the type before a regclass is converted to its name.
+	Origin     Origin
+	SourceType types.Type
 }

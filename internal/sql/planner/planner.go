@@ -140,7 +140,7 @@ func (b *binder) resolveOutput(value *expr.Expr) *expr.Expr {
 func (b *binder) describeColumns(columns []namedValue, values []*expr.Expr) []Column {
 	described := make([]Column, len(columns))
 	for i, column := range columns {
-		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value)}
+		described[i] = Column{column.name, values[i].Type.WithoutPadding(), b.getOrigin(column.value), b.resolveUnknown(column.value).Type}
 	}
 	return described
 }

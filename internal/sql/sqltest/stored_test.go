@@ -74,3 +74,10 @@ func compareOnCluster(t *testing.T, name string) {
 func TestStoredDefinitions(t *testing.T) { compareOnCluster(t, "stored_definitions") }
 
 func TestStoredLiteralWithSeveralTypes(t *testing.T) { compareOnCluster(t, "stored_literals") }
+
+func TestRegclassInParametersAndWrites(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	runScript(t, "testdata/sessions/regclass.sql", startReference(t), subject)
+	require.Equal(t, [][]string{{"renamed"}}, mustExecute(t, subject, "DELETE FROM links RETURNING target").rows)
+}

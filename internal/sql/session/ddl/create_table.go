@@ -163,7 +163,7 @@ func (e *Executor) CreateTableAs(ctx context.Context, statement *pg.CreateTableA
 		return false, err
 	}
 	for i, column := range columns {
-		builder.table.AddColumn(schema.Column{Name: names[i], Type: column.Type})
+		builder.table.AddColumn(schema.Column{Name: names[i], Type: column.SourceType})
 	}
 	return true, builder.finish()
 }

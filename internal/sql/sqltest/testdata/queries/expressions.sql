@@ -37,3 +37,4 @@ SELECT $2;
 SELECT id, (id / 3.0)::numeric(5,1), (n / 0.4)::int, round(n / nullif(s, 0), 3), n::numeric(4,0), n::numeric(9,4), n::bigint, id::text, nullif(n, 1), least(id, 3), greatest(k, id) FROM b;
 SELECT id, n FROM b WHERE id > (SELECT avg(id) FROM b) OR 1.499 >= n OR k = 2.5 OR s <> 1.5 AND k < -0.5;
 SELECT b.t || '/' || c.t, b.t > c.t FROM b JOIN c USING (k);
+SELECT substring('foobar' SIMILAR '%#"o_b#"%' ESCAPE '#'), substring('foobar' FROM '2' FOR '3'), substring('foobar', '2', 3);
