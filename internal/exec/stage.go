@@ -184,7 +184,7 @@ func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node) error
 	if r.exchange == nil {
 		return r.tables.Gather(r.ctx, request, input.newDeliver(gather))
 	}
-	request.IsRepeatable = gather.Inputs[0].IsRepeatable()
+	request.IsRepeatable = gather.IsRepeatable(input.partitioning.Keys...)
 	outputs, err := r.exchange.Scatter(r.ctx, request, input.newDeliver(gather))
 	input.outputs = append(input.outputs, outputs)
 	return err
@@ -208,7 +208,7 @@ func (r *stageRun) fillFromStage(input *exchangeInput, node *plan.Node) error {
 }
 
 func (r *stageRun) newRequest(stage *preparedStage, output destination) (request *StageRequest, err error) {
-	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.Inputs[0].IsRepeatable(output.Partitioning.Keys...), Annotate: r.statistics.newAnnotator(stage.node)}
+	request = &StageRequest{IsByRange: stage.isByRange, IsRepeatable: stage.node.IsRepeatable(output.Partitioning.Keys...), Annotate: r.statistics.newAnnotator(stage.node)}
 	for _, input := range stage.inputs {
 		if err := input.partitionAll(); err != nil {
 			return nil, err

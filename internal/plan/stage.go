@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tessel/internal/expr"
-	"tessel/internal/types"
 )
 
 // NewExchange returns a leaf of a stage: the rows of input, which is any gateway plan,
@@ -97,45 +96,6 @@ func (n *Node) ListLeaves() []*Node {
 // IsPartial reports whether a later operator merges the outputs of n.
 func (n *Node) IsPartial() bool {
 	return n.Aggregate != nil && n.Aggregate.IsPartial || n.Limit != nil && n.Limit.IsPartial
-}
-
-// IsRepeatable reports whether a second run of the fragment n on the same rows, in any order,
-// may replace the first in some partitions of its output, by outputKeys, and not in others.
-func (n *Node) IsRepeatable(outputKeys ...*expr.Expr) bool {
-	expressions := n.ListExpressions()
-	if n.Scan != nil {
-		expressions = append(expressions, n.Scan.Filter)
-	}
-	// Grouping keys, min, max and any_value return any one of equal values.
-	choosesValues := n.Kind == KindAggregate || n.Kind == KindSetOperation
-	if slices.ContainsFunc(expressions, (*expr.Expr).IsVolatile) || n.dependsOnRowOrder() ||
-		choosesValues && slices.ContainsFunc(outputKeys, distinguishesEqualValues) {
-		return false
-	}
-	expressions = append(expressions, outputKeys...)
-	return !slices.ContainsFunc(n.Inputs, func(input *Node) bool { return !input.IsRepeatable(expressions...) })
-}
-
-// distinguishesEqualValues reports whether e may differ for equal inputs, such as 1.0 and 1.00, or 1 month and 30 days.
-func distinguishesEqualValues(e *expr.Expr) bool {
-	return e.Contains(func(node *expr.Expr) bool {
-		isArithmetic := node.Type.Category() == types.CategoryNumeric && (node.Function == nil || node.Function.Name != "scale")
-		return (node.Kind == expr.KindCast || node.Kind == expr.KindCall) && slices.ContainsFunc(node.Arguments, func(argument *expr.Expr) bool {
-			element := argument.Type.Element()
-			return !argument.IsRowIndependent() &&
-				(element.Kind == types.KindInterval || !isArithmetic && (element == types.NumericType || element.Class() == types.ClassFloat))
-		})
-	})
-}
-
-func (n *Node) dependsOnRowOrder() bool {
-	if n.Aggregate == nil {
-		return n.Kind == KindWindow || n.Kind == KindDistinct
-	}
-	// The states of a partial aggregate are not partitioning keys, and any version of them is valid.
-	return !n.Aggregate.IsPartial && slices.ContainsFunc(n.Aggregate.Calls, func(call AggregateCall) bool {
-		return call.Type.Element().Class() == types.ClassFloat || call.Function == StringAgg || call.Function == ArrayAgg
-	})
 }
 
 // IsUnordered reports whether no plan can depend on the order of the rows of n.

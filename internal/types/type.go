@@ -265,6 +265,12 @@ func (t Type) IsInteger() bool {
 	return !t.IsArray && t.Kind >= KindInt2 && t.Kind <= KindInt8
 }
 
+// IsCanonical reports whether equal values of t are identical, unlike the numerics 1.0 and 1.00 or the floats 0 and -0.
+func (t Type) IsCanonical() bool {
+	class := t.Element().Class()
+	return class == ClassInt || class == ClassNumeric && t.Modifier != 0 || class == ClassString && t.Kind != KindPaddedChar && t.Kind != KindJSONB
+}
+
 // Array returns the type of arrays of t.
 func (t Type) Array() Type {
 	t.IsArray = true

@@ -153,8 +153,7 @@ func pushIntoSetOperation(node *logical.Node, operator logical.SetOperation, con
 func mayDistinguishEqualValues(condition *expr.Expr) bool {
 	return condition.Contains(func(call *expr.Expr) bool {
 		return (call.Function != nil || call.Kind == expr.KindCast && expr.SkipPaddingCast(call) == call) && call.Contains(func(operand *expr.Expr) bool {
-			class := operand.Type.Class()
-			return operand.Kind == expr.KindColumn && (class != types.ClassInt && class != types.ClassString || operand.Type.Kind == types.KindPaddedChar)
+			return operand.Kind == expr.KindColumn && !operand.Type.IsCanonical()
 		})
 	})
 }
