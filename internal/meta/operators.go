@@ -24,6 +24,8 @@ const (
 	// stepRetryTimeout is how long a step is attempted again after its first failure.
 	stepRetryTimeout  = 10 * time.Second
 	maxStepRetryDelay = 200 * time.Millisecond
+	// blockingRetryTimeout replaces stepRetryTimeout once a split waits for the region, because statements wait for splits.
+	blockingRetryTimeout = 100 * time.Millisecond
 	// mergeHoldDuration is how long the regions of a forced split, or of one by load, are not merged automatically.
 	mergeHoldDuration = 10 * time.Minute
 )
@@ -115,25 +117,42 @@ func (l *leader) planPlacement(target placement.Target, purpose placement.Purpos
 	}
 }
 
+// planAfterInterruptedMove completes or undoes what an earlier operator has left of a move, and then follows plan.
+func planAfterInterruptedMove(plan stepPlanner) stepPlanner {
+	isUndoing := false
+	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+		step, err := plan(region, hasSucceeded && !isUndoing)
+		if isUndoing = step != nil && region.Route.Region.HasUnfinishedChange(); isUndoing {
+			step = &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_MOVE}
+		}
+		return step, err
+	}
+}
+
+// isUndoStep reports whether step only completes or undoes an interrupted move.
+func isUndoStep(step *protocol.ExecuteStepRequest) bool {
+	return step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_MOVE && step.SourceNodeId == 0 && step.TargetNodeId == 0
+}
+
 // planSplit splits at those of the ascending splitKeys that the region contains.
 func planSplit(splitKeys []keys.Key) stepPlanner {
-	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+	return planAfterInterruptedMove(func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		inner := slices.DeleteFunc(slices.Clone(splitKeys), func(key keys.Key) bool { return !region.Span.ContainsKey(key) })
 		if hasSucceeded || len(inner) == 0 {
 			return nil, nil
 		}
 		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT, SplitKeys: inner}, nil
-	}
+	})
 }
 
 // planMiddleSplit splits once a region that ends at end, even if the response to an attempt is lost.
 func planMiddleSplit(end keys.Key) stepPlanner {
-	return func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
+	return planAfterInterruptedMove(func(region *routing.Region, hasSucceeded bool) (*protocol.ExecuteStepRequest, error) {
 		if hasSucceeded || slices.Compare(region.Span.End, end) < 0 {
 			return nil, nil
 		}
 		return &protocol.ExecuteStepRequest{Kind: protocol.RegionStepKind_REGION_STEP_KIND_SPLIT}, nil
-	}
+	})
 }
 
 func planMerge(right placement.Target) stepPlanner {
@@ -167,13 +186,19 @@ func (l *leader) executeSteps(ctx context.Context, id protocol.RegionID, plan st
 		isPermanent, err := l.sendStep(ctx, region, step, attempt)
 		if hasSucceeded = err == nil; hasSucceeded {
 			// A step that only undoes an interrupted move brings the operator no closer to its end.
-			if isUndo := step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_MOVE && step.SourceNodeId == 0 && step.TargetNodeId == 0; !isUndo {
+			if !isUndoStep(step) {
 				attempt = 0
 			}
 			continue
 		}
 		if attempt == 0 {
 			firstFailure = time.Now()
+		}
+		var isBlockingSplit bool
+		l.state.inspect(func() { isBlockingSplit = l.state.scheduler.IsBlockingSplit(id) })
+		isNeededBySplit := isUndoStep(step) || step.Kind == protocol.RegionStepKind_REGION_STEP_KIND_SPLIT
+		if isBlockingSplit && !isNeededBySplit && !isPermanent && time.Since(firstFailure) > blockingRetryTimeout {
+			return fmt.Errorf("%w: %w", err, placement.ErrBusy) // A forced operator starts over.
 		}
 		delay := min(time.Duration(attempt*attempt)*time.Millisecond, maxStepRetryDelay)
 		if attempt++; isPermanent || time.Since(firstFailure) > stepRetryTimeout || !timeutil.Sleep(ctx, delay) {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"tessel/internal/keys"
+	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/replication"
 )
@@ -16,6 +18,9 @@ func (s *Store) handleFindWrite(ctx context.Context, request *protocol.FindWrite
 	defer func() { err = errors.Join(err, result.Close()) }()
 	afterTS := protocol.Timestamp(request.GetAfterTs())
 	isFound := afterTS == 0 && result.LockCount > 0
+	if isFound {
+		s.removeDecidedLocks(ctx, result.Views)
+	}
 	for i := 0; afterTS != 0 && i < len(result.Views) && !isFound && err == nil; i++ {
 		// Garbage collection may have removed a deletion at or below the safe point.
 		if isFound = afterTS < result.Views[i].read.Attributes.GCSafePoint; !isFound {
@@ -26,6 +31,22 @@ func (s *Store) handleFindWrite(ctx context.Context, request *protocol.FindWrite
 		return &protocol.FindWriteResponse{IsFound: true}, err
 	}
 	return &protocol.FindWriteResponse{Rejection: result.Rejection}, err
+}
+
+// removeDecidedLocks resolves those of the first locks in views whose transactions have an outcome. Their
+// resolution may have been lost or have preceded the prewrite, and the sweeper waits for their expiry.
+func (s *Store) removeDecidedLocks(ctx context.Context, views []ReadView) {
+	const maxLockCount = 16
+	var blockers []mvcc.Blocker
+	for _, view := range views {
+		view.View.VisitFirstLocks(maxLockCount, func(key keys.Key, holder mvcc.Transaction) {
+			blockers = append(blockers, mvcc.Blocker{Transaction: holder, Key: key})
+		})
+		if len(blockers) > 0 {
+			s.newLockWaiter(view.read.Region.ID()).removeDecided(ctx, blockers)
+			return
+		}
+	}
 }
 
 // takeLockViews returns views with every lock and resolution that was acknowledged before the request.

@@ -34,10 +34,19 @@ func (s *Scheduler) findFreeRegion(id protocol.RegionID) (*region, error) {
 // of automatic operators, and its caller must call Finish.
 func (s *Scheduler) ForceSplit(id protocol.RegionID) (*Operator, error) {
 	region, err := s.findFreeRegion(id)
+	if errors.Is(err, ErrBusy) {
+		s.regions[id].operator.isBlockingSplit = true
+	}
 	if err != nil {
 		return nil, err
 	}
 	return s.reserve(newOperator(PurposeForced, newTarget(region, region.stores))), nil
+}
+
+// IsBlockingSplit reports whether a forced split has had to wait for the region's operator.
+func (s *Scheduler) IsBlockingSplit(id protocol.RegionID) bool {
+	region := s.regions[id]
+	return region != nil && region.operator != nil && region.operator.isBlockingSplit
 }
 
 // ForceMerge starts the merge of the region and its right neighbor.

@@ -78,6 +78,8 @@ type Operator struct {
 	SplitKey keys.Key
 
 	limits []limit
+	// isBlockingSplit is set once ForceSplit has found one of the operator's regions busy.
+	isBlockingSplit bool
 }
 
 func newOperator(purpose Purpose, targets ...Target) *Operator {

@@ -10,8 +10,11 @@ import (
 	"tessel/internal/txn"
 )
 
-// splitTimeout bounds the wait for a new table's own region.
-const splitTimeout = 3 * time.Second
+// TrySplitAt waits for at most splitTimeout, and for the statement's remaining time divided by splitTimeoutDivisor.
+const (
+	splitTimeout        = 3 * time.Second
+	splitTimeoutDivisor = 4
+)
 
 // Editor changes the catalog inside a transaction, which must then call PrepareCommit and FinishCommit.
 type Editor struct {
@@ -140,8 +143,7 @@ func (c *Catalog) PrepareCommit(transaction *txn.Transaction, lock *TableLock) e
 	return errors.Join(extendLock(transaction, lock), writeValue(transaction, getVersionKey(), version))
 }
 
-// FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of
-// its own. That is an optimization, so a failure is only logged.
+// FinishCommit follows the commit of the changes in snapshot. It starts each new table and index in a region of its own.
 func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
 	c.signalDrop()
 	var splitKeys []keys.Key
@@ -150,12 +152,22 @@ func (c *Catalog) FinishCommit(ctx context.Context, snapshot *Snapshot) {
 			splitKeys = append(splitKeys, keys.TablePrefix(id))
 		}
 	}
+	c.TrySplitAt(ctx, splitKeys)
+}
+
+// TrySplitAt starts a region at each of splitKeys. That is an optimization, so it leaves most of the
+// time until the deadline of ctx to its caller, and a failure is only logged.
+func (c *Catalog) TrySplitAt(ctx context.Context, splitKeys []keys.Key) {
 	if len(splitKeys) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, splitTimeout)
+	timeout := splitTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/splitTimeoutDivisor)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	if err := c.meta.SplitAt(ctx, splitKeys...); err != nil {
-		c.logger.Warn("cannot split at the start of a new table", "error", err)
+		c.logger.Warn("cannot split the region of a new table or index", "error", err)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -39,7 +38,6 @@ const (
 	backfillWorkerCount = 16
 	// runsPerRegion is the number of runs of the first pass that get one region, so that several regions apply them.
 	runsPerRegion = 4
-	splitTimeout  = 3 * time.Second
 	// maxConflictCount bounds the consecutive conflicts of one run.
 	maxConflictCount = 1000
 )
@@ -212,12 +210,7 @@ func (b *Builder) splitIndex(ctx context.Context, boundaries []keys.Key) {
 	for i := runsPerRegion - 1; i < len(boundaries); i += runsPerRegion {
 		splitKeys = append(splitKeys, boundaries[i])
 	}
-	if len(splitKeys) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, splitTimeout)
-		defer cancel()
-		// The splits only make the build faster.
-		_ = b.Meta.SplitAt(ctx, slices.CompactFunc(splitKeys, bytes.Equal)...)
-	}
+	b.Catalog.TrySplitAt(ctx, slices.CompactFunc(splitKeys, bytes.Equal))
 }
 
 // commitRun writes run on the assumption that no other transaction has touched its keys.
