@@ -2,8 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -42,27 +40,13 @@ func TestFailingMoveDoesNotDelaySchemaChange(t *testing.T) {
 	})
 }
 
-// splitBlockingConn drops the requests for region IDs while isBlocking is set.
-type splitBlockingConn struct {
-	net.Conn
-	isBlocking *atomic.Bool
-}
-
-func (c splitBlockingConn) Write(written []byte) (int, error) {
-	frames := transport.SplitFrames(written)
-	if frames == nil || !c.isBlocking.Load() {
-		return c.Conn.Write(written)
-	}
-	frames = slices.DeleteFunc(frames, func(frame transport.Frame) bool { return protocol.AllocateRegionIDs.FindRequests(frame) != nil })
-	_, err := c.Conn.Write(slices.Concat(frames...))
-	return len(written), err
-}
-
 func TestSlowSplitDoesNotUseUpStatementTimeout(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var isBlocking atomic.Bool
-		f := startFixture(t, testcluster.Options{MetaCount: 1, WrapDialed: func(conn net.Conn) net.Conn { return splitBlockingConn{conn, &isBlocking} }})
+		f := startFixture(t, testcluster.Options{MetaCount: 1, WrapDialed: testcluster.DropFrames(func(frame transport.Frame) bool {
+			return isBlocking.Load() && protocol.AllocateRegionIDs.FindRequests(frame) != nil
+		})})
 		f.first.run(accountsSchema)
 		regionCount := len(f.ListRegions())
 		isBlocking.Store(true)

@@ -101,7 +101,7 @@ var mutations = []mutation{
 	},
 	{
 		"outcome look-up passes no barrier", "store/read_handlers.go",
-		"readTS != 0 && len(undecided) > 0", "readTS != 0 && false", "simulation",
+		"len(undecided) > 0", "false", "simulation",
 	},
 	{
 		"read below the GC safe point", "store/read.go",

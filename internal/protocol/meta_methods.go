@@ -49,8 +49,14 @@ var PingStore = transport.NewMethod[PingStoreRequest, PingStoreResponse]("agent.
 // RelayHeartbeat has a store pass on the heartbeat of one that cannot reach the meta group.
 var RelayHeartbeat = transport.NewMethod[HeartbeatRequest, HeartbeatResponse]("store.RelayHeartbeat", transport.ClassControl)
 
+// RelayTimestamp has a store request one timestamp for a peer that the oracle does not answer.
+var RelayTimestamp = transport.NewMethod[GetTimestampsRequest, GetTimestampsResponse]("replication.RelayTimestamp", transport.ClassControl)
+
 // RelayCall has a store make a call for a caller that cannot reach its destination.
 var RelayCall = transport.NewMethod[RelayRequest, RelayResponse]("routing.RelayCall", transport.ClassDefault)
+
+// RelayMessages is RelayCall for the messages of streams.
+var RelayMessages = transport.NewStream[RelayRequest]("routing.RelayMessages", transport.ClassDefault)
 
 // ExecuteStep has the leader of a region make one change, and returns when it has ended.
 var ExecuteStep = transport.NewMethod[ExecuteStepRequest, ExecuteStepResponse]("agent.ExecuteStep", transport.ClassDefault)

@@ -2,11 +2,18 @@ package replication
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
+
+	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 )
 
 const (
 	floorTimeout = 2 * time.Second
+	// floorRelayDelay is the wait for the oracle after which a peer is asked too.
+	floorRelayDelay = 100 * time.Millisecond
 	// maxFloorWaitTicks is longer than a change of the meta leader takes.
 	maxFloorWaitTicks = 9
 	// oracleOutageTicks is the further time in which the peers report an outage of the whole meta group too.
@@ -66,6 +73,54 @@ func (r *Replica) tickFloorLocked(now tick) {
 	}
 }
 
+// fetchFloor returns a timestamp that was issued after the call began, or 0. If the oracle is late, a peer
+// asks it too, so that commits need not wait until this node has found another path or a successor.
+func (h *Host) fetchFloor() protocol.Timestamp {
+	floors := make(chan protocol.Timestamp, 2)
+	h.floorWaitStart.CompareAndSwap(0, int64(h.getTick()))
+	ctx, cancel := context.WithTimeout(h.ctx, floorTimeout)
+	h.startTask(func() {
+		defer cancel()
+		if floor, err := h.config.GetTimestamp(ctx); err == nil {
+			h.floorWaitStart.Store(0)
+			floors <- floor
+		} else {
+			floors <- 0
+		}
+	})
+	h.startTask(func() {
+		if timeutil.Sleep(ctx, floorRelayDelay) {
+			if floor := h.fetchFloorFromPeer(ctx); floor != 0 {
+				floors <- floor
+			}
+		}
+	})
+	select {
+	case floor := <-floors:
+		return floor
+	case <-h.ctx.Done():
+		return 0
+	}
+}
+
+// fetchFloorFromPeer asks a random peer, and returns 0 after a failure.
+func (h *Host) fetchFloorFromPeer(ctx context.Context) protocol.Timestamp {
+	peers := slices.DeleteFunc(slices.Clone(h.peers.listPeers()), func(p *peer) bool {
+		return p.regionCount.Load() == 0 || !p.isLive() || p.liveness.isOracleUnreachable.Load()
+	})
+	if len(peers) == 0 {
+		return 0
+	}
+	p := peers[rand.N(len(peers))]
+	response, _ := protocol.RelayTimestamp.ToNode(uint64(p.nodeID)).Call(ctx, h.config.Client, p.getAddress(), &protocol.GetTimestampsRequest{})
+	return protocol.Timestamp(response.GetFirstTimestamp())
+}
+
+func (h *Host) handleRelayTimestamp(ctx context.Context, _ *protocol.GetTimestampsRequest) (*protocol.GetTimestampsResponse, error) {
+	timestamp, err := h.config.GetTimestamp(ctx)
+	return &protocol.GetTimestampsResponse{FirstTimestamp: uint64(timestamp)}, err
+}
+
 // runFloorRefresher serves all waiting replicas with one oracle timestamp.
 func (h *Host) runFloorRefresher() {
 	output := dispatcher{host: h}
@@ -74,22 +129,17 @@ func (h *Host) runFloorRefresher() {
 		if len(requests) == 0 && h.floorWaitStart.Load() == 0 {
 			continue
 		}
-		ctx, cancel := context.WithTimeout(h.ctx, floorTimeout)
-		h.floorWaitStart.CompareAndSwap(0, int64(h.getTick()))
-		floor, err := h.config.GetTimestamp(ctx)
-		if cancel(); err == nil {
-			h.floorWaitStart.Store(0)
-		}
+		floor := h.fetchFloor()
 		for _, request := range requests {
 			r := request.replica
 			r.mutex.Lock()
 			r.reads.isFloorRequested = false
-			if err == nil && request.generation == r.reads.floorGeneration {
+			if floor != 0 && request.generation == r.reads.floorGeneration {
 				r.reads.maxReadTS, r.reads.isFloorValid = max(r.reads.maxReadTS, floor), true
 			}
 			r.mutex.Unlock()
 			// After an error, the replica's next tick repeats the request.
-			if err == nil {
+			if floor != 0 {
 				output.schedule(r)
 			}
 		}

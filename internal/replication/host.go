@@ -66,6 +66,8 @@ type Host struct {
 	changes    changeFeed
 	sender     snapshotSender
 	receiver   snapshotReceiver
+	// snapshotBlockers is the channel of SnapshotBlockers.
+	snapshotBlockers chan *Replica
 	// lifecycle is held to create or destroy a replica other than by a split or a merge.
 	lifecycle syncutil.Semaphore
 
@@ -92,6 +94,7 @@ func Open(config Config) (*Host, error) {
 	h.deferred.initialize()
 	h.changes.initialize()
 	h.sender.initialize(h)
+	h.snapshotBlockers = make(chan *Replica, maxSnapshotBlockerCount)
 	if err := h.loadReplicas(); err != nil {
 		h.cancel()
 		h.disk.close()
@@ -105,6 +108,9 @@ func Open(config Config) (*Host, error) {
 	protocol.AbandonPeer.Handle(config.Server, h.handleAbandonPeer)
 	protocol.CheckMerge.Handle(config.Server, guardHandler(h, h.handleCheckMerge))
 	protocol.SendSnapshotChunk.Handle(config.Server, guardHandler(h, h.receiver.handleChunk))
+	if config.GetTimestamp != nil {
+		protocol.RelayTimestamp.Handle(config.Server, h.handleRelayTimestamp)
+	}
 	h.registerIdentityHandlers()
 	for range config.WorkerCount {
 		h.startTask(h.runWorker)

@@ -12,6 +12,13 @@ func (r *Replica) checkLeaderContact() error {
 	return nil
 }
 
+// IsLeaderWithQuorum reports whether the replica leads, and suspects no majority. It is only a hint.
+func (r *Replica) IsLeaderWithQuorum() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.isLeader() && r.hasLiveQuorumLocked()
+}
+
 // recordBarrierTimeout makes checkLeaderContact fail on a follower that still trusts a former leader, because it cannot reach the new one.
 func (r *Replica) recordBarrierTimeout() {
 	r.mutex.Lock()

@@ -41,7 +41,7 @@ type liveness struct {
 	// scope bounds the calls to the peer. The ticker replaces it when the peer becomes suspected.
 	scope atomic.Pointer[callScope]
 
-	// reportDeadline is the tick until which the peer is monitored for a recovery.
+	// reportDeadline is the tick until which the peer is monitored even if it shares no region, as for a recovery.
 	reportDeadline atomic.Int64
 
 	mutex sync.Mutex

@@ -90,6 +90,11 @@ func (h *Host) IsSuspected(nodeID protocol.NodeID) bool {
 	return !h.peers.byNode[nodeID].isLive()
 }
 
+// MonitorPeer makes the host exchange heartbeats with the node for replyTicks, even if they share no region.
+func (h *Host) MonitorPeer(nodeID protocol.NodeID) {
+	h.peers.getPeer(nodeID).liveness.reportDeadline.Store(int64(h.getTick() + replyTicks))
+}
+
 func (t *peerTable) listPeers() []*peer {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()

@@ -10,6 +10,19 @@ import (
 	"tessel/internal/protocol"
 )
 
+const maxSnapshotBlockerCount = 16
+
+// SnapshotBlockers yields the replicas whose overlap has made the host refuse a snapshot. Such a replica may
+// be stale, and none of the members that it knows may be left to tell it.
+func (h *Host) SnapshotBlockers() <-chan *Replica { return h.snapshotBlockers }
+
+func (h *Host) reportSnapshotBlocker(r *Replica) {
+	select {
+	case h.snapshotBlockers <- r:
+	default: // The sender repeats its snapshot.
+	}
+}
+
 // RemoveStaleReplicas destroys the local replicas that current, a descriptor that some replica has
 // applied, proves to be removed from their region or merged away. It is safe with any such descriptor.
 func (h *Host) RemoveStaleReplicas(ctx context.Context, current *protocol.RegionDescriptor) error {

@@ -33,6 +33,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 		case isMergedAway(r.Region(), region) && (i > 0 || !r.isAwaitedByMerge()):
 			// If i > 0, a left neighbor that awaits r is replaced too.
 		default:
+			h.reportSnapshotBlocker(r)
 			return false, fmt.Errorf("snapshot of region %d overlaps the replica of region %d", region.ID(), r.regionID)
 		}
 	}

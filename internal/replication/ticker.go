@@ -161,7 +161,7 @@ func (h *Host) tickReplicas(now tick) (waitingCounts map[protocol.NodeID]int) {
 	h.metrics.awakeReplicas.Set(float64(len(served) + len(unserved)))
 	round.output.flush()
 	for p, replicas := range round.unreported {
-		p.liveness.reportDeadline.Store(int64(now + replyTicks))
+		h.MonitorPeer(p.nodeID)
 		h.requestReports(p, replicas)
 	}
 	for _, state := range round.merges {

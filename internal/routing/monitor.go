@@ -18,6 +18,8 @@ const (
 	// maxPingBackoff bounds the pause between the pings of a failed store that no call waits for. It doubles, so
 	// that many routers cannot keep an overloaded store down.
 	maxPingBackoff = 2 * time.Second
+	// maxMonitoredStoreCount is the size of the largest cluster in which all pairs of stores exchange heartbeats.
+	maxMonitoredStoreCount = 16
 )
 
 // pingState belongs to the monitor.
@@ -34,8 +36,23 @@ type pingState struct {
 // a whole interval.
 func (r *Router) monitorStores() {
 	for timeutil.SleepUntilTick(r.ctx, monitorInterval) {
+		r.renewMonitoredStores()
 		for _, value := range r.stores.Range {
 			value.(*Store).checkResponses()
+		}
+	}
+}
+
+// renewMonitoredStores makes the failure detector cover all live stores of a small cluster. A router notices a broken
+// link only when it uses it, so one query could otherwise wait for several timeouts in a row.
+func (r *Router) renewMonitoredStores() {
+	detector, directory := r.detector.Load(), *r.meta.GetDirectory()
+	if detector == nil || len(directory) > maxMonitoredStoreCount {
+		return
+	}
+	for _, node := range directory {
+		if node.IsLive && node.ID() != detector.NodeID {
+			detector.MonitorPeer(node.ID())
 		}
 	}
 }
@@ -70,8 +87,8 @@ func (p *pingState) finishPing(hasFailed bool) {
 
 // isSuspected asks the router's failure detector, if it has one.
 func (s *Store) isSuspected() bool {
-	isSuspected := s.router.isSuspected.Load()
-	return isSuspected != nil && (*isSuspected)(s.ID)
+	detector := s.router.detector.Load()
+	return detector != nil && detector.IsSuspected(s.ID)
 }
 
 // isNewlySuspected is false for a store that has failed. It gets the full time again, so that a slow one can recover.
@@ -85,7 +102,7 @@ func (s *Store) ping(ctx context.Context) {
 		isAnswered = err == nil && !response.IsDiskStalled
 	}
 	if s.hasFailed.Store(!isAnswered); isAnswered {
-		s.relay.Store(nil)
+		s.relays.Store(nil)
 	} else {
 		s.scope.Swap(s.router.newCallScope()).cancel()
 	}

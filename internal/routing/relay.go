@@ -3,6 +3,8 @@ package routing
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tessel/internal/protocol"
@@ -16,44 +18,93 @@ import (
 // followers themselves, whose rejections name a new leader.
 const relayRetryDelay = 100 * time.Millisecond
 
-var errRelayFailed = errors.New("its relay cannot reach it either")
+// maxRelayCount bounds the relays that one call tries.
+const maxRelayCount = 3
 
-// chooseRelay reports whether calls to s, which has failed and leads region, go through another store.
-func (s *Store) chooseRelay(region *Region) bool {
-	if s.isAwaited.Store(true); s.relay.Load() != nil {
-		return true
-	} else if failureTime := s.relayFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < relayRetryDelay || s.isSuspected() {
-		return false
-	}
-	for range region.Voters {
-		if voter := s.router.GetStore(region.Voters[s.relayTurn.Add(1)%uint64(len(region.Voters))]); voter.isReachable() {
-			s.relay.Store(voter)
-			return true
-		}
-	}
-	return false
+var errRelayFailed = errors.New("its relays cannot reach it either")
+
+// relayList has the stores that may forward the messages for one store. It is immutable, and the first is in use.
+type relayList struct {
+	first *Store
+	rest  *relayList
 }
 
-func callThroughRelay[Request, Response any](
-	ctx context.Context, store, relay *Store, method transport.Method[Request, Response], request *Request,
+// getRelays returns nil unless the messages for s go through another store.
+func (s *Store) getRelays() *relayList {
+	if relays := s.relays.Load(); relays != nil && (s.hasFailed.Load() || s.isSuspected()) {
+		return relays
+	}
+	return nil
+}
+
+// chooseRelays reports whether s, which has failed or is suspected, has relays. If it has none, it takes them from candidateIDs.
+func (s *Store) chooseRelays(candidateIDs []protocol.NodeID) bool {
+	if s.isAwaited.Store(true); s.relays.Load() != nil {
+		return true
+	} else if failureTime := s.relayFailureTime.Load(); failureTime != nil && time.Since(*failureTime) < relayRetryDelay {
+		return false
+	}
+	var relays *relayList
+	relayCount := 0
+	for _, index := range rand.Perm(len(candidateIDs)) {
+		if candidate := s.router.GetStore(candidateIDs[index]); relayCount < maxRelayCount && candidate.isReachable() && !candidate.isSuspected() {
+			relays, relayCount = &relayList{first: candidate, rest: relays}, relayCount+1
+		}
+	}
+	s.relays.Store(relays)
+	return relays != nil
+}
+
+// chooseRelayedVoter returns a voter that has relays, if the router's failure detector suspects most voters of region,
+// and otherwise nil. A local replica is then as cut off as the router.
+func (r *Router) chooseRelayedVoter(region *Region, attempt int) *Store {
+	var suspected []*Store
+	for _, id := range region.Voters {
+		if voter := r.GetStore(id); voter.isSuspected() {
+			suspected = append(suspected, voter)
+		}
+	}
+	if 2*len(suspected) <= len(region.Voters) {
+		return nil
+	}
+	var candidateIDs []protocol.NodeID
+	for _, store := range r.ListHealthyStores() {
+		if !slices.Contains(region.Voters, store.ID) && store.ID != r.detector.Load().NodeID {
+			candidateIDs = append(candidateIDs, store.ID)
+		}
+	}
+	if voter := suspected[attempt%len(suspected)]; voter.chooseRelays(candidateIDs) {
+		return voter
+	}
+	return nil
+}
+
+// callThroughRelays tries one relay after another, because the partition may separate some of them from store too.
+func callThroughRelays[Request, Response any](
+	ctx context.Context, store *Store, relays *relayList, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	methodID, payload, err := method.EncodeRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	relayed, err := callDirectly(ctx, relay, protocol.RelayCall, &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
-	if _, isStoreError := errors.AsType[*StoreError](err); isStoreError || err == nil && !relayed.IsAnswered {
-		store.relayFailureTime.Store(new(time.Now()))
-		store.relay.CompareAndSwap(relay, nil)
-		return nil, &StoreError{NodeID: store.ID, Cause: errRelayFailed}
-	} else if err != nil {
-		return nil, err
+	for ; relays != nil; relays = relays.rest {
+		relayed, err := callDirectly(ctx, relays.first, protocol.RelayCall, &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: methodID, Request: payload})
+		if _, isStoreError := errors.AsType[*StoreError](err); err != nil && !isStoreError {
+			return nil, err
+		} else if relayed.GetIsAnswered() {
+			return method.DecodeResponse(relayed.Response)
+		}
+		store.relays.CompareAndSwap(relays, relays.rest)
 	}
-	return method.DecodeResponse(relayed.Response)
+	store.relayFailureTime.Store(new(time.Now()))
+	return nil, &StoreError{NodeID: store.ID, Cause: errRelayFailed}
 }
 
-// ServeRelay makes server forward the calls of routers that cannot reach another store.
+// ServeRelay makes server forward the messages of routers that cannot reach another store.
 func (r *Router) ServeRelay(server *transport.Server) {
+	protocol.RelayMessages.Handle(server, func(request *protocol.RelayRequest) {
+		sendDirectly(r.GetStore(protocol.NodeID(request.NodeId)), transport.NewOpaqueStream(request.MethodId), new(transport.Payload(request.Request)))
+	})
 	protocol.RelayCall.Handle(server, func(ctx context.Context, request *protocol.RelayRequest) (*protocol.RelayResponse, error) {
 		store := r.GetStore(protocol.NodeID(request.NodeId))
 		if store.isSuspected() {

@@ -25,12 +25,15 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 		// Meta's suspicion alone does not rule out a leader, which may only be cut off from meta.
 		leader := r.GetStore(region.Leader)
 		if leader.isHealthy() && !leader.isSuspected() || attempt > 0 && leader.isReachable() ||
-			replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER && leader.hasFailed.Load() && leader.chooseRelay(region) {
+			replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER && leader.hasFailed.Load() && !leader.isSuspected() && leader.chooseRelays(region.Voters) {
 			return leader
 		}
 		rotation = attempt
 	} else if prefersFollower || region.Leader == 0 {
 		rotation = attempt
+	}
+	if voter := r.chooseRelayedVoter(region, attempt); voter != nil {
+		return voter
 	}
 	var storage [8]*Store
 	for _, isCandidate := range []func(*Store) bool{

@@ -36,8 +36,8 @@ type Router struct {
 	waitReasons sync.Map
 	// isWatching is set once meta pushes route changes, which makes look-ups of known regions useless.
 	isWatching atomic.Bool
-	// isSuspected is nil until UseFailureDetector.
-	isSuspected atomic.Pointer[func(protocol.NodeID) bool]
+	// detector is nil until UseFailureDetector.
+	detector atomic.Pointer[FailureDetector]
 	// tree is nil until a scan needs it. coordinatorTurn rotates the choice among its candidates.
 	tree            atomic.Pointer[fanOutTree]
 	coordinatorTurn atomic.Uint64
@@ -76,11 +76,19 @@ func (r *Router) StartWatch() {
 	})
 }
 
-// UseFailureDetector makes the router give up sooner on the stores for which isSuspected is true.
+// FailureDetector is the heartbeat exchange of the store with NodeID.
+type FailureDetector struct {
+	NodeID      protocol.NodeID
+	IsSuspected func(protocol.NodeID) bool
+	// MonitorPeer makes IsSuspected cover a store for the next seconds.
+	MonitorPeer func(protocol.NodeID)
+}
+
+// UseFailureDetector makes the router give up sooner on the stores that detector suspects.
 // Otherwise a read that a gateway has taken from a silent store to this one would wait for that store
 // a second time, to look up an outcome.
-func (r *Router) UseFailureDetector(isSuspected func(protocol.NodeID) bool) {
-	r.isSuspected.Store(&isSuspected)
+func (r *Router) UseFailureDetector(detector FailureDetector) {
+	r.detector.Store(&detector)
 }
 
 // IsLargeCluster reports whether there are so many stores that most pairs have no connection.

@@ -49,9 +49,8 @@ type Store struct {
 	hasResponded atomic.Bool
 	isPinging    atomic.Bool
 	pingState    pingState
-	// relay, if not nil, forwards the calls while hasFailed is set. relayTurn rotates its choice.
-	relay            atomic.Pointer[Store]
-	relayTurn        atomic.Uint64
+	// relays, if not nil, forward the messages while the store has failed or is suspected.
+	relays           atomic.Pointer[relayList]
 	relayFailureTime atomic.Pointer[time.Time]
 	// avoidance is nil until the store has been slow.
 	avoidance atomic.Pointer[avoidance]
@@ -88,8 +87,8 @@ func (r *Router) newCallScope() *callScope {
 func Call[Request, Response any](
 	ctx context.Context, store *Store, method transport.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	if relay := store.relay.Load(); relay != nil && store.hasFailed.Load() {
-		return callThroughRelay(ctx, store, relay, method, request)
+	if relays := store.getRelays(); relays != nil {
+		return callThroughRelays(ctx, store, relays, method, request)
 	}
 	return callDirectly(ctx, store, method, request)
 }
@@ -132,6 +131,14 @@ func callDirectly[Request, Response any](
 
 // Send queues a one-way message for store. It may be lost.
 func Send[Message any](store *Store, stream transport.Stream[Message], message *Message) {
+	if relays := store.getRelays(); relays == nil {
+		sendDirectly(store, stream, message)
+	} else if streamID, payload, err := stream.EncodeMessage(message); err == nil {
+		sendDirectly(relays.first, protocol.RelayMessages, &protocol.RelayRequest{NodeId: uint64(store.ID), MethodId: streamID, Request: payload})
+	}
+}
+
+func sendDirectly[Message any](store *Store, stream transport.Stream[Message], message *Message) {
 	if address, ok := store.router.meta.ResolveStore(store.ID); ok {
 		stream.ToNode(uint64(store.ID)).Send(store.router.transport, address, message)
 	}

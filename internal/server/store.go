@@ -100,7 +100,7 @@ func startStore(ctx context.Context, node *node) error {
 	node.addCleanup(regions.Close)
 	member.Conditions.ListQuarantinedSpans.Store(new(regions.Host().ListQuarantinedSpans))
 	member.Conditions.ListSyncMarks.Store(new(regions.Host().ListSyncMarks))
-	router.UseFailureDetector(regions.Host().IsSuspected)
+	router.UseFailureDetector(routing.FailureDetector{NodeID: node.description.ID(), IsSuspected: regions.Host().IsSuspected, MonitorPeer: regions.Host().MonitorPeer})
 	router.ServeRelay(server)
 	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })

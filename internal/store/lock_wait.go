@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -102,7 +103,7 @@ func (w *lockWaiter) waitForRelease(ctx context.Context, blockers []mvcc.Blocker
 	return ctx.Err() == nil && time.Now().Before(w.deadline)
 }
 
-// removeDecided resolves the locks of those blockers that have an outcome, and reports whether there were any.
+// removeDecided resolves the locks of those blockers that have an outcome, and reports whether any lock is gone.
 func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker) bool {
 	lookUpCtx, cancel := context.WithTimeout(ctx, outcomeTimeout)
 	defer cancel()
@@ -110,7 +111,12 @@ func (w *lockWaiter) removeDecided(ctx context.Context, blockers []mvcc.Blocker)
 	for _, blocker := range blockers {
 		holders.add(blocker.Transaction)
 	}
-	outcomes, err := w.store.transactions.LookUpOutcomes(lookUpCtx, holders.list, 0)
+	outcomes, err := w.store.lookUpHolders(lookUpCtx, holders.list, 0, func() bool {
+		return slices.ContainsFunc(holders.list, func(holder mvcc.Transaction) bool { return w.store.rows.HasLocks(w.regionID, holder.StartTS) })
+	})
+	if errors.Is(err, errLocksResolved) {
+		return time.Now().Before(w.deadline)
+	}
 	w.pauseAfterFailure(err)
 	var resolutions []*protocol.Resolution
 	for i, outcome := range outcomes {

@@ -217,7 +217,7 @@ func (s *Store) patchViews(ctx context.Context, result *ReadResult, readTS proto
 	for _, view := range result.Views {
 		view.View.VisitLockHolders(holders.add)
 	}
-	outcomes, err := s.lookUpHolders(ctx, result.Views, holders.list, readTS)
+	outcomes, err := s.lookUpHolders(ctx, holders.list, readTS, func() bool { return s.hasUnresolvedLocks(result.Views) })
 	if err != nil {
 		return err
 	}

@@ -161,6 +161,7 @@ type outcomeLookUp struct {
 
 // handleReadOutcomes answers from the local records. A decided outcome is valid on any replica at any
 // time; "pending" is valid at the read timestamp only after the barrier, which pushes a later commit above it.
+// Without a read timestamp only a leader skips the barrier: any other replica may be cut off, and never learn the outcome.
 func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.OutcomesRequest) (*protocol.OutcomesResponse, error) {
 	response := &protocol.OutcomesResponse{
 		Statuses:         make([]protocol.CommandStatus, len(request.GetTransactions())),
@@ -186,13 +187,13 @@ func (s *Store) handleReadOutcomes(ctx context.Context, request *protocol.Outcom
 			rejected = append(rejected, keys.PointSpan(transaction.PrimaryKey))
 		} else if isPending, err := readOutcome(lookUp); err != nil {
 			return nil, err
-		} else if isPending {
+		} else if isPending && (request.GetReadTs() != 0 || !reads[lookUp.readIndex].Replica.IsLeaderWithQuorum()) {
 			undecided = append(undecided, lookUp)
 		}
 	}
-	if readTS := protocol.Timestamp(request.GetReadTs()); readTS != 0 && len(undecided) > 0 {
+	if readTS := protocol.Timestamp(request.GetReadTs()); len(undecided) > 0 {
 		reads = selectReads(reads, undecided)
-		s.host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{})
+		s.host.PassBarrier(ctx, readTS, reads, replication.BarrierOptions{IgnoreSafeTimestamp: readTS == 0})
 		for _, lookUp := range undecided {
 			if _, err := readOutcome(lookUp); err != nil {
 				return nil, err

@@ -11,20 +11,20 @@ import (
 	"tessel/internal/txn"
 )
 
-// lockRecheckInterval is how often a read that waits for outcomes checks that their locks still exist.
-const lockRecheckInterval = 100 * time.Millisecond
+// lockRecheckInterval is how often a request that waits for outcomes checks that their locks still exist.
+const lockRecheckInterval = 25 * time.Millisecond
 
 // errLocksResolved means that new views need none of the outcomes that the old ones waited for.
 var errLocksResolved = errors.New("the locks of the views have been resolved")
 
-// lookUpHolders returns the outcomes of holders, which have the locks of views, or errLocksResolved. A gateway
+// lookUpHolders returns the outcomes of holders, or errLocksResolved once hasLocks is false. A gateway
 // can release its locks while their primary's region is unavailable.
-func (s *Store) lookUpHolders(ctx context.Context, views []ReadView, holders []mvcc.Transaction, readTS protocol.Timestamp) ([]txn.Outcome, error) {
+func (s *Store) lookUpHolders(ctx context.Context, holders []mvcc.Transaction, readTS protocol.Timestamp, hasLocks func() bool) ([]txn.Outcome, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	done := make(chan struct{})
 	timer := time.AfterFunc(lockRecheckInterval, func() {
 		defer close(done)
-		for s.hasUnresolvedLocks(views) && timeutil.Sleep(ctx, lockRecheckInterval) {
+		for hasLocks() && timeutil.Sleep(ctx, lockRecheckInterval) {
 		}
 		cancel(errLocksResolved)
 	})

@@ -29,6 +29,14 @@ func (m Method[Request, Response]) EncodeRequest(request *Request) (id uint32, p
 	return uint32(m.id), payload, err
 }
 
+// NewOpaqueStream is NewOpaqueMethod for an ID from EncodeMessage.
+func NewOpaqueStream(id uint32) Stream[Payload] { return Stream[Payload](NewOpaqueMethod(id)) }
+
+// EncodeMessage returns what another node needs to send value.
+func (s Stream[Message]) EncodeMessage(value *Message) (id uint32, payload Payload, err error) {
+	return Method[Message, Message](s).EncodeRequest(value)
+}
+
 // DecodeResponse decodes the response that another node has received.
 func (m Method[Request, Response]) DecodeResponse(payload Payload) (*Response, error) {
 	response := new(Response)

@@ -74,6 +74,11 @@ func (a *Agent) runAudits(ctx context.Context) {
 	for {
 		select {
 		case <-a.auditRequests:
+		case blocker := <-a.Host.SnapshotBlockers():
+			if err := a.auditReplicas(ctx, []*replication.Replica{blocker}); err != nil {
+				a.Logger.Debug("could not compare a replica with the routing table", "error", err)
+			}
+			continue
 		case <-ctx.Done():
 			return
 		}
