@@ -201,7 +201,7 @@ var mutations = []mutation{
 	},
 	{
 		"volatile rows of an exchange are produced again", "exec/stage.go",
-		"request.IsRepeatable = gather.Inputs[0].IsRepeatable()", "request.IsRepeatable = true", "gateway",
+		"request.IsRepeatable = gather.IsRepeatable(input.partitioning.Keys...)", "request.IsRepeatable = true", "gateway",
 	},
 	{
 		"a NULL-extended column counts as the partitioning key", "plan/distribute.go",
