@@ -145,3 +145,17 @@ func TestLookUpAfterManyWritesChecksOnlyRelatedWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestRollbackToSavepointKeepsTheCurrentCatalog(t *testing.T) {
+	const deleteJob = "INSERT INTO accounts VALUES (4, 0); ROLLBACK TO s; DELETE FROM jobs WHERE id = 1 RETURNING name"
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE jobs (id int PRIMARY KEY, name text)")
+		// The second round has cached plans, so its two writes share a snapshot.
+		for _, name := range []string{"old", "new"} {
+			f.first.run("BEGIN; SELECT 1; SAVEPOINT s")
+			f.second.run("TRUNCATE jobs; INSERT INTO jobs VALUES (1, '" + name + "')")
+			f.first.requireResult(deleteJob, name)
+			f.first.run("ROLLBACK")
+		}
+	})
+}

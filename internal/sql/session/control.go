@@ -17,7 +17,7 @@ type savepoint struct {
 	name                      string
 	settings, sessionSettings *settings.Values
 	writes                    txn.Savepoint
-	// snapshot is nil if the transaction had not read yet.
+	// snapshot is nil unless the transaction had changed the catalog. Otherwise later statements may move to a newer one.
 	snapshot    *catalog.Snapshot
 	portalCount int
 	// writtenTableCount is the length of transaction.writtenTables.
@@ -95,9 +95,12 @@ func (s *Session) addSavepoint(name string) error {
 	if len(t.savepoints) >= maxNamedObjectCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a transaction can have at most %d savepoints", maxNamedObjectCount)
 	}
-	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, snapshot: t.snapshot, portalCount: t.portalCount}
+	added := savepoint{name: name, settings: s.settings, sessionSettings: t.sessionSettings, portalCount: t.portalCount}
 	if t.snapshot != nil {
 		added.writes, added.writtenTableCount = t.buffer.Transaction.Savepoint(), len(t.writtenTables)
+		if t.snapshot.HasUncommittedChanges() {
+			added.snapshot = t.snapshot
+		}
 	}
 	t.savepoints = append(t.savepoints, added)
 	return nil
