@@ -7,14 +7,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tessel/internal/knownbug"
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
 
 func TestReadTimestampSurvivesClockJump(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K179", "is beyond the retention") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		var offset atomic.Int64
 		f := startFixture(t, testcluster.Options{
@@ -28,5 +26,6 @@ func TestReadTimestampSurvivesClockJump(t *testing.T) {
 		offset.Store(int64(time.Hour))
 		time.Sleep(2 * time.Second)
 		f.first.requireResult(read, "101")
+		f.first.requireError(fmt.Sprintf("SET tessel.read_timestamp = '%d'", protocol.Timestamp(f.first.showLastCommitTS()).Add(-11*time.Minute)), sqlerror.SnapshotTooOld)
 	})
 }

@@ -59,26 +59,25 @@ func (l *leader) dropSpan(ctx context.Context, request *protocol.DropSpanRequest
 }
 
 func (l *leader) runGC() {
-	var window *retentionWindow
-	l.state.inspect(func() { window = newRetentionWindow(l.config.Retention, protocol.Timestamp(l.state.gc.SafePoint)) })
 	// A new cluster has no safe point yet. After an error, the first round takes the first sample.
 	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
-		window.advanceStart(protocol.Timestamp(now.FirstTimestamp))
+		l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	}
 	for timeutil.Sleep(l.ctx, min(l.config.Retention/4, maxGCInterval)) {
-		l.logFailure("complete a round of garbage collection", l.collectGarbage(window))
+		l.logFailure("complete a round of garbage collection", l.collectGarbage())
 	}
 }
 
 // collectGarbage runs one round. Only after stores have resolved the locks below its safe point in
 // the whole key space may the next round delete the outcomes that those locks needed. Coverage is
 // by key range, since a list of regions misses one that merges into a region that is done.
-func (l *leader) collectGarbage(window *retentionWindow) error {
+func (l *leader) collectGarbage() error {
 	now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1})
 	if err != nil {
 		return err
 	}
-	limit := uint64(window.advanceStart(protocol.Timestamp(now.FirstTimestamp)))
+	l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
+	limit := uint64(l.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp)))
 	if _, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseSafePoint{RaiseSafePoint: limit}}); err != nil {
 		return err
 	}

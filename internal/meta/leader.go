@@ -20,11 +20,12 @@ const proposalRetryDelay = 10 * time.Millisecond
 type leader struct {
 	*Service
 	// ctx ends with the term.
-	ctx     context.Context
-	term    uint64
-	replica *replication.Replica
-	state   *state
-	oracle  *oracle
+	ctx             context.Context
+	term            uint64
+	replica         *replication.Replica
+	state           *state
+	oracle          *oracle
+	retentionWindow *retentionWindow
 	// inheritedLimit is the timestamp limit of the earlier terms.
 	inheritedLimit protocol.Timestamp
 	// tasks holds the goroutines of the term.
@@ -73,6 +74,7 @@ func (l *leader) prepare() error {
 		isNewCluster = l.state.cluster.ClusterId == 0
 		l.inheritedLimit = protocol.Timestamp(l.state.cluster.TimestampLimit)
 		l.oracle = newOracle(l.inheritedLimit, time.Now())
+		l.retentionWindow = newRetentionWindow(l.config.Retention, protocol.Timestamp(l.state.gc.SafePoint))
 		l.oracle.getClockOffset = l.config.GetClockOffset
 	})
 	if isNewCluster {

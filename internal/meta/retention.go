@@ -1,6 +1,8 @@
 package meta
 
 import (
+	"context"
+	"sync"
 	"time"
 
 	"tessel/internal/protocol"
@@ -9,6 +11,7 @@ import (
 // retentionWindow measures the retention on the monotonic clock, so that a jump of the oracle's time does not shorten it.
 type retentionWindow struct {
 	retention time.Duration
+	mutex     sync.Mutex
 	// samples is in order of time, and has at most one from before the window.
 	samples []retentionSample
 }
@@ -28,15 +31,31 @@ func newRetentionWindow(retention time.Duration, safePoint protocol.Timestamp) *
 	return window
 }
 
-// advanceStart returns the start of the window, given the oracle's currentTS.
-func (w *retentionWindow) advanceStart(currentTS protocol.Timestamp) protocol.Timestamp {
-	startTS := currentTS.Add(-w.retention)
-	w.samples = append(w.samples, retentionSample{startTS: startTS, sampleTime: time.Now()})
+// addSample records the oracle's currentTS.
+func (w *retentionWindow) addSample(currentTS protocol.Timestamp) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.samples = append(w.samples, retentionSample{startTS: currentTS.Add(-w.retention), sampleTime: time.Now()})
 	for len(w.samples) > 1 && time.Since(w.samples[1].sampleTime) >= w.retention {
 		w.samples = w.samples[1:]
 	}
+}
+
+// getStart returns the start of the window, given the oracle's currentTS.
+func (w *retentionWindow) getStart(currentTS protocol.Timestamp) protocol.Timestamp {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	startTS := currentTS.Add(-w.retention)
 	for _, sample := range w.samples {
 		startTS = min(startTS, sample.startTS.Add(time.Since(sample.sampleTime)))
 	}
 	return startTS
+}
+
+func (l *leader) getRetentionStart(ctx context.Context, _ *protocol.MetaAck) (*protocol.RetentionStart, error) {
+	now, err := l.getTimestamps(ctx, &protocol.GetTimestampsRequest{Count: 1})
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.RetentionStart{Timestamp: uint64(l.retentionWindow.getStart(protocol.Timestamp(now.FirstTimestamp)))}, nil
 }

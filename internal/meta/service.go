@@ -156,6 +156,7 @@ func (s *Service) registerReplicaHandlers() {
 	handleAsLeader(s, protocol.GetRegion, (*leader).getRegion)
 	handleAsLeader(s, protocol.ListStoreSpans, (*leader).listStoreSpans)
 	handleAsLeader(s, protocol.ConvertWallTime, (*leader).convertWallTime)
+	handleAsLeader(s, protocol.GetRetentionStart, (*leader).getRetentionStart)
 	handleAsLeader(s, protocol.ListRegions, (*leader).listRegions)
 	handleAsLeader(s, protocol.ReportLoad, (*leader).reportLoad)
 	handleAsLeader(s, protocol.ReportRegions, (*leader).reportRegions)

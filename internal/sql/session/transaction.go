@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session/dml"
@@ -235,6 +236,10 @@ func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timest
 		// A later commit could get a lower timestamp, so the read would not be repeatable.
 		return sqlerror.New(sqlerror.InvalidParameterValue, "%s %d is in the future: the cluster's time is %d", settings.ReadTimestamp, readTS, now)
 	case meta.Retention() > 0 && readTS < now.Add(-meta.Retention()):
+		// The oracle's time may have jumped.
+		if start, err := metaclient.Call(ctx, meta, protocol.GetRetentionStart, &protocol.MetaAck{}); err != nil || uint64(readTS) >= start.Timestamp {
+			return err
+		}
 		return sqlerror.New(sqlerror.SnapshotTooOld, "snapshot too old: %s %d (%s) is beyond the retention of %s",
 			settings.ReadTimestamp, readTS, readTS.Time().UTC().Format(time.RFC3339), meta.Retention())
 	default:
