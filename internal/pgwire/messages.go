@@ -149,11 +149,12 @@ func (c *connection) handleParse(message *pgproto3.Parse) error {
 	return nil
 }
 
-func (c *connection) handleBind(message *pgproto3.Bind) error {
+func (c *connection) handleBind(message *pgproto3.Bind) (err error) {
 	prepared, err := c.session.LoadPrepared(message.PreparedStatement)
 	if err != nil {
 		return err
 	}
+	defer func() { c.session.RecordFailure(prepared, err) }()
 	parameters, err := c.decodeParameters(message, prepared.ParameterTypes)
 	if err != nil {
 		return err

@@ -94,3 +94,10 @@ func (s *Session) recordExecution(statement *activity.Statement, startTime time.
 	s.lastStatementEnd = startTime.Add(duration)
 	s.engine.config.Activity.RecordExecution(s.key, s.settings.User, statement, duration, code)
 }
+
+// RecordFailure counts err, unless it is nil, as a failed execution of prepared. It is for the messages that precede Execute.
+func (s *Session) RecordFailure(prepared *Prepared, err error) {
+	if err != nil {
+		s.recordExecution(prepared.statement.tracked, time.Now(), &err)
+	}
+}

@@ -69,8 +69,11 @@ func (s *Session) Prepare(name, sql string, declaredTypes []types.Type) error {
 		if len(statements) > 1 {
 			return sqlerror.New(sqlerror.SyntaxError, "cannot insert multiple commands into a prepared statement")
 		}
-		s.publishStatement(statements[0])
-		return s.prepareStatement(ctx, name, statements[0], preparedSource{sql: sql})
+		startTime := s.publishStatement(statements[0])
+		if err = s.prepareStatement(ctx, name, statements[0], preparedSource{sql: sql}); err != nil {
+			s.recordExecution(statements[0].tracked, startTime, &err)
+		}
+		return err
 	})
 }
 

@@ -108,11 +108,12 @@ type pinnedSnapshot struct {
 func (p *Prepared) IsQuery() bool { return p.statement.Node.GetSelectStmt() != nil }
 
 // PinSnapshot makes the portal called name, if it has not started, read the database and the transaction's writes as they are now.
-func (s *Session) PinSnapshot(name string) error {
+func (s *Session) PinSnapshot(name string) (err error) {
 	portal := s.portals[name]
 	if portal == nil || portal.hasStarted || s.transaction.state == stateFailed {
 		return nil
 	}
+	defer func() { s.RecordFailure(portal.prepared, err) }()
 	return s.runOutsideStatement(func(ctx context.Context) error {
 		s.transaction.forbidRerun()
 		x := s.newExecution(ctx, call{prepared: portal.prepared, parameters: portal.parameters, settings: s.settings}, nil)

@@ -1,0 +1,28 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
+)
+
+func TestErrorsOfParseAndBindAreCounted(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		failing := []string{"SELECT missing FROM accounts WHERE id = $1", "SELECT id FROM accounts WHERE id = $1", "SELECT FROM WHERE $1"}
+		for _, sql := range failing {
+			require.Error(t, f.first.PgConn().ExecParams(t.Context(), sql, [][]byte{[]byte("x")}, nil, nil, nil).Read().Err)
+		}
+		response, err := metaclient.Call(t.Context(), f.Meta, protocol.CallGateways, &protocol.GatewayCall{ListsStatements: true})
+		require.NoError(t, err)
+		var errorCount uint64
+		for _, answer := range response.Answers {
+			for _, statement := range answer.Statements {
+				errorCount += statement.ErrorCount
+			}
+		}
+		require.EqualValues(t, len(failing), errorCount)
+	})
+}
