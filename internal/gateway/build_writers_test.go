@@ -1,29 +1,110 @@
 package gateway_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/knownbug"
+	"tessel/internal/sqlerror"
 )
 
 // slowCheck sleeps during its validation, on a row that the tests do not write.
 const slowCheck = "CHECK (CASE WHEN id = 1 THEN pg_sleep(4)::text = '' ELSE balance > 0 END)"
 
 func TestBuildBesideAnotherChangeBlocksNoWriter(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K167", "the writer waited for the build") {
-		return
+	for _, change := range []string{
+		"ALTER TABLE accounts ADD note text",
+		"ALTER TABLE accounts ADD note text DEFAULT 'none'; CREATE INDEX ON accounts (note)",
+		"CREATE TABLE versions (id int); INSERT INTO versions VALUES (1)",
+		"UPDATE accounts SET balance = 7 WHERE id = 2",
+	} {
+		t.Run(change, func(t *testing.T) {
+			runOnCluster(t, func(t *testing.T, f fixture) {
+				waitForBuild := f.first.sendAndSleep(change+"; CREATE INDEX by_balance ON accounts (balance); ALTER TABLE accounts ADD "+slowCheck, time.Second)
+				startTime := time.Now()
+				f.second.run("INSERT INTO accounts (id, balance) VALUES (4, 4); UPDATE accounts SET balance = balance + 1 WHERE id = 3")
+				writeDuration := time.Since(startTime)
+				require.NoError(t, waitForBuild())
+				require.Less(t, writeDuration, time.Second, "the writer waited for the build")
+				f.second.requireIndexAgrees("by_balance", "accounts", "balance")
+			})
+		})
 	}
+}
+
+// requireIndexAgrees compares an index on an integer column, whose values are not negative, with its table.
+func (c client) requireIndexAgrees(index, table, column string) {
+	query := fmt.Sprintf("SELECT id, %s FROM %s WHERE %[1]s %%s >= 0 ORDER BY id", column, table)
+	require.Contains(c.t, c.run("EXPLAIN "+fmt.Sprintf(query, "")), index)
+	c.requireResult(fmt.Sprintf(query, ""), c.run(fmt.Sprintf(query, "+ 0")))
+}
+
+// Each write commits after the first snapshot of the build: at once, or while the build waits to lock the table.
+func TestBuildBeforeCommitCoversConcurrentWrites(t *testing.T) {
+	for write, expectedCode := range map[string]sqlerror.Code{
+		"UPDATE accounts SET balance = 5 - balance WHERE id > 1":                "",
+		"UPDATE accounts SET id = id + 1 WHERE id > 1":                          "",
+		"UPDATE accounts SET balance = balance + 7 WHERE id = 2":                "",
+		"DELETE FROM accounts WHERE id = 2; INSERT INTO accounts VALUES (0, 2)": "",
+		"INSERT INTO accounts VALUES (4, 1)":                                    sqlerror.UniqueViolation,
+		"INSERT INTO accounts VALUES (4, 4), (5, 4)":                            sqlerror.UniqueViolation,
+		"UPDATE accounts SET balance = balance - 7 WHERE id = 2":                sqlerror.CheckViolation,
+	} {
+		for _, pause := range []time.Duration{0, 6 * time.Second} {
+			t.Run(fmt.Sprint(write, " ", pause), func(t *testing.T) {
+				runWithCommitPauses(t, func(t *testing.T, f fixture) {
+					f.first.run("UPDATE accounts SET balance = id")
+					waitForBuild := f.first.sendAndSleep("ALTER TABLE accounts ADD note text, ADD CONSTRAINT by_balance UNIQUE (balance), ADD "+slowCheck, time.Second)
+					require.NoError(t, f.startPausedCommit(write, pause)())
+					if err := waitForBuild(); expectedCode == "" {
+						require.NoError(t, err)
+						f.second.requireIndexAgrees("by_balance", "accounts", "balance")
+					} else {
+						require.Equal(t, expectedCode, getCode(err))
+						f.second.requireError("SELECT note FROM accounts", sqlerror.UndefinedColumn)
+					}
+				})
+			})
+		}
+	}
+}
+
+// The changed keys fill several chunks, and the unique values move between them.
+func TestBuildBeforeCommitCoversAnUpdateOfAllRows(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		waitForBuild := f.first.sendAndSleep("ALTER TABLE accounts ADD note text, ADD "+slowCheck, time.Second)
-		startTime := time.Now()
-		f.second.run("INSERT INTO accounts (id, balance) VALUES (4, 4)")
-		writeDuration := time.Since(startTime)
-		require.NoError(t, waitForBuild())
-		require.Less(t, writeDuration, time.Second, "the writer waited for the build")
+		f.first.run("CREATE TABLE items (id text PRIMARY KEY, code int); INSERT INTO items SELECT lpad(i::text, 2000, '0'), i FROM generate_series(0, 699) i")
+		var batch pgconn.Batch
+		for _, sql := range []string{"ALTER TABLE accounts ADD " + slowCheck, "CREATE UNIQUE INDEX by_code ON items (code)"} {
+			batch.ExecParams(sql, nil, nil, nil, nil)
+		}
+		var build errgroup.Group
+		build.Go(func() error { return f.first.PgConn().ExecBatch(t.Context(), &batch).Close() })
+		time.Sleep(time.Second)
+		f.second.run("SET statement_timeout = '2s'")
+		f.second.run("UPDATE items SET code = 699 - code")
+		require.NoError(t, build.Wait())
+		f.second.requireIndexAgrees("by_code", "items", "code")
 	})
+}
+
+// The result of the SELECT prevents a rerun, so the commit of either concurrent statement would fail the migration.
+func TestConflictingStatementsWaitForABuildBeforeCommit(t *testing.T) {
+	for _, concurrent := range []string{"CREATE TABLE unrelated (id int)", "UPDATE accounts SET balance = balance * 1 WHERE id = 2"} {
+		t.Run(concurrent, func(t *testing.T) {
+			runWithCommitPauses(t, func(t *testing.T, f fixture) {
+				f.first.run("BEGIN; SELECT count(*) FROM accounts; UPDATE accounts SET balance = 7 WHERE id = 2; CREATE INDEX ON accounts (balance)")
+				waitForBuild := f.startDelayedBuild("COMMIT", "accounts")
+				f.second.run(concurrent)
+				require.NoError(t, waitForBuild())
+				f.second.requireResult("SELECT id FROM accounts WHERE balance IN (7, 99) ORDER BY id", "2\n99")
+			})
+		})
+	}
 }
 
 func TestBuildOfACrashedGatewayRestrictsNoWrite(t *testing.T) {

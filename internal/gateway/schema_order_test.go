@@ -200,8 +200,11 @@ func TestReadBeforeAnAdditiveChangeDoesNotConflict(t *testing.T) {
 // The writer commits while the gateway of the change is paused, between its lock and its prewrite, for longer than the lock's TTL.
 func TestChangeNoticesThatItsLockHasExpired(t *testing.T) {
 	runWithCommitPauses(t, func(t *testing.T, f fixture) {
-		// The check sleeps under the lock.
-		waitForChange := f.first.sendAndSleep("ALTER TABLE accounts ADD fee int CHECK (pg_sleep(1)::text = '' AND balance > 0)", 500*time.Millisecond)
+		// The row 5 commits just before the change locks the table, so its check sleeps under the lock.
+		waitForWrite := f.startPausedCommit("INSERT INTO accounts VALUES (5, 5)", time.Second)
+		waitForChange := f.first.sendAndSleep("ALTER TABLE accounts ADD fee int CHECK (CASE WHEN id = 5 THEN pg_sleep(2)::text = '' ELSE balance > 0 END)", 0)
+		require.NoError(t, waitForWrite())
+		time.Sleep(time.Second)
 		f.Pause("gateway-1")
 		f.second.run("INSERT INTO accounts VALUES (4, -4)")
 		f.resumeFirstGateway()

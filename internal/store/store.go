@@ -179,6 +179,7 @@ func Open(config Config) (*Store, error) {
 	protocol.StoreListLocks.Handle(config.Server, s.handleListLocks)
 	protocol.StoreListTableLocks.Handle(config.Server, s.handleListLocks)
 	protocol.StoreFindWrite.Handle(config.Server, s.handleFindWrite)
+	protocol.StoreListChangedKeys.Handle(config.Server, s.handleListChangedKeys)
 	protocol.StoreCollectGarbage.Handle(config.Server, s.handleCollectGarbage)
 	s.goroutines.Go(func() { s.runSweeper(ctx) })
 	s.goroutines.Go(func() { s.runCollector(ctx) })

@@ -11,6 +11,7 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
+	"tessel/internal/syncutil"
 	"tessel/internal/transport"
 )
 
@@ -29,28 +30,9 @@ func (c *Client) IterateLocks(ctx context.Context, span keys.Span, readTS protoc
 type lockMethod = transport.Method[protocol.LocksRequest, protocol.LocksResponse]
 
 func (c *Client) iterateLocks(ctx context.Context, method lockMethod, span keys.Span, readTS protocol.Timestamp) iter.Seq2[[]Lock, error] {
-	return func(yield func([]Lock, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		pages := make(chan []Lock)
-		var err error
-		go func() {
-			defer close(pages)
-			err = c.sendLockPages(ctx, method, span, readTS, pages)
-		}()
-		defer func() {
-			cancel()
-			for range pages { // Wait for the goroutine to return.
-			}
-		}()
-		for page := range pages {
-			if len(page) > 0 && !yield(page, nil) {
-				return
-			}
-		}
-		if err != nil {
-			yield(nil, err)
-		}
-	}
+	return syncutil.IterateChannel(ctx, func(ctx context.Context, pages chan<- []Lock) error {
+		return c.sendLockPages(ctx, method, span, readTS, pages)
+	})
 }
 
 func (c *Client) sendLockPages(ctx context.Context, method lockMethod, span keys.Span, readTS protocol.Timestamp, pages chan<- []Lock) error {
@@ -64,7 +46,9 @@ func (c *Client) sendLockPages(ctx context.Context, method lockMethod, span keys
 		for i, lock := range response.GetLocks() {
 			locks[i] = Lock{mvcc.Transaction{StartTS: protocol.Timestamp(lock.GetStartTs()), PrimaryKey: lock.GetPrimaryKey()}, lock.GetKey()}
 		}
-		pages <- locks
+		if len(locks) > 0 {
+			pages <- locks
+		}
 		return c.acceptRejection(response.GetRejection()), nil
 	})
 }

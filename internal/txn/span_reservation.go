@@ -94,15 +94,19 @@ func (c *Client) reserveSpans(ctx context.Context, plan reservationPlan, priorit
 		}
 	}()
 	return reserved, c.router.DispatchSpans(ctx, toLeader, plan.spans.Spans(), func(ctx context.Context, batch routing.SpanBatch) ([]keys.Span, error) {
-		reserved.stores.Store(batch.Store, nil)
-		for spans := range slices.Chunk(batch.Spans, reserveChunkSpanCount) {
-			request := &protocol.ReserveSpansRequest{Id: reserved.id, Priority: uint64(priority), Spans: protocol.NewSpans(spans)}
-			if _, err := routing.Call(ctx, batch.Store, protocol.StoreReserveSpans, request); err != nil {
-				return nil, err
-			}
-		}
-		return nil, nil
+		return nil, reserved.sendSpans(ctx, batch.Store, batch.Spans, priority)
 	})
+}
+
+func (r *spanReservation) sendSpans(ctx context.Context, store *routing.Store, spans []keys.Span, priority protocol.Timestamp) error {
+	r.stores.Store(store, nil)
+	for chunk := range slices.Chunk(spans, reserveChunkSpanCount) {
+		request := &protocol.ReserveSpansRequest{Id: r.id, Priority: uint64(priority), Spans: protocol.NewSpans(chunk)}
+		if _, err := routing.Call(ctx, store, protocol.StoreReserveSpans, request); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *spanReservation) sendNotices(isReleased bool) {

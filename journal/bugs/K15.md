@@ -6,5 +6,5 @@ Status: fixed
 - **Symptom:** `COMMIT` returned 40003 for a transaction that had committed without its index.
 - **Cause:** The index was built after the commit.
 - **Fix:** Unless the index is all that the transaction does, it is built before the commit, under the lock of K1. Its entries go to a reserved key prefix that is deleted unless the transaction commits.
-- **Cost:** The table's writers wait during such a build, as in PostgreSQL. An index in a transaction of its own still blocks none.
+- **Cost:** The table's writers waited during such a build, until the fix of K167.
 - **Test:** `TestFailedBuildInACommitCommitsNothing` and `TestIndexBuiltInATransactionAgreesWithTheTable` in `internal/gateway`

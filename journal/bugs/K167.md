@@ -1,10 +1,11 @@
 # K167: Writers wait for a build whose transaction does anything else
 
-Status: open
+Status: fixed
 
 - **Found by:** the author of the fixes of K15 and K50
-- **Symptom:** If a transaction creates an index or constraint and also adds a column, writes rows or changes anything else, the table's writers wait for the whole build. That breaks the promise that DDL blocks no writer, and is new since 0.1.0.
-- **Cause:** A failed build must commit nothing (K15, K50), so such a build runs before the commit. Writers cannot see its definition yet, so it holds the table's lock.
-- **Fix:** None yet. A fix must let writers maintain an uncommitted definition, or build without the lock and then apply the later writes under it. A build in a transaction of its own blocks no writer.
-- **Cost:** None.
-- **Test:** `TestBuildBesideAnotherChangeBlocksNoWriter` in `internal/gateway`, an expected failure
+- **Symptom:** If a transaction created an index or constraint and also added a column, wrote rows or changed anything else, the table's writers waited for the whole build. That was new since 0.1.0.
+- **Cause:** A failed build must commit nothing (K15, K50), so such a build runs before the commit. Writers cannot see its definition yet, so it held the table's lock.
+- **Fix:** The build covers one snapshot without the lock. It then asks the stores for the keys written since, and replaces their entries, in rounds for as long as those shrink. Only the last round holds the lock of K1. So that nothing undoes the build, other schema changes wait for it, and the rows that the transaction has changed are reserved.
+- **Failed attempts:** A reservation on the leaders alone was lost when the balancer moved one, and the migration got 40001. It now goes to all voters.
+- **Cost:** Each round reads the table's keys on the stores up to twice. A transaction that replaces data that it has read (K2) still locks first, because any write during the build would fail it.
+- **Test:** `TestBuildBesideAnotherChangeBlocksNoWriter`, `TestBuildBeforeCommitCoversConcurrentWrites`, `TestBuildBeforeCommitCoversAnUpdateOfAllRows` and `TestConflictingStatementsWaitForABuildBeforeCommit` in `internal/gateway`

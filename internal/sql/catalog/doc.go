@@ -50,4 +50,7 @@
 // So no writer commits between the change's step 3 and its commit. A change that has read the table
 // before step 3 also asks the stores whether it was written since (CheckReads), so a migration that
 // copies a table or a column cannot lose a concurrent write. Its rerun keeps the lock, and so succeeds.
+//
+// A change that builds an index or constraint before step 1 holds a lock on no table meanwhile (ExcludeChanges).
+// That only keeps other changes from failing it, and the argument above does not rely on it.
 package catalog

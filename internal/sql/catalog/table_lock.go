@@ -17,15 +17,21 @@ var errLockExpired = newConflict("The lock on a table that this transaction chan
 // TableLock keeps the writers of some tables from committing. It blocks no reader. The zero value holds no lock.
 //
 // It is the prewrite of a transaction that never commits. So it is replicated, its gateway extends it, and
-// the sweeper removes it after that gateway has failed. All table locks have the same primary key, so there
-// is one at a time, and its holder waits for no other.
+// the sweeper removes it after that gateway has failed. All table locks have one key in common, so there is one
+// at a time, and its holder waits for no other. Tables that follow ExcludeChanges are a second prewrite.
 type TableLock struct {
 	// storageIDs has the key prefixes of the locked tables.
 	storageIDs []keys.TableID
-	// startTS names the prewrite. drainedTS was issued after the last commit to the tables.
+	// primaryKey and startTS name the last prewrite. drainedTS was issued after the last commit to the tables.
+	primaryKey         keys.Key
 	startTS, drainedTS protocol.Timestamp
-	// release returns once the prewrite is rolled back.
+	// release returns once the prewrites are rolled back.
 	release func()
+}
+
+// isWithoutTables reports whether l is as ExcludeChanges leaves it.
+func (l *TableLock) isWithoutTables() bool {
+	return l.release != nil && len(l.storageIDs) == 0 && l.drainedTS != 0
 }
 
 // DrainedTS returns a timestamp whose snapshot has every write of the locked tables.
@@ -39,9 +45,14 @@ func (l *TableLock) Release() {
 	*l = TableLock{}
 }
 
-// getTableLockKey returns the key that a TableLock prewrites for a table. Its primary key has the ID 0.
+// getTableLockKey returns the key that a TableLock prewrites for a table. The common key has the ID 0.
 func getTableLockKey(storageID keys.TableID) keys.Key {
 	return newSystemKey(tableLocksTableID, storageID)
+}
+
+// ExcludeChanges makes lock delay other schema changes, which would fail the commit of snapshot, but no writer.
+func (c *Catalog) ExcludeChanges(ctx context.Context, lock *TableLock, snapshot *Snapshot) error {
+	return c.acquireLock(ctx, lock, snapshot, nil)
 }
 
 // LockChangedTables makes lock cover the committed tables that snapshot changes, and waits for the commits in flight on them.
@@ -54,7 +65,11 @@ func (c *Catalog) LockChangedTables(ctx context.Context, lock *TableLock, snapsh
 	if len(storageIDs) == 0 {
 		return c.WaitForSchemaChanges(ctx, lock)
 	}
-	if !slices.Equal(lock.storageIDs, storageIDs) {
+	return c.acquireLock(ctx, lock, snapshot, storageIDs)
+}
+
+func (c *Catalog) acquireLock(ctx context.Context, lock *TableLock, snapshot *Snapshot, storageIDs []keys.TableID) error {
+	if lock.release == nil || !slices.Equal(lock.storageIDs, storageIDs) {
 		if err := c.lockTables(ctx, lock, storageIDs); err != nil {
 			lock.Release()
 			return err
@@ -65,8 +80,10 @@ func (c *Catalog) LockChangedTables(ctx context.Context, lock *TableLock, snapsh
 
 func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, storageIDs []keys.TableID) (err error) {
 	for isLocked := false; !isLocked; {
-		if err := c.WaitForSchemaChanges(ctx, lock); err != nil {
-			return err
+		if !lock.isWithoutTables() {
+			if err := c.WaitForSchemaChanges(ctx, lock); err != nil {
+				return err
+			}
 		}
 		// This first wait blocks no writer while a commit is slow, or a region of a table is unavailable.
 		if _, err := c.WaitForCommits(ctx, storageIDs); err != nil {
@@ -90,7 +107,11 @@ func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs 
 	if err != nil {
 		return err
 	}
-	for _, id := range append([]keys.TableID{0}, storageIDs...) {
+	previous, lockedIDs := *lock, storageIDs
+	if !previous.isWithoutTables() {
+		lockedIDs = append([]keys.TableID{0}, storageIDs...)
+	}
+	for _, id := range lockedIDs {
 		// A store accepts a deletion even if its disk is nearly full.
 		if err := holder.Delete(getTableLockKey(id)); err != nil {
 			holder.Close()
@@ -113,9 +134,10 @@ func (c *Catalog) prewriteLock(ctx context.Context, lock *TableLock, storageIDs 
 	}
 	holderCtx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	done := make(chan struct{})
-	*lock = TableLock{storageIDs: storageIDs, startTS: holder.ReadTS(), release: func() {
+	*lock = TableLock{storageIDs: storageIDs, primaryKey: getTableLockKey(slices.Min(lockedIDs)), startTS: holder.ReadTS(), release: func() {
 		cancel()
 		<-done
+		previous.Release()
 	}}
 	var holderErr error
 	go func() {
@@ -166,7 +188,7 @@ func (c *Catalog) checkLockHeld(ctx context.Context, lock *TableLock) error {
 	if lock.release == nil {
 		return nil
 	}
-	found, err := c.transactions.ListTableLocks(ctx, keys.PointSpan(getTableLockKey(0)), lock.drainedTS)
+	found, err := c.transactions.ListTableLocks(ctx, keys.PointSpan(lock.primaryKey), lock.drainedTS)
 	if err != nil || slices.ContainsFunc(found, func(other txn.Lock) bool { return other.StartTS == lock.startTS }) {
 		return err
 	}

@@ -18,15 +18,25 @@ type TableRead struct {
 	ReadTS    protocol.Timestamp
 }
 
-// CheckReads fails if snapshot replaces data of a table that was written after one of reads. The transaction may
-// have copied that data, and its commit would lose the write. lock must cover the changed tables.
-func (c *Catalog) CheckReads(ctx context.Context, lock *TableLock, snapshot *Snapshot, reads []TableRead) error {
-	for _, table := range snapshot.ListChangedTables() {
+// SelectReplacedReads returns those of reads whose data the uncommitted changes replace. The transaction may
+// have copied that data, and its commit would lose a later write.
+func (s *Snapshot) SelectReplacedReads(reads []TableRead) (replaced []TableRead) {
+	for _, table := range s.ListChangedTables() {
 		index := slices.IndexFunc(reads, func(read TableRead) bool { return read.StorageID == table.Table.ID })
-		if index < 0 || reads[index].ReadTS >= lock.drainedTS || keepsData(table, snapshot.byID[table.ID]) {
+		if index >= 0 && !keepsData(table, s.byID[table.ID]) {
+			replaced = append(replaced, reads[index])
+		}
+	}
+	return replaced
+}
+
+// CheckReads fails if a table was written after one of reads. lock must cover their tables.
+func (c *Catalog) CheckReads(ctx context.Context, lock *TableLock, reads []TableRead) error {
+	for _, read := range reads {
+		if read.ReadTS >= lock.drainedTS {
 			continue
 		}
-		if isWritten, err := c.transactions.HasWriteBetween(ctx, keys.TableSpan(table.Table.ID), reads[index].ReadTS, lock.drainedTS); err != nil {
+		if isWritten, err := c.transactions.HasWriteBetween(ctx, keys.TableSpan(read.StorageID), read.ReadTS, lock.drainedTS); err != nil {
 			return err
 		} else if isWritten {
 			return errTableWritten

@@ -12,7 +12,7 @@ import (
 
 // An index or constraint of an existing table is built in one of two ways. If the transaction does nothing
 // else, the definition commits first, the build blocks no writer, and a failure removes the definition.
-// Otherwise nothing may commit before the build has succeeded, so it runs under the table's lock.
+// Otherwise nothing may commit before the build has succeeded, so it runs first, and locks the table only for its last step.
 
 // recordTableReads notes the tables that planned uses, in case the transaction changes them.
 // Even a write by primary key may only read its row, and then conflicts with no other write.
@@ -66,17 +66,21 @@ func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp
 // lockAndBuild locks the changed tables, verifies the reads of them, and builds their new indexes and constraints.
 func (s *Session) lockAndBuild(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	if err := definitions.LockChangedTables(ctx, &s.tableLock, t.snapshot); err != nil {
+	replacedReads, hasPending := t.snapshot.SelectReplacedReads(t.tableReads), len(ddl.ListPending(t.snapshot)) > 0
+	// With replacedReads, any write during the build would fail the commit.
+	acquireLock := definitions.LockChangedTables
+	if hasPending && len(replacedReads) == 0 {
+		acquireLock = definitions.ExcludeChanges
+	}
+	if err := acquireLock(ctx, &s.tableLock, t.snapshot); err != nil {
 		return err
 	}
-	if err := definitions.CheckReads(ctx, &s.tableLock, t.snapshot, t.tableReads); err != nil {
+	if err := definitions.CheckReads(ctx, &s.tableLock, replacedReads); err != nil || !hasPending {
 		return err
 	}
 	editor := definitions.NewEditor(t.buffer.Transaction, t.snapshot)
-	for _, pending := range ddl.ListPending(t.snapshot) {
-		if err := s.newCommitBuilder(ctx, t.snapshot).BuildLocked(ctx, t.buffer.Transaction, editor, pending, s.tableLock.DrainedTS()); err != nil {
-			return err
-		}
+	if err := s.newCommitBuilder(ctx, t.snapshot).BuildBeforeCommit(ctx, t.buffer.Transaction, editor, &s.tableLock); err != nil {
+		return err
 	}
 	t.snapshot = editor.Snapshot()
 	return nil

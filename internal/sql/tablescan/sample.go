@@ -72,7 +72,7 @@ func (s sampler) sampleUniformly(ctx context.Context, probability float64) error
 	}
 	scan.Filter = expr.NewCompare(expr.Less, random, expr.NewConstant(types.NewFloat(probability), types.Float8))
 	var rows [][]types.Datum
-	err = s.Scan(ctx, scan, keys.TableSpan(scan.Table.ID), 0, func(batch *vector.Batch) (err error) {
+	err = s.Scan(ctx, scan, keys.NewSpanSet(keys.TableSpan(scan.Table.ID)), 0, func(batch *vector.Batch) (err error) {
 		if len(rows)+batch.RowCount > s.maxRowCount {
 			return errSampleFull
 		}
@@ -105,7 +105,7 @@ func (s sampler) sampleBlocks(ctx context.Context, starts []keys.Key, estimatedR
 		scan.IsOrdered, scan.IsReverse = true, i == blockCount-1
 		var block [][]types.Datum
 		remainingBytes := maxReadBytes / blockCount
-		err := s.Scan(ctx, scan, span.Intersect(tableSpan), int64(max(s.rowCount/blockCount, 1)), func(batch *vector.Batch) (err error) {
+		err := s.Scan(ctx, scan, keys.NewSpanSet(span.Intersect(tableSpan)), int64(max(s.rowCount/blockCount, 1)), func(batch *vector.Batch) (err error) {
 			var sizeBytes int
 			block, sizeBytes, err = s.appendRows(ctx, block, batch)
 			if remainingBytes -= sizeBytes; remainingBytes < 0 && err == nil {

@@ -44,14 +44,18 @@ const (
 
 var errPassFull = errors.New("the pass has reached its memory limit")
 
-// scanRows passes the rows of span to consume, in key order. They have only the columns of index, and are reused.
+func getRowSpans(relation *catalog.Relation) keys.SpanSet {
+	return keys.NewSpanSet(keys.TableSpan(relation.Table.ID))
+}
+
+// scanRows passes the rows of spans to consume, in key order. They have only the columns of index, and are reused.
 func (b *Builder) scanRows(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *rowcodec.IndexCodec, span keys.Span,
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, index *rowcodec.IndexCodec, spans keys.SpanSet,
 	consume func(rows [][]types.Datum) error,
 ) error {
 	scan := plan.Scan{Table: relation.Table, Columns: index.Entries.SourceOrdinals, IsOrdered: true}
 	var rows [][]types.Datum
-	return tablescan.Scanner{Reader: b.newReader(transaction)}.Scan(ctx, scan, span, 0, func(batch *vector.Batch) error {
+	return tablescan.Scanner{Reader: b.newReader(transaction)}.Scan(ctx, scan, spans, 0, func(batch *vector.Batch) error {
 		if len(rows) < batch.RowCount {
 			rows = dml.NewRows(batch.RowCount, len(relation.Table.Columns))
 		}
@@ -66,7 +70,7 @@ func (b *Builder) scanRows(
 
 func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
 	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}, relation.FindIndex(indexID)
-	return b.scanRows(ctx, transaction, relation, index, keys.TableSpan(relation.Table.ID), func(rows [][]types.Datum) error {
+	return b.scanRows(ctx, transaction, relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
 		return writer.Backfill(ctx, index, rows)
 	})
 }
@@ -141,18 +145,18 @@ func (b *Builder) readEntries(
 	ctx context.Context, pending Pending, indexID keys.TableID, span keys.Span, memory *admission.BoundedAccount,
 ) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
 	err = b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) (err error) {
-		entries, resumeKey, err = b.collectEntries(ctx, transaction, pending.findTable(snapshot), indexID, span, memory)
+		entries, resumeKey, err = b.collectEntries(ctx, transaction, pending.findTable(snapshot), indexID, keys.NewSpanSet(span), memory)
 		return err
 	})
 	return entries, resumeKey, err
 }
 
-// collectEntries returns the entries of the first rows of span, and the key at which the rest starts.
+// collectEntries returns the entries of the first rows of spans, and the key at which the rest starts.
 func (b *Builder) collectEntries(
-	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, span keys.Span, memory *admission.BoundedAccount,
+	ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID, spans keys.SpanSet, memory *admission.BoundedAccount,
 ) (entries []rowcodec.Entry, resumeKey keys.Key, err error) {
-	index, resumeKey, sizeBytes := relation.FindIndex(indexID), span.End, 0
-	err = b.scanRows(ctx, transaction, relation, index, span, func(rows [][]types.Datum) error {
+	index, resumeKey, sizeBytes := relation.FindIndex(indexID), keys.Max, 0
+	err = b.scanRows(ctx, transaction, relation, index, spans, func(rows [][]types.Datum) error {
 		for _, row := range rows {
 			entry := index.EncodeEntry(row)
 			entries = append(entries, entry)

@@ -14,6 +14,7 @@ import (
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/tablescan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 	"tessel/internal/vector"
@@ -43,7 +44,7 @@ type Builder struct {
 
 // BuildInTransaction builds pending, whose table only transaction can have written.
 func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Transaction, editor *catalog.Editor, pending Pending) error {
-	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending); err != nil {
+	if err := b.validateChecks(ctx, transaction, editor.Snapshot(), pending, getRowSpans(pending.Relation)); err != nil {
 		return err
 	}
 	for _, index := range pending.Indexes {
@@ -89,7 +90,7 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
 		return err
 	}
 	err := b.runTransaction(ctx, pending, func(transaction *txn.Transaction, snapshot *catalog.Snapshot) error {
-		return b.validateChecks(ctx, transaction, snapshot, pending)
+		return b.validateChecks(ctx, transaction, snapshot, pending, getRowSpans(pending.Relation))
 	})
 	if err != nil {
 		return err
@@ -127,7 +128,8 @@ func (b *Builder) newReader(transaction *txn.Transaction) *distributor.Reader {
 	return &distributor.Reader{Router: b.Router, Transaction: transaction.Freeze(), MemoryPool: b.Memory}
 }
 
-func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending) error {
+// validateChecks covers at least the rows of spans.
+func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending, spans keys.SpanSet) error {
 	name := pending.findTable(snapshot).Name
 	for _, check := range pending.Checks {
 		statements, err := parser.Parse("SELECT FROM public." + expr.QuoteIdentifier(name) + " WHERE NOT (" + check.Expression + ") LIMIT 1")
@@ -138,7 +140,8 @@ func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transacti
 		if err != nil {
 			return err
 		}
-		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: b.newReader(transaction), MemoryPool: b.Memory}, func(*vector.Batch) error {
+		tables := tablescan.NarrowReader(b.newReader(transaction), pending.Relation.Table.ID, spans)
+		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: tables, MemoryPool: b.Memory}, func(*vector.Batch) error {
 			if check.NotNullColumnID != 0 {
 				return sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
 			}
