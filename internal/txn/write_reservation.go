@@ -9,6 +9,10 @@ import (
 	"tessel/internal/timeutil"
 )
 
+// SetHighestPriority makes the transaction and its reruns count as older than all others. It is for the holder of a lock for which
+// others wait with their reservations, and who must therefore wait for no reservation.
+func (t *Transaction) SetHighestPriority() { t.priority = 1 }
+
 // ReserveWrites precedes long work before the commit. Until the transaction finishes, younger ones wait for the rows that it has changed.
 func (t *Transaction) ReserveWrites(ctx context.Context) error {
 	spans := coverKeys(t.buffer.listMutations(keys.Span{Start: keys.TablePrefix(keys.FirstUserTableID), End: keys.Max}))

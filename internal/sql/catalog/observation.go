@@ -104,12 +104,6 @@ func (c *Catalog) WaitForTables(ctx context.Context, tables []*Relation) error {
 	return c.waitWhileLocked(ctx, func(current *observation) bool { return current.hasLockOn(tables) })
 }
 
-// WaitForSchemaChanges releases lock, and returns once the gateway knows of no other.
-func (c *Catalog) WaitForSchemaChanges(ctx context.Context, lock *TableLock) error {
-	lock.Release()
-	return c.waitWhileLocked(ctx, (*observation).hasAnyLock)
-}
-
 // CheckTablesUnchanged fails with ErrTableChanged if one of the tables that a transaction has written is locked,
 // dropped or altered. The transaction's rows must have been locked before oracleCommitTS was requested.
 func (c *Catalog) CheckTablesUnchanged(ctx context.Context, tables []*Relation, oracleCommitTS protocol.Timestamp) error {

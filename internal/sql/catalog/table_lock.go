@@ -29,9 +29,12 @@ type TableLock struct {
 	release func()
 }
 
+// IsHeld reports whether l has been acquired and not released. It may have expired.
+func (l *TableLock) IsHeld() bool { return l.release != nil }
+
 // isWithoutTables reports whether l is as ExcludeChanges leaves it.
 func (l *TableLock) isWithoutTables() bool {
-	return l.release != nil && len(l.storageIDs) == 0 && l.drainedTS != 0
+	return l.IsHeld() && len(l.storageIDs) == 0 && l.drainedTS != 0
 }
 
 // DrainedTS returns a timestamp whose snapshot has every write of the locked tables.
@@ -39,7 +42,7 @@ func (l *TableLock) DrainedTS() protocol.Timestamp { return l.drainedTS }
 
 // Release removes the lock, if there is one.
 func (l *TableLock) Release() {
-	if l.release != nil {
+	if l.IsHeld() {
 		l.release()
 	}
 	*l = TableLock{}
@@ -55,21 +58,36 @@ func (c *Catalog) ExcludeChanges(ctx context.Context, lock *TableLock, snapshot 
 	return c.acquireLock(ctx, lock, snapshot, nil)
 }
 
+// WaitForChanges precedes the commit of a change that locks no table, and that would undo the work of a lock's holder.
+// If there is one, it is ExcludeChanges, so that later holders do not fail each rerun.
+func (c *Catalog) WaitForChanges(ctx context.Context, lock *TableLock, snapshot *Snapshot) error {
+	if !lock.IsHeld() {
+		observed, err := c.observeLocks(ctx, 0)
+		if err == nil && observed.hasAnyLock() {
+			observed, err = c.observeLocks(ctx, observed.endTS) // The lock may have ended.
+		}
+		if err != nil || !observed.hasAnyLock() {
+			return err
+		}
+	}
+	return c.ExcludeChanges(ctx, lock, snapshot)
+}
+
 // LockChangedTables makes lock cover the committed tables that snapshot changes, and waits for the commits in flight on them.
-// Without such a table it waits until no transaction holds a lock, whose work the commit of snapshot would undo.
+// Without such a table it is WaitForChanges.
 func (c *Catalog) LockChangedTables(ctx context.Context, lock *TableLock, snapshot *Snapshot) error {
 	var storageIDs []keys.TableID
 	for _, table := range snapshot.ListChangedTables() {
 		storageIDs = append(storageIDs, table.Table.ID)
 	}
 	if len(storageIDs) == 0 {
-		return c.WaitForSchemaChanges(ctx, lock)
+		return c.WaitForChanges(ctx, lock, snapshot)
 	}
 	return c.acquireLock(ctx, lock, snapshot, storageIDs)
 }
 
 func (c *Catalog) acquireLock(ctx context.Context, lock *TableLock, snapshot *Snapshot, storageIDs []keys.TableID) error {
-	if lock.release == nil || !slices.Equal(lock.storageIDs, storageIDs) {
+	if !lock.IsHeld() || !slices.Equal(lock.storageIDs, storageIDs) {
 		if err := c.lockTables(ctx, lock, storageIDs); err != nil {
 			lock.Release()
 			return err
@@ -81,7 +99,8 @@ func (c *Catalog) acquireLock(ctx context.Context, lock *TableLock, snapshot *Sn
 func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, storageIDs []keys.TableID) (err error) {
 	for isLocked := false; !isLocked; {
 		if !lock.isWithoutTables() {
-			if err := c.WaitForSchemaChanges(ctx, lock); err != nil {
+			lock.Release()
+			if err := c.waitWhileLocked(ctx, (*observation).hasAnyLock); err != nil {
 				return err
 			}
 		}
@@ -185,7 +204,7 @@ func extendLock(transaction *txn.Transaction, lock *TableLock) (err error) {
 // checkLockHeld releases lock and fails if it has expired. A primary lock is present until its transaction
 // has an outcome, and the other locks are not removed before that.
 func (c *Catalog) checkLockHeld(ctx context.Context, lock *TableLock) error {
-	if lock.release == nil {
+	if !lock.IsHeld() {
 		return nil
 	}
 	found, err := c.transactions.ListTableLocks(ctx, keys.PointSpan(lock.primaryKey), lock.drainedTS)

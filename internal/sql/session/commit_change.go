@@ -45,12 +45,7 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 // change, so the tables that it has written need no check. After a failure, its rerun finds the tables locked.
 func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp, err error) {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	if len(t.writtenTables) == 0 && ddl.CanBuildOnline(t.snapshot) {
-		err = definitions.WaitForSchemaChanges(ctx, &s.tableLock)
-	} else {
-		err = s.lockAndBuild(ctx)
-	}
-	if err == nil {
+	if err = s.lockAndBuild(ctx); err == nil {
 		err = definitions.PrepareCommit(t.buffer.Transaction, &s.tableLock)
 	}
 	if err == nil {
@@ -66,16 +61,20 @@ func (s *Session) commitChange(ctx context.Context) (commitTS protocol.Timestamp
 // lockAndBuild locks the changed tables, verifies the reads of them, and builds their new indexes and constraints.
 func (s *Session) lockAndBuild(ctx context.Context) error {
 	t, definitions := &s.transaction, s.engine.config.Catalog
-	replacedReads, hasPending := t.snapshot.SelectReplacedReads(t.tableReads), len(ddl.ListPending(t.snapshot)) > 0
-	// With replacedReads, any write during the build would fail the commit.
+	replacedReads, needsBuild := t.snapshot.SelectReplacedReads(t.tableReads), len(ddl.ListPending(t.snapshot)) > 0
 	acquireLock := definitions.LockChangedTables
-	if hasPending && len(replacedReads) == 0 {
-		acquireLock = definitions.ExcludeChanges
+	if len(t.writtenTables) == 0 && ddl.CanBuildOnline(t.snapshot) {
+		acquireLock, needsBuild = definitions.WaitForChanges, false
+	} else if needsBuild && len(replacedReads) == 0 {
+		acquireLock = definitions.ExcludeChanges // With replacedReads, any write during the build would fail the commit.
 	}
 	if err := acquireLock(ctx, &s.tableLock, t.snapshot); err != nil {
 		return err
 	}
-	if err := definitions.CheckReads(ctx, &s.tableLock, replacedReads); err != nil || !hasPending {
+	if s.tableLock.IsHeld() {
+		t.buffer.Transaction.SetHighestPriority()
+	}
+	if err := definitions.CheckReads(ctx, &s.tableLock, replacedReads); err != nil || !needsBuild {
 		return err
 	}
 	editor := definitions.NewEditor(t.buffer.Transaction, t.snapshot)
