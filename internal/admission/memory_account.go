@@ -21,10 +21,10 @@ type MemoryAccount struct {
 
 	used atomic.Int64
 	// charged is the account's part of Pool.used: the greater of reserved and of used in whole steps,
-	// or less after a refusal. mutex guards its changes, and those of reserved and admittedShare.
+	// or less after a refusal. mutex guards its changes, and those of reserved and reservation.
 	charged, reserved atomic.Int64
 	mutex             sync.Mutex
-	admittedShare     int64
+	reservation       Demand
 }
 
 // Add records growth, which may be negative, even if it returns an error. Only positive growth fails, with SQLSTATE 53200.
@@ -74,7 +74,7 @@ func (a *MemoryAccount) Reserve(ctx context.Context, demand Demand) error {
 	if a.Pool == nil {
 		return nil
 	}
-	err := a.Pool.acquire(ctx, demand)
+	err := a.Pool.acquire(ctx, &demand)
 	if err == nil {
 		a.replaceReservation(demand)
 	}
@@ -86,7 +86,7 @@ func (a *MemoryAccount) TryReserve(demand Demand) bool {
 	if a.Pool == nil {
 		return true
 	}
-	isAcquired := a.Pool.tryAcquire(demand)
+	isAcquired := a.Pool.tryAcquire(&demand)
 	if isAcquired {
 		a.replaceReservation(demand)
 	}
@@ -107,8 +107,9 @@ func (a *MemoryAccount) replaceReservation(demand Demand) {
 	a.reserved.Store(demand.SizeBytes)
 	held := a.charged.Load() + demand.SizeBytes
 	a.charged.Store(min(held, a.getTarget()))
-	a.Pool.release(held-a.charged.Load(), a.admittedShare)
-	a.admittedShare = a.Pool.getAdmittedShare(demand)
+	a.Pool.spares.recordEnd(a.reservation)
+	a.Pool.release(held-a.charged.Load(), a.Pool.getAdmittedShare(a.reservation))
+	a.reservation = demand
 }
 
 // Clear returns all of the account's memory. The account may be used again.

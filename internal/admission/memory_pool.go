@@ -47,6 +47,7 @@ type MemoryPool struct {
 	admitted     atomic.Int64
 	waiterCount  atomic.Int64
 	refusalCount atomic.Int64
+	spares       spareAdmissions
 
 	mutex sync.Mutex
 	// waiters is sorted by startTime. waiterCount is its length.
@@ -61,10 +62,14 @@ type Demand struct {
 	StartTime time.Time
 	// IsAdmission is set for work that begins, and may then need more than SizeBytes.
 	IsAdmission bool
+	// IsStream is set for the admission of work that waits for its client's data.
+	IsStream bool
+	// spare is nil, or the flag of spareAdmissions that the demand has taken.
+	spare *atomic.Bool
 }
 
 type memoryWaiter struct {
-	Demand
+	*Demand
 	// granted is closed when the pool has been charged.
 	granted chan struct{}
 }
@@ -87,8 +92,12 @@ func (p *MemoryPool) NeedsAdmission(sizeBytes int64) bool {
 
 // NewAdmission returns the demand for such work, of at least minSize bytes.
 func (p *MemoryPool) NewAdmission(minSize int64, startTime time.Time) Demand {
-	size := max(minSize, min(p.limit/admissionsPerPool, maxAdmissionSize))
+	size := max(minSize, p.getAdmissionSize())
 	return Demand{SizeBytes: min(size, p.GetMaxAccountSize()), StartTime: startTime, IsAdmission: true}
+}
+
+func (p *MemoryPool) getAdmissionSize() int64 {
+	return min(p.limit/admissionsPerPool, maxAdmissionSize)
 }
 
 func (p *MemoryPool) isSmall(accountSize int64) bool {
@@ -116,7 +125,7 @@ func addUpTo(counter *atomic.Int64, growth, limit int64) bool {
 }
 
 func (p *MemoryPool) getAdmittedShare(demand Demand) int64 {
-	if !demand.IsAdmission {
+	if !demand.IsAdmission || demand.spare != nil {
 		return 0
 	}
 	return min(demand.SizeBytes, p.limit/admittedDivisor)
@@ -132,6 +141,7 @@ func (p *MemoryPool) takeDemand(demand Demand) (isTaken, isFull bool) {
 		p.admitted.Add(-share)
 		return false, true
 	}
+	p.spares.recordStart(demand)
 	return true, false
 }
 
@@ -163,14 +173,17 @@ func (p *MemoryPool) grantLocked() {
 	}
 	var isAdmissionBlocked, isFull bool
 	p.waiters = slices.DeleteFunc(p.waiters, func(waiter *memoryWaiter) (isTaken bool) {
-		if isFull || waiter.IsAdmission && isAdmissionBlocked {
-			return false
+		if !isFull && (!waiter.IsAdmission || !isAdmissionBlocked) {
+			isTaken, isFull = p.takeDemand(*waiter.Demand)
 		}
-		if isTaken, isFull = p.takeDemand(waiter.Demand); isTaken {
+		if isTaken {
 			p.lastGrantTime = time.Now()
-			close(waiter.granted)
 		} else {
-			isAdmissionBlocked = true
+			// A spare is no progress for the other waiters, so it does not postpone their stall timeout.
+			isAdmissionBlocked, isTaken = true, !isFull && p.takeSpare(waiter.Demand)
+		}
+		if isTaken {
+			close(waiter.granted)
 		}
 		return isTaken
 	})
@@ -178,9 +191,9 @@ func (p *MemoryPool) grantLocked() {
 }
 
 // takeOrEnqueue returns nil if it has charged demand without queueing.
-func (p *MemoryPool) takeOrEnqueue(demand Demand) *memoryWaiter {
+func (p *MemoryPool) takeOrEnqueue(demand *Demand) *memoryWaiter {
 	if p.isSmall(demand.SizeBytes) && !demand.IsAdmission || p.waiterCount.Load() == 0 {
-		if isTaken, _ := p.takeDemand(demand); isTaken {
+		if isTaken, _ := p.takeDemand(*demand); isTaken {
 			return nil
 		}
 	}
@@ -206,12 +219,12 @@ func (p *MemoryPool) withdraw(waiter *memoryWaiter) bool {
 	return index >= 0
 }
 
-func (p *MemoryPool) tryAcquire(demand Demand) bool {
+func (p *MemoryPool) tryAcquire(demand *Demand) bool {
 	waiter := p.takeOrEnqueue(demand)
 	return waiter == nil || !p.withdraw(waiter)
 }
 
-func (p *MemoryPool) acquire(ctx context.Context, demand Demand) error {
+func (p *MemoryPool) acquire(ctx context.Context, demand *Demand) error {
 	if demand.SizeBytes > p.GetMaxAccountSize() {
 		return p.newRefusal(demand.SizeBytes)
 	}

@@ -7,14 +7,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
-
-	"tessel/internal/knownbug"
 )
 
 func TestWaitingCopyStreamsDoNotStallOtherStatements(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K160", "statement timeout") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE documents (body text); SET statement_timeout = '1s'")
 		// The pool has four admissions, and each stream buffers enough to need one.

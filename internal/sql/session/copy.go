@@ -121,6 +121,7 @@ func (x *execution) copyFrom(node *pg.CopyStmt) (int64, error) {
 		loader.lines = &copyLines{layout: loader.layout, seed: maphash.MakeSeed()}
 		t.lastCopy = loader.lines
 	}
+	x.session.writeResources.BeginStream()
 	source, err := x.writer.BeginCopyIn(loader.layout.Format == copyformat.Binary, len(loader.ordinals))
 	if err != nil {
 		return 0, err

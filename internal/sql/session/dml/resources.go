@@ -14,9 +14,9 @@ type Resources struct {
 	writes, reads admission.MemoryAccount
 	processors    admission.ThrottledStatement
 	// ctx is that of the running statement, and initialSize the size of writes at its start.
-	ctx         context.Context
-	initialSize int64
-	isAdmitted  bool
+	ctx                  context.Context
+	initialSize          int64
+	isAdmitted, isStream bool
 }
 
 // Initialize precedes the first use. throttle may be nil.
@@ -27,8 +27,11 @@ func (r *Resources) Initialize(pool *admission.MemoryPool, throttle *admission.T
 // BeginStatement lets the next statement wait for an admission if it writes much, unless it isAdmitted.
 // Otherwise many large writes would all grow until the pool refuses them.
 func (r *Resources) BeginStatement(ctx context.Context, isAdmitted bool) {
-	r.ctx, r.initialSize, r.isAdmitted = ctx, r.writes.GetUsed(), isAdmitted
+	r.ctx, r.initialSize, r.isAdmitted, r.isStream = ctx, r.writes.GetUsed(), isAdmitted, false
 }
+
+// BeginStream tells that the running statement waits for its client's rows.
+func (r *Resources) BeginStream() { r.isStream = true }
 
 // EndStatements precedes a wait for the client.
 func (r *Resources) EndStatements() {
@@ -52,8 +55,10 @@ func (b *Buffer) chargeMemory(heldBytes int) error {
 	if !r.isAdmitted && r.writes.Pool.NeedsAdmission(size-r.initialSize) {
 		r.isAdmitted = true
 		r.writes.EndReservation()
+		demand := r.writes.Pool.NewAdmission(0, b.Transaction.ReadTS().Time())
+		demand.IsStream = r.isStream
 		// After a stall, the statement gets what the pool still has.
-		_ = r.writes.Reserve(r.ctx, r.writes.Pool.NewAdmission(0, b.Transaction.ReadTS().Time()))
+		_ = r.writes.Reserve(r.ctx, demand)
 	}
 	r.processors.Yield(r.ctx)
 	return r.writes.Resize(size)
