@@ -24,6 +24,7 @@ import (
 	"tessel/internal/sql/activity"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/session"
+	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/system"
 	"tessel/internal/txn"
 )
@@ -86,6 +87,7 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })
 	background.Go(func() { cluster.Catalog.Run(ctx) })
+	background.Go(func() { ddl.RemoveAbandonedBuilds(ctx, cluster.Catalog, config.Logger) })
 	background.Go(func() { cluster.Catalog.TrackWatermark(ctx) })
 
 	console.Register(config.AdminHandlers, console.Config{Cluster: cluster, GatewayName: config.Node.Name, Version: config.Version})

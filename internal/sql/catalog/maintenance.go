@@ -73,7 +73,7 @@ func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 			if err := c.meta.DropSpan(ctx, keys.TableSpan(id), transaction.ReadTS()); err != nil {
 				return err
 			}
-			for _, systemTableID := range []keys.TableID{droppedTableID, statisticsHeadersTableID, statisticsTableID} {
+			for _, systemTableID := range []keys.TableID{droppedTableID, statisticsHeadersTableID, statisticsTableID, buildHeartbeatsTableID} {
 				if err := transaction.Delete(newSystemKey(systemTableID, id)); err != nil {
 					return err
 				}

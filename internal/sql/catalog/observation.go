@@ -104,6 +104,11 @@ func (c *Catalog) WaitForTables(ctx context.Context, tables []*Relation) error {
 	return c.waitWhileLocked(ctx, func(current *observation) bool { return current.hasLockOn(tables) })
 }
 
+// WaitUntilUnlocked returns once the gateway knows of no TableLock. The caller must hold none.
+func (c *Catalog) WaitUntilUnlocked(ctx context.Context) error {
+	return c.waitWhileLocked(ctx, (*observation).hasAnyLock)
+}
+
 // CheckTablesUnchanged fails with ErrTableChanged if one of the tables that a transaction has written is locked,
 // dropped or altered. The transaction's rows must have been locked before oracleCommitTS was requested.
 func (c *Catalog) CheckTablesUnchanged(ctx context.Context, tables []*Relation, oracleCommitTS protocol.Timestamp) error {

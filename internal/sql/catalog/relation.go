@@ -28,6 +28,7 @@ const (
 	restorationsTableID
 	// tableLocksTableID has no rows, only the locks of TableLock.
 	tableLocksTableID
+	buildHeartbeatsTableID
 )
 
 // formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.

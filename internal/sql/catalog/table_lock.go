@@ -100,7 +100,7 @@ func (c *Catalog) lockTables(ctx context.Context, lock *TableLock, storageIDs []
 	for isLocked := false; !isLocked; {
 		if !lock.isWithoutTables() {
 			lock.Release()
-			if err := c.waitWhileLocked(ctx, (*observation).hasAnyLock); err != nil {
+			if err := c.WaitUntilUnlocked(ctx); err != nil {
 				return err
 			}
 		}

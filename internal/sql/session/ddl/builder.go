@@ -57,7 +57,7 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 
 // BuildOnline builds pending, which has committed. After a failure, it tries to remove it.
 func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
-	err := b.buildCommitted(ctx, pending)
+	err := b.buildCommitted(ctx, pending, catalog.BuildHeartbeatInterval)
 	if err == nil {
 		return nil
 	}
@@ -75,17 +75,20 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 	}
 	if discardErr != nil {
 		return sqlerror.New(sqlerror.StatementCompletionUnknown, "the build failed (%v), and its index or constraint could not be removed (%v)", err, discardErr).
-			WithHint("Drop it before you retry.")
+			WithHint("Drop it before you retry, or wait a minute for its removal.")
 	}
 	return err
 }
 
 // FinishBuild builds pending, which another statement has committed and may still be building. A failure leaves it as it is.
 func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
-	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending))
+	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, 0))
 }
 
-func (b *Builder) buildCommitted(ctx context.Context, pending Pending) error {
+func (b *Builder) buildCommitted(ctx context.Context, pending Pending, heartbeatDelay time.Duration) error {
+	ctx, stopHeartbeats := context.WithCancel(ctx)
+	defer stopHeartbeats()
+	go b.Catalog.SendBuildHeartbeats(ctx, pending.Relation.Table.ID, heartbeatDelay)
 	if _, err := b.Catalog.WaitForCommits(ctx, []keys.TableID{pending.Relation.Table.ID}); err != nil {
 		return err
 	}

@@ -1,0 +1,75 @@
+package ddl
+
+import (
+	"context"
+	"log/slog"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+	"tessel/internal/sql/catalog"
+	"tessel/internal/timeutil"
+)
+
+// maxMissedHeartbeatCount is the number of consecutive intervals without a heartbeat after which a build counts as abandoned.
+const maxMissedHeartbeatCount = 6
+
+// watchedBuild is a table with committed definitions that are pending.
+type watchedBuild struct {
+	relation    *catalog.Relation
+	heartbeatTS protocol.Timestamp
+	missedCount int
+}
+
+// RemoveAbandonedBuilds removes the pending indexes and constraints that no gateway builds any more, until ctx
+// ends. If a build was only delayed, it fails as after a concurrent drop, and so never publishes them.
+func RemoveAbandonedBuilds(ctx context.Context, definitions *catalog.Catalog, logger *slog.Logger) {
+	var watched map[keys.TableID]watchedBuild
+	for timeutil.Sleep(ctx, catalog.BuildHeartbeatInterval) {
+		var err error
+		// After an error the counts start anew, because an outage of the catalog also stops the heartbeats.
+		if watched, err = checkBuilds(ctx, definitions, watched, logger); err != nil && ctx.Err() == nil {
+			logger.Debug("cannot check for abandoned builds", "error", err)
+		}
+	}
+}
+
+func checkBuilds(
+	ctx context.Context, definitions *catalog.Catalog, previous map[keys.TableID]watchedBuild, logger *slog.Logger,
+) (map[keys.TableID]watchedBuild, error) {
+	snapshot, err := definitions.GetCurrentSnapshot(ctx)
+	if err != nil {
+		return nil, err
+	}
+	watched := map[keys.TableID]watchedBuild{}
+	for _, pending := range listPendingSince(&catalog.Snapshot{}, snapshot) {
+		build, last := watchedBuild{relation: pending.Relation}, previous[pending.Relation.ID]
+		if build.heartbeatTS, err = definitions.ReadBuildHeartbeat(ctx, pending.Relation.Table.ID); err != nil {
+			return nil, err
+		}
+		if last.relation != nil && last.heartbeatTS == build.heartbeatTS && snapshot.HasDefinitions([]*catalog.Relation{last.relation}) {
+			build.missedCount = last.missedCount + 1
+		}
+		if build.missedCount < maxMissedHeartbeatCount {
+			watched[pending.Relation.ID] = build
+			continue
+		}
+		if err := discardAbandoned(ctx, definitions, pending); err != nil {
+			return nil, err
+		}
+		logger.Warn("removed the invalid indexes and constraints of an abandoned build", "table", pending.Relation.Name)
+	}
+	return watched, nil
+}
+
+func discardAbandoned(ctx context.Context, definitions *catalog.Catalog, pending Pending) error {
+	// A commit would undo the work of a lock's holder.
+	if err := definitions.WaitUntilUnlocked(ctx); err != nil {
+		return err
+	}
+	return definitions.RunChange(ctx, func(ctx context.Context, editor *catalog.Editor) error {
+		if !editor.Snapshot().HasDefinitions([]*catalog.Relation{pending.Relation}) {
+			return errChangedDuringBuild
+		}
+		return pending.discard(ctx, editor)
+	})
+}
