@@ -120,6 +120,63 @@ func TestVerifyRepairsDivergentLeaderFromTheMajority(t *testing.T) {
 	})
 }
 
+func TestVerifyRepairsReplicaWithoutOlderVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 3})
+		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, note text)")
+		f.first.run("INSERT INTO notes VALUES (1, 'original')")
+		insertTS := f.first.run("SHOW tessel.last_commit_timestamp")
+		f.first.run("UPDATE notes SET note = 'updated'")
+		time.Sleep(time.Second)
+		f.damageRows("store-2", "")
+		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "the replica on store-2 differs from the majority")
+		f.transferTableLeader("notes", "store-2")
+		f.first.run("SET tessel.replica_read = leader; SET tessel.read_timestamp = '" + insertTS + "'")
+		f.first.requireResult("SELECT note FROM notes WHERE id = 1", "original")
+	})
+}
+
+// transferTableLeader makes a store lead the last region of a table.
+func (f fixture) transferTableLeader(table, storeName string) {
+	regionID := f.first.run("SELECT max(region_id) FROM tessel.regions WHERE table_name = '" + table + "'")
+	f.first.run("CALL tessel.transfer_leader(" + regionID + ", '" + storeName + "')")
+	time.Sleep(time.Second)
+}
+
+func TestVerifyResolvesLockThatOnlyFollowerHas(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 3, AllowsCommitFaults: true})
+		f.first.run("CREATE TABLE balances (id int PRIMARY KEY, amount int, note text)")
+		f.first.run("CALL tessel.split_at('balances', '0')")
+		f.first.run("INSERT INTO balances VALUES (-1, 0), (1, 0)")
+		f.first.run("CALL tessel.start_drain('store-2')") // As a leader, it would resolve the lock by itself.
+		time.Sleep(5 * time.Second)
+		f.second.run("SET tessel.commit_fault = abandon_after_primary")
+		f.second.run("UPDATE balances SET amount = 100 * id, note = repeat('x', 10000)") // The note gives the lock a record of its own.
+		time.Sleep(time.Second)
+		f.Stop("store-2")
+		restoreRecords := testcluster.SaveRecords(t, f.GetDisk("store-2"), "/data")
+		f.Restart("store-2")
+		time.Sleep(10 * time.Second)
+		f.Stop("store-2")
+		restoreRecords(f.GetDisk("store-2"))
+		f.Restart("store-2")
+		time.Sleep(5 * time.Second)
+
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+		expectedSweepCount := f.SumCounters()["tessel_store_swept_commits_total"]
+		f.first.run("CALL tessel.resume_store('store-2')")
+		time.Sleep(5 * time.Second)
+		f.transferTableLeader("balances", "store-2")
+		f.first.run("SET tessel.replica_read = leader")
+		f.first.requireResult("SELECT amount FROM balances WHERE id = 1", "100")
+		time.Sleep(5 * time.Second)
+		require.InDelta(t, expectedSweepCount, f.SumCounters()["tessel_store_swept_commits_total"], 0, "store-2 has kept the lock until it became the leader")
+	})
+}
+
 func TestVerifyRepairsNothingWithoutAMajority(t *testing.T) {
 	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
 		f.damageRows("store-1", "diverged")

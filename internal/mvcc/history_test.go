@@ -282,6 +282,36 @@ func (h *history) checkReads(t *rapid.T) {
 		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), true))
 		require.Equal(t, expected, h.follower.readSnapshot(h.follower.takeSnapshot(readTS, span), false))
 	}
+	h.checkVisitedHistory(t, timestamp(rapid.Uint64Range(uint64(h.safePoint), uint64(readTS)).Draw(t, "from_ts")), readTS)
+}
+
+func (h *history) checkVisitedHistory(t *rapid.T, fromTS, readTS timestamp) {
+	expected, actual := map[string][]timestamp{}, map[string][]timestamp{}
+	baseRows, baseTimestamps := h.getExpectedRows(fromTS), map[string]timestamp{}
+	for _, transaction := range h.transactions {
+		for _, mutation := range transaction.mutations {
+			if key := string(mutation.Key); transaction.commitTS <= fromTS {
+				baseTimestamps[key] = max(baseTimestamps[key], transaction.commitTS)
+			} else if transaction.commitTS <= readTS {
+				expected[key] = append(expected[key], transaction.commitTS)
+			}
+		}
+	}
+	for key := range baseRows {
+		expected[key] = append(expected[key], baseTimestamps[key])
+	}
+	for key, list := range expected {
+		expected[key] = slices.Compact(slices.Sorted(slices.Values(list)))
+	}
+	snapshot := h.follower.takeSnapshot(readTS, keys.FullSpan())
+	for i := range snapshot.Views {
+		view := &snapshot.Views[i]
+		require.NoError(t, view.VisitHistory(t.Context(), fromTS, h.follower.readCommitTimestamps(view), func(key keys.Key, commitTS timestamp) {
+			actual[string(key)] = slices.Insert(actual[string(key)], 0, commitTS)
+		}))
+	}
+	require.NoError(t, snapshot.Close())
+	require.Equal(t, expected, actual)
 }
 
 // checkFinalState resolves all locks, and then checks the observed versions and the regions' sizes.

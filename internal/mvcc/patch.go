@@ -61,9 +61,8 @@ func compareCommittedLocks(a, b committedLock) int {
 	return cmp.Or(cmp.Compare(a.commitTS, b.commitTS), cmp.Compare(a.Kind, b.Kind))
 }
 
-// BuildPatches returns the rows that the view's locks have written at or before ReadTS.
-// commitTimestamps maps the start_ts of each holder that committed by then to its commit_ts.
-func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (patches []Patch, err error) {
+// listCommittedLocks returns the view's locks that have committed at or before ReadTS, by key and in commit order.
+func (v *View) listCommittedLocks(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) []committedLock {
 	var committed []committedLock
 	for _, run := range v.locks {
 		commitTS := commitTimestamps[run.group.StartTS]
@@ -75,6 +74,13 @@ func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Tim
 		}
 	}
 	slices.SortFunc(committed, compareCommittedLocks)
+	return committed
+}
+
+// BuildPatches returns the rows that the view's locks have written at or before ReadTS.
+// commitTimestamps maps the start_ts of each holder that committed by then to its commit_ts.
+func (v *View) BuildPatches(commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (patches []Patch, err error) {
+	committed := v.listCommittedLocks(commitTimestamps)
 	patches = make([]Patch, 0, len(committed))
 	var iterator Iterator
 	for len(committed) > 0 && err == nil {

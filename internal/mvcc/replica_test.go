@@ -158,6 +158,12 @@ func (s *testStore) readOutcome(transaction mvcc.Transaction) mvcc.Result {
 	return outcome
 }
 
+func (s *testStore) readCommitTimestamps(view *mvcc.View) map[timestamp]timestamp {
+	commitTimestamps := map[timestamp]timestamp{}
+	view.VisitLockHolders(func(holder mvcc.Transaction) { commitTimestamps[holder.StartTS] = s.readOutcome(holder).CommitTS })
+	return commitTimestamps
+}
+
 type testRow struct {
 	key     string
 	counter int64
@@ -168,9 +174,7 @@ func (s *testStore) readSnapshot(snapshot *mvcc.Snapshot, isReverse bool) (rows 
 	var iterator mvcc.Iterator
 	for i := range snapshot.Views {
 		view := &snapshot.Views[i]
-		commitTimestamps := map[timestamp]timestamp{}
-		view.VisitLockHolders(func(holder mvcc.Transaction) { commitTimestamps[holder.StartTS] = s.readOutcome(holder).CommitTS })
-		patches, err := view.BuildPatches(commitTimestamps)
+		patches, err := view.BuildPatches(s.readCommitTimestamps(view))
 		require.NoError(s.t, err)
 		previousCount := len(rows)
 		for iterator.Reset(view, view.Span, patches, isReverse); iterator.Next(); {

@@ -265,8 +265,10 @@ type ChecksumRequest struct {
 	// The replica must have this descriptor.
 	Region           *RegionDescriptor `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	DropsBadSegments bool              `protobuf:"varint,4,opt,name=drops_bad_segments,json=dropsBadSegments,proto3" json:"drops_bad_segments,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The lowest history_ts that the response may have.
+	MinHistoryTs  uint64 `protobuf:"varint,5,opt,name=min_history_ts,json=minHistoryTs,proto3" json:"min_history_ts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChecksumRequest) Reset() {
@@ -327,11 +329,19 @@ func (x *ChecksumRequest) GetDropsBadSegments() bool {
 	return false
 }
 
+func (x *ChecksumRequest) GetMinHistoryTs() uint64 {
+	if x != nil {
+		return x.MinHistoryTs
+	}
+	return 0
+}
+
 // ChecksumResponse has either a rejection or the other fields.
 type ChecksumResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Rejection *ReadRejection         `protobuf:"bytes,1,opt,name=rejection,proto3" json:"rejection,omitempty"`
-	// The SHA-256 of the keys and values that are visible at read_ts.
+	// The SHA-256 of the keys and values that are visible at read_ts, and of the keys and commit timestamps of the
+	// versions that are visible between history_ts and read_ts.
 	Checksum []byte `protobuf:"bytes,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	RowCount int64  `protobuf:"varint,3,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// The segments that were compared with the rows, and those of them that differ.
@@ -339,6 +349,10 @@ type ChecksumResponse struct {
 	BadSegmentCount int64 `protobuf:"varint,5,opt,name=bad_segment_count,json=badSegmentCount,proto3" json:"bad_segment_count,omitempty"`
 	// An earlier verification has stopped the replica, so the other fields are empty.
 	IsQuarantined bool `protobuf:"varint,6,opt,name=is_quarantined,json=isQuarantined,proto3" json:"is_quarantined,omitempty"`
+	// The replica's GC safe point, or min_history_ts if that is higher. Only checksums with the same one are comparable.
+	HistoryTs uint64 `protobuf:"varint,7,opt,name=history_ts,json=historyTs,proto3" json:"history_ts,omitempty"`
+	// The committed transactions whose locks the replica still has.
+	Resolutions   []*Resolution `protobuf:"bytes,8,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +427,20 @@ func (x *ChecksumResponse) GetIsQuarantined() bool {
 		return x.IsQuarantined
 	}
 	return false
+}
+
+func (x *ChecksumResponse) GetHistoryTs() uint64 {
+	if x != nil {
+		return x.HistoryTs
+	}
+	return 0
+}
+
+func (x *ChecksumResponse) GetResolutions() []*Resolution {
+	if x != nil {
+		return x.Resolutions
+	}
+	return nil
 }
 
 // QuarantineRequest has a store stop its replica of a region until that is removed.
@@ -537,19 +565,23 @@ const file_operations_proto_rawDesc = "" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x06 \x01(\x03R\browBytes\x12\x16\n" +
 	"\x06sha256\x18\a \x01(\tR\x06sha256\x12!\n" +
-	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xae\x01\n" +
+	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xd4\x01\n" +
 	"\x0fChecksumRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
 	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12,\n" +
-	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\"\xf8\x01\n" +
+	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\x12$\n" +
+	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\"\xcd\x02\n" +
 	"\x10ChecksumResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x03R\browCount\x12#\n" +
 	"\rsegment_count\x18\x04 \x01(\x03R\fsegmentCount\x12*\n" +
 	"\x11bad_segment_count\x18\x05 \x01(\x03R\x0fbadSegmentCount\x12%\n" +
-	"\x0eis_quarantined\x18\x06 \x01(\bR\risQuarantined\"E\n" +
+	"\x0eis_quarantined\x18\x06 \x01(\bR\risQuarantined\x12\x1d\n" +
+	"\n" +
+	"history_ts\x18\a \x01(\x04R\thistoryTs\x124\n" +
+	"\vresolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\vresolutions\"E\n" +
 	"\x11QuarantineRequest\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\"B\n" +
 	"\x12QuarantineResponse\x12\x12\n" +
@@ -580,21 +612,23 @@ var file_operations_proto_goTypes = []any{
 	(*Span)(nil),               // 7: tessel.Span
 	(*ReadRejection)(nil),      // 8: tessel.ReadRejection
 	(*RegionDescriptor)(nil),   // 9: tessel.RegionDescriptor
+	(*Resolution)(nil),         // 10: tessel.Resolution
 }
 var file_operations_proto_depIdxs = []int32{
-	0, // 0: tessel.ExportRequest.location:type_name -> tessel.BackupLocation
-	7, // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
-	8, // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
-	7, // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
-	7, // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
-	9, // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
-	8, // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
-	9, // 7: tessel.QuarantineRequest.region:type_name -> tessel.RegionDescriptor
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	0,  // 0: tessel.ExportRequest.location:type_name -> tessel.BackupLocation
+	7,  // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
+	8,  // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
+	7,  // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
+	7,  // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
+	9,  // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
+	8,  // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
+	10, // 7: tessel.ChecksumResponse.resolutions:type_name -> tessel.Resolution
+	9,  // 8: tessel.QuarantineRequest.region:type_name -> tessel.RegionDescriptor
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_operations_proto_init() }

@@ -102,6 +102,7 @@ func (m *ChecksumRequest) CloneVT() *ChecksumRequest {
 	r.ReadTs = m.ReadTs
 	r.Region = m.Region.CloneVT()
 	r.DropsBadSegments = m.DropsBadSegments
+	r.MinHistoryTs = m.MinHistoryTs
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]*Span, len(rhs))
 		for k, v := range rhs {
@@ -130,10 +131,18 @@ func (m *ChecksumResponse) CloneVT() *ChecksumResponse {
 	r.SegmentCount = m.SegmentCount
 	r.BadSegmentCount = m.BadSegmentCount
 	r.IsQuarantined = m.IsQuarantined
+	r.HistoryTs = m.HistoryTs
 	if rhs := m.Checksum; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Checksum = tmpBytes
+	}
+	if rhs := m.Resolutions; rhs != nil {
+		tmpContainer := make([]*Resolution, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Resolutions = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -421,6 +430,11 @@ func (m *ChecksumRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinHistoryTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinHistoryTs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DropsBadSegments {
 		i--
 		if m.DropsBadSegments {
@@ -490,6 +504,23 @@ func (m *ChecksumResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Resolutions) > 0 {
+		for iNdEx := len(m.Resolutions) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Resolutions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x42
+		}
+	}
+	if m.HistoryTs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryTs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.IsQuarantined {
 		i--
@@ -737,6 +768,9 @@ func (m *ChecksumRequest) SizeVT() (n int) {
 	if m.DropsBadSegments {
 		n += 2
 	}
+	if m.MinHistoryTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinHistoryTs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -766,6 +800,15 @@ func (m *ChecksumResponse) SizeVT() (n int) {
 	}
 	if m.IsQuarantined {
 		n += 2
+	}
+	if m.HistoryTs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryTs))
+	}
+	if len(m.Resolutions) > 0 {
+		for _, e := range m.Resolutions {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1521,6 +1564,25 @@ func (m *ChecksumRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DropsBadSegments = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinHistoryTs", wireType)
+			}
+			m.MinHistoryTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinHistoryTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1719,6 +1781,59 @@ func (m *ChecksumResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQuarantined = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryTs", wireType)
+			}
+			m.HistoryTs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryTs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Resolutions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Resolutions = append(m.Resolutions, &Resolution{})
+			if err := m.Resolutions[len(m.Resolutions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

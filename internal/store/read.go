@@ -56,6 +56,30 @@ type ReadResult struct {
 // Close releases the views.
 func (r *ReadResult) Close() error { return r.snapshot.Close() }
 
+// GetGCSafePoint returns the lowest timestamp at which all regions of the views can be read.
+func (r *ReadResult) GetGCSafePoint() (safePoint protocol.Timestamp) {
+	for _, view := range r.Views {
+		safePoint = max(safePoint, view.read.Attributes.GCSafePoint)
+	}
+	return safePoint
+}
+
+// VisitHistory calls mvcc.View.VisitHistory on each view.
+func (r *ReadResult) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, visit func(keys.Key, protocol.Timestamp)) (err error) {
+	for i := 0; i < len(r.Views) && err == nil; i++ {
+		err = r.Views[i].View.VisitHistory(ctx, fromTS, r.commitTimestamps, visit)
+	}
+	return err
+}
+
+// ListResolutions returns the outcome of each committed holder of the views' locks.
+func (r *ReadResult) ListResolutions() (resolutions []*protocol.Resolution) {
+	for startTS, commitTS := range r.commitTimestamps {
+		resolutions = append(resolutions, &protocol.Resolution{StartTs: uint64(startTS), CommitTs: uint64(commitTS)})
+	}
+	return resolutions
+}
+
 // Read returns consistent views of the requested spans, which the caller must close. It fails with a
 // *txn.SnapshotTooOldError, or if the primary region of a lock is unavailable.
 func (s *Store) Read(ctx context.Context, request ReadRequest) (*ReadResult, error) {

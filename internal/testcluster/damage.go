@@ -25,7 +25,7 @@ func EditEngine(t testing.TB, fs vfs.FS, dataDirectory string, edit func(*storag
 }
 
 // DamageRows replaces a text by one of the same length in the row versions of a stopped store, as a bug
-// above Pebble's checksums would. Its segments keep the original.
+// above Pebble's checksums would. An empty replacement deletes those versions. Its segments keep the original.
 func DamageRows(t testing.TB, fs vfs.FS, dataDirectory, original, replacement string) {
 	EditEngine(t, fs, dataDirectory, func(engine *storage.Engine) {
 		batch := engine.NewBatch()
@@ -35,9 +35,29 @@ func DamageRows(t testing.TB, fs vfs.FS, dataDirectory, original, replacement st
 			if !bytes.Contains(value, []byte(original)) {
 				return nil
 			}
+			if replacement == "" {
+				return batch.Delete(key, nil)
+			}
 			return batch.Set(key, bytes.ReplaceAll(value, []byte(original), []byte(replacement)), nil)
 		}))
 		require.Positive(t, batch.Count(), "records that contain %q", original)
 		require.NoError(t, batch.Commit(pebble.Sync))
 	})
+}
+
+// SaveRecords copies the locks, outcomes and versions of the user tables of a stopped store. The result restores them
+// on its later disk, so that the store loses the effects of the commands that it has applied in between.
+func SaveRecords(t testing.TB, fs vfs.FS, dataDirectory string) (restoreRecords func(vfs.FS)) {
+	var saved pebble.Batch
+	EditEngine(t, fs, dataDirectory, func(engine *storage.Engine) {
+		for _, span := range mvcc.NewEngine(engine.DB, nil).EngineSpans(keys.Span{Start: keys.TablePrefix(keys.FirstUserTableID), End: keys.Max}) {
+			require.NoError(t, saved.DeleteRange(span.Start, span.End, nil))
+			require.NoError(t, storage.Scan(engine, &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}, func(key, value []byte) error {
+				return saved.Set(key, value, nil)
+			}))
+		}
+	})
+	return func(fs vfs.FS) {
+		EditEngine(t, fs, dataDirectory, func(engine *storage.Engine) { require.NoError(t, engine.Apply(&saved, pebble.Sync)) })
+	}
 }

@@ -111,6 +111,20 @@ func (c *Client) sendResolutions(locks []secondaryLock) {
 	}.send(ctx, c, locks))
 }
 
+// ResolveLocks applies resolutions in the region of key, and returns the span of that region.
+func (c *Client) ResolveLocks(ctx context.Context, key keys.Key, resolutions []*protocol.Resolution) (regionSpan keys.Span, err error) {
+	err = commandSender[keys.Key]{
+		method: protocol.StoreWriteBulk,
+		getKey: func(key keys.Key) keys.Key { return key },
+		build:  func(*routing.Region, []keys.Key) *protocol.Command { return NewResolveCommand(resolutions...) },
+		accept: func(_ *routing.Store, region *routing.Region, _ []keys.Key, _ *protocol.CommandResult) error {
+			regionSpan = region.Span
+			return nil
+		},
+	}.send(ctx, c, []keys.Key{key})
+	return regionSpan, err
+}
+
 func (c *Client) logResolveFailure(err error) {
 	if err != nil && c.ctx.Err() == nil {
 		c.logger.Debug("leaving locks to the sweepers", "error", err)

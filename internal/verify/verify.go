@@ -132,9 +132,26 @@ func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
 		if err != nil || responses == nil {
 			return pieces, err
 		}
+		if isResolved, err := r.resolveLocks(ctx, region, responses); !isResolved {
+			return pieces, err
+		}
 		r.recordResponses(region, responses)
 		return nil, nil
 	})
+}
+
+// resolveLocks resolves the committed locks of all replicas, unless the region has split. The checksums count such a lock as
+// a version, but no sweeper would resolve one that only a follower has, and it would outlast its outcome record.
+func (r *round) resolveLocks(ctx context.Context, region *routing.Region, responses []*protocol.ChecksumResponse) (isResolved bool, err error) {
+	var resolutions []*protocol.Resolution
+	for _, response := range responses {
+		resolutions = append(resolutions, response.GetResolutions()...)
+	}
+	if len(resolutions) == 0 {
+		return true, nil
+	}
+	resolvedSpan, err := r.Transactions.ResolveLocks(ctx, region.Span.Start, resolutions)
+	return err == nil && resolvedSpan.Contains(region.Span), err
 }
 
 // fetchChecksums returns the response of each voter, which is nil for one that is down. It returns none after a rejection.
@@ -149,6 +166,21 @@ func (r *round) fetchChecksums(ctx context.Context, region *routing.Region) ([]*
 	for spans := r.liveSpans[first:]; len(spans) > 0 && spans[0].Overlaps(region.Span); spans = spans[1:] {
 		request.Spans = append(request.Spans, protocol.NewSpan(spans[0].Intersect(region.Span)))
 	}
+	// A collection can reach the replicas between their reads. It cannot pass the job's hold, so this loop ends.
+	for {
+		responses, err := r.callVoters(ctx, region, request)
+		for _, response := range responses {
+			request.MinHistoryTs = max(request.MinHistoryTs, response.GetHistoryTs())
+		}
+		if err != nil || !slices.ContainsFunc(responses, func(response *protocol.ChecksumResponse) bool {
+			return response.GetChecksum() != nil && response.HistoryTs != request.MinHistoryTs
+		}) {
+			return responses, err
+		}
+	}
+}
+
+func (r *round) callVoters(ctx context.Context, region *routing.Region, request *protocol.ChecksumRequest) ([]*protocol.ChecksumResponse, error) {
 	responses, errs := make([]*protocol.ChecksumResponse, len(region.Voters)), make([]error, len(region.Voters))
 	var calls sync.WaitGroup
 	for i, id := range region.Voters {

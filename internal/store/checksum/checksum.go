@@ -1,13 +1,14 @@
 // Package checksum computes the checksum of a store's replica, and compares its segments with its rows.
 //
-// The checksum covers the rows that a read at one timestamp returns. After the read barrier these are
-// the same on every replica, whatever it has applied, resolved or collected since. So the replicas
-// need no common log position, and writes go on.
+// The checksum covers the rows that a read at one timestamp returns, and which earlier versions are still
+// readable. After the read barrier these are the same on every replica, whatever it has applied, resolved or
+// collected since. So the replicas need no common log position, and writes go on.
 package checksum
 
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"hash"
 	"hash/maphash"
@@ -61,14 +62,20 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 	if replica := host.GetReplica(request.Region.ID()); result.Rejection != nil || replica == nil || replica.Region().Epoch != request.Region.GetEpoch() {
 		return &protocol.ChecksumResponse{Rejection: &protocol.ReadRejection{Routes: host.FindRoutes(request.Region.Span())}}, nil
 	}
-	response, digest := &protocol.ChecksumResponse{}, sha256.New()
+	response, digest := &protocol.ChecksumResponse{Resolutions: result.ListResolutions()}, sha256.New()
 	for _, view := range result.Views {
 		if err := errors.Join(hashRows(view, digest, response), s.checkSegments(ctx, view, request.DropsBadSegments, response)); err != nil {
 			return nil, err
 		}
 	}
+	response.HistoryTs = max(request.MinHistoryTs, uint64(result.GetGCSafePoint()))
+	var encoded []byte
+	err = result.VisitHistory(ctx, protocol.Timestamp(response.HistoryTs), func(key keys.Key, commitTS protocol.Timestamp) {
+		encoded = binary.BigEndian.AppendUint64(mvcc.AppendMutation(encoded[:0], mvcc.Mutation{Key: key}), uint64(commitTS))
+		digest.Write(encoded)
+	})
 	response.Checksum = digest.Sum(nil)
-	return response, nil
+	return response, err
 }
 
 func hashRows(view store.ReadView, digest hash.Hash, response *protocol.ChecksumResponse) error {

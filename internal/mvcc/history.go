@@ -1,0 +1,58 @@
+package mvcc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"tessel/internal/keys"
+	"tessel/internal/protocol"
+)
+
+// VisitHistory visits, by key and newest first, each write that a read between fromTS and ReadTS can return or that hides
+// such a write. It makes no difference which locks are resolved, or which garbage up to fromTS is collected.
+// commitTimestamps is as in BuildPatches.
+func (v *View) VisitHistory(ctx context.Context, fromTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp,
+	visit func(key keys.Key, commitTS protocol.Timestamp),
+) error {
+	var lastKey keys.Key
+	var lastTS protocol.Timestamp
+	addWrite := func(key keys.Key, commitTS protocol.Timestamp, isDeleted bool) {
+		if bytes.Equal(key, lastKey) && (commitTS == lastTS || lastTS <= fromTS) {
+			return
+		}
+		if lastKey, lastTS = append(lastKey[:0], key...), commitTS; commitTS > fromTS || !isDeleted {
+			visit(key, commitTS)
+		}
+	}
+	locks := v.listCommittedLocks(commitTimestamps)
+	for rest := locks; len(rest) > 0; rest = rest[countLeadingKey(rest):] {
+		slices.Reverse(rest[:countLeadingKey(rest)])
+	}
+	addLocksBefore := func(key keys.Key, commitTS protocol.Timestamp) {
+		for ; len(locks) > 0; locks = locks[1:] {
+			if order := bytes.Compare(locks[0].Key, key); order > 0 || order == 0 && locks[0].commitTS <= commitTS {
+				return
+			}
+			addWrite(locks[0].Key, locks[0].commitTS, locks[0].Kind == KindDelete)
+		}
+	}
+	iterator, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
+	if err != nil {
+		return err
+	}
+	for iterator.First(); iterator.Valid() && ctx.Err() == nil; iterator.Next() {
+		key, commitTS := decodeStorageKey(iterator.Key())
+		stored, err := iterator.ValueAndErr()
+		if err != nil {
+			return errors.Join(err, iterator.Close())
+		}
+		if commitTS <= v.ReadTS {
+			addLocksBefore(key, commitTS)
+			addWrite(key, commitTS, isDeletion(stored))
+		}
+	}
+	addLocksBefore(v.Span.End, 0)
+	return errors.Join(ctx.Err(), iterator.Close())
+}
