@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,7 +14,7 @@ import (
 )
 
 func TestLocalClusterFollowsRotationOfPassword(t *testing.T) {
-	const newPassword = "rotated-password"
+	const newPassword = "rotated-\u00b5-password" // NFKC changes U+00B5, and NFC does not.
 	c := startSecuredCluster(t)
 	directory := credentials.Directory(filepath.Join(c.directory, "credentials"))
 	oldPassword, _ := parseURL(t, c.gateway.SQLURL).User.Password()
@@ -27,7 +28,8 @@ func TestLocalClusterFollowsRotationOfPassword(t *testing.T) {
 	requireSuccess(t, "cluster", "restart", "--data-dir", c.directory, c.gateway.Name)
 	restarted, err := localcluster.Open(c.directory)
 	require.NoError(t, err)
-	require.Contains(t, restarted.GetSQLURLs()[0], newPassword)
+	require.Contains(t, restarted.GetSQLURLs()[0], url.PathEscape(newPassword))
+	requireSuccess(t, "node", "status", "--url", restarted.GetSQLURLs()[0])
 
 	requireSuccess(t, "cluster", "stop", "--data-dir", c.directory)
 	require.NoError(t, os.WriteFile(directory.GetPassfilePath(), passfile, 0o600))

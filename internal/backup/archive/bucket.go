@@ -7,9 +7,9 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
@@ -68,6 +68,15 @@ func openBucket(location *protocol.BackupLocation) (*bucket, error) {
 	isSecure := endpoint.Scheme == "https"
 	if opened.transport, err = minio.DefaultTransport(isSecure); err != nil {
 		return nil, err
+	}
+	dial := opened.transport.DialContext
+	opened.transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		// A body may be silent for as long as a header.
+		return idleTimeoutConn{Conn: conn, timeout: opened.transport.ResponseHeaderTimeout}, nil
 	}
 	opened.client, err = minio.New(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(location.GetAccessKeyId(), location.GetSecretAccessKey(), location.GetSessionToken()),
@@ -131,33 +140,36 @@ func (b *bucket) write(ctx context.Context, name string, content []byte) error {
 
 func (b *bucket) read(ctx context.Context, name string) (content []byte, err error) {
 	err = repeatDownload(ctx, func(ctx context.Context) (bool, error) {
-		ctx, cancel := context.WithCancelCause(ctx)
-		defer cancel(nil)
 		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
 			return false, convertMissingObject(err)
 		}
-		// The body may be silent for as long as the header.
-		reader := idleTimeoutReader{body: body, timeout: b.transport.ResponseHeaderTimeout}
-		reader.timer = time.AfterFunc(reader.timeout, func() { cancel(os.ErrDeadlineExceeded) })
-		defer reader.timer.Stop()
-		content, err = io.ReadAll(reader)
+		content, err = io.ReadAll(body)
 		err = errors.Join(err, body.Close())
 		return err != nil, err
 	})
 	return content, err
 }
 
-// idleTimeoutReader restarts timer at each read of body.
-type idleTimeoutReader struct {
-	body    io.Reader
-	timer   *time.Timer
+// idleTimeoutConn fails its pending reads and writes once neither has begun for timeout.
+type idleTimeoutConn struct {
+	net.Conn
 	timeout time.Duration
 }
 
-func (r idleTimeoutReader) Read(buffer []byte) (int, error) {
-	r.timer.Reset(r.timeout)
-	return r.body.Read(buffer)
+func (c idleTimeoutConn) Read(buffer []byte) (int, error) {
+	return c.transferBytes(c.Conn.Read, buffer)
+}
+
+func (c idleTimeoutConn) Write(buffer []byte) (int, error) {
+	return c.transferBytes(c.Conn.Write, buffer)
+}
+
+func (c idleTimeoutConn) transferBytes(transfer func([]byte) (int, error), buffer []byte) (int, error) {
+	if err := c.SetDeadline(time.Now().Add(c.timeout)); err != nil {
+		return 0, err
+	}
+	return transfer(buffer)
 }
 
 func (b *bucket) getSize(ctx context.Context, name string) (int64, error) {

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -19,7 +20,7 @@ import (
 // to the first two. It then closes their connections or, with stalls, keeps them silent.
 func openInterruptingBucket(t *testing.T, content string, stalls bool) (opened *bucket, requestCount *atomic.Int32) {
 	requestCount = new(atomic.Int32)
-	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+	return openServedBucket(t, func(response http.ResponseWriter, request *http.Request) {
 		if requestCount.Add(1) > 2 {
 			http.ServeContent(response, request, "", time.Now(), strings.NewReader(content))
 			return
@@ -31,12 +32,16 @@ func openInterruptingBucket(t *testing.T, content string, stalls bool) (opened *
 			response.(http.Flusher).Flush()
 			<-request.Context().Done()
 		}
-	}))
+	}), requestCount
+}
+
+func openServedBucket(t *testing.T, handler http.HandlerFunc) *bucket {
+	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
 	opened, err := openBucket(&protocol.BackupLocation{Url: "s3://backups/prefix?endpoint=" + server.URL, AccessKeyId: "key", SecretAccessKey: "secret"})
 	require.NoError(t, err)
 	t.Cleanup(opened.close)
-	return opened, requestCount
+	return opened
 }
 
 const (
@@ -60,6 +65,24 @@ func TestStalledDownloadIsRepeated(t *testing.T) {
 	downloaded, err := opened.read(ctx, "file")
 	require.NoError(t, err)
 	require.Equal(t, fileContent, string(downloaded))
+}
+
+func TestStalledUploadIsRepeated(t *testing.T) {
+	const sizeBytes = 64 << 20 // Above the buffers of the sockets.
+	var hasStalled atomic.Bool
+	var receivedBytes atomic.Int64
+	opened := openServedBucket(t, func(_ http.ResponseWriter, request *http.Request) {
+		if !hasStalled.Swap(true) {
+			<-t.Context().Done()
+		} else if byteCount, err := io.Copy(io.Discard, request.Body); err == nil {
+			receivedBytes.Store(byteCount)
+		}
+	})
+	opened.transport.ResponseHeaderTimeout = 3 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, opened.write(ctx, "file", make([]byte, sizeBytes)))
+	require.GreaterOrEqual(t, receivedBytes.Load(), int64(sizeBytes))
 }
 
 func TestInterruptedListingIsRepeated(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"tessel/internal/credentials"
 	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 )
@@ -65,7 +66,7 @@ func NewOptions() Options {
 func (o *Options) SetURLs(urls []string) {
 	o.GatewayCount = len(urls)
 	o.Connect = func(ctx context.Context, gatewayIndex int) (*pgx.Conn, error) {
-		return pgx.Connect(ctx, urls[gatewayIndex])
+		return credentials.Connect(ctx, urls[gatewayIndex])
 	}
 }
 
