@@ -25,10 +25,10 @@ const (
 	bucketScheme = "s3://"
 	// defaultRegion signs the requests to an endpoint whose host name has no region.
 	defaultRegion = "us-east-1"
-	// maxDownloadCount bounds the downloads of one file. The client repeats only a request that fails before its body.
-	maxDownloadCount = 8
-	// firstDownloadDelay precedes the second download, and doubles for each further one.
-	firstDownloadDelay = 50 * time.Millisecond
+	// maxRequestCount bounds the requests for one file. The client repeats only a request that fails before its body.
+	maxRequestCount = 8
+	// firstRequestDelay precedes the second request, and doubles for each further one.
+	firstRequestDelay = 50 * time.Millisecond
 	// requestTimeout bounds the transfer of one file, with the client's retries.
 	requestTimeout = 5 * time.Minute
 )
@@ -99,27 +99,32 @@ func chooseRegion(endpoint url.URL, region string) (string, error) {
 
 func (*bucket) prepare() error { return nil }
 
-// repeatDownload calls download until it succeeds, or fails for another reason than an incomplete body.
-func repeatDownload(ctx context.Context, download func(context.Context) (isIncomplete bool, err error)) error {
+// repeatRequest calls send until it succeeds, or fails for another reason than an incomplete body.
+func repeatRequest(ctx context.Context, send func(context.Context) (isIncomplete bool, err error)) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for downloadCount := 1; ; downloadCount++ {
-		isIncomplete, err := download(ctx)
-		if !isIncomplete || downloadCount == maxDownloadCount || !timeutil.Sleep(ctx, firstDownloadDelay<<(downloadCount-1)) {
+	for requestCount := 1; ; requestCount++ {
+		isIncomplete, err := send(ctx)
+		if !isIncomplete || requestCount == maxRequestCount || !timeutil.Sleep(ctx, firstRequestDelay<<(requestCount-1)) {
 			return err
 		}
 	}
 }
 
+// isIncompleteBody reports whether err is that of a response that arrived only in part.
+func isIncompleteBody(err error) bool {
+	_, hasNoResponse := errors.AsType[*url.Error](err)
+	return err != nil && !hasNoResponse && minio.ToErrorResponse(err).Code == ""
+}
+
 // hasFile ignores the marker that some tools store for an empty directory.
 func (b *bucket) hasFile(ctx context.Context, prefix, exceptName string) (isFound bool, err error) {
-	err = repeatDownload(ctx, func(ctx context.Context) (bool, error) {
+	err = repeatRequest(ctx, func(ctx context.Context) (bool, error) {
 		ctx, cancel := context.WithTimeout(ctx, b.transport.ResponseHeaderTimeout) // A listing of two keys is as small as a header.
 		defer cancel()
 		for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + prefix, Recursive: true, MaxKeys: 2}) {
 			if object.Err != nil {
-				_, hasNoResponse := errors.AsType[*url.Error](object.Err)
-				return ctx.Err() != nil || !hasNoResponse && minio.ToErrorResponse(object.Err).Code == "", object.Err
+				return ctx.Err() != nil || isIncompleteBody(object.Err), object.Err
 			}
 			if isFound = object.Key != b.prefix+exceptName; isFound {
 				return false, nil
@@ -131,18 +136,18 @@ func (b *bucket) hasFile(ctx context.Context, prefix, exceptName string) (isFoun
 }
 
 func (b *bucket) write(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(content), int64(len(content)),
-		minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true})
-	return err
+	return repeatRequest(ctx, func(ctx context.Context) (bool, error) {
+		_, err := b.client.PutObject(ctx, b.name, b.prefix+name, bytes.NewReader(content), int64(len(content)),
+			minio.PutObjectOptions{SendContentMd5: true, DisableMultipart: true})
+		return isIncompleteBody(err), err
+	})
 }
 
 func (b *bucket) read(ctx context.Context, name string) (content []byte, err error) {
-	err = repeatDownload(ctx, func(ctx context.Context) (bool, error) {
+	err = repeatRequest(ctx, func(ctx context.Context) (bool, error) {
 		body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 		if err != nil {
-			return false, convertMissingObject(err)
+			return isIncompleteBody(err), convertMissingObject(err)
 		}
 		content, err = io.ReadAll(body)
 		err = errors.Join(err, body.Close())

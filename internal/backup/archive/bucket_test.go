@@ -85,6 +85,22 @@ func TestStalledUploadIsRepeated(t *testing.T) {
 	require.GreaterOrEqual(t, receivedBytes.Load(), int64(sizeBytes))
 }
 
+func TestInterruptedErrorResponseIsRepeated(t *testing.T) {
+	var requestCount atomic.Int32
+	opened := openServedBucket(t, func(response http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1)%2 == 0 {
+			http.ServeContent(response, request, "", time.Now(), strings.NewReader(fileContent))
+			return
+		}
+		response.Header().Set("Content-Length", "100")
+		response.WriteHeader(http.StatusServiceUnavailable)
+	})
+	require.NoError(t, opened.write(t.Context(), "file", []byte(fileContent)))
+	downloaded, err := opened.read(t.Context(), "file")
+	require.NoError(t, err)
+	require.Equal(t, fileContent, string(downloaded))
+}
+
 func TestInterruptedListingIsRepeated(t *testing.T) {
 	opened, _ := openInterruptingBucket(t, fileListing, false)
 	isFound, err := opened.hasFile(t.Context(), "", "")
