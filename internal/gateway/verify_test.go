@@ -13,6 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
 )
@@ -174,6 +175,18 @@ func TestVerifyResolvesLockThatOnlyFollowerHas(t *testing.T) {
 		f.first.requireResult("SELECT amount FROM balances WHERE id = 1", "100")
 		time.Sleep(5 * time.Second)
 		require.InDelta(t, expectedSweepCount, f.SumCounters()["tessel_store_swept_commits_total"], 0, "store-2 has kept the lock until it became the leader")
+	})
+}
+
+func TestVerifyKeepsRowThatTwoReplicasHaveLost(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K218", "the repair has removed the only copy") {
+		return
+	}
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.damageRows("store-1", "")
+		f.damageRows("store-2", "")
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
+		require.Equal(t, "original", f.first.run("SELECT note FROM accounts WHERE id = 7"), "the repair has removed the only copy")
 	})
 }
 

@@ -1,0 +1,10 @@
+# K218: Two replicas that 0.1.0 damaged outvote the complete one
+
+Status: open
+
+- **Found by:** independent testing of the operator's tools
+- **Symptom:** A rebuild had copied a replica with the gap of K43. `verify` quarantined the only complete replica, and the table had 4,003 of 6,003 rows. The others were only in `replaced/`.
+- **Cause:** `verify` follows the majority.
+- **Fix:** None is possible in general. Once deletions are collected, two replicas that lost an insert have the same records as two that applied a deletion which the third lost. Stores of this release refuse such damage at their start (K43), but cannot see one that 0.1.0 has accepted.
+- **Cost:** None.
+- **Test:** `TestVerifyKeepsRowThatTwoReplicasHaveLost` in `internal/gateway`, an expected failure
