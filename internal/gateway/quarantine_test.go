@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 func TestDrainDoesNotCountQuarantinedReplica(t *testing.T) {
@@ -49,5 +50,23 @@ func TestRepairBesideDrainedStoreFailsAtOnce(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
 		f.first.run("CALL tessel.start_drain('store-1')")
+	})
+}
+
+func TestGatewaysForgetCatalogOfQuarantinedReplica(t *testing.T) {
+	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
+		f.first.run("ALTER TABLE accounts ADD COLUMN currency int")
+		time.Sleep(10 * time.Second)
+		f.Stop("store-2")
+		testcluster.DamageRows(t, f.GetDisk("store-2"), "/data", "currency", "diverged")
+		f.Restart("store-2")
+		time.Sleep(5 * time.Second)
+		f.first.run("CALL tessel.transfer_leader(1, 'store-2')")
+		f.cyclePower("gateway-2")
+		f.second.Conn = f.Connect("gateway-2")
+		f.second.run("SELECT count(diverged) FROM accounts")
+		f.verifyReplicas(false, sqlerror.DataCorrupted)
+		f.second.requireResult("SELECT count(currency) FROM accounts", "0")
+		f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
 	})
 }

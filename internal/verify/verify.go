@@ -70,6 +70,8 @@ type round struct {
 	// liveSpans has the sorted spans of the tables that exist. Replicas delete those of dropped ones at different times.
 	liveSpans           []keys.Span
 	expectedRegionCount int
+	// hasRenewedCatalog means that liveSpans may come from a bad replica.
+	hasRenewedCatalog bool
 
 	mutex                     sync.Mutex
 	findings                  map[protocol.RegionID]finding
@@ -78,19 +80,21 @@ type round struct {
 
 // Run returns a summary, or an error if a problem remains.
 func (j Job) Run(ctx context.Context) (summary string, err error) {
-	// Its hold keeps the tables that are dropped meanwhile.
-	reader, err := j.Transactions.Begin(ctx)
-	if err != nil {
-		return "", err
-	}
-	defer reader.Close()
-	image, err := j.Catalog.ReadImage(ctx, reader)
-	if err != nil {
-		return "", err
-	}
-	liveSpans := append([]keys.Span{{Start: keys.Min, End: keys.TablePrefix(keys.FirstUserTableID)}}, image.ListSpans()...)
-	pending := []keys.Span{keys.FullSpan()}
-	for roundCount := 1; ; roundCount++ {
+	var liveSpans, pending []keys.Span
+	for roundCount, needsCatalog := 1, true; ; roundCount++ {
+		if needsCatalog {
+			// Its hold keeps the tables that are dropped meanwhile.
+			reader, err := j.Transactions.Begin(ctx)
+			if err != nil {
+				return "", err
+			}
+			defer reader.Close()
+			image, err := j.Catalog.ReadImage(ctx, reader)
+			if err != nil {
+				return "", err
+			}
+			liveSpans, pending = append([]keys.Span{getCatalogSpan()}, image.ListSpans()...), []keys.Span{keys.FullSpan()}
+		}
 		current := &round{Job: j, liveSpans: liveSpans, findings: map[protocol.RegionID]finding{}}
 		if err := current.verifySpans(ctx, pending); err != nil {
 			return "", err
@@ -107,7 +111,12 @@ func (j Job) Run(ctx context.Context) (summary string, err error) {
 		if pending, err = current.handleFindings(ctx, j.Repairs && roundCount < maxRoundCount); err != nil {
 			return "", err
 		}
+		needsCatalog = current.hasRenewedCatalog
 	}
+}
+
+func getCatalogSpan() keys.Span {
+	return keys.Span{Start: keys.Min, End: keys.TablePrefix(keys.FirstUserTableID)}
 }
 
 func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
@@ -261,6 +270,13 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 		r.ReportFinding(fmt.Sprintf("region %d: %s", id, strings.Join(found.problems, "; ")))
 		if found.badStore != 0 && !found.isQuarantined {
 			found.isQuarantined = r.quarantineReplica(ctx, found.region, found.badStore)
+		}
+		if found.isQuarantined && found.region.Span.Overlaps(getCatalogSpan()) {
+			// Gateways may have cached that replica's catalog. A new version makes them read it again.
+			if err := r.Catalog.RunChange(ctx, func(context.Context, *catalog.Editor) error { return nil }); err != nil {
+				return nil, err
+			}
+			r.hasRenewedCatalog = true
 		}
 		if mayRepair && found.isQuarantined {
 			if err := r.replaceReplica(ctx, found.region, found.badStore); errors.Is(err, errNoFreeStore) {
