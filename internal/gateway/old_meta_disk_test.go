@@ -181,3 +181,31 @@ func TestMetaDiskFromBeforeFirstStoreIssuesNoOldTimestamp(t *testing.T) {
 		require.Greater(t, <-timestamps, previous)
 	})
 }
+
+func TestOldMetaDiskKeepsModesOfStores(t *testing.T) {
+	runOldMetaDiskTest(t, 1, func(_ *testing.T, f *oldMetaDisks) {
+		for _, step := range []struct{ procedure, state string }{{"start_drain", "drained"}, {"resume_store", "active"}} {
+			f.copyDisks("meta-1")
+			f.first.run("CALL tessel." + step.procedure + "('store-2')")
+			time.Sleep(time.Second)
+			f.restoreDisks()
+			time.Sleep(10 * time.Second)
+			f.first.requireResult("SELECT state FROM tessel.nodes WHERE name = 'store-2'", step.state)
+		}
+	})
+}
+
+func TestOldMetaDiskCollectsDroppedTable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := oldMetaDisks{fixture: startFixture(t, testcluster.Options{MetaCount: 1, Retention: 8 * time.Second}), copies: map[string]*vfs.MemFS{}}
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY)")
+		f.first.run("CALL tessel.presplit('payments', 8, 0, 80)")
+		f.copyDisks("meta-1")
+		f.first.run("DROP TABLE payments")
+		time.Sleep(time.Second)
+		f.restoreDisks()
+		time.Sleep(90 * time.Second)
+		f.first.requireResult("SELECT count(*) FROM tessel.regions", "1")
+	})
+}

@@ -202,7 +202,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 		usage.DiskFreeBytes = m.Conditions.DiskFreeBytes.Load()
 		response, err := m.meta.SendHeartbeat(ctx, &protocol.HeartbeatRequest{
 			Node: node, ClusterId: m.identity.ClusterId, DiskCounter: m.identity.DiskCounter, Usage: usage, IsJoining: isJoining,
-			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit,
+			Activity: m.Conditions.Activity.Swap(nil), KnownTimestampLimit: m.identity.TimestampLimit, ModeChange: m.identity.ModeChange,
 			IsCatchingUp: m.Conditions.IsCatchingUp.Load(), IsSlow: m.Conditions.IsSlow.Load(), SyncMarks: m.Conditions.getSyncMarks(),
 		})
 		switch {
@@ -216,6 +216,7 @@ func (m *Member) sendHeartbeat(ctx context.Context, isJoining bool) (*protocol.H
 			return nil, fmt.Errorf("this node belongs to cluster %d, but the meta nodes to cluster %d", m.identity.ClusterId, response.ClusterId)
 		default:
 			m.identity.TimestampLimit = max(m.identity.TimestampLimit, response.TimestampLimit)
+			m.identity.ModeChange = response.ModeChange
 			m.lastAcceptance.Store(new(time.Now()))
 			return response, nil
 		}

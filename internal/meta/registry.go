@@ -97,6 +97,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		RetentionNanoseconds: int64(l.config.Retention),
 		RegionSizeBytes:      l.config.RegionSizeBytes,
 		IsCounterUnverified:  l.state.nodes[id].GetIsCounterUnverified(),
+		ModeChange:           l.state.nodes[id].GetModeChange(),
 		GatewayIndex:         l.state.nodes[id].GetNode().GetGatewayIndex(),
 		BootstrapRegion:      l.state.findBootstrapRegion(id),
 		GatewayCount:         uint32(max(len(l.state.nodes)-l.state.storesByVersion.Len()-len(l.config.Addresses), 0)),

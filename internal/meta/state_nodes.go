@@ -67,10 +67,14 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 		request.Node.GatewayIndex = s.chooseGatewayIndex(request.Node)
 	}
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
+	modeChange := known.GetModeChange()
+	if request.ModeChange.GetTimestamp() > modeChange.GetTimestamp() {
+		modeChange, request.Node.Mode = request.ModeChange, request.ModeChange.Mode
+	}
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
 		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()), IsCatchingUp: request.IsCatchingUp,
-		SyncMarks: s.mergeSyncMarks(known.GetSyncMarks(), request.SyncMarks),
+		SyncMarks: s.mergeSyncMarks(known.GetSyncMarks(), request.SyncMarks), ModeChange: modeChange,
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }

@@ -36,7 +36,10 @@ func (s *state) applyStoreMode(request *protocol.SetStoreModeRequest) error {
 	case protocol.StoreMode_STORE_MODE_ACTIVE:
 	}
 	if err == nil {
-		s.updateNode(store.ID(), func(record *protocol.NodeRecord) { record.Node.Mode = request.Mode })
+		s.updateNode(store.ID(), func(record *protocol.NodeRecord) {
+			record.Node.Mode = request.Mode
+			record.ModeChange = &protocol.ModeChange{Mode: request.Mode, Timestamp: max(record.ModeChange.GetTimestamp()+1, s.cluster.TimestampLimit)}
+		})
 	}
 	return err
 }

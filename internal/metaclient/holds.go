@@ -46,6 +46,13 @@ func (c *Client) HoldSafePoint(timestamp protocol.Timestamp) (Hold, error) {
 	return Hold{registry: &c.holds, timestamp: timestamp}, nil
 }
 
+// GetSafePoint returns that of the last heartbeat response.
+func (c *Client) GetSafePoint() protocol.Timestamp {
+	c.holds.mutex.Lock()
+	defer c.holds.mutex.Unlock()
+	return c.holds.safePoint
+}
+
 // ConfirmHold follows HoldSafePoint for a timestamp of the past. If the safe point may pass that before a heartbeat
 // reports the hold, it waits for the heartbeat, and fails with ErrBelowSafePoint if that has happened.
 func (c *Client) ConfirmHold(ctx context.Context, timestamp protocol.Timestamp) error {

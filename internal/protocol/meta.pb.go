@@ -1130,7 +1130,9 @@ type HeartbeatRequest struct {
 	// Whether the store's link or disk is so slow that it takes no leadership.
 	IsSlow bool `protobuf:"varint,22,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// The SyncMark of a store and of its peers, by node ID.
-	SyncMarks     map[uint64]uint64 `protobuf:"bytes,24,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	SyncMarks map[uint64]uint64 `protobuf:"bytes,24,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// That of the last response.
+	ModeChange    *ModeChange `protobuf:"bytes,25,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1251,13 @@ func (x *HeartbeatRequest) GetSyncMarks() map[uint64]uint64 {
 	return nil
 }
 
+func (x *HeartbeatRequest) GetModeChange() *ModeChange {
+	if x != nil {
+		return x.ModeChange
+	}
+	return nil
+}
+
 type HeartbeatResponse struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Verdict              HeartbeatVerdict       `protobuf:"varint,1,opt,name=verdict,proto3,enum=tessel.HeartbeatVerdict" json:"verdict,omitempty"`
@@ -1270,8 +1279,10 @@ type HeartbeatResponse struct {
 	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
 	// That of the node's NodeRecord.
 	IsCounterUnverified bool `protobuf:"varint,16,opt,name=is_counter_unverified,json=isCounterUnverified,proto3" json:"is_counter_unverified,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// That of the node's NodeRecord.
+	ModeChange    *ModeChange `protobuf:"bytes,18,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1386,6 +1397,13 @@ func (x *HeartbeatResponse) GetIsCounterUnverified() bool {
 		return x.IsCounterUnverified
 	}
 	return false
+}
+
+func (x *HeartbeatResponse) GetModeChange() *ModeChange {
+	if x != nil {
+		return x.ModeChange
+	}
+	return nil
 }
 
 type WatchNodesRequest struct {
@@ -3101,6 +3119,60 @@ func (x *FindLostSyncsResponse) GetIsFound() bool {
 	return false
 }
 
+// ModeChange is the last change of a store's mode. The store keeps a copy, in case the meta group loses state.
+type ModeChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Mode  StoreMode              `protobuf:"varint,1,opt,name=mode,proto3,enum=tessel.StoreMode" json:"mode,omitempty"`
+	// Increases with each change.
+	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ModeChange) Reset() {
+	*x = ModeChange{}
+	mi := &file_meta_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ModeChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ModeChange) ProtoMessage() {}
+
+func (x *ModeChange) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ModeChange.ProtoReflect.Descriptor instead.
+func (*ModeChange) Descriptor() ([]byte, []int) {
+	return file_meta_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *ModeChange) GetMode() StoreMode {
+	if x != nil {
+		return x.Mode
+	}
+	return StoreMode_STORE_MODE_ACTIVE
+}
+
+func (x *ModeChange) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 var File_meta_proto protoreflect.FileDescriptor
 
 const file_meta_proto_rawDesc = "" +
@@ -3172,7 +3244,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x13WitnessTermResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"<\n" +
 	"\x1cRaiseCatalogWatermarkRequest\x12\x1c\n" +
-	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\xcd\x04\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"\x82\x05\n" +
 	"\x10HeartbeatRequest\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -3188,10 +3260,12 @@ const file_meta_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\x15 \x01(\bR\fisCatchingUp\x12\x17\n" +
 	"\ais_slow\x18\x16 \x01(\bR\x06isSlow\x12F\n" +
 	"\n" +
-	"sync_marks\x18\x18 \x03(\v2'.tessel.HeartbeatRequest.SyncMarksEntryR\tsyncMarks\x1a<\n" +
+	"sync_marks\x18\x18 \x03(\v2'.tessel.HeartbeatRequest.SyncMarksEntryR\tsyncMarks\x123\n" +
+	"\vmode_change\x18\x19 \x01(\v2\x12.tessel.ModeChangeR\n" +
+	"modeChange\x1a<\n" +
 	"\x0eSyncMarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xa9\x04\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xde\x04\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3206,7 +3280,9 @@ const file_meta_proto_rawDesc = "" +
 	"\x0elast_region_id\x18\t \x01(\x04R\flastRegionId\x12#\n" +
 	"\rgateway_index\x18\f \x01(\rR\fgatewayIndex\x12'\n" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x122\n" +
-	"\x15is_counter_unverified\x18\x10 \x01(\bR\x13isCounterUnverified\"8\n" +
+	"\x15is_counter_unverified\x18\x10 \x01(\bR\x13isCounterUnverified\x123\n" +
+	"\vmode_change\x18\x12 \x01(\v2\x12.tessel.ModeChangeR\n" +
+	"modeChange\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +
@@ -3315,7 +3391,11 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"2\n" +
 	"\x15FindLostSyncsResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound*J\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\"Q\n" +
+	"\n" +
+	"ModeChange\x12%\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp*J\n" +
 	"\bNodeRole\x12\x13\n" +
 	"\x0fNODE_ROLE_STORE\x10\x00\x12\x12\n" +
 	"\x0eNODE_ROLE_META\x10\x01\x12\x15\n" +
@@ -3355,7 +3435,7 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_meta_proto_goTypes = []any{
 	(NodeRole)(0),                        // 0: tessel.NodeRole
 	(StoreMode)(0),                       // 1: tessel.StoreMode
@@ -3408,48 +3488,52 @@ var file_meta_proto_goTypes = []any{
 	(*ReportLoadRequest)(nil),            // 48: tessel.ReportLoadRequest
 	(*FindLostSyncsRequest)(nil),         // 49: tessel.FindLostSyncsRequest
 	(*FindLostSyncsResponse)(nil),        // 50: tessel.FindLostSyncsResponse
-	nil,                                  // 51: tessel.HeartbeatRequest.SyncMarksEntry
-	(*Span)(nil),                         // 52: tessel.Span
-	(*RegionRoute)(nil),                  // 53: tessel.RegionRoute
-	(*StoreActivity)(nil),                // 54: tessel.StoreActivity
-	(*RegionDescriptor)(nil),             // 55: tessel.RegionDescriptor
+	(*ModeChange)(nil),                   // 51: tessel.ModeChange
+	nil,                                  // 52: tessel.HeartbeatRequest.SyncMarksEntry
+	(*Span)(nil),                         // 53: tessel.Span
+	(*RegionRoute)(nil),                  // 54: tessel.RegionRoute
+	(*StoreActivity)(nil),                // 55: tessel.StoreActivity
+	(*RegionDescriptor)(nil),             // 56: tessel.RegionDescriptor
 }
 var file_meta_proto_depIdxs = []int32{
 	0,  // 0: tessel.Node.role:type_name -> tessel.NodeRole
 	1,  // 1: tessel.Node.mode:type_name -> tessel.StoreMode
-	52, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
+	53, // 2: tessel.Node.quarantined_spans:type_name -> tessel.Span
 	5,  // 3: tessel.NodeStatus.node:type_name -> tessel.Node
 	6,  // 4: tessel.NodeStatus.usage:type_name -> tessel.NodeUsage
-	53, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
+	54, // 5: tessel.RegionStatus.route:type_name -> tessel.RegionRoute
 	5,  // 6: tessel.HeartbeatRequest.node:type_name -> tessel.Node
 	6,  // 7: tessel.HeartbeatRequest.usage:type_name -> tessel.NodeUsage
-	54, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
-	51, // 9: tessel.HeartbeatRequest.sync_marks:type_name -> tessel.HeartbeatRequest.SyncMarksEntry
-	2,  // 10: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
-	55, // 11: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
-	5,  // 12: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
-	53, // 13: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
-	52, // 14: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
-	8,  // 15: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
-	8,  // 16: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
-	52, // 17: tessel.DropSpanRequest.span:type_name -> tessel.Span
-	7,  // 18: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
-	9,  // 19: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
-	3,  // 20: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
-	52, // 21: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
-	55, // 22: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
-	52, // 23: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
-	1,  // 24: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
-	4,  // 25: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
-	8,  // 26: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
-	5,  // 27: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
-	55, // 28: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
-	47, // 29: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	55, // 8: tessel.HeartbeatRequest.activity:type_name -> tessel.StoreActivity
+	52, // 9: tessel.HeartbeatRequest.sync_marks:type_name -> tessel.HeartbeatRequest.SyncMarksEntry
+	51, // 10: tessel.HeartbeatRequest.mode_change:type_name -> tessel.ModeChange
+	2,  // 11: tessel.HeartbeatResponse.verdict:type_name -> tessel.HeartbeatVerdict
+	56, // 12: tessel.HeartbeatResponse.bootstrap_region:type_name -> tessel.RegionDescriptor
+	51, // 13: tessel.HeartbeatResponse.mode_change:type_name -> tessel.ModeChange
+	5,  // 14: tessel.WatchNodesResponse.nodes:type_name -> tessel.Node
+	54, // 15: tessel.WatchRoutesResponse.routes:type_name -> tessel.RegionRoute
+	53, // 16: tessel.ListRegionsRequest.spans:type_name -> tessel.Span
+	8,  // 17: tessel.ListRegionsResponse.regions:type_name -> tessel.RegionStatus
+	8,  // 18: tessel.ReportRegionsRequest.regions:type_name -> tessel.RegionStatus
+	53, // 19: tessel.DropSpanRequest.span:type_name -> tessel.Span
+	7,  // 20: tessel.GetClusterStatusResponse.nodes:type_name -> tessel.NodeStatus
+	9,  // 21: tessel.GetClusterStatusResponse.change_counts:type_name -> tessel.RegionChangeCounts
+	3,  // 22: tessel.ChangeRegionsRequest.kind:type_name -> tessel.RegionChangeKind
+	53, // 23: tessel.ChangeRegionsRequest.span:type_name -> tessel.Span
+	56, // 24: tessel.ChangeRegionsRequest.original_region:type_name -> tessel.RegionDescriptor
+	53, // 25: tessel.ListStoreSpansResponse.spans:type_name -> tessel.Span
+	1,  // 26: tessel.SetStoreModeRequest.mode:type_name -> tessel.StoreMode
+	4,  // 27: tessel.ExecuteStepRequest.kind:type_name -> tessel.RegionStepKind
+	8,  // 28: tessel.ExecuteStepResponse.regions:type_name -> tessel.RegionStatus
+	5,  // 29: tessel.GetMetaPeerStatusRequest.sender:type_name -> tessel.Node
+	56, // 30: tessel.GetMetaPeerStatusResponse.initial_group:type_name -> tessel.RegionDescriptor
+	47, // 31: tessel.ReportLoadRequest.regions:type_name -> tessel.RegionLoad
+	1,  // 32: tessel.ModeChange.mode:type_name -> tessel.StoreMode
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_meta_proto_init() }
@@ -3465,7 +3549,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

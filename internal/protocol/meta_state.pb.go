@@ -32,8 +32,10 @@ type NodeIdentity struct {
 	DiskCounter uint64 `protobuf:"varint,4,opt,name=disk_counter,json=diskCounter,proto3" json:"disk_counter,omitempty"`
 	// The highest HeartbeatResponse.timestamp_limit.
 	TimestampLimit uint64 `protobuf:"varint,15,opt,name=timestamp_limit,json=timestampLimit,proto3" json:"timestamp_limit,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the last HeartbeatResponse.
+	ModeChange    *ModeChange `protobuf:"bytes,16,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeIdentity) Reset() {
@@ -99,6 +101,13 @@ func (x *NodeIdentity) GetTimestampLimit() uint64 {
 		return x.TimestampLimit
 	}
 	return 0
+}
+
+func (x *NodeIdentity) GetModeChange() *ModeChange {
+	if x != nil {
+		return x.ModeChange
+	}
+	return nil
 }
 
 // ClusterRecord holds the counters of the meta group.
@@ -340,6 +349,7 @@ type NodeRecord struct {
 	SilenceTimestamp uint64 `protobuf:"varint,9,opt,name=silence_timestamp,json=silenceTimestamp,proto3" json:"silence_timestamp,omitempty"`
 	// Those of the store's heartbeats.
 	SyncMarks     map[uint64]uint64 `protobuf:"bytes,10,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	ModeChange    *ModeChange       `protobuf:"bytes,11,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,6 +450,13 @@ func (x *NodeRecord) GetSilenceTimestamp() uint64 {
 func (x *NodeRecord) GetSyncMarks() map[uint64]uint64 {
 	if x != nil {
 		return x.SyncMarks
+	}
+	return nil
+}
+
+func (x *NodeRecord) GetModeChange() *ModeChange {
+	if x != nil {
+		return x.ModeChange
 	}
 	return nil
 }
@@ -921,14 +938,16 @@ var File_meta_state_proto protoreflect.FileDescriptor
 const file_meta_state_proto_rawDesc = "" +
 	"\n" +
 	"\x10meta_state.proto\x12\x06tessel\x1a\fcommon.proto\x1a\n" +
-	"meta.proto\"\xb9\x01\n" +
+	"meta.proto\"\xee\x01\n" +
 	"\fNodeIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\x04R\tclusterId\x12!\n" +
 	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12'\n" +
-	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\"\x8e\x02\n" +
+	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
+	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
+	"modeChange\"\x8e\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -947,7 +966,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
 	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\xcc\x03\n" +
+	"clockLeads\"\x81\x04\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -961,7 +980,9 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\x12@\n" +
 	"\n" +
 	"sync_marks\x18\n" +
-	" \x03(\v2!.tessel.NodeRecord.SyncMarksEntryR\tsyncMarks\x1a<\n" +
+	" \x03(\v2!.tessel.NodeRecord.SyncMarksEntryR\tsyncMarks\x123\n" +
+	"\vmode_change\x18\v \x01(\v2\x12.tessel.ModeChangeR\n" +
+	"modeChange\x1a<\n" +
 	"\x0eSyncMarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"|\n" +
@@ -1023,37 +1044,40 @@ var file_meta_state_proto_goTypes = []any{
 	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
 	nil,                          // 9: tessel.NodeRecord.SyncMarksEntry
 	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
-	(*RegionChangeCounts)(nil),   // 11: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 12: tessel.DropSpanRequest
-	(*Span)(nil),                 // 13: tessel.Span
-	(*Node)(nil),                 // 14: tessel.Node
-	(*RegionStatus)(nil),         // 15: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 16: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 17: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 18: tessel.SetStoreModeRequest
+	(*ModeChange)(nil),           // 11: tessel.ModeChange
+	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
+	(*Span)(nil),                 // 14: tessel.Span
+	(*Node)(nil),                 // 15: tessel.Node
+	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	11, // 0: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	12, // 1: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	13, // 2: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	2,  // 3: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
-	14, // 4: tessel.NodeRecord.node:type_name -> tessel.Node
-	9,  // 5: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
-	15, // 6: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	15, // 7: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 8: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	16, // 9: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 10: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	17, // 11: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 12: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	12, // 13: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	18, // 14: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	2,  // 15: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	12, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	13, // 2: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	14, // 3: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	2,  // 4: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
+	15, // 5: tessel.NodeRecord.node:type_name -> tessel.Node
+	9,  // 6: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
+	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	16, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	16, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	17, // 11: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	7,  // 12: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	18, // 13: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	6,  // 14: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	13, // 15: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	19, // 16: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	2,  // 17: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }

@@ -30,6 +30,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r.ClusterId = m.ClusterId
 	r.DiskCounter = m.DiskCounter
 	r.TimestampLimit = m.TimestampLimit
+	r.ModeChange = m.ModeChange.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -134,6 +135,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.IsCounterUnverified = m.IsCounterUnverified
 	r.IsCatchingUp = m.IsCatchingUp
 	r.SilenceTimestamp = m.SilenceTimestamp
+	r.ModeChange = m.ModeChange.CloneVT()
 	if rhs := m.SyncMarks; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
 		for k, v := range rhs {
@@ -412,6 +414,18 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ModeChange != nil {
+		size, err := m.ModeChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.TimestampLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimestampLimit))
 		i--
@@ -661,6 +675,16 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ModeChange != nil {
+		size, err := m.ModeChange.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if len(m.SyncMarks) > 0 {
 		for k := range m.SyncMarks {
@@ -1241,6 +1265,10 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	if m.TimestampLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimestampLimit))
 	}
+	if m.ModeChange != nil {
+		l = m.ModeChange.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1365,6 +1393,10 @@ func (m *NodeRecord) SizeVT() (n int) {
 			mapEntrySize := 1 + 8 + 1 + 8
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.ModeChange != nil {
+		l = m.ModeChange.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1734,6 +1766,42 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModeChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ModeChange == nil {
+				m.ModeChange = &ModeChange{}
+			}
+			if err := m.ModeChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2518,6 +2586,42 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SyncMarks[mapkey] = mapvalue
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModeChange", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ModeChange == nil {
+				m.ModeChange = &ModeChange{}
+			}
+			if err := m.ModeChange.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

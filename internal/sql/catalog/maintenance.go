@@ -2,10 +2,12 @@ package catalog
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/protocol"
 	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
@@ -28,7 +30,7 @@ func (c *Catalog) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-dropTicker.C:
-			err = c.deleteDroppedSpans(ctx)
+			err = errors.Join(c.deleteDroppedSpans(ctx), c.repeatDueDrops(ctx))
 		case <-c.dropSignal:
 			err = c.deleteDroppedSpans(ctx)
 		case <-estimateTicker.C:
@@ -72,11 +74,35 @@ func (c *Catalog) deleteDroppedSpans(ctx context.Context) error {
 			id := getSystemKeyID(row.Key)
 			if err := c.meta.DropSpan(ctx, keys.TableSpan(id), transaction.ReadTS()); err != nil {
 				return err
+			} else if err := writeValue(transaction, newSystemKey(reportedDropsTableID, id), transaction.ReadTS()); err != nil {
+				return err
 			}
 			for _, systemTableID := range []keys.TableID{droppedTableID, statisticsHeadersTableID, statisticsTableID, buildHeartbeatsTableID} {
 				if err := transaction.Delete(newSystemKey(systemTableID, id)); err != nil {
 					return err
 				}
+			}
+		}
+		return nil
+	})
+}
+
+// repeatDueDrops hands each span to meta once more when its deletion is due, because an old meta disk forgets it.
+func (c *Catalog) repeatDueDrops(ctx context.Context) error {
+	return c.runTransaction(ctx, func(transaction *txn.Transaction) error {
+		rows, err := transaction.Scan(ctx, keys.TableSpan(reportedDropsTableID))
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			var dropTS protocol.Timestamp
+			if err := decodeValue(row.Value, &dropTS); err != nil {
+				return err
+			} else if dropTS > c.meta.GetSafePoint() {
+				continue
+			}
+			if err := errors.Join(c.meta.DropSpan(ctx, keys.TableSpan(getSystemKeyID(row.Key)), dropTS), transaction.Delete(row.Key)); err != nil {
+				return err
 			}
 		}
 		return nil

@@ -29,6 +29,8 @@ const (
 	// tableLocksTableID has no rows, only the locks of TableLock.
 	tableLocksTableID
 	buildHeartbeatsTableID
+	// reportedDropsTableID has the timestamp of each drop that meta has been told of, until the safe point passes it.
+	reportedDropsTableID
 )
 
 // formatVersion starts every value of the system tables. A value of version 1 decodes in the same way.
