@@ -84,3 +84,20 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 		})
 	}
 }
+
+func TestGatewaysForgetSchemaChangeOfAbandonedStore(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{})
+		f.first.run("CALL tessel.transfer_leader(1, 'store-2')")
+		f.loseRowsOnOldDiskAfter(func() {
+			f.first.run("ALTER TABLE events ADD COLUMN amount int")
+			f.first.run("SELECT amount FROM events")
+		})
+		time.Sleep(7 * time.Second)
+		_, err := membership.AbandonNode(t.Context(), f.Transport, testcluster.ListMetaAddresses(3), "store-2")
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+		f.first.requireError("INSERT INTO events (id, amount) VALUES (2, 7)", sqlerror.UndefinedColumn)
+	})
+}

@@ -29,7 +29,7 @@ func (s *state) hasRegions() bool { return s.cluster.LastRegionId != 0 }
 func (s *state) applyFirstRegion(descriptor *protocol.RegionDescriptor) {
 	if !s.hasRegions() {
 		s.cluster.LastRegionId = descriptor.RegionId
-		s.updateRegion(&protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor}}, 0)
+		s.updateRegion(&protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor}}, nil)
 	}
 }
 
@@ -39,15 +39,15 @@ func (s *state) applyRegionUpdates(command *protocol.UpdateRegionsCommand) {
 		return bytes.Compare(a.GetRoute().GetRegion().GetStartKey(), b.GetRoute().GetRegion().GetStartKey())
 	})
 	for _, status := range command.Regions {
-		s.updateRegion(status, command.MergeHoldEnd)
+		s.updateRegion(status, command)
 	}
 }
 
-// updateRegion records status, except for what the routing table has a more recent value of.
-func (s *state) updateRegion(status *protocol.RegionStatus, mergeHoldEnd int64) {
+// updateRegion records status, except for what the routing table has a more recent value of. command may be nil.
+func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.UpdateRegionsCommand) {
 	descriptor := status.GetRoute().GetRegion()
 	known := s.regions[descriptor.ID()]
-	record := &protocol.RegionRecord{Version: known.GetVersion(), MergeHoldEnd: max(known.GetMergeHoldEnd(), mergeHoldEnd)}
+	record := &protocol.RegionRecord{Version: known.GetVersion(), MergeHoldEnd: max(known.GetMergeHoldEnd(), command.GetMergeHoldEnd())}
 	region, removed := s.table.Insert(status.Route)
 	if region != nil {
 		s.countChanges(known, region, removed)
@@ -57,9 +57,9 @@ func (s *state) updateRegion(status *protocol.RegionStatus, mergeHoldEnd int64) 
 		return
 	}
 	for _, other := range removed {
-		if supersedesFork(descriptor, other.Route.Region) {
-			// The gateways may have cached the catalog of the fork.
-			s.raiseCatalogWatermark(s.cluster.TimestampLimit)
+		if isResumedCatalog(descriptor) && descriptor.Fork.Epoch != other.Route.Region.Fork.GetEpoch() {
+			// No cached catalog has this version, so each gateway reads the current one.
+			s.raiseCatalogWatermark(command.GetTimestamp())
 		}
 		if other.ID != region.ID {
 			s.unindexRegion(s.regions[other.ID])
@@ -78,9 +78,9 @@ func (s *state) updateRegion(status *protocol.RegionStatus, mergeHoldEnd int64) 
 	s.writer.put(regionRecord, uint64(region.ID), record)
 }
 
-// supersedesFork reports whether next continues the history that previous has left, when it resumed on old disks.
-func supersedesFork(next, previous *protocol.RegionDescriptor) bool {
-	return previous.Fork != nil && previous.Fork.Epoch < next.Fork.GetEpoch() && next.Fork.Epoch < previous.Epoch
+// isResumedCatalog reports whether region holds some of the catalog, and has entered a new timeline.
+func isResumedCatalog(region *protocol.RegionDescriptor) bool {
+	return region.GetFork() != nil && bytes.Compare(region.StartKey, keys.TablePrefix(keys.FirstUserTableID)) < 0
 }
 
 // countChanges counts the changes that lead from known, which may be nil, and removed to region.

@@ -528,7 +528,9 @@ type UpdateRegionsCommand struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Regions []*RegionStatus        `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
 	// If not 0, the new merge_hold_end of the regions.
-	MergeHoldEnd  int64 `protobuf:"varint,2,opt,name=merge_hold_end,json=mergeHoldEnd,proto3" json:"merge_hold_end,omitempty"`
+	MergeHoldEnd int64 `protobuf:"varint,2,opt,name=merge_hold_end,json=mergeHoldEnd,proto3" json:"merge_hold_end,omitempty"`
+	// A new timestamp if a region of the catalog has a fork, and otherwise 0.
+	Timestamp     uint64 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
 func (x *UpdateRegionsCommand) GetMergeHoldEnd() int64 {
 	if x != nil {
 		return x.MergeHoldEnd
+	}
+	return 0
+}
+
+func (x *UpdateRegionsCommand) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -989,10 +998,11 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fRegionRecord\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.tessel.RegionStatusR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
-	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"l\n" +
+	"\x0emerge_hold_end\x18\x03 \x01(\x03R\fmergeHoldEnd\"\x8a\x01\n" +
 	"\x14UpdateRegionsCommand\x12.\n" +
 	"\aregions\x18\x01 \x03(\v2\x14.tessel.RegionStatusR\aregions\x12$\n" +
-	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEnd\"\xe3\x01\n" +
+	"\x0emerge_hold_end\x18\x02 \x01(\x03R\fmergeHoldEnd\x12\x1c\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xe3\x01\n" +
 	"\x12UpdateNodesCommand\x12&\n" +
 	"\x0fsilent_node_ids\x18\x01 \x03(\x04R\rsilentNodeIds\x12\"\n" +
 	"\rdown_node_ids\x18\x02 \x03(\x04R\vdownNodeIds\x12D\n" +

@@ -179,6 +179,7 @@ func (m *UpdateRegionsCommand) CloneVT() *UpdateRegionsCommand {
 	}
 	r := new(UpdateRegionsCommand)
 	r.MergeHoldEnd = m.MergeHoldEnd
+	r.Timestamp = m.Timestamp
 	if rhs := m.Regions; rhs != nil {
 		tmpContainer := make([]*RegionStatus, len(rhs))
 		for k, v := range rhs {
@@ -854,6 +855,11 @@ func (m *UpdateRegionsCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Timestamp))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.MergeHoldEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergeHoldEnd))
 		i--
@@ -1436,6 +1442,9 @@ func (m *UpdateRegionsCommand) SizeVT() (n int) {
 	}
 	if m.MergeHoldEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergeHoldEnd))
+	}
+	if m.Timestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Timestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2848,6 +2857,25 @@ func (m *UpdateRegionsCommand) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MergeHoldEnd |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
+			}
+			m.Timestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Timestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
