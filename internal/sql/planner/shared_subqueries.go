@@ -29,6 +29,9 @@ func (b *binder) bindSharedSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 	key := subqueryKey{must(parser.EncodeTree(link)), s.clause.name == aggregateArguments || s.clause.name == "FILTER"}
 	first, isRepeated := s.query.sharedSubqueries[key]
 	if isRepeated && (!first.isVolatile || slices.Contains([]string{"GROUP BY", "DISTINCT ON", "ORDER BY"}, s.clause.name)) {
+		if b.literals != nil {
+			b.bindSubquery(s, link) // normalizeLiterals must see the literals of each repetition.
+		}
 		return first.value
 	}
 	volatileCallCount := b.volatileCallCount
