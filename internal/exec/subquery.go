@@ -2,6 +2,7 @@ package exec
 
 import (
 	"maps"
+	"sync"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -14,7 +15,14 @@ func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	if node.InitPlanKind == plan.InitPlanRows {
 		return x.runWithStoredRows(node, out)
 	}
-	value, err := x.evaluateSubquery(node.Inputs[1], node.InitPlanKind)
+	evaluate := func() (types.Datum, error) { return x.evaluateSubquery(node.Inputs[1], node.InitPlanKind) }
+	if node.IsLazy {
+		scope := x.withParameters(node.Index, types.Null)
+		scope.environment.LazyParameters = map[int]func() (types.Datum, error){node.Index: sync.OnceValues(evaluate)}
+		maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
+		return scope.run(node.Inputs[0], out)
+	}
+	value, err := evaluate()
 	scope := x.withParameters(node.Index, value)
 	if node.DefersErrors && expr.IsValueError(err) {
 		scope.environment.ParameterErrors = map[int]*sqlerror.Error{node.Index: sqlerror.From(err)}

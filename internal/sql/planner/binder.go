@@ -55,6 +55,8 @@ type binder struct {
 	relationCount           int
 	volatileCallCount       int
 	subscriptDepth          int
+	// conditionalDepth counts the enclosing CASE and COALESCE expressions, also those of outer queries.
+	conditionalDepth int
 }
 
 type bindFailure struct{ err error }

@@ -45,6 +45,8 @@ type InitPlan struct {
 	Root   *Node
 	// Values holds the columns of Root that are used.
 	Values []*expr.Expr
+	// IsLazy is plan.Node.IsLazy.
+	IsLazy bool
 }
 
 // Node is an operator with its inputs and derived properties.
@@ -110,6 +112,11 @@ func (n *Node) ListExpressions() (expressions []*expr.Expr) {
 		return e
 	})
 	return expressions
+}
+
+// HasStatefulCall reports whether the subtree n must run even if none of its columns is used.
+func (n *Node) HasStatefulCall() bool {
+	return n.IsVolatile && (slices.ContainsFunc(n.ListExpressions(), (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(n.Inputs, (*Node).HasStatefulCall))
 }
 
 // WithInputs returns n with other inputs.

@@ -283,7 +283,7 @@ func (l *lowering) lowerProject(node *logical.Node, project logical.Project, r r
 const minParallelGroupCount = 1000
 
 func (l *lowering) lowerAggregate(node *logical.Node, aggregate logical.Aggregate, r request) stream {
-	if hasStatefulCall(node) {
+	if node.HasStatefulCall() {
 		r = r.withColumns(node.Outputs)
 	}
 	indexes, defined := selectColumns(node.Defined, r.columns)
@@ -384,7 +384,7 @@ func (s stream) applyTwice(limit plan.Limit, newNode func(*plan.Node, plan.Limit
 }
 
 func (l *lowering) lowerSetOperation(node *logical.Node, operator logical.SetOperation, r request) stream {
-	if operator.Kind != logical.Union || hasStatefulCall(node) {
+	if operator.Kind != logical.Union || node.HasStatefulCall() {
 		r.columns = node.Outputs // Every column takes part in comparing rows, or may have a side effect.
 	}
 	if operator.WorkTable != nil {

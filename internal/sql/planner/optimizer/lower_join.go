@@ -143,7 +143,7 @@ func (l *lowering) compileJoin(j joinInputs, left, right stream) (plan.Join, []*
 func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r request) stream {
 	j := splitJoin(node, operator)
 	keepsLeftRows := operator.Kind == plan.MarkJoin || operator.Kind == plan.SingleJoin || (operator.Kind == plan.LeftJoin && j.right.HasAtMostOneRow)
-	if keepsLeftRows && !r.columns.Intersects(node.Outputs.Subtract(j.left.Outputs)) && !hasStatefulCall(j.right) {
+	if keepsLeftRows && !r.columns.Intersects(node.Outputs.Subtract(j.left.Outputs)) && !j.right.HasStatefulCall() {
 		return l.lower(j.left, r)
 	}
 	needed := r.columns

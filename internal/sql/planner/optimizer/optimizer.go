@@ -44,7 +44,7 @@ func Optimize(query logical.Query) *plan.Node {
 		defersErrors := !l.hasBarrier
 		lowered, outer := l.lowerQuery(subquery, initPlan.Values)
 		result = plan.NewInitPlan(result, lowered, initPlan.Kind, l.parameters[initPlan.Column.Index])
-		result.DefersErrors, used = defersErrors, used.Union(outer)
+		result.DefersErrors, result.IsLazy, used = defersErrors, initPlan.IsLazy, used.Union(outer)
 	}
 	if operands := l.barrierOperands; len(operands) > 0 {
 		result = plan.NewInitPlan(result, plan.NewValues(plan.ListTypes(operands), [][]*expr.Expr{operands}), plan.InitPlanScalar, l.parameterCount)

@@ -5,13 +5,7 @@ import (
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
-	"tessel/internal/sql/planner/logical"
 )
-
-// hasStatefulCall reports whether the subtree node must run even if none of its columns is used.
-func hasStatefulCall(node *logical.Node) bool {
-	return node.IsVolatile && (slices.ContainsFunc(node.ListExpressions(), (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(node.Inputs, hasStatefulCall))
-}
 
 func listStatefulCalls(expressions []*expr.Expr) (calls []*expr.Expr) {
 	for _, e := range expressions {

@@ -98,7 +98,7 @@ func newCase(arguments ...*expr.Expr) *expr.Expr {
 }
 
 func hasStatefulSubquery(join *logical.Node) bool {
-	return join.IsCorrelatedJoin() && hasStatefulCall(join.Inputs[1])
+	return join.IsCorrelatedJoin() && join.Inputs[1].HasStatefulCall()
 }
 
 // hasFallibleSubquery reports whether the right input of join may fail for some values, and may run once per row.

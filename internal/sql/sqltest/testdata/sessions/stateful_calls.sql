@@ -34,3 +34,8 @@ CREATE TABLE orders (id serial PRIMARY KEY, n int);
 INSERT INTO orders (n) VALUES (1), (2), (3) RETURNING id, currval('orders_id_seq');
 INSERT INTO orders (n) SELECT generate_series(1, 3) RETURNING id, currval('orders_id_seq');
 UPDATE orders SET n = nextval('s') RETURNING n = currval('s');
+CREATE SEQUENCE guarded;
+SELECT CASE WHEN random() < 0 THEN (SELECT setval('guarded', 9)) END, coalesce(length(current_user), (SELECT 1 + (SELECT nextval('guarded')))) > 0;
+SELECT i, CASE WHEN i > 1 THEN (SELECT nextval('guarded')) END FROM generate_series(1, 3) i;
+SELECT i, CASE WHEN i > 1 THEN (SELECT nextval('guarded') + i) END FROM generate_series(1, 3) i;
+SELECT nextval('guarded');
