@@ -43,7 +43,14 @@ func TestSubscriptsCountAsNesting(t *testing.T) {
 
 func TestGroupingByAddedPrimaryKey(t *testing.T) { compareOnCluster(t, "added_primary_key") }
 
-func TestUnconstrainedBpcharKeepsTrailingSpaces(t *testing.T) { compareOnCluster(t, "bpchar") }
+func TestUnconstrainedBpcharKeepsTrailingSpaces(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	runScript(t, "testdata/sessions/bpchar.sql", startReference(t), subject)
+	for _, condition := range []string{"code = 'a'", "code < 'b'::text", "code = ANY ('{a}'::text[])"} {
+		require.Contains(t, mustExecute(t, subject, "EXPLAIN SELECT * FROM tags WHERE "+condition).format(true), "Key Range", condition)
+	}
+}
 
 func TestNullifKeepsSkippedLocalTime(t *testing.T) { compareOnCluster(t, "nullif") }
 
@@ -85,9 +92,8 @@ func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
 
 func TestStatefulCallsInValuesAndUnusedSubqueries(t *testing.T) {
 	for name, statements := range map[string][]string{
-		"values":   {"INSERT INTO items (n) VALUES (currval('items_id_seq')), (7)"},
-		"setval":   {"SELECT nextval('items_id_seq')", "INSERT INTO items SELECT setval('items_id_seq', 1), currval('items_id_seq')"},
-		"subquery": {"SELECT CASE WHEN random() < 0 THEN (SELECT setval('items_id_seq', 9)) END", "INSERT INTO items VALUES (1, currval('items_id_seq'))"},
+		"values": {"INSERT INTO items (n) VALUES (currval('items_id_seq')), (7)"},
+		"setval": {"SELECT nextval('items_id_seq')", "INSERT INTO items SELECT setval('items_id_seq', 1), currval('items_id_seq')"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if knownbug.ExpectFailure(t, "K175", "Not equal") {

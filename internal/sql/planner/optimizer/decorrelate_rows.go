@@ -63,6 +63,7 @@ func hasOneRow(node *logical.Node) bool {
 // and then joins. A row without a group gets 0 for count, and NULL for other aggregates.
 func (d decorrelator) aggregateBeforeJoin(left, right, input *logical.Node, conditions []*expr.Expr) *logical.Node {
 	results := d.columns.NewColumns(right.Defined)
+	input, conditions = d.projectPaddingCasts(input, conditions)
 	grouped := groupByCorrelation(right, results, input, conditions, left.Outputs)
 	if grouped == nil {
 		return nil

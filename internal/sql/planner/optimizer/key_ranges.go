@@ -116,6 +116,7 @@ func getValueList(constraint logical.Constraint) *expr.Expr {
 func (b keyRangeBuilder) addImpliedBounds(conditions []*expr.Expr) []*expr.Expr {
 	extended := slices.Clone(conditions)
 	for _, condition := range conditions {
+		extended = append(extended, boundPaddedColumn(condition, b.columns)...)
 		if condition.Kind == expr.KindCompare {
 			extended = append(extended, b.unwrapCast(logical.OrientComparison(condition, b.columns))...)
 		} else if condition.Kind == expr.KindCall && condition.Function.Name == "~~" && condition.Arguments[0].Type.Kind != types.KindPaddedChar {
@@ -132,9 +133,6 @@ func (b keyRangeBuilder) unwrapCast(comparison *expr.Expr) []*expr.Expr {
 		return nil
 	}
 	column := cast.Arguments[0]
-	if comparison.Comparison == expr.Equal && cast.Type.Kind != types.KindChar && expr.SkipPaddingCast(cast) == column {
-		return []*expr.Expr{expr.NewCompare(expr.Equal, column, value)}
-	}
 	low, high := convertBound(value, column.Type.WithoutModifier(), cast.Type)
 	switch {
 	case low == nil:
