@@ -78,11 +78,13 @@ func Serve(ctx context.Context, config Config, listener net.Listener) error {
 	defer cancel()
 	memory := admission.NewMemoryPool(config.MemoryLimit/100*poolPercent, poolStallTimeout)
 	memory.RegisterMetrics(config.Registerer)
+	definitions := catalog.New(config.Meta, config.Router, transactions, memory, config.Logger)
 	cluster := system.Cluster{
 		Meta: config.Meta, Router: config.Router, FS: config.FS, Transactions: transactions, Memory: memory,
-		Catalog: catalog.New(config.Meta, config.Router, transactions, memory, config.Logger),
+		Catalog: definitions,
 		Activity: activity.NewTracker(activity.Config{
-			Meta: config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
+			ReleaseCounter: definitions.ReleaseCounter,
+			Meta:           config.Meta, Node: config.Node, SlowQueryThreshold: config.SlowQueryThreshold, Logger: config.Logger, Registerer: config.Registerer,
 		}),
 	}
 	background.Go(func() { cluster.Activity.Run(ctx) })

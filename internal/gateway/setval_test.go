@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"tessel/internal/knownbug"
 )
 
 const nextInvoice = "SELECT nextval('invoices')"
@@ -39,9 +37,6 @@ func TestUncommittedSetvalRepeatsNoValue(t *testing.T) {
 }
 
 func TestUncommittedSetvalInsideAnotherGatewaysBlockRepeatsNoValue(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K140", "values were returned twice") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		require.Equal(t, "0", drawAroundSetval(f.first, f.second), "values were returned twice")
 	})

@@ -778,6 +778,8 @@ type GatewayCall struct {
 	ListsSessions   bool           `protobuf:"varint,3,opt,name=lists_sessions,json=listsSessions,proto3" json:"lists_sessions,omitempty"`
 	ListsStatements bool           `protobuf:"varint,4,opt,name=lists_statements,json=listsStatements,proto3" json:"lists_statements,omitempty"`
 	Signal          *SessionSignal `protobuf:"bytes,5,opt,name=signal,proto3" json:"signal,omitempty"`
+	// If not 0, the gateway returns the unused values of its block of this counter.
+	ReleasedCounterId uint32 `protobuf:"varint,10,opt,name=released_counter_id,json=releasedCounterId,proto3" json:"released_counter_id,omitempty"`
 	// The store whose marks to list, or 0.
 	SyncMarkNodeId uint64 `protobuf:"varint,6,opt,name=sync_mark_node_id,json=syncMarkNodeId,proto3" json:"sync_mark_node_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -849,6 +851,13 @@ func (x *GatewayCall) GetSignal() *SessionSignal {
 	return nil
 }
 
+func (x *GatewayCall) GetReleasedCounterId() uint32 {
+	if x != nil {
+		return x.ReleasedCounterId
+	}
+	return 0
+}
+
 func (x *GatewayCall) GetSyncMarkNodeId() uint64 {
 	if x != nil {
 		return x.SyncMarkNodeId
@@ -869,6 +878,8 @@ type GatewayAnswer struct {
 	// The time that statements covers.
 	WindowSeconds float64      `protobuf:"fixed64,6,opt,name=window_seconds,json=windowSeconds,proto3" json:"window_seconds,omitempty"`
 	SignalResult  SignalResult `protobuf:"varint,7,opt,name=signal_result,json=signalResult,proto3,enum=tessel.SignalResult" json:"signal_result,omitempty"`
+	// The values of the released counter that stay reserved. It is absent after a failure.
+	ReservedCount *uint64 `protobuf:"varint,10,opt,name=reserved_count,json=reservedCount,proto3,oneof" json:"reserved_count,omitempty"`
 	// The last SyncMark that the gateway has received of each of the store's runs.
 	SyncMarks     []uint64 `protobuf:"fixed64,8,rep,packed,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -952,6 +963,13 @@ func (x *GatewayAnswer) GetSignalResult() SignalResult {
 		return x.SignalResult
 	}
 	return SignalResult_SIGNAL_RESULT_NO_SESSION
+}
+
+func (x *GatewayAnswer) GetReservedCount() uint64 {
+	if x != nil && x.ReservedCount != nil {
+		return *x.ReservedCount
+	}
+	return 0
 }
 
 func (x *GatewayAnswer) GetSyncMarks() []uint64 {
@@ -1174,14 +1192,16 @@ const file_monitoring_proto_rawDesc = "" +
 	"\rbucket_counts\x18\x02 \x03(\x04R\fbucketCounts\x12\x1f\n" +
 	"\verror_count\x18\x03 \x01(\x04R\n" +
 	"errorCount\x12#\n" +
-	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xf7\x01\n" +
+	"\rtotal_seconds\x18\x04 \x01(\x01R\ftotalSeconds\"\xa7\x02\n" +
 	"\vGatewayCall\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12#\n" +
 	"\rgateway_index\x18\x02 \x01(\rR\fgatewayIndex\x12%\n" +
 	"\x0elists_sessions\x18\x03 \x01(\bR\rlistsSessions\x12)\n" +
 	"\x10lists_statements\x18\x04 \x01(\bR\x0flistsStatements\x12-\n" +
-	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12)\n" +
-	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\"\xd6\x02\n" +
+	"\x06signal\x18\x05 \x01(\v2\x15.tessel.SessionSignalR\x06signal\x12.\n" +
+	"\x13released_counter_id\x18\n" +
+	" \x01(\rR\x11releasedCounterId\x12)\n" +
+	"\x11sync_mark_node_id\x18\x06 \x01(\x04R\x0esyncMarkNodeId\"\x95\x03\n" +
 	"\rGatewayAnswer\x12\x17\n" +
 	"\acall_id\x18\x01 \x01(\x04R\x06callId\x12!\n" +
 	"\fgateway_name\x18\x02 \x01(\tR\vgatewayName\x12\x1d\n" +
@@ -1192,9 +1212,12 @@ const file_monitoring_proto_rawDesc = "" +
 	"statements\x18\x05 \x03(\v2\x18.tessel.StatementLatencyR\n" +
 	"statements\x12%\n" +
 	"\x0ewindow_seconds\x18\x06 \x01(\x01R\rwindowSeconds\x129\n" +
-	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12\x1d\n" +
+	"\rsignal_result\x18\a \x01(\x0e2\x14.tessel.SignalResultR\fsignalResult\x12*\n" +
+	"\x0ereserved_count\x18\n" +
+	" \x01(\x04H\x00R\rreservedCount\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"sync_marks\x18\b \x03(\x06R\tsyncMarks\"G\n" +
+	"sync_marks\x18\b \x03(\x06R\tsyncMarksB\x11\n" +
+	"\x0f_reserved_count\"G\n" +
 	"\x14CallGatewaysResponse\x12/\n" +
 	"\aanswers\x18\x01 \x03(\v2\x15.tessel.GatewayAnswerR\aanswers\"c\n" +
 	"\x17PollGatewayCallsRequest\x12\x17\n" +
@@ -1262,6 +1285,7 @@ func file_monitoring_proto_init() {
 	if File_monitoring_proto != nil {
 		return
 	}
+	file_monitoring_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -271,6 +271,7 @@ func (m *GatewayCall) CloneVT() *GatewayCall {
 	r.ListsSessions = m.ListsSessions
 	r.ListsStatements = m.ListsStatements
 	r.Signal = m.Signal.CloneVT()
+	r.ReleasedCounterId = m.ReleasedCounterId
 	r.SyncMarkNodeId = m.SyncMarkNodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -306,6 +307,10 @@ func (m *GatewayAnswer) CloneVT() *GatewayAnswer {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Statements = tmpContainer
+	}
+	if rhs := m.ReservedCount; rhs != nil {
+		tmpVal := *rhs
+		r.ReservedCount = &tmpVal
 	}
 	if rhs := m.SyncMarks; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -1063,6 +1068,11 @@ func (m *GatewayCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReleasedCounterId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCounterId))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.SyncMarkNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncMarkNodeId))
 		i--
@@ -1140,6 +1150,11 @@ func (m *GatewayAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservedCount != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ReservedCount))
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.SyncMarks) > 0 {
 		for iNdEx := len(m.SyncMarks) - 1; iNdEx >= 0; iNdEx-- {
@@ -1636,6 +1651,9 @@ func (m *GatewayCall) SizeVT() (n int) {
 	if m.SyncMarkNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncMarkNodeId))
 	}
+	if m.ReleasedCounterId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCounterId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1676,6 +1694,9 @@ func (m *GatewayAnswer) SizeVT() (n int) {
 	}
 	if len(m.SyncMarks) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.SyncMarks)*8)) + len(m.SyncMarks)*8
+	}
+	if m.ReservedCount != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ReservedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3604,6 +3625,25 @@ func (m *GatewayCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCounterId", wireType)
+			}
+			m.ReleasedCounterId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReleasedCounterId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3876,6 +3916,26 @@ func (m *GatewayAnswer) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field SyncMarks", wireType)
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservedCount", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReservedCount = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

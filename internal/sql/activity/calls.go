@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
@@ -54,13 +55,21 @@ func (t *Tracker) answerCalls(ctx context.Context) {
 		response, _ := metaclient.Call(ctx, t.config.Meta, protocol.PollGatewayCalls, request)
 		request = &protocol.PollGatewayCallsRequest{NodeId: request.NodeId}
 		for _, call := range response.GetCalls() {
-			request.Answers = append(request.Answers, t.answerCall(call))
+			request.Answers = append(request.Answers, t.answerCall(ctx, call))
 		}
 	}
 }
 
-func (t *Tracker) answerCall(call *protocol.GatewayCall) *protocol.GatewayAnswer {
+func (t *Tracker) answerCall(ctx context.Context, call *protocol.GatewayCall) *protocol.GatewayAnswer {
 	answer := &protocol.GatewayAnswer{CallId: call.CallId, SignalResult: t.deliverSignal(call.Signal)}
+	if call.ReleasedCounterId != 0 {
+		// Cancel requests wait behind this call.
+		ctx, cancel := context.WithTimeout(ctx, forwardTimeout/2)
+		defer cancel()
+		if reservedCount, err := t.config.ReleaseCounter(ctx, keys.TableID(call.ReleasedCounterId)); err == nil {
+			answer.ReservedCount = &reservedCount
+		}
+	}
 	if call.ListsSessions {
 		answer.Sessions = t.describeSessions()
 	}

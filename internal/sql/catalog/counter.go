@@ -5,9 +5,12 @@ import (
 	"errors"
 	"math"
 	"math/bits"
+	"slices"
 	"time"
 
 	"tessel/internal/keys"
+	"tessel/internal/metaclient"
+	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/syncutil"
 	"tessel/internal/txn"
@@ -97,6 +100,30 @@ func (c *Catalog) releaseBlock(ctx context.Context, id keys.TableID, block *coun
 		return writeValue(transaction, key, reservedCount)
 	})
 	return reservedCount, txn.HideUnknownOutcome(err)
+}
+
+// ReleaseCounter is releaseBlock for this gateway's block of the counter with id.
+func (c *Catalog) ReleaseCounter(ctx context.Context, id keys.TableID) (reservedCount uint64, err error) {
+	block, err := c.acquireBlock(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	defer block.permit.Release()
+	return c.releaseBlock(ctx, id, block)
+}
+
+// isUnusedFrom reports whether, at some time during the call, no gateway had returned a value of the counter from minValue on.
+// The last block counts as used if its gateway has restarted or does not answer.
+func (c *Catalog) isUnusedFrom(ctx context.Context, id keys.TableID, minValue uint64) (bool, error) {
+	reservedCount, err := c.ReleaseCounter(ctx, id)
+	// The first value of each block is used.
+	if err != nil || reservedCount <= minValue || minValue == 0 || reservedCount-minValue >= maxBlockSize {
+		return reservedCount <= minValue, err
+	}
+	response, err := metaclient.Call(ctx, c.meta, protocol.CallGateways, &protocol.GatewayCall{ReleasedCounterId: uint32(id)})
+	return slices.ContainsFunc(response.GetAnswers(), func(answer *protocol.GatewayAnswer) bool {
+		return answer.ReservedCount != nil && *answer.ReservedCount <= minValue
+	}), err
 }
 
 // takeValue returns a value of the counter from minValue on that no gateway has returned before. Values above lastValue are of no use to the caller,

@@ -70,7 +70,7 @@ func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin 
 }
 
 // SetSequenceValue is RestartSequence for setval. Other transactions use the previous definition until this one commits.
-// So if no gateway has reserved a value that follows value, both definitions share the counter, and cannot return the same one.
+// So if no gateway has returned a value that follows value, both definitions share the counter, and cannot return the same one.
 func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool) error {
 	sequence := *relation.Sequence
 	minIndex, isExact := sequence.countSteps(value)
@@ -83,16 +83,11 @@ func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value 
 		minIndex--
 	}
 	if isExact && sequence.Minimum <= value && value <= sequence.Maximum {
-		block, err := e.catalog.acquireBlock(ctx, sequence.CounterID)
+		isForward, err := e.catalog.isUnusedFrom(ctx, sequence.CounterID, minIndex)
 		if err != nil {
 			return err
 		}
-		reservedCount, err := e.catalog.releaseBlock(ctx, sequence.CounterID, block)
-		block.permit.Release()
-		if err != nil {
-			return err
-		}
-		if reservedCount <= minIndex {
+		if isForward {
 			sequence.MinIndex, relation.Sequence = minIndex, &sequence
 			return e.Put(relation)
 		}
