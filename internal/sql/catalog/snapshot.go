@@ -66,6 +66,19 @@ func (s *Snapshot) MapKeyPrefixes() map[keys.TableID]*Relation {
 // HasUncommittedChanges reports whether s is the result of an Editor.
 func (s *Snapshot) HasUncommittedChanges() bool { return s.base != nil }
 
+// ListNewUniqueIndexes returns the IDs of the building unique indexes that the uncommitted changes have added to table.
+func (s *Snapshot) ListNewUniqueIndexes(table *Relation) (indexIDs []keys.TableID) {
+	if s.base == nil || s.IsNewTable(table) {
+		return nil
+	}
+	for _, index := range table.Table.Indexes {
+		if index.IsUnique && index.IsBuilding && s.base.byID[table.ID].FindIndex(index.ID) == nil {
+			indexIDs = append(indexIDs, index.ID)
+		}
+	}
+	return indexIDs
+}
+
 // IsNewTable reports whether the key span of relation was created by the uncommitted changes.
 func (s *Snapshot) IsNewTable(relation *Relation) bool {
 	if s.base == nil || relation.Table == nil {

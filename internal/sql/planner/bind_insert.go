@@ -117,7 +117,7 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 	table := target.relation.Table
 	result := &OnConflict{}
 	if node.Infer != nil {
-		result.KeyColumns = findConflictKey(table, node.Infer)
+		result.KeyColumns = findConflictKey(target.relation, node.Infer)
 	}
 	if node.Action != pg.OnConflictAction_ONCONFLICT_UPDATE {
 		return result
@@ -136,7 +136,8 @@ func (b *binder) bindOnConflict(target writeTarget, node *pg.OnConflictClause) *
 }
 
 // findConflictKey returns the columns of the primary key or unique index that target names.
-func findConflictKey(table *schema.Table, target *pg.InferClause) []int {
+func findConflictKey(relation *Relation, target *pg.InferClause) []int {
+	table := relation.Table
 	rejectIf(target.WhereClause != nil, "WHERE in a conflict target")
 	ordinals := mapSlice(target.IndexElems, func(node *pg.Node) int {
 		element := node.GetIndexElem()
@@ -148,8 +149,9 @@ func findConflictKey(table *schema.Table, target *pg.InferClause) []int {
 	slices.Sort(ordinals)
 	primaryKey := schema.Index{Name: table.PrimaryKeyName, IsUnique: true, Columns: table.PrimaryKey, Origin: schema.OriginPrimaryKey}
 	for _, index := range append([]schema.Index{primaryKey}, table.Indexes...) {
+		isUsable := !index.IsBuilding || slices.Contains(relation.NewIndexIDs, index.ID)
 		isNamed := target.Conname != "" && index.IsConstraintNamed(target.Conname)
-		if index.IsUnique && !index.IsBuilding && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
+		if index.IsUnique && isUsable && (isNamed || slices.Equal(ordinals, slices.Sorted(slices.Values(index.Columns)))) {
 			return index.Columns
 		}
 	}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/statistics"
 	"tessel/internal/types"
@@ -26,6 +27,8 @@ type Relation struct {
 	IsStored bool
 	// Table is set for a stored table.
 	Table *schema.Table
+	// NewIndexIDs has the building indexes of Table that the transaction has added itself. ON CONFLICT may name them.
+	NewIndexIDs []keys.TableID
 	// ViewQuery is the SELECT statement of a view.
 	ViewQuery string
 	// Columns describes a virtual table, whose rows the session supplies during

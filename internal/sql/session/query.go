@@ -135,6 +135,11 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
 	}
+	if planned.Write.OnConflict != nil {
+		if err := x.backfillArbiters(planned.target); err != nil {
+			return tag, err
+		}
+	}
 	if err := x.prefetchPipeline(); err != nil {
 		return tag, err
 	}

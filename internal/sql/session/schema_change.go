@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -93,6 +94,21 @@ func (x *execution) buildPending(editor *catalog.Editor) error {
 			if err := x.newBuilder().BuildInTransaction(x.ctx, x.session.transaction.buffer.Transaction, editor, pending); err != nil {
 				return err
 			}
+		}
+	}
+	return nil
+}
+
+// backfillArbiters lets ON CONFLICT find the older rows of table in the unique indexes that the transaction has added to it.
+// Other writers do not maintain these entries, so the commit still builds the indexes.
+func (x *execution) backfillArbiters(table *catalog.Relation) error {
+	buffer := &x.session.transaction.buffer
+	for _, indexID := range x.snapshot.ListNewUniqueIndexes(table) {
+		if !slices.Contains(buffer.BackfilledIndexIDs, indexID) {
+			if err := x.newBuilder().BackfillInTransaction(x.ctx, buffer, table, indexID); err != nil {
+				return err
+			}
+			buffer.BackfilledIndexIDs = append(buffer.BackfilledIndexIDs, indexID)
 		}
 	}
 	return nil

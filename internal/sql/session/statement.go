@@ -174,6 +174,7 @@ func (r *nameResolver) LookupRelation(schemaName, name string) (*planner.Relatio
 	relation := &planner.Relation{Schema: system.UserSchema, Name: name, OID: system.GetRelationOID(stored), IsStored: true, Table: stored.Table}
 	switch {
 	case stored.Table != nil:
+		relation.NewIndexIDs = r.getSnapshot().ListNewUniqueIndexes(stored)
 		estimate := r.engine.config.Catalog.GetEstimate(r.ctx, stored.Table)
 		relation.RowCount, relation.Statistics = estimate.RowCount, estimate.Statistics
 	case stored.View != nil:

@@ -132,6 +132,7 @@ func (b *tableBuilder) alterColumn(command *pg.AlterTableCmd, ordinal int) (err 
 			return sqlerror.New(sqlerror.InvalidTableDefinition, "column %q is in a primary key", column.Name)
 		}
 		column.NotNull = false
+		b.table.Checks = slices.DeleteFunc(b.table.Checks, func(check schema.Check) bool { return check.NotNullColumnID == column.ID })
 	case command.Def == nil:
 		column.Default = ""
 	default:
@@ -252,6 +253,11 @@ func (b *tableBuilder) renameColumn(oldName, newName string) error {
 		return b.newColumnExistsError(newName)
 	}
 	b.table.Columns[ordinal].Name = newName
+	for i, check := range b.table.Checks {
+		if check.NotNullColumnID == b.table.Columns[ordinal].ID {
+			b.table.Checks[i].Expression = formatNotNullCheck(newName)
+		}
+	}
 	if _, err := planner.BindChecks(b.Catalog, b.table); err != nil {
 		return sqlerror.Unsupported("renaming a column that a CHECK constraint uses")
 	}

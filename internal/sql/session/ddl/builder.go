@@ -14,6 +14,7 @@ import (
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
+	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/tablescan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
@@ -48,7 +49,7 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 		return err
 	}
 	for _, index := range pending.Indexes {
-		if err := b.backfillInTransaction(ctx, transaction, pending.Relation, index.ID); err != nil {
+		if err := b.BackfillInTransaction(ctx, &dml.Buffer{Transaction: transaction}, pending.Relation, index.ID); err != nil {
 			return err
 		}
 	}

@@ -289,6 +289,10 @@ func (b *tableBuilder) addCheck(constraint *pg.Constraint) error {
 	return err
 }
 
+func formatNotNullCheck(columnName string) string {
+	return expr.QuoteIdentifier(columnName) + " IS NOT NULL"
+}
+
 // setNotNull uses a pending CHECK if rows may violate the constraint.
 func (b *tableBuilder) setNotNull(ordinal int) {
 	column := &b.table.Columns[ordinal]
@@ -298,6 +302,6 @@ func (b *tableBuilder) setNotNull(ordinal int) {
 	}
 	b.table.Checks = append(b.table.Checks, schema.Check{
 		Name:       chooseName(b.table.Name, []string{column.Name}, "not_null", b.isConstraintNameUsed),
-		Expression: expr.QuoteIdentifier(column.Name) + " IS NOT NULL", IsValidating: true, NotNullColumnID: column.ID, AddedVersion: b.table.Version,
+		Expression: formatNotNullCheck(column.Name), IsValidating: true, NotNullColumnID: column.ID, AddedVersion: b.table.Version,
 	})
 }

@@ -22,6 +22,8 @@ type Buffer struct {
 	DefersChecks bool
 	// HasUncheckedWrites is set once DefersChecks has saved a read, so a statement's result may be wrong.
 	HasUncheckedWrites bool
+	// BackfilledIndexIDs has the building indexes whose entries of all rows are among the writes.
+	BackfilledIndexIDs []keys.TableID
 	// resources is nil if the writes are not charged.
 	resources *Resources
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
@@ -75,7 +77,7 @@ func (b *Buffer) AdvanceSnapshot(readTS protocol.Timestamp) {
 
 // RollbackTo undoes the writes since savepoint.
 func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
-	b.prefetched = nil
+	b.prefetched, b.BackfilledIndexIDs = nil, nil
 	b.Transaction.RollbackTo(savepoint)
 }
 

@@ -103,7 +103,7 @@ func (w *Writer) Backfill(ctx context.Context, index *rowcodec.IndexCodec, rows 
 			return err
 		}
 	}
-	return nil
+	return w.Buffer.chargeMemory(0)
 }
 
 func (w *Writer) backfillEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {

@@ -125,10 +125,12 @@ func (w *Writer) findConflictingRow(ctx context.Context, proposed []types.Datum)
 		}
 		if key, err = w.findEntryOwner(ctx, index, entry.Key); err != nil {
 			return nil, nil, err
-		} else if key != nil && index.Index.IsBuilding {
+		} else if key != nil && index.Index.IsBuilding && !slices.Contains(w.Buffer.BackfilledIndexIDs, index.Index.ID) {
 			return nil, nil, newBuildingArbiterError(index)
 		} else if key != nil {
-			value, err = w.Buffer.get(ctx, key)
+			if value, err = w.Buffer.get(ctx, key); value == nil && err == nil && index.Index.IsBuilding {
+				err = newBuildingArbiterError(index) // Another transaction has deleted the row since the backfill.
+			}
 			return key, value, err
 		}
 	}
