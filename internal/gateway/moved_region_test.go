@@ -101,3 +101,19 @@ func TestGatewaysForgetSchemaChangeOfAbandonedStore(t *testing.T) {
 		f.first.requireError("INSERT INTO events (id, amount) VALUES (2, 7)", sqlerror.UndefinedColumn)
 	})
 }
+
+func TestTruncationOnOldDisksDeletesNoRowOfMovedRegion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 20 * time.Second})
+		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"))
+		f.ReplaceDisk("store-2", nil)
+		f.Restart("store-2")
+		f.first.Conn = f.Connect("gateway-1")
+		f.first.run("TRUNCATE events")
+		time.Sleep(time.Second)
+		f.cyclePower(downNames...)
+		time.Sleep(time.Minute)
+		f.first.requireResult("SELECT sum(id) FROM events", "101")
+	})
+}

@@ -30,6 +30,14 @@ func (s *state) applyDrop(drop *protocol.DropSpanRequest) {
 	s.writer.put(gcRecord, 0, s.gc)
 }
 
+// forgetDrops follows a loss of catalog changes, after which a dropped span may hold a table again. The catalog
+// repeats the drops that it has, when they are due.
+func (s *state) forgetDrops() {
+	s.gc.PendingDrops, s.gc.DroppedSpans = nil, nil
+	s.scheduler.SetDroppedSpans(keys.SpanSet{}, time.Now())
+	s.writer.put(gcRecord, 0, s.gc)
+}
+
 // applySafePoint raises the safe point to limit, or as far as the nodes' holds allow.
 func (s *state) applySafePoint(limit uint64) {
 	for _, record := range s.nodes {

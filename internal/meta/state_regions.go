@@ -60,6 +60,7 @@ func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.Up
 		if isResumedCatalog(descriptor) && descriptor.Fork.Epoch != other.Route.Region.Fork.GetEpoch() {
 			// No cached catalog has this version, so each gateway reads the current one.
 			s.raiseCatalogWatermark(command.GetTimestamp())
+			s.forgetDrops()
 		}
 		if other.ID != region.ID {
 			s.unindexRegion(s.regions[other.ID])
