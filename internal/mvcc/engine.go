@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
@@ -27,6 +28,7 @@ type Engine struct {
 	db       *pebble.DB
 	observer Observer
 	hashSeed maphash.Seed
+	openTime time.Time
 	// reports holds empty *pendingReport.
 	reports sync.Pool
 
@@ -50,6 +52,7 @@ func NewEngine(db *pebble.DB, observer Observer) *Engine {
 		db:           db,
 		observer:     observer,
 		hashSeed:     maphash.MakeSeed(),
+		openTime:     time.Now(),
 		reports:      sync.Pool{New: func() any { return new(pendingReport) }},
 		regions:      map[protocol.RegionID]*region{},
 		regionsByEnd: btree.NewBTreeGOptions(isRegionLess, btree.Options{NoLocks: true}),

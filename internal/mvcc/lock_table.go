@@ -42,6 +42,8 @@ type lockGroup struct {
 	expiryTS  atomic.Uint64
 	// loadTime is when this replica got the group. No command may depend on it.
 	loadTime time.Time
+	// isCopied is set if the group came with a snapshot or from the disk, and not with its prewrite. The same applies.
+	isCopied bool
 	// isResolved is set when a command writes the group's resolution to its batch. From then on
 	// commands ignore the group, but readers see it until the batch is committed.
 	isResolved atomic.Bool

@@ -172,10 +172,14 @@ func (e *Engine) ReadOutcome(regionID protocol.RegionID, transaction Transaction
 // CheckRollback reports whether a rollback needs a log entry. If not, the transaction has an outcome or
 // a primary lock that has not expired, and result is what the command would return. A lock that this replica has had
 // for less than minLockAge counts as not expired: a new leader may not have heard from its gateway yet.
+// Each move restarts that time, so after a snapshot it ends at the latest minLockAge/2 after the lock's expiry.
 func (e *Engine) CheckRollback(regionID protocol.RegionID, rollback *protocol.Rollback, minLockAge time.Duration) (result Result, isNeeded bool, err error) {
 	transaction := NewTransaction(rollback.GetTransaction())
 	if primary := e.findPrimaryGroup(regionID, transaction); primary != nil {
 		isRecent := rollback.GetCurrentTs() != 0 && time.Since(primary.loadTime) < minLockAge
+		if isRecent && primary.isCopied && time.Since(e.openTime) >= minLockAge {
+			isRecent = protocol.Timestamp(rollback.GetCurrentTs()) < protocol.Timestamp(primary.expiryTS.Load()).Add(minLockAge/2)
+		}
 		return Result{Status: StatusPending}, !isRecent && !primary.outlasts(rollback), nil
 	}
 	result, err = readOutcome(e.db, transaction)
