@@ -25,6 +25,8 @@ type leadership struct {
 	// isRelayed means that address need not be the leader's: that node forwards the calls.
 	isRelayed bool
 	term      uint64
+	// previousAddress is that of the last leader that the client called directly before, or empty.
+	previousAddress string
 	// ctx ends when the client replaces this value, or is closed.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -37,6 +39,11 @@ func (c *Client) LeaderAddress() string { return c.leader.Load().address }
 // replaceLeadership does nothing unless known is current. known is nil at first.
 func (c *Client) replaceLeadership(known *leadership, next leadership) {
 	next.ctx, next.cancel = context.WithCancel(c.ctx)
+	if known != nil {
+		if next.previousAddress = known.address; known.isRelayed {
+			next.previousAddress = known.previousAddress
+		}
+	}
 	if !c.leader.CompareAndSwap(known, &next) {
 		next.cancel()
 	} else if known != nil {

@@ -32,6 +32,8 @@ type witnessChoice struct {
 	// rotation selects the followers to ask, from fallbackEnd on.
 	rotation    int
 	fallbackEnd time.Time
+	// failedTerm is the term of the last request that has failed.
+	failedTerm uint64
 }
 
 func newTimestampRequester(client *Client, addresses []string) *timestampRequester {
@@ -47,24 +49,28 @@ func (r *timestampRequester) newRequest(count uint32, witnessedTerm uint64) *pro
 // request fails at the latest UnavailableTimeout after waitStart.
 func (r *timestampRequester) request(count uint32, waitStart time.Time) (*protocol.GetTimestampsResponse, error) {
 	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && !leader.isRelayed && time.Now().After(choice.fallbackEnd) {
-		response, err := r.requestWithWitnesses(leader, choice.rotation, count)
+		response, err := r.requestWithWitnesses(leader, choice, count)
 		if err == nil {
 			return response, nil
 		}
 		r.client.suspectLeader()
-		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration)})
+		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration), failedTerm: leader.term})
 	}
 	return callWithRetries(r.client.ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0), retryOptions[protocol.GetTimestampsRequest]{waitStart: waitStart})
 }
 
-func (r *timestampRequester) requestWithWitnesses(leader *leadership, rotation int, count uint32) (*protocol.GetTimestampsResponse, error) {
+func (r *timestampRequester) requestWithWitnesses(leader *leadership, choice *witnessChoice, count uint32) (*protocol.GetTimestampsResponse, error) {
 	ctx, cancel := context.WithTimeout(leader.ctx, witnessTimeout)
 	defer cancel()
 	followers := slices.DeleteFunc(slices.Clone(r.addresses), func(address string) bool { return address == leader.address })
 	witnessIDs := make([]uint64, len(r.addresses)/2)
+	if choice.failedTerm != leader.term && len(followers) > len(witnessIDs) {
+		// The previous leader has probably failed, and each node would wait for it once.
+		followers = slices.DeleteFunc(followers, func(address string) bool { return address == leader.previousAddress })
+	}
 	var calls sync.WaitGroup
 	for i := range witnessIDs {
-		address := followers[(rotation+i)%len(followers)]
+		address := followers[(choice.rotation+i)%len(followers)]
 		calls.Go(func() {
 			response, _ := protocol.WitnessTerm.Call(ctx, r.client.transport, address, &protocol.WitnessTermRequest{Term: leader.term})
 			witnessIDs[i] = response.GetNodeId() // 0 after a failure.

@@ -15,6 +15,8 @@ type commitNotices struct {
 	sentIndex, latestIndex uint64
 	// withheld is nil unless that append was withheld and no heartbeat has followed.
 	withheld *raftpb.Message
+	// acknowledgedIndex is the index in the follower's last acknowledgement.
+	acknowledgedIndex uint64
 }
 
 // withholdCommitNoticeLocked is called for each message that Raft sends, and reports whether to skip it.
@@ -38,6 +40,15 @@ func (r *Replica) withholdCommitNoticeLocked(message *raftpb.Message) bool {
 		notices.sentIndex, notices.withheld = message.GetCommit(), nil
 	}
 	return false
+}
+
+// recordAcknowledgementLocked repeats the commit index for a follower that has discarded an append. Raft discards one
+// that starts below the follower's commit index, and acknowledges only that index, but the leader counts it as delivered.
+func (r *Replica) recordAcknowledgementLocked(sender *member, index uint64) {
+	if index < sender.notices.acknowledgedIndex {
+		r.requestHeartbeatLocked(sender)
+	}
+	sender.notices.acknowledgedIndex = index
 }
 
 // announceCommitLocked makes the followers learn without delay when the log is committed through index.

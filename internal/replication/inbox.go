@@ -205,6 +205,10 @@ func (r *Replica) acceptMessageLocked(e *envelope, sender *member, output *dispa
 		}
 		r.lastAcknowledgement = logPosition{}
 		r.timers.isIdle = e.idleIndex == r.log.lastIndex && e.idleIndex == message.GetCommit()
+	case raftpb.MsgAppResp:
+		if r.isLeader() && !message.GetReject() {
+			r.recordAcknowledgementLocked(sender, message.GetIndex())
+		}
 	case raftpb.MsgHeartbeatResp:
 		if sender.idleIndex = e.idleIndex; e.idleIndex == 0 {
 			r.wakeLocked()
