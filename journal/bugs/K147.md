@@ -5,6 +5,7 @@ Status: open
 - **Found by:** independent testing of transactions
 - **Symptom:** `DROP`, `TRUNCATE` and `ALTER TABLE` time out while a region of the table has no majority. They succeeded in 0.1.0.
 - **Cause:** The fix of K1 finds the commits in flight by their locks in the table's regions.
-- **Fix:** None yet. Skipping an unavailable region would let a commit that has prewritten there follow the change, which is K1 and loses data. A fix must find such commits through their primary keys.
+- **Fix:** None. A writer may have prewritten in the region and passed its check just before the outage. Only that region knows that it has written the table, and nothing bounds its commit timestamp, so skipping the region is K1 again.
+- **Failed attempts:** Two designs, on paper. Waiting for the locks in all available regions misses a writer whose other keys are unavailable too, and never ends for one whose primary key is. Restricting that to outages within the dropped tables still lets a write be acknowledged with a timestamp above the change's, and excludes `RENAME`. What is left to try: each commit carries a highest timestamp that its primary's region enforces, and the change waits past it. That makes every commit that spans a failover repeat its check.
 - **Cost:** None.
 - **Test:** `TestTableWithoutAMajorityCanBeDropped` in `internal/gateway`, an expected failure
