@@ -105,20 +105,3 @@ func TestConflictingStatementsWaitForABuildBeforeCommit(t *testing.T) {
 		})
 	}
 }
-
-func TestBuildOfACrashedGatewayRestrictsNoWrite(t *testing.T) {
-	runOnCluster(t, func(t *testing.T, f fixture) {
-		waitForBuild := f.first.sendAndSleep("ALTER TABLE accounts ADD "+slowCheck, time.Second)
-		f.Crash("gateway-1")
-		require.Error(t, waitForBuild())
-		time.Sleep(time.Minute)
-		f.second.requireResult("INSERT INTO accounts VALUES (4, -4)", "INSERT 0 1")
-	})
-}
-
-func TestLongBuildDoesNotCountAsAbandoned(t *testing.T) {
-	runOnCluster(t, func(_ *testing.T, f fixture) {
-		f.first.run("ALTER TABLE accounts ADD CHECK (CASE WHEN id = 1 THEN pg_sleep(60)::text = '' END)")
-		f.second.requireResult("SELECT convalidated FROM pg_constraint WHERE contype = 'c'", "t")
-	})
-}

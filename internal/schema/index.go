@@ -28,7 +28,9 @@ type Index struct {
 	Origin  IndexOrigin
 	// IsBuilding is set while older rows may lack entries. Writes maintain the index, and queries ignore it.
 	IsBuilding bool
-	Number     ObjectNumber `cbor:",omitempty"`
+	// AddedVersion is the version of the table that has added the index, or 0 if release 0.1.0 has.
+	AddedVersion Version      `cbor:",omitempty"`
+	Number       ObjectNumber `cbor:",omitempty"`
 }
 
 // EntryTable describes the entries of an index as a table, so that they are scanned like rows.

@@ -3,9 +3,11 @@ package ddl
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/timeutil"
 )
@@ -41,7 +43,7 @@ func checkBuilds(
 		return nil, err
 	}
 	watched := map[keys.TableID]watchedBuild{}
-	for _, pending := range listPendingSince(&catalog.Snapshot{}, snapshot) {
+	for _, pending := range listRemovable(snapshot) {
 		build, last := watchedBuild{relation: pending.Relation}, previous[pending.Relation.ID]
 		if build.heartbeatTS, err = definitions.ReadBuildHeartbeat(ctx, pending.Relation.Table.ID); err != nil {
 			return nil, err
@@ -59,6 +61,18 @@ func checkBuilds(
 		logger.Warn("removed the invalid indexes and constraints of an abandoned build", "table", pending.Relation.Name)
 	}
 	return watched, nil
+}
+
+// listRemovable returns what is pending in snapshot, except from release 0.1.0, which has promised to keep that.
+func listRemovable(snapshot *catalog.Snapshot) (removable []Pending) {
+	for _, pending := range listPendingSince(&catalog.Snapshot{}, snapshot) {
+		pending.Indexes = slices.DeleteFunc(pending.Indexes, func(index schema.Index) bool { return index.AddedVersion == 0 })
+		pending.Checks = slices.DeleteFunc(pending.Checks, func(check schema.Check) bool { return check.AddedVersion == 0 })
+		if len(pending.Indexes)+len(pending.Checks) > 0 {
+			removable = append(removable, pending)
+		}
+	}
+	return removable
 }
 
 func discardAbandoned(ctx context.Context, definitions *catalog.Catalog, pending Pending) error {

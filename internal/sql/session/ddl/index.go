@@ -164,7 +164,7 @@ func (b *tableBuilder) addIndex(ctx context.Context, index schema.Index, columnN
 	if index.Name, err = b.nameIndex(index, suffix, columnNames); err != nil {
 		return err
 	}
-	index.IsBuilding = b.mayHaveRows
+	index.IsBuilding, index.AddedVersion = b.mayHaveRows, b.table.Version
 	index.ID, err = b.Editor.AllocateID(ctx)
 	b.table.Indexes = append(b.table.Indexes, index)
 	return err
