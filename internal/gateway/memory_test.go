@@ -88,6 +88,17 @@ func TestPreparedStatementsHoldMemoryUntilTheyAreClosed(t *testing.T) {
 	})
 }
 
+func TestRetainedSyntaxTreeHoldsMemoryUntilItIsClosed(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		// The tree is estimated at 8 MB, and the text has 1 MB.
+		_, err := f.first.Prepare(t.Context(), "statement", "SELECT /*"+strings.Repeat("x", 1_000_000)+"*/ 1")
+		require.NoError(t, err)
+		require.Greater(t, f.SumGauge("tessel_memory_pool_used_bytes"), 7e6)
+		f.first.run("DEALLOCATE ALL")
+		require.Less(t, f.SumGauge("tessel_memory_pool_used_bytes"), 4e6)
+	})
+}
+
 func TestCallsReportTheirWorkingMemoryBeforeTheyAllocateIt(t *testing.T) {
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE lists (id int PRIMARY KEY, list int[] CHECK (cardinality(list) > 0))")

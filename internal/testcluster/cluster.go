@@ -26,6 +26,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/server"
@@ -278,6 +279,15 @@ func (c *Cluster) newRegistry() *prometheus.Registry {
 
 // SumCounters returns each counter's total over all nodes, including those that have stopped.
 func (c *Cluster) SumCounters() map[string]float64 {
+	return c.sumMetrics(func(metric *dto.Metric) float64 { return metric.GetCounter().GetValue() })
+}
+
+// SumGauge returns the total of a gauge over the same nodes.
+func (c *Cluster) SumGauge(name string) float64 {
+	return c.sumMetrics(func(metric *dto.Metric) float64 { return metric.GetGauge().GetValue() })[name]
+}
+
+func (c *Cluster) sumMetrics(getValue func(*dto.Metric) float64) map[string]float64 {
 	c.mutex.Lock()
 	registries := c.registries
 	c.mutex.Unlock()
@@ -287,7 +297,7 @@ func (c *Cluster) SumCounters() map[string]float64 {
 		require.NoError(c.t, err)
 		for _, family := range families {
 			for _, metric := range family.GetMetric() {
-				totals[family.GetName()] += metric.GetCounter().GetValue()
+				totals[family.GetName()] += getValue(metric)
 			}
 		}
 	}
