@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/types"
@@ -37,6 +38,12 @@ func (w rowWriter) flush() error {
 func (x *execution) runValues(node *plan.Node, out consumer) error {
 	writer := x.newRowWriter(node, out)
 	for _, expressions := range node.Rows {
+		// The calls of later operators on the previous rows precede those of this row.
+		if writer.batch.RowCount > 0 && slices.ContainsFunc(expressions, (*expr.Expr).HasStatefulCall) {
+			if err := writer.flush(); err != nil {
+				return err
+			}
+		}
 		row, err := x.evaluateAll(expressions)
 		if err != nil {
 			return err

@@ -67,3 +67,19 @@ func TestBurstOnASmallSequenceReservesFewBlocks(t *testing.T) {
 		require.Less(t, time.Since(startTime), 3*time.Second)
 	})
 }
+
+func TestSequenceCallsOfOneStatementRunInOrder(t *testing.T) {
+	const next, current, listRows = "nextval('items_id_seq')", "currval('items_id_seq')", " RETURNING id, a, b"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for sql, expected := range map[string]string{
+			"INSERT INTO items (a, b) VALUES (" + current + ", 0)" + listRows:                                                  "2|2|0",
+			"INSERT INTO items (a, b) VALUES (" + current + ", 0), (" + current + ", 0)" + listRows:                            "2|1|0\n3|2|0",
+			"INSERT INTO items (b, a) VALUES (" + next + ", " + next + "), (0, 0)" + listRows:                                  "4|3|2\n5|0|0",
+			"INSERT INTO items (a, b) VALUES (" + current + ", (SELECT count(*) FROM items)), (" + current + ", 0)" + listRows: "2|1|0\n3|2|0",
+			"SELECT setval('items_id_seq', 50), " + current + ", " + next + ", setval('items_id_seq', 3), " + next:             "50|50|51|3|4",
+		} {
+			f.first.run("DROP TABLE IF EXISTS items; CREATE TABLE items (id serial PRIMARY KEY, a bigint, b bigint); SELECT " + next)
+			require.Equal(t, expected, f.first.run(sql), sql)
+		}
+	})
+}

@@ -53,25 +53,33 @@ func (c *Catalog) TrimBlock(ctx context.Context, counterID keys.TableID, takenCo
 	}
 }
 
-// RestartSequence stores a sequence that continues from origin. A new counter voids the blocks of
-// all gateways. An ID of 0 creates the relation.
-func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (err error) {
+// RestartSequence stores a sequence that continues from origin. An ID of 0 creates the relation.
+func (e *Editor) RestartSequence(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) error {
+	restarted, err := e.startCounter(ctx, relation, origin, isOriginUsed)
+	if err != nil {
+		return err
+	}
+	return e.Put(*restarted)
+}
+
+// startCounter returns a definition that continues from origin. Its new counter voids the blocks of all gateways.
+func (e *Editor) startCounter(ctx context.Context, relation Relation, origin int64, isOriginUsed bool) (_ *Relation, err error) {
 	sequence := *relation.Sequence
 	if origin < sequence.Minimum || origin > sequence.Maximum {
-		return sqlerror.New(sqlerror.NumericValueOutOfRange, "value %d is out of bounds for sequence %q (%d..%d)",
+		return nil, sqlerror.New(sqlerror.NumericValueOutOfRange, "value %d is out of bounds for sequence %q (%d..%d)",
 			origin, relation.Name, sequence.Minimum, sequence.Maximum)
 	}
 	if sequence.CounterID, err = e.AllocateID(ctx); err != nil {
-		return err
+		return nil, err
 	}
 	sequence.Origin, sequence.IsOriginUsed, sequence.MinIndex = origin, isOriginUsed, 0
 	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
-	return e.Put(relation)
+	return &relation, nil
 }
 
-// SetSequenceValue is RestartSequence for setval. Other transactions use the previous definition until this one commits.
+// SetSequenceValue returns the definition after a setval, for the caller to store. Other transactions use the previous one until that commits.
 // So if no gateway has returned a value that follows value, both definitions share the counter, and cannot return the same one.
-func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool) error {
+func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool) (*Relation, error) {
 	sequence := *relation.Sequence
 	minIndex, isExact := sequence.countSteps(value)
 	switch {
@@ -85,12 +93,12 @@ func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value 
 	if isExact && sequence.Minimum <= value && value <= sequence.Maximum {
 		isForward, err := e.catalog.isUnusedFrom(ctx, sequence.CounterID, minIndex)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if isForward {
 			sequence.MinIndex, relation.Sequence = minIndex, &sequence
-			return e.Put(relation)
+			return &relation, nil
 		}
 	}
-	return e.RestartSequence(ctx, relation, value, isUsed)
+	return e.startCounter(ctx, relation, value, isUsed)
 }

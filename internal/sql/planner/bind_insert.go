@@ -42,12 +42,21 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 	case isPlainValues(query):
 		ordinals = getOrdinals(len(query.ValuesLists[0].GetList().Items))
 		s := &scope{parent: outer, clause: clause{"VALUES", subqueries}}
-		rows := b.completeRows(table, ordinals, bindRows(query.ValuesLists, func(i int, node *pg.Node) *expr.Expr {
-			return b.bindColumnValue(s, node, getColumn(i))
-		}))
-		if logical.CollectColumns(slices.Concat(rows...)...).IsEmpty() {
+		values := bindRows(query.ValuesLists, func(i int, node *pg.Node) *expr.Expr { return b.bindColumnValue(s, node, getColumn(i)) })
+		rows := b.completeRows(table, ordinals, values)
+		// PostgreSQL evaluates a single row in column order, but each of several rows as it is written, and then its defaults.
+		hasValuesFirst := len(values) > 1 && slices.ContainsFunc(slices.Concat(values...), (*expr.Expr).HasStatefulCall)
+		switch {
+		case logical.CollectColumns(slices.Concat(rows...)...).IsEmpty():
 			result.Write.Rows = rows
-		} else {
+			if hasValuesFirst {
+				omitted := slices.DeleteFunc(table.ListOrdinals(), func(ordinal int) bool { return slices.Contains(ordinals, ordinal) })
+				result.Write.EvaluationOrder = slices.Concat(ordinals, omitted)
+			}
+		case hasValuesFirst:
+			result.root = b.newValues(values)
+			result.outputs = b.completeRows(table, ordinals, [][]*expr.Expr{result.root.Defined})[0]
+		default:
 			result.root = b.newValues(rows)
 			result.outputs = result.root.Defined
 		}

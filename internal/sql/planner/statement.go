@@ -78,6 +78,8 @@ type Write struct {
 	// Rows holds the new table rows of an INSERT ... VALUES without subqueries, as
 	// expressions over parameters only.
 	Rows [][]*expr.Expr
+	// EvaluationOrder is nil, or has all ordinals in the order in which each of Rows is evaluated.
+	EvaluationOrder []int
 	// Point is set for an Update or Delete by full primary key without subqueries.
 	Point *PointWrite
 	// AssignedColumns holds the ordinals of the columns that an Update assigns.

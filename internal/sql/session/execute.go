@@ -47,8 +47,8 @@ type execution struct {
 	snapshot *catalog.Snapshot
 	// privileges is current once acquireSnapshot has returned.
 	privileges *catalog.Privileges
-	// restarts holds the calls of setval, which take effect after the query.
-	restarts []sequenceRestart
+	// restarts has, by ID, the sequences that setval has changed. They are stored after the query.
+	restarts map[keys.TableID]*catalog.Relation
 	// takenCounts has the number of calls of nextval for each counter. Session.mu guards it.
 	takenCounts map[keys.TableID]uint64
 	// currentCatalog caches the catalog of getCurrentSequence. Session.mu guards it.

@@ -3,6 +3,8 @@ package session
 import (
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
@@ -77,8 +79,12 @@ func (x *execution) trimSequenceBlocks() {
 	}
 }
 
-// getCurrentSequence returns sequence with every setval that was acknowledged before the statement, which an older snapshot may lack.
+// getCurrentSequence returns sequence with every setval that was acknowledged before the statement, which an older snapshot may lack,
+// and with those of the statement itself.
 func (x *execution) getCurrentSequence(sequence *catalog.Relation) (*catalog.Relation, error) {
+	if restarted := x.findRestart(sequence); restarted != nil {
+		return restarted, nil
+	}
 	if hasStatementSnapshots(x.settings) || x.snapshot.WithoutUncommittedChanges().LookupID(sequence.ID) != sequence {
 		return sequence, nil
 	}
@@ -113,13 +119,6 @@ func (x *execution) GetLastValue(sequence *catalog.Relation) (int64, error) {
 	return value, nil
 }
 
-// sequenceRestart is one call of setval.
-type sequenceRestart struct {
-	sequence *catalog.Relation
-	value    int64
-	isCalled bool
-}
-
 func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled bool) error {
 	if x.isSuspendable {
 		return sqlerror.Unsupported("setval() in a cursor or with a row limit")
@@ -127,19 +126,39 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	if err := x.requirePrivileges(requirement{sequence, privilege.Update}); err != nil {
 		return err
 	}
-	x.restarts = append(x.restarts, sequenceRestart{sequence, value, isCalled})
+	if err := x.checkWritable("setval()"); err != nil {
+		return err
+	}
+	editor := x.Cluster().Catalog.NewEditor(x.session.transaction.buffer.Transaction, x.snapshot)
+	restarted, err := editor.SetSequenceValue(x.ctx, *cmp.Or(x.findRestart(sequence), sequence), value, isCalled)
+	if err != nil {
+		return err
+	}
+	if isCalled {
+		x.session.setLastValue(sequence, value)
+	}
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	if x.restarts == nil {
+		x.restarts = map[keys.TableID]*catalog.Relation{}
+	}
+	x.restarts[sequence.ID] = restarted
 	return nil
+}
+
+// findRestart returns the definition of sequence after the statement's last setval, or nil.
+func (x *execution) findRestart(sequence *catalog.Relation) *catalog.Relation {
+	x.session.mu.Lock()
+	defer x.session.mu.Unlock()
+	return x.restarts[sequence.ID]
 }
 
 // restartSequences applies setval as a change of the catalog, so that every gateway notices it.
 func (x *execution) restartSequences() error {
 	return x.editCatalogUnchecked("setval()", func(editor *catalog.Editor) error {
-		for _, restart := range x.restarts {
-			if err := editor.SetSequenceValue(x.ctx, *restart.sequence, restart.value, restart.isCalled); err != nil {
+		for _, id := range slices.Sorted(maps.Keys(x.restarts)) {
+			if err := editor.Put(*x.restarts[id]); err != nil {
 				return err
-			}
-			if restart.isCalled {
-				x.session.setLastValue(restart.sequence, restart.value)
 			}
 		}
 		return nil

@@ -96,9 +96,6 @@ func TestStatefulCallsInValuesAndUnusedSubqueries(t *testing.T) {
 		"setval": {"SELECT nextval('items_id_seq')", "INSERT INTO items SELECT setval('items_id_seq', 1), currval('items_id_seq')"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if knownbug.ExpectFailure(t, "K175", "Not equal") {
-				return
-			}
 			subject := startCluster(t).withSegments
 			mustExecute(t, subject, "CREATE TABLE items (id serial PRIMARY KEY, n bigint)")
 			mustExecute(t, subject, "SELECT nextval('items_id_seq')")

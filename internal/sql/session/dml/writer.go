@@ -119,12 +119,26 @@ func (w *Writer) WriteDirect(ctx context.Context) (err error) {
 func (w *Writer) insertValues(ctx context.Context, values [][]*expr.Expr) (err error) {
 	rows := make([][]types.Datum, len(values))
 	for i, expressions := range values {
-		if rows[i], err = w.evaluateAll(expressions, nil); err != nil {
+		if rows[i], err = w.evaluateRow(expressions); err != nil {
 			return err
 		}
 	}
 	_, err = w.InsertRows(ctx, rows)
 	return err
+}
+
+// evaluateRow evaluates one of Write.Rows.
+func (w *Writer) evaluateRow(expressions []*expr.Expr) (row []types.Datum, err error) {
+	if w.Write.EvaluationOrder == nil {
+		return w.evaluateAll(expressions, nil)
+	}
+	row = make([]types.Datum, len(expressions))
+	for _, ordinal := range w.Write.EvaluationOrder {
+		if row[ordinal], err = expressions[ordinal].Evaluate(w.Environment, nil); err != nil {
+			return nil, err
+		}
+	}
+	return row, nil
 }
 
 func (w *Writer) writePoint(ctx context.Context, point *planner.PointWrite) error {
