@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
 )
 
 const nextInvoice = "SELECT nextval('invoices')"
@@ -81,5 +83,20 @@ func TestSequenceCallsOfOneStatementRunInOrder(t *testing.T) {
 			f.first.run("DROP TABLE IF EXISTS items; CREATE TABLE items (id serial PRIMARY KEY, a bigint, b bigint); SELECT " + next)
 			require.Equal(t, expected, f.first.run(sql), sql)
 		}
+	})
+}
+
+func TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K227", "the value was returned twice") {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.second.run("CREATE SEQUENCE invoices; " + nextInvoice)
+		f.Stop("gateway-2")
+		other := client{f.Connect("gateway-1"), t}
+		f.first.run("BEGIN; SELECT setval('invoices', 31)")
+		value := other.run(nextInvoice)
+		f.first.run("COMMIT")
+		require.NotContains(t, []string{other.run(nextInvoice), other.run(nextInvoice)}, value, "the value was returned twice")
 	})
 }
