@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
@@ -108,7 +109,7 @@ func (s *state) checkDecommission(store *protocol.Node) error {
 		getValue func(placement.StoreInfo) string
 	}{
 		{"zone", func(info placement.StoreInfo) string { return info.Zone }},
-		{"machine", func(info placement.StoreInfo) string { return info.Machine }},
+		{"machine", func(info placement.StoreInfo) string { return path.Join(info.Zone, info.Machine) }},
 	} {
 		values := map[string]bool{}
 		for _, info := range remaining {
