@@ -117,8 +117,21 @@ func hasUnsupportedParsePattern(e *Expr, row []types.Datum) bool {
 	})
 }
 
+// isMissingDigitsError reports whether err rejects a numeric field of a template because its input has no digit.
+func isMissingDigitsError(err error) bool {
+	var input, field string
+	if _, scanErr := fmt.Sscanf(err.Error(), "invalid value %q for %q", &input, &field); scanErr != nil {
+		return false
+	}
+	if startsWithAny(input, "+-") {
+		input = input[1:]
+	}
+	_, isNumeric := numericKeywords[dateTimeSyntax.tokenize(field)[0].keyword]
+	return isNumeric && !startsWithAny(input, digitCharacters)
+}
+
 // isDocumentedDifference reports the differences that docs/sql-types.md lists.
-func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome) bool {
+func isDocumentedDifference(t *testing.T, r reference, e *Expr, row []types.Datum, expected, actual outcome) bool {
 	if actual.Code == sqlerror.FeatureNotSupported {
 		return strings.Contains(expected.Text, "Infinity") || expected.Code != "" || hasUnsupportedParsePattern(e, row)
 	}
@@ -126,7 +139,9 @@ func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome
 		return false
 	}
 	if expected.Code == sqlerror.InvalidRegularExpression && actual.Code == "" {
-		return perlSyntaxPattern.MatchString(row[1].Text())
+		standardRow := slices.Clone(row)
+		standardRow[1] = types.NewString(removePerlSyntax(row[1].Text()))
+		return r.evaluate(t, formatForReference(e), slices.Repeat([]types.Type{types.Text}, len(row)), standardRow).Code == ""
 	}
 	name := e.Function.Name
 	hasInfinity := slices.ContainsFunc(row, func(value types.Datum) bool { return types.IsInfiniteTimestamp(value.Int()) })
@@ -140,11 +155,11 @@ func isDocumentedDifference(e *Expr, row []types.Datum, expected, actual outcome
 	case "to_date", "to_timestamp":
 		// PostgreSQL can read a numeric field without digits as 0, and then fails at a later field.
 		_, err := e.Evaluate(&Environment{}, row)
-		return expected.Code != "" && actual.Code == sqlerror.InvalidDatetimeFormat && strings.Contains(err.Error(), "invalid value")
+		return expected.Code != "" && actual.Code == sqlerror.InvalidDatetimeFormat && isMissingDigitsError(err)
 	case "width_bucket":
 		// PostgreSQL 15 converts an overflowed float to an arbitrary integer.
-		return e.Arguments[0].Type == types.Float8 && actual.Code != "" && len(row) == 4 &&
-			slices.ContainsFunc(row[:3], func(value types.Datum) bool { return math.Abs(value.Float()) > 1e290 })
+		return e.Arguments[0].Type == types.Float8 && len(row) == 4 && expected.Code == "" && actual.Code == sqlerror.NumericValueOutOfRange &&
+			math.IsInf(float64(row[3].Int())*(row[0].Float()-row[1].Float()), 0)
 	}
 	return false
 }
@@ -154,7 +169,7 @@ func checkExpression(t *testing.T, r reference, e *Expr, rowTypes []types.Type, 
 	value, err := e.Evaluate(r.environment, row)
 	actual := describeValue(e.Type, value, err, r.environment)
 	expected := r.evaluate(t, formatForReference(e), rowTypes, row)
-	if actual != expected && !isDocumentedDifference(e, row, expected, actual) {
+	if actual != expected && !isDocumentedDifference(t, r, e, row, expected, actual) {
 		bound := e.Format(func(i int) string { return formatConstant(rowTypes[i], row[i]) })
 		t.Errorf("%s: expected %v, actual %v", bound, expected, actual)
 	}

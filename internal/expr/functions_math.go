@@ -151,7 +151,7 @@ func findBucket(call *Call, arguments []datum) (datum, error) {
 	direction := types.Compare(high, low)
 	isValid := !value.Numeric().IsNaN() && !low.Numeric().IsNaN() && !high.Numeric().IsNaN()
 	if isFloat {
-		isValid = !math.IsNaN(value.Float()) && math.Abs(high.Float()-low.Float()) <= math.MaxFloat64
+		isValid = !math.IsNaN(value.Float()) && max(math.Abs(high.Float()), math.Abs(low.Float())) <= math.MaxFloat64
 	}
 	switch {
 	case !isValid || count <= 0 || direction == 0:

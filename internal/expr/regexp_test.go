@@ -7,9 +7,21 @@ import (
 	"tessel/internal/types"
 )
 
-// perlSyntaxPattern finds the generated syntax that only Tessel accepts: flags after the start, a quantified
-// anchor, a hyphen after a range or class, and a count of 1000.
-var perlSyntaxPattern = regexp.MustCompile(`.\(\?i\)|([$^]|\\[AZmMyY])( |\(\?#.*\))*([*+?]|\{\d)|\[.*(-.+|\\d|:\])-|\{(\d*,)?1000`)
+// removePerlSyntax replaces the generated syntax that only Tessel accepts: empty flags or flags after the start,
+// a quantified anchor, a hyphen after a range or class, and a count of 1000.
+func removePerlSyntax(pattern string) string {
+	for _, rule := range [][2]string{
+		{`(.)\(\?i\)|\(\?\)`, "${1}(?:)"},
+		{`(?:[$^]|\\[AZmMyY])((?: |\(\?#[^)]*\))*(?:[*+?]|\{\d))`, "a$1"},
+		{`(\[.*(?:-.+|\\d|:\]))-`, "${1}z"},
+		{`(\{(?:\d*,)?)1000`, "${1}255"},
+	} {
+		for syntax := regexp.MustCompile(rule[0]); syntax.MatchString(pattern); {
+			pattern = syntax.ReplaceAllString(pattern, rule[1])
+		}
+	}
+	return pattern
+}
 
 // drawRegexp returns a pattern that is usually valid.
 func drawRegexp(s sampler, depth int) (pattern string) {
