@@ -81,3 +81,26 @@ func TestLostRegionChangeOfAbandonedStoreDeletesNoLaterWrite(t *testing.T) {
 		})
 	}
 }
+
+// A new meta leader lists each node as it was, until that node has had the time for a heartbeat.
+func TestZoneIsAbandonedRightAfterMetaElection(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{})
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
+		for _, name := range []string{"meta-3", "store-3", "meta-1", "meta-2"} {
+			f.Crash(name)
+		}
+		f.Restart("meta-1")
+		f.Restart("meta-2")
+		time.Sleep(6 * time.Second)
+		abandon := func(target string) error {
+			_, err := membership.AbandonNode(t.Context(), f.Transport, testcluster.ListMetaAddresses(3), target)
+			return err
+		}
+		require.NoError(t, abandon("meta-3:7000"))
+		require.NoError(t, abandon("store-3"))
+		require.ErrorContains(t, abandon("store-1"), "cannot be abandoned")
+		f.requireInsertWithin(t, 3*time.Second)
+	})
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,12 +15,14 @@ import (
 
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
+	"tessel/internal/timeutil"
 	"tessel/internal/transport"
 )
 
 const (
 	abandonCallTimeout = 5 * time.Second
 	maxAbandonCalls    = 64
+	statusPollInterval = 100 * time.Millisecond
 )
 
 // AbandonNode makes the restarted replicas that wait for an unreachable node resume without it, and returns
@@ -37,7 +40,7 @@ func AbandonNode(ctx context.Context, client *transport.Client, metaAddresses []
 	}
 	meta := metaclient.New(client, metaAddresses)
 	defer meta.Close()
-	status, err := meta.GetClusterStatus(ctx)
+	status, err := waitForKnownLiveness(ctx, meta)
 	if err != nil {
 		return 0, fmt.Errorf("list the nodes through the meta nodes %v: %w", metaAddresses, err)
 	}
@@ -66,6 +69,19 @@ func AbandonNode(ctx context.Context, client *transport.Client, metaAddresses []
 		replicaCount, err = replicaCount+count, errors.Join(err, sendErr)
 	}
 	return replicaCount, err
+}
+
+// waitForKnownLiveness returns the status once each live node has sent the meta leader a heartbeat. A new leader
+// lists the others as live, without a usage, until its liveness timeout has passed.
+func waitForKnownLiveness(ctx context.Context, meta *metaclient.Client) (*protocol.GetClusterStatusResponse, error) {
+	isPresumedLive := func(listed *protocol.NodeStatus) bool { return listed.Node.IsLive && listed.Usage.SizeVT() == 0 }
+	for {
+		if status, err := meta.GetClusterStatus(ctx); err != nil || !slices.ContainsFunc(status.Nodes, isPresumedLive) {
+			return status, err
+		} else if !timeutil.Sleep(ctx, statusPollInterval) {
+			return nil, ctx.Err()
+		}
+	}
 }
 
 func discoverCluster(ctx context.Context, client *transport.Client, metaAddresses []string) error {
