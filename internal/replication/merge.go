@@ -23,7 +23,8 @@ import (
 //
 // The commit is proposed after every node has durably applied the begin and the freeze, so each left
 // replica finds its right neighbor complete and unchanging. The left region cannot change between the
-// begin and the forget, so the right region's leader always has the proof of an abort on its own node.
+// begin and the forget, so the right region's leader always has the proof of an abort on its own node,
+// unless the left replica there is quarantined. It then transfers its leadership.
 
 const (
 	// mergeTimeout bounds the preparation of a merge, and freezeTimeout the time for which a region is frozen.
@@ -157,6 +158,8 @@ func (h *Host) handleCheckMerge(ctx context.Context, request *protocol.MergeChec
 	left, right := h.GetReplica(leftID), h.GetReplica(rightID)
 	if left == nil || right == nil {
 		return nil, fmt.Errorf("node %d lacks a replica of region %d or %d", h.config.NodeID, leftID, rightID)
+	} else if left.IsQuarantined() {
+		return nil, fmt.Errorf("region %d on node %d: %w", leftID, h.config.NodeID, errQuarantined)
 	}
 	err := right.waitUntil(ctx, func() (bool, error) {
 		if right.state.Region.Epoch > request.Merge.RightEpoch {
@@ -240,6 +243,16 @@ func (h *Host) resolveMerge(left *protocol.RegionState) {
 		propose(right.regionID, commandUnfreeze, merge.RightEpoch)
 	default:
 		propose(left.Region.ID(), commandForgetMerge, left.Region.Epoch)
+	}
+}
+
+// tickFrozenLeaderLocked transfers the leadership away from a node that would never learn of an abort.
+func (r *Replica) tickFrozenLeaderLocked() {
+	if left := r.host.index.findPredecessor(r); left == nil || !left.IsQuarantined() {
+		return
+	}
+	if successor := r.chooseSuccessorLocked(); successor != nil {
+		r.transferLeaderLocked(successor)
 	}
 }
 

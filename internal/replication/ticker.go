@@ -230,6 +230,9 @@ func (r *Replica) warnIfStuckLocked(round *tickRound) {
 
 func (r *Replica) tickLeaderLocked(round *tickRound) {
 	r.tickTransferLocked()
+	if r.isFrozen && r.timers.transferee == nil {
+		r.tickFrozenLeaderLocked()
+	}
 	r.tickFloorLocked(round.now)
 	t, lastIndex := &r.timers, r.log.lastIndex
 	isDue := t.isHeartbeatRequested || r.hasWithheldNoticeLocked() || round.now-max(t.lastAppend, t.lastHeartbeat) >= heartbeatTicks
