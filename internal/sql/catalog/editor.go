@@ -18,14 +18,16 @@ const (
 
 // Editor changes the catalog inside a transaction, which must then call PrepareCommit and FinishCommit.
 type Editor struct {
+	// ctx is checked by each change, because each copies the snapshot and a statement may make thousands.
+	ctx         context.Context
 	catalog     *Catalog
 	transaction *txn.Transaction
 	snapshot    *Snapshot
 }
 
-// NewEditor returns an editor of snapshot, the catalog as transaction sees it.
-func (c *Catalog) NewEditor(transaction *txn.Transaction, snapshot *Snapshot) *Editor {
-	return &Editor{catalog: c, transaction: transaction, snapshot: snapshot}
+// NewEditor returns an editor of snapshot, the catalog as transaction sees it. Its changes fail once ctx has ended.
+func (c *Catalog) NewEditor(ctx context.Context, transaction *txn.Transaction, snapshot *Snapshot) *Editor {
+	return &Editor{ctx: ctx, catalog: c, transaction: transaction, snapshot: snapshot}
 }
 
 // Snapshot returns the catalog with the changes so far.
@@ -57,6 +59,9 @@ func (e *Editor) ReserveStorage(ctx context.Context) (keys.TableID, error) {
 
 // Put creates the relation, or replaces the one with its ID.
 func (e *Editor) Put(definition Relation) error {
+	if err := e.ctx.Err(); err != nil {
+		return err
+	}
 	encoded, err := encodeValue(definition)
 	if err != nil {
 		return err
@@ -75,6 +80,9 @@ func (e *Editor) Put(definition Relation) error {
 
 // Drop removes the relation. A table's rows stay readable at older timestamps until GC passes them.
 func (e *Editor) Drop(relation *Relation) error {
+	if err := e.ctx.Err(); err != nil {
+		return err
+	}
 	e.snapshot = e.snapshot.without(relation.ID)
 	if err := e.dropStorage(relation, nil); err != nil {
 		return err
@@ -111,7 +119,7 @@ func (c *Catalog) RunChange(ctx context.Context, edit func(context.Context, *Edi
 		if err != nil {
 			return err
 		}
-		editor = c.NewEditor(transaction, snapshot)
+		editor = c.NewEditor(ctx, transaction, snapshot)
 		if err := edit(ctx, editor); err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	if err != nil {
 		return nil, err
 	}
-	if err := checkNamesUnused(image, snapshot); err != nil {
+	if err := checkNamesUnused(ctx, image, snapshot); err != nil {
 		return nil, err
 	}
 	// The first new ID names the record.
@@ -73,9 +73,12 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	return r, nil
 }
 
-func checkNamesUnused(image *Image, snapshot *Snapshot) error {
+func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) error {
 	const hint = "A restore overwrites nothing. Use a new cluster, or drop or rename what exists."
 	for _, relation := range image.Relations {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		names := []string{relation.Name}
 		if relation.Table != nil {
 			names = append(names, relation.Table.PrimaryKeyName)
@@ -88,6 +91,9 @@ func checkNamesUnused(image *Image, snapshot *Snapshot) error {
 		}
 	}
 	for _, role := range image.Roles {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if !role.IsPredefined() && snapshot.LookupRole(role.Name) != nil {
 			return sqlerror.New(sqlerror.DuplicateObject, "role %q of the backup already exists", role.Name).WithHint(hint)
 		}
@@ -113,7 +119,7 @@ func (r *Restoration) Publish(ctx context.Context) error {
 		} else if record == nil {
 			return sqlerror.New(sqlerror.TransactionRollback, "the restore was abandoned because its gateway was cut off from the cluster")
 		}
-		if err := checkNamesUnused(r.image, editor.snapshot); err != nil {
+		if err := checkNamesUnused(ctx, r.image, editor.snapshot); err != nil {
 			return err
 		}
 		for _, relation := range r.image.Relations {

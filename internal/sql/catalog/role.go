@@ -105,6 +105,9 @@ func (s *Snapshot) loadRoles(ctx context.Context, reader *txn.Transaction) error
 
 // PutRole creates the role, or replaces the one with its ID. It removes obsolete memberships and grants.
 func (e *Editor) PutRole(role Role) error {
+	if err := e.ctx.Err(); err != nil {
+		return err
+	}
 	role.MemberOf = slices.DeleteFunc(slices.Clone(role.MemberOf), func(id RoleID) bool { return e.snapshot.roles[id] == nil })
 	e.pruneGrants(&role)
 	encoded, err := encodeValue(role)
@@ -138,6 +141,9 @@ func (e *Editor) pruneGrants(role *Role) {
 
 // DropRole removes the role with its grants and memberships.
 func (e *Editor) DropRole(id RoleID) error {
+	if err := e.ctx.Err(); err != nil {
+		return err
+	}
 	e.snapshot = e.snapshot.cloneUncommitted()
 	delete(e.snapshot.roles, id)
 	return e.transaction.Delete(newSystemKey(rolesTableID, keys.TableID(id)))

@@ -77,7 +77,7 @@ func (s *Session) lockAndBuild(ctx context.Context) error {
 	if err := definitions.CheckReads(ctx, &s.tableLock, replacedReads); err != nil || !needsBuild {
 		return err
 	}
-	editor := definitions.NewEditor(t.buffer.Transaction, t.snapshot)
+	editor := definitions.NewEditor(ctx, t.buffer.Transaction, t.snapshot)
 	if err := s.newCommitBuilder(ctx, t.snapshot).BuildBeforeCommit(ctx, t.buffer.Transaction, editor, &s.tableLock); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (x *execution) editCatalogUnchecked(command string, edit func(*catalog.Edit
 		return err
 	}
 	t := &x.session.transaction
-	editor := x.Cluster().Catalog.NewEditor(t.buffer.Transaction, t.snapshot)
+	editor := x.Cluster().Catalog.NewEditor(x.ctx, t.buffer.Transaction, t.snapshot)
 	err := edit(editor)
 	x.texts = append(x.texts, editor.Snapshot().DescribeChanges(t.snapshot)...)
 	t.snapshot, x.snapshot = editor.Snapshot(), editor.Snapshot()

@@ -129,7 +129,7 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	if err := x.checkWritable("setval()"); err != nil {
 		return err
 	}
-	editor := x.Cluster().Catalog.NewEditor(x.session.transaction.buffer.Transaction, x.snapshot)
+	editor := x.Cluster().Catalog.NewEditor(x.ctx, x.session.transaction.buffer.Transaction, x.snapshot)
 	restarted, err := editor.SetSequenceValue(x.ctx, *cmp.Or(x.findRestart(sequence), sequence), value, isCalled)
 	if err != nil {
 		return err

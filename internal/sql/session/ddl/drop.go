@@ -20,6 +20,9 @@ func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) er
 	}
 	var dropped []*catalog.Relation
 	for _, object := range statement.Objects {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		names := append([]string{"", ""}, parser.ListNames(object.GetList().GetItems())...)
 		names = names[len(names)-3:]
 		name := &pg.RangeVar{Catalogname: names[0], Schemaname: names[1], Relname: names[2]}
@@ -45,6 +48,9 @@ func (e *Executor) dropRelations(ctx context.Context, statement *pg.DropStmt) er
 	}
 	cascade := statement.Behavior == pg.DropBehavior_DROP_CASCADE
 	for _, relation := range dropped {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		if err := e.checkDependentViews(relation.Name, cascade); err != nil {
 			return err
 		}

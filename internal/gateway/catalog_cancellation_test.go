@@ -1,0 +1,32 @@
+package gateway_test
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/sql/catalog"
+)
+
+// Each change copies the catalog, and a restore or a DROP makes thousands without a call to another node.
+func TestCanceledEditorMakesNoFurtherChange(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE VIEW constants AS SELECT 1; CREATE ROLE reader")
+		definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		require.ErrorIs(t, definitions.RunChange(ctx, func(_ context.Context, editor *catalog.Editor) error {
+			initial := editor.Snapshot()
+			relation, role := initial.Lookup("constants"), initial.LookupRole("reader")
+			cancel()
+			for _, err := range []error{editor.Put(*relation), editor.Drop(relation), editor.PutRole(*role), editor.DropRole(role.ID)} {
+				assert.ErrorIs(t, err, context.Canceled)
+			}
+			assert.Same(t, initial, editor.Snapshot())
+			return ctx.Err()
+		}), context.Canceled)
+	})
+}
