@@ -26,6 +26,16 @@ func (l *leader) getClusterActivity(context.Context, *protocol.GetClusterActivit
 				response.Stores = append(response.Stores, activity)
 			}
 		}
+		// A store that is down cannot have caught up, so its lag outlasts the leaders that reported it.
+		reportedLags, lastKnown := protocol.MergeFollowerLags(response.Stores), &protocol.StoreActivity{}
+		for id, record := range l.state.nodes {
+			if last := l.liveness.findLast(id); last.lag != nil && !record.Node.IsLive && reportedLags[id] == nil && l.state.fingerprints[id] != 0 {
+				lastKnown.FollowerLags = append(lastKnown.FollowerLags, &protocol.FollowerLag{
+					NodeId: uint64(id), RegionCount: last.lag.RegionCount, LagSeconds: last.lag.LagSeconds + time.Since(last.lagTime).Seconds(),
+				})
+			}
+		}
+		response.Stores = append(response.Stores, lastKnown)
 	})
 	return response, nil
 }

@@ -37,6 +37,9 @@ type heartbeat struct {
 	usage *protocol.NodeUsage
 	// activity is the last sample of a store, which an earlier heartbeat may have carried.
 	activity *protocol.StoreActivity
+	// lag is what another store has last reported of this one, at lagTime, since this heartbeat.
+	lag     *protocol.FollowerLag
+	lagTime time.Time
 }
 
 // livenessTracker holds the last heartbeat of each node in this term.
@@ -56,6 +59,12 @@ func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, 
 		usage.BusyCoreCount = busySeconds / (now.Sub(previous.time) + cpuSmoothingTime).Seconds()
 	}
 	t.heartbeats[id] = heartbeat{time: now, usage: usage, activity: cmp.Or(activity, previous.activity)}
+	for _, lag := range activity.GetFollowerLags() {
+		if follower, isKnown := t.heartbeats[protocol.NodeID(lag.NodeId)]; isKnown {
+			follower.lag, follower.lagTime = lag, now
+			t.heartbeats[protocol.NodeID(lag.NodeId)] = follower
+		}
+	}
 }
 
 // findLast treats the start of the term as a heartbeat of every node.
