@@ -159,3 +159,25 @@ func TestRollbackToSavepointKeepsTheCurrentCatalog(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeTransactionReadsNoCommitThatContradictsItsWrites(t *testing.T) {
+	const insertMany = "INSERT INTO users SELECT -i, i::text, -i FROM generate_series(1, 500) i"
+	const move, readTeam = "other: UPDATE users SET team = 9 WHERE id = 3", "SELECT id FROM users WHERE team = 9"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE users (id int PRIMARY KEY, email text UNIQUE, team int); CREATE INDEX ON users (team)")
+		f.first.run("INSERT INTO users SELECT i, NULL, 8 FROM generate_series(10, 5000) i")
+		for _, steps := range [][]string{
+			{"DELETE FROM users WHERE id = 3", move, readTeam},
+			{"UPDATE users SET team = 2 WHERE id = 3", move, readTeam},
+			{"DELETE FROM users WHERE id = 3", "TABLE users", move, "SELECT count(*) FROM users WHERE team IN (8, 9)"},
+			{"INSERT INTO users VALUES (1, 'eve')", "other: INSERT INTO users VALUES (2, 'eve')", "SELECT * FROM users WHERE id = 2"},
+			{"INSERT INTO users VALUES (1, 'eve')", "other: INSERT INTO users VALUES (2, 'eve')", "INSERT INTO users VALUES (4), (2) ON CONFLICT DO NOTHING"},
+			{"INSERT INTO users VALUES (1, 'eve')", "other: INSERT INTO users VALUES (6000, 'eve')", "SELECT max(email) FROM users WHERE id >= 10"},
+		} {
+			f.first.run("DELETE FROM users WHERE id < 10; INSERT INTO users VALUES (3, 'bob', 1)")
+			f.first.run("BEGIN; SELECT 1; " + insertMany)
+			assert.Equal(t, "error 40001", f.commitAfterSteps(append(steps, "ROLLBACK")), steps)
+			f.first.run("ROLLBACK")
+		}
+	})
+}

@@ -104,6 +104,9 @@ func (v *View) VisitLockHolders(visit func(holder Transaction)) {
 	}
 }
 
+// maxExaminedRowCount bounds the work of HasCommitAfter, which reports true for a span with more rows.
+const maxExaminedRowCount = 4096
+
 // HasCommitAfter reports whether a transaction that committed in (afterTS, ReadTS] has written in the view's span.
 // It resets iterator. commitTimestamps is as in BuildPatches.
 func (v *View) HasCommitAfter(iterator *Iterator, afterTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp) (bool, error) {
@@ -113,8 +116,10 @@ func (v *View) HasCommitAfter(iterator *Iterator, afterTS protocol.Timestamp, co
 		}
 	}
 	iterator.Reset(v, v.Span, nil, false)
-	for hasRow := true; hasRow && iterator.MaxCommitTS() <= afterTS; {
-		hasRow = iterator.Next()
+	for rowCount := 0; iterator.MaxCommitTS() <= afterTS && iterator.Next(); rowCount++ {
+		if rowCount == maxExaminedRowCount {
+			return true, nil
+		}
 	}
 	return iterator.MaxCommitTS() > afterTS, iterator.Err()
 }

@@ -1328,8 +1328,8 @@ type RowsRequest struct {
 	ReadTs      uint64                 `protobuf:"varint,1,opt,name=read_ts,json=readTs,proto3" json:"read_ts,omitempty"`
 	ReplicaRead ReplicaRead            `protobuf:"varint,2,opt,name=replica_read,json=replicaRead,proto3,enum=tessel.ReplicaRead" json:"replica_read,omitempty"`
 	Spans       []*Span                `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
-	// If not 0, each span must hold one key. The response then has, without values, the keys that a
-	// transaction has written or deleted after this timestamp, up to read_ts.
+	// If not 0, the response has, without values, the start keys of the spans in which a transaction has written or
+	// deleted a key after this timestamp, up to read_ts, and of those with too many rows to examine.
 	ChangedAfterTs uint64 `protobuf:"varint,4,opt,name=changed_after_ts,json=changedAfterTs,proto3" json:"changed_after_ts,omitempty"`
 	// If set, the spans may hold many keys, and the values of the response are the encoded mvcc.CommitChanges after changed_after_ts.
 	ListsChanges  bool `protobuf:"varint,5,opt,name=lists_changes,json=listsChanges,proto3" json:"lists_changes,omitempty"`

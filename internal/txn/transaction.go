@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -31,8 +32,10 @@ type Transaction struct {
 	statementTS protocol.Timestamp
 	// writeCheck is nil unless the snapshot may be newer than the writes.
 	writeCheck *writeCheck
-	// usedTables is from SetUsedTables.
-	usedTables []Table
+	// checkedTimestamps is that of writeCheck. It is nil before AdvanceSnapshot.
+	checkedTimestamps *sync.Map
+	// usedStorageIDs is from SetUsedTables, and sorted.
+	usedStorageIDs []keys.TableID
 	// hasLostReads is set by ForbidNewRows.
 	hasLostReads bool
 	// hasRead is set once the transaction's effects or its client may depend on its snapshot.
@@ -81,9 +84,12 @@ func (t *Transaction) AdvanceSnapshot(readTS protocol.Timestamp) {
 	if readTS <= t.GetStatementTS() {
 		return
 	}
-	t.statementTS, t.laterSnapshots, t.writeCheck, t.usedTables = readTS, append(t.laterSnapshots, readTS), nil, nil
+	t.statementTS, t.laterSnapshots, t.writeCheck, t.usedStorageIDs = readTS, append(t.laterSnapshots, readTS), nil, nil
+	if t.checkedTimestamps == nil {
+		t.checkedTimestamps = &sync.Map{}
+	}
 	if t.HasWrites() {
-		t.writeCheck = &writeCheck{view: t, writer: &t.attempt}
+		t.writeCheck = &writeCheck{view: t, writer: &t.attempt, checkedTimestamps: t.checkedTimestamps}
 	}
 }
 
@@ -197,7 +203,7 @@ func (t *Transaction) GetPatches(ctx context.Context, spans ...keys.Span) ([]mvc
 		t.reads.addSpan(span, t.GetStatementTS())
 		mutations = append(mutations, t.buffer.listMutations(span)...)
 	}
-	if err := t.writeCheck.checkMutations(ctx, mutations); err != nil {
+	if err := t.writeCheck.checkSpans(ctx, spans); err != nil {
 		return nil, err
 	}
 	if err := t.convertIncrements(ctx, mutations); err != nil {
@@ -278,7 +284,7 @@ func (t *Transaction) Freeze() *Transaction {
 	t.MarkRead()
 	view := &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS(), reads: t.reads}, buffer: t.buffer.clone()}
 	if t.HasWrites() && view.startTS > t.startTS {
-		view.writeCheck, view.usedTables = &writeCheck{view: view, writer: new(t.attempt)}, t.usedTables
+		view.writeCheck, view.usedStorageIDs = &writeCheck{view: view, writer: new(t.attempt), checkedTimestamps: t.checkedTimestamps}, t.usedStorageIDs
 	}
 	return view
 }

@@ -49,15 +49,6 @@ func (b *writeBuffer) get(key keys.Key) (mvcc.Mutation, bool) {
 	return b.mutations.Get(mvcc.Mutation{Key: key})
 }
 
-func (b *writeBuffer) selectMutations(rowKeys []keys.Key) (mutations []mvcc.Mutation) {
-	for _, key := range rowKeys {
-		if mutation, isBuffered := b.get(key); isBuffered {
-			mutations = append(mutations, mutation)
-		}
-	}
-	return mutations
-}
-
 func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
 	if b.mutations == nil {
 		return nil

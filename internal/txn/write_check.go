@@ -2,11 +2,15 @@ package txn
 
 import (
 	"context"
+	"iter"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"tessel/internal/keys"
 	"tessel/internal/mvcc"
+	"tessel/internal/protocol"
 )
 
 // Buffered writes take no locks, so a snapshot that AdvanceSnapshot has moved may have a commit on one of their keys. The
@@ -15,108 +19,124 @@ import (
 // checkChunkKeyCount bounds the keys of one request.
 const checkChunkKeyCount = 16 << 10
 
-// A statement checks all writes of its tables at once, and saves further requests, if they are
-// at most fullCheckKeyCount plus fullCheckFactor for each write that its reads have met.
-const fullCheckKeyCount, fullCheckFactor = 128, 4
-
-// Table relates the keys of a table's rows to those of its index entries.
-type Table interface {
-	ListStorageIDs() []keys.TableID
-	// FindRowKey returns the key of the row that has the entry or is the row with key and value, or nil for a key of another table.
-	FindRowKey(key keys.Key, value []byte) (keys.Key, error)
-	// ListUniqueEntryKeys returns the keys of a row's entries that no other row may have.
-	ListUniqueEntryKeys(rowKey keys.Key, value []byte) ([]keys.Key, error)
-}
+// requestKeyCount is the cost of a request, as a number of checked keys.
+const requestKeyCount = 128
 
 // writeCheck finds the conflicts between the writes of a transaction or frozen view and its snapshot. A nil one finds none.
 type writeCheck struct {
 	view   *Transaction
 	writer *attempt
-	// isComplete is set once all writes have passed.
-	isComplete atomic.Bool
-	// metCount is the number of writes that reads have met.
-	metCount atomic.Int64
+	// spentKeyCount is the cost of the calls of mayHaveNewCommit, as a number of checked keys.
+	spentKeyCount atomic.Int64
+	// checkedTimestamps has, by storage ID, a snapshot in which all writes have passed. The checks of a transaction share it.
+	checkedTimestamps *sync.Map
 }
 
 // checkKeys precedes a read of rowKeys.
 func (c *writeCheck) checkKeys(ctx context.Context, rowKeys []keys.Key) error {
-	if c == nil {
+	if !c.isPending() {
 		return nil
 	}
-	return c.checkMutations(ctx, c.view.buffer.selectMutations(rowKeys))
+	spans := make([]keys.Span, len(rowKeys))
+	for i, key := range rowKeys {
+		spans[i] = keys.PointSpan(key)
+	}
+	return c.checkSpans(ctx, spans)
 }
 
-// checkMutations precedes a read that meets mutations.
-func (c *writeCheck) checkMutations(ctx context.Context, mutations []mvcc.Mutation) (err error) {
-	if c == nil || c.isComplete.Load() {
+func (c *writeCheck) getCheckedTS(storageID keys.TableID) protocol.Timestamp {
+	if checkedTS, isChecked := c.checkedTimestamps.Load(storageID); isChecked {
+		return checkedTS.(protocol.Timestamp)
+	}
+	return c.writer.startTS
+}
+
+func (c *writeCheck) isUnchecked(storageID keys.TableID) bool {
+	return c.getCheckedTS(storageID) < c.view.GetStatementTS()
+}
+
+func (c *writeCheck) isPending() bool {
+	return c != nil && (len(c.view.usedStorageIDs) == 0 || slices.ContainsFunc(c.view.usedStorageIDs, c.isUnchecked))
+}
+
+// checkSpans precedes a read of spans. It checks all writes of the statement's tables, unless it is cheaper
+// to show that spans have no commit since their last check. The read then sees what it would have seen at that time.
+func (c *writeCheck) checkSpans(ctx context.Context, spans []keys.Span) error {
+	if !c.isPending() {
 		return nil
 	}
-	all, isComplete := c.view.listUsedWrites(fullCheckKeyCount + fullCheckFactor*int(c.metCount.Add(int64(len(mutations)))))
-	if isComplete {
-		mutations = all
-	} else if mutations, err = c.view.addRelatedWrites(mutations); err != nil {
-		return err
+	maxCount := int(c.spentKeyCount.Add(int64(requestKeyCount + len(spans))))
+	storageIDs := slices.DeleteFunc(slices.Clone(c.view.usedStorageIDs), func(storageID keys.TableID) bool { return !c.isUnchecked(storageID) })
+	mutations := c.view.listWrites(storageIDs, maxCount+1)
+	if len(mutations) > maxCount {
+		if mayHaveCommit, err := c.mayHaveNewCommit(ctx, spans); err != nil || !mayHaveCommit {
+			return err
+		}
+		mutations = c.view.listWrites(storageIDs, math.MaxInt)
+	}
+	for i := 0; i < len(spans) && len(c.view.usedStorageIDs) == 0; i++ {
+		mutations = append(mutations, c.view.buffer.listMutations(spans[i])...)
 	}
 	// An increment applies to the row of any snapshot.
-	err = c.view.findConflict(ctx, *c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement })
-	if isComplete && err == nil {
-		c.isComplete.Store(true)
+	if err := c.view.findConflict(ctx, *c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement }); err != nil {
+		return err
 	}
-	return err
+	for _, storageID := range storageIDs {
+		c.checkedTimestamps.Store(storageID, c.view.GetStatementTS())
+	}
+	return nil
 }
 
-// SetUsedTables names the tables that the current statement uses. The writes of others cannot affect its result.
-func (t *Transaction) SetUsedTables(tables []Table) {
-	if t.writeCheck != nil && !slices.Equal(tables, t.usedTables) {
-		t.writeCheck.isComplete.Store(false)
-	}
-	t.usedTables = tables
-}
-
-// listUsedWrites returns the mutations of the tables of SetUsedTables, unless it has named none, or they exceed maxCount.
-func (t *Transaction) listUsedWrites(maxCount int) (mutations []mvcc.Mutation, isComplete bool) {
-	for i := 0; i < len(t.usedTables) && t.HasWrites(); i++ {
-		for _, storageID := range t.usedTables[i].ListStorageIDs() {
-			span := keys.TableSpan(storageID)
-			t.buffer.mutations.Ascend(mvcc.Mutation{Key: span.Start}, func(mutation mvcc.Mutation) bool {
-				if !span.ContainsKey(mutation.Key) {
-					return false
-				}
-				mutations = append(mutations, mutation)
-				return len(mutations) <= maxCount
-			})
+// mayHaveNewCommit returns false only if spans are unchanged since the first snapshot, or since the last check of their tables.
+func (c *writeCheck) mayHaveNewCommit(ctx context.Context, spans []keys.Span) (bool, error) {
+	afterTS, routes := c.view.GetStatementTS(), c.view.client.router.Snapshot()
+	for _, span := range spans {
+		// A query with a limit may need only the first region.
+		for piece := range routes.Cut(span) {
+			if !piece.Equal(span) {
+				return true, nil
+			}
 		}
+		afterTS = min(afterTS, c.getCheckedTS(keys.DecodeTableID(span.Start)))
 	}
-	return mutations, len(t.usedTables) > 0 && len(mutations) <= maxCount
+	changed, err := c.view.requestRows(ctx, spans, afterTS)
+	return len(changed) > 0, err
 }
 
-// addRelatedWrites returns mutations and the writes whose conflict would make one of them show a row or a unique value
-// twice: those of the row of each written entry, and of the unique entries of each written row.
-func (t *Transaction) addRelatedWrites(mutations []mvcc.Mutation) ([]mvcc.Mutation, error) {
-	related := slices.Clip(mutations)
-	for _, mutation := range mutations {
-		for i := 0; i < len(t.usedTables) && mutation.Kind == mvcc.KindPut; i++ {
-			rowKey, err := t.usedTables[i].FindRowKey(mutation.Key, mutation.Value)
-			if err != nil {
-				return nil, err
-			}
-			row, isBuffered := t.buffer.get(rowKey)
-			if !isBuffered || row.Kind != mvcc.KindPut {
-				continue
-			}
-			entryKeys, err := t.usedTables[i].ListUniqueEntryKeys(row.Key, row.Value)
-			if err != nil {
-				return nil, err
-			}
-			related = append(append(related, row), t.buffer.selectMutations(entryKeys)...)
-		}
-	}
-	return related, nil
+// SetUsedTables names the tables and indexes that the current statement uses. The writes of others cannot affect its result.
+func (t *Transaction) SetUsedTables(storageIDs []keys.TableID) (hasChanged bool) {
+	slices.Sort(storageIDs)
+	storageIDs = slices.Compact(storageIDs)
+	hasChanged = !slices.Equal(storageIDs, t.usedStorageIDs)
+	t.usedStorageIDs = storageIDs
+	return hasChanged
 }
 
-// CheckKey is the check of Get, for a caller that has the value of key from Peek.
-func (t *Transaction) CheckKey(ctx context.Context, key keys.Key) error {
-	return t.writeCheck.checkKeys(ctx, []keys.Key{key})
+// listWrites returns up to maxCount mutations of the tables and indexes with storageIDs.
+func (t *Transaction) listWrites(storageIDs []keys.TableID, maxCount int) (mutations []mvcc.Mutation) {
+	for i := 0; i < len(storageIDs) && t.HasWrites(); i++ {
+		span := keys.TableSpan(storageIDs[i])
+		t.buffer.mutations.Ascend(mvcc.Mutation{Key: span.Start}, func(mutation mvcc.Mutation) bool {
+			if len(mutations) == maxCount || !span.ContainsKey(mutation.Key) {
+				return false
+			}
+			mutations = append(mutations, mutation)
+			return true
+		})
+	}
+	return mutations
+}
+
+// CheckKeys is the check of BatchGet, for a caller that has the values of rowKeys from Peek.
+func (t *Transaction) CheckKeys(ctx context.Context, rowKeys iter.Seq[string]) error {
+	if !t.writeCheck.isPending() {
+		return nil
+	}
+	var listed []keys.Key
+	for key := range rowKeys {
+		listed = append(listed, keys.Key(key))
+	}
+	return t.writeCheck.checkKeys(ctx, listed)
 }
 
 // CheckWrites fails with a *ConflictError if the current snapshot has a commit, after the first one, on a row that the

@@ -7,7 +7,6 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
-	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/txn"
 )
@@ -89,13 +88,13 @@ func (x *execution) getStaleTimestamp() (protocol.Timestamp, error) {
 
 // setUsedTables selects the writes that the reads of planned check against its snapshot.
 func (t *transaction) setUsedTables(planned *cachedPlan) {
-	var tables []txn.Table
+	var storageIDs []keys.TableID
 	for _, dependency := range planned.Dependencies {
-		if dependency.Table != nil && dependency.IsStored {
-			tables = append(tables, dml.TableKeys{Relation: planned.snapshot.Lookup(dependency.Name)})
+		if dependency.Table != nil {
+			storageIDs = append(storageIDs, dependency.Table.ListStorageIDs()...)
 		}
 	}
-	t.buffer.Transaction.SetUsedTables(tables)
+	t.buffer.SetUsedTables(storageIDs)
 }
 
 // pinnedSnapshot is what a query reads whose Execute message did not directly follow its Bind.

@@ -7,6 +7,7 @@ package dml
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"tessel/internal/keys"
@@ -28,6 +29,8 @@ type Buffer struct {
 	resources *Resources
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
 	prefetched map[string][]byte
+	// hasUncheckedKeys is set if prefetched has keys that have not passed txn.Transaction.CheckKeys.
+	hasUncheckedKeys bool
 }
 
 // Close discards the transaction, if there is one, and returns its memory.
@@ -66,13 +69,20 @@ func (b *Buffer) setPrefetched(key keys.Key, value []byte) {
 	if b.prefetched == nil {
 		b.prefetched = map[string][]byte{}
 	}
-	b.prefetched[string(key)] = value
+	b.prefetched[string(key)], b.hasUncheckedKeys = value, true
 }
 
 // AdvanceSnapshot makes later statements read at readTS.
 func (b *Buffer) AdvanceSnapshot(readTS protocol.Timestamp) {
 	b.prefetched = nil
 	b.Transaction.AdvanceSnapshot(readTS)
+}
+
+// SetUsedTables is that of the transaction. The keys that were read ahead for other tables then need a check of their own.
+func (b *Buffer) SetUsedTables(storageIDs []keys.TableID) {
+	if hasChanged := b.Transaction.SetUsedTables(storageIDs); hasChanged {
+		b.hasUncheckedKeys = true
+	}
 }
 
 // RollbackTo undoes the writes since savepoint.
@@ -85,8 +95,11 @@ func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
 func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
 	b.Transaction.MarkRead()
 	if value, isPrefetched := b.prefetched[string(key)]; isPrefetched {
-		if err := b.Transaction.CheckKey(ctx, key); err != nil {
-			return nil, err
+		if b.hasUncheckedKeys {
+			if err := b.Transaction.CheckKeys(ctx, maps.Keys(b.prefetched)); err != nil {
+				return nil, err
+			}
+			b.hasUncheckedKeys = false
 		}
 		return value, nil
 	}

@@ -24,7 +24,15 @@ func (w *Writer) needsCheck(id keys.TableID) bool {
 // AppendUniqueKeys appends the keys of a table row that no other row may have.
 func (w *Writer) AppendUniqueKeys(uniqueKeys []keys.Key, row []types.Datum) []keys.Key {
 	uniqueKeys = append(uniqueKeys, w.Table.Codec().AppendKey(make([]byte, 0, typicalKeyBytes), row))
-	return TableKeys{w.Table}.appendUniqueEntryKeys(uniqueKeys, row)
+	for _, index := range w.Table.IndexCodecs() {
+		if !index.Index.IsUnique {
+			continue
+		}
+		if entry := index.EncodeEntry(row); entry.IsUnique {
+			uniqueKeys = append(uniqueKeys, entry.Key)
+		}
+	}
+	return uniqueKeys
 }
 
 func (w *Writer) prefetchCheckedKeys(ctx context.Context, uniqueKeys []keys.Key) error {
