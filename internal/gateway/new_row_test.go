@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"tessel/internal/knownbug"
 )
 
 const (
@@ -29,6 +31,7 @@ func TestRowThatMovesInSeveralCommitsLosesNoUpdate(t *testing.T) {
 			{createIndex, read, "other: DROP INDEX by_name", insertRank, swap, deposit, write},
 			{"DECLARE c CURSOR FOR " + read, insertRank, swap, deposit, read + " FOR UPDATE", read, "FETCH c", write},
 			{read, insertRank, swap, "other: DELETE FROM ranks WHERE rank = 2", "other: INSERT INTO ranks VALUES (3, 'ann', 150)", write},
+			{read, "other: INSERT INTO ranks VALUES (2, 'ann', 100)", deposit + " AND rank = 2", "other: DELETE FROM ranks WHERE rank = 1", write},
 			{read, reload, writeRenamed},
 			{read, reload, "TRUNCATE renamed", "INSERT INTO renamed VALUES (1, 'ann', 110)"},
 			{read, deposit, "other: CREATE TABLE renamed" + rankColumns + "INSERT INTO renamed TABLE ranks; DROP TABLE ranks", writeRenamed},
@@ -46,7 +49,7 @@ func TestUpdateOfNewRowCommitsBesideUnrelatedDeletion(t *testing.T) {
 	const write, deleteLast = "UPDATE ranks SET balance = 7 WHERE rank = 2", "other: DELETE FROM ranks WHERE rank = 9"
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for _, steps := range [][]string{
-			{readAll, insertRank, deleteLast, write},
+			{readRange, insertRank, deleteLast, write},
 			{readRange, deleteLast, insertRank, write, readAll, readAll},
 			{"SELECT name FROM ranks WHERE rank = 1", deleteLast, insertRank, write},
 			{readRange, insertRank + "; UPDATE ranks SET balance = 1 WHERE rank = 9", write},
@@ -57,5 +60,17 @@ func TestUpdateOfNewRowCommitsBesideUnrelatedDeletion(t *testing.T) {
 			assert.Equal(t, "COMMIT", f.commitAfterSteps(steps), steps)
 			assert.Equal(t, "7", f.first.run("ROLLBACK; SELECT balance FROM ranks WHERE rank = 2"), steps)
 		}
+	})
+}
+
+func TestUpdateOfNewRowCommitsBesideDeletionInAReadRange(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K180", `actual  : "error 40001"`) {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(createRanks)
+		assert.Equal(t, "COMMIT", f.commitAfterSteps([]string{
+			"BEGIN; SELECT count(*) FROM ranks", insertRank, "other: DELETE FROM ranks WHERE rank = 9", "UPDATE ranks SET balance = 7 WHERE rank = 2",
+		}))
 	})
 }

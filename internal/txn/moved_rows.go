@@ -13,7 +13,7 @@ import (
 // A key that the first snapshot lacks may hold a row that the transaction has read under another key. Versions do not record
 // where a row came from, so a write of such a key conflicts unless one of two facts excludes that:
 //
-//   - Every row that the transaction had read in the table was unchanged when the key got its last version.
+//   - Every row that the transaction had read in the table before the key's last version is unchanged at the write.
 //   - No row can have reached the key: the table has no deletion, and no commit on the key has updated another row.
 
 // findMovedRow returns a key of rows that may hold a row which reads has under another key, or nil. rows is in key order.
@@ -46,7 +46,7 @@ func (t *Transaction) mayHaveMovedRows(ctx context.Context, reads *readSet, rows
 	}
 	lastCommitTS := slices.Max(slices.Collect(maps.Keys(rowChanges)))
 	readSpans, _ = reads.listSpans(tableID, lastCommitTS)
-	inputs := checkedCommit{tableID: tableID, firstReadTS: firstTS, readSpanCount: len(readSpans)}
+	inputs := checkedCommit{tableID: tableID, firstReadTS: firstTS, writeTS: writeTS, readSpanCount: len(readSpans)}
 	maps.DeleteFunc(rowChanges, func(commitTS protocol.Timestamp, _ mvcc.ChangeKind) bool {
 		inputs.commitTS = commitTS
 		_, isSafe := reads.safeCommits.Load(inputs)
@@ -55,7 +55,7 @@ func (t *Transaction) mayHaveMovedRows(ctx context.Context, reads *readSet, rows
 	if len(rowChanges) == 0 {
 		return false, nil
 	}
-	readChanges, err := t.listChanges(ctx, readSpans, firstTS, lastCommitTS)
+	readChanges, err := t.listChanges(ctx, readSpans, firstTS, writeTS)
 	if err != nil {
 		return false, err
 	}
@@ -78,9 +78,9 @@ func (t *Transaction) mayHaveMovedRows(ctx context.Context, reads *readSet, rows
 
 // checkedCommit identifies a commit on written keys of a table, and the reads that it was compared with. A cursor can add to those later.
 type checkedCommit struct {
-	tableID               keys.TableID
-	commitTS, firstReadTS protocol.Timestamp
-	readSpanCount         int
+	tableID                        keys.TableID
+	commitTS, firstReadTS, writeTS protocol.Timestamp
+	readSpanCount                  int
 }
 
 // listChanges returns the effects on spans of the commits in (afterTS, readTS].
