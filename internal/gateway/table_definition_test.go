@@ -73,3 +73,17 @@ func TestAttributeNumbersOmitHiddenKey(t *testing.T) {
 		require.EqualValues(t, 2, described.Fields[0].TableAttributeNumber)
 	})
 }
+
+func TestDropOfAMissingObjectRemovesNoLaterAddition(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		for actions, expectedCode := range map[string]sqlerror.Code{
+			"DROP CONSTRAINT pair, ADD CONSTRAINT pair UNIQUE (id, balance)":              sqlerror.UndefinedObject,
+			"ADD fee int, DROP CONSTRAINT pair, ADD CONSTRAINT pair UNIQUE (id, balance)": sqlerror.UndefinedObject,
+			"DROP note, ADD note text":                                                    sqlerror.UndefinedColumn,
+			"ALTER fee DROP DEFAULT, ADD fee int DEFAULT 5":                               sqlerror.UndefinedColumn,
+			"ALTER fee DROP NOT NULL, ADD fee int NOT NULL DEFAULT 5":                     sqlerror.UndefinedColumn,
+		} {
+			f.first.requireError("ALTER TABLE accounts "+actions, expectedCode)
+		}
+	})
+}

@@ -42,9 +42,9 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 	}
 	earlier := e.Editor.Snapshot()
 	commands := slices.Clone(statement.Cmds)
-	if relation := earlier.Lookup(statement.Relation.Relname); relation != nil && relation.Table != nil {
+	if relation := earlier.Lookup(statement.Relation.Relname); relation != nil && relation.Table != nil && !dropsMissingObject(relation.Table, commands) {
 		slices.SortStableFunc(commands, func(a, b *pg.Node) int {
-			return getPass(relation.Table, a.GetAlterTableCmd()) - getPass(relation.Table, b.GetAlterTableCmd())
+			return getPass(a.GetAlterTableCmd()) - getPass(b.GetAlterTableCmd())
 		})
 	}
 	for _, node := range commands {
@@ -70,9 +70,7 @@ const (
 	lastPass
 )
 
-// getPass returns the pass of command. A drop of what table lacks can only refer to an addition of the same statement, so it is last.
-func getPass(table *schema.Table, command *pg.AlterTableCmd) int {
-	_, hasTarget := table.FindColumn(command.Name)
+func getPass(command *pg.AlterTableCmd) int {
 	switch action := command.Subtype; {
 	case action == pg.AlterTableType_AT_AddColumn:
 		return addColumnPass
@@ -80,13 +78,22 @@ func getPass(table *schema.Table, command *pg.AlterTableCmd) int {
 		return addKeyPass
 	case action == pg.AlterTableType_AT_SetNotNull || command.Def != nil:
 		return lastPass
-	case action == pg.AlterTableType_AT_DropConstraint:
-		hasTarget = hasConstraint(table, command.Name)
-	}
-	if hasTarget || command.MissingOk {
+	default:
 		return dropPass
 	}
-	return lastPass
+}
+
+// dropsMissingObject reports whether one of commands drops, without IF EXISTS, what table lacks. PostgreSQL refuses
+// such a statement. It runs in the written order, so that the drop can refer to an earlier addition and to no later one.
+func dropsMissingObject(table *schema.Table, commands []*pg.Node) bool {
+	return slices.ContainsFunc(commands, func(node *pg.Node) bool {
+		command := node.GetAlterTableCmd()
+		_, hasTarget := table.FindColumn(command.Name)
+		if command.Subtype == pg.AlterTableType_AT_DropConstraint {
+			hasTarget = hasConstraint(table, command.Name)
+		}
+		return getPass(command) == dropPass && !hasTarget && !command.MissingOk
+	})
 }
 
 func isIrreversible(command *pg.Node) bool {
