@@ -23,7 +23,7 @@ func (v *View) VisitChangedKeys(
 		}
 	})
 	slices.SortFunc(lockedKeys, bytes.Compare)
-	versions, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
+	versions, err := v.newIteratorAfter(afterTS)
 	if err != nil {
 		return err
 	}

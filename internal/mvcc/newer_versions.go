@@ -9,7 +9,7 @@ import (
 
 // HasVersionAfter reports whether a key of the view has a version above afterTS. A deletion is a version, and a lock is not.
 func (v *View) HasVersionAfter(ctx context.Context, afterTS protocol.Timestamp) (isFound bool, err error) {
-	iterator, err := v.snapshot.newIterator(versionKeyspace.newIterOptions(v.Span))
+	iterator, err := v.newIteratorAfter(afterTS)
 	if err != nil {
 		return false, err
 	}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -38,6 +39,7 @@ type testStore struct {
 func newTestStore(t require.TestingT, observer mvcc.Observer) *testStore {
 	db, err := storage.Open(storage.Config{
 		FS: vfs.NewMem(), Directory: "store", Comparer: mvcc.NewComparer(), Logger: slog.New(slog.DiscardHandler),
+		Collectors: []func() pebble.BlockPropertyCollector{mvcc.NewCommitTSCollector},
 	})
 	require.NoError(t, err)
 	s := &testStore{t: t, codec: mvcctest.NewCounterCodec(), db: db, observer: observer, index: 10}

@@ -46,7 +46,9 @@ func runNodeWithDisk(ctx context.Context, config Config, role protocol.NodeRole,
 func (n *node) getPath(name string) string { return n.config.FS.PathJoin(n.config.DataDir, name) }
 
 // openEngine opens the engine, and the identity in it. comparer may be nil.
-func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebble.Comparer) (*storage.Engine, *membership.Member, error) {
+func (n *node) openEngine(
+	ctx context.Context, cacheBytes int64, comparer *pebble.Comparer, collectors ...func() pebble.BlockPropertyCollector,
+) (*storage.Engine, *membership.Member, error) {
 	for _, role := range []protocol.NodeRole{protocol.NodeRole_NODE_ROLE_META, protocol.NodeRole_NODE_ROLE_STORE} {
 		if _, err := n.config.FS.Stat(n.getPath(role.Label())); err == nil && role != n.description.Role {
 			return nil, nil, fmt.Errorf("the data directory %s belongs to a %s node", n.config.DataDir, role.Label())
@@ -55,7 +57,7 @@ func (n *node) openEngine(ctx context.Context, cacheBytes int64, comparer *pebbl
 	n.limitHeap(ctx, cacheBytes)
 	engine, err := storage.Open(storage.Config{
 		FS: n.config.FS, Directory: n.getPath(n.description.Role.Label()), CacheSize: cacheBytes, Comparer: comparer, Logger: n.config.Logger,
-		Hooks: n.config.Hooks,
+		Collectors: collectors, Hooks: n.config.Hooks,
 	})
 	if err != nil {
 		return nil, nil, err

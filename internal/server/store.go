@@ -41,7 +41,7 @@ func RunStore(ctx context.Context, config Config) error {
 
 func startStore(ctx context.Context, node *node) error {
 	config, divisibleBytes := node.config, node.getDivisibleMemory()
-	engine, member, err := node.openEngine(ctx, divisibleBytes/100*engineCachePercent, mvcc.NewComparer())
+	engine, member, err := node.openEngine(ctx, divisibleBytes/100*engineCachePercent, mvcc.NewComparer(), mvcc.NewCommitTSCollector)
 	if err != nil {
 		return err
 	}

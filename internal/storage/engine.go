@@ -44,8 +44,10 @@ type Config struct {
 	CacheSize int64
 	// Comparer must order keys below MinStateMachinePrefix bytewise. The default is Pebble's.
 	Comparer *pebble.Comparer
-	Logger   *slog.Logger
-	Hooks    Hooks
+	// Collectors is Pebble's BlockPropertyCollectors.
+	Collectors []func() pebble.BlockPropertyCollector
+	Logger     *slog.Logger
+	Hooks      Hooks
 }
 
 // Hooks are the points at which a simulation blocks a node. It cannot block file system calls instead:
@@ -98,6 +100,7 @@ func Open(config Config) (*Engine, error) {
 	options := &pebble.Options{
 		FS:                          &checksumFS{FS: config.FS, directory: config.Directory},
 		Comparer:                    config.Comparer,
+		BlockPropertyCollectors:     config.Collectors,
 		Logger:                      Logger{config.Logger},
 		EventListener:               newEventListener(config.Logger),
 		FormatMajorVersion:          pebbleFormatVersion,
