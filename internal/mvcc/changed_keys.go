@@ -10,7 +10,7 @@ import (
 	"tessel/internal/protocol"
 )
 
-// VisitChangedKeys calls visit, in key order and until it returns false, at least once for each key with a commit
+// VisitChangedKeys calls visit, in key order and until it returns false, once for each key with a commit
 // in (afterTS, ReadTS], and for no other. visit must not retain its key. commitTimestamps is as in BuildPatches.
 func (v *View) VisitChangedKeys(
 	ctx context.Context, afterTS protocol.Timestamp, commitTimestamps map[protocol.Timestamp]protocol.Timestamp, visit func(keys.Key) bool,
@@ -23,6 +23,7 @@ func (v *View) VisitChangedKeys(
 		}
 	})
 	slices.SortFunc(lockedKeys, bytes.Compare)
+	lockedKeys = slices.CompactFunc(lockedKeys, bytes.Equal)
 	versions, err := v.newIteratorAfter(afterTS)
 	if err != nil {
 		return err
@@ -35,6 +36,9 @@ func (v *View) VisitChangedKeys(
 		}
 		switch {
 		case len(lockedKeys) > 0 && bytes.Compare(lockedKeys[0], key) <= 0:
+			if bytes.Equal(lockedKeys[0], key) {
+				hasVersion = versions.NextPrefix()
+			}
 			isRunning, lockedKeys = visit(lockedKeys[0]), lockedKeys[1:]
 		case commitTS > v.ReadTS:
 			hasVersion = versions.Next()

@@ -44,7 +44,7 @@ func TestChangedKeysAreExactAndSkipOlderBlocks(t *testing.T) {
 		}))
 		require.NoError(t, snapshot.Close())
 		after := s.db.Metrics().BlockCache
-		return slices.Compact(changed), after.Hits + after.Misses - before.Hits - before.Misses
+		return changed, after.Hits + after.Misses - before.Hits - before.Misses
 	}
 	for afterTS := timestamp(1000); afterTS < lastTS; afterTS += 1000 {
 		var expected []string
@@ -59,15 +59,19 @@ func TestChangedKeysAreExactAndSkipOlderBlocks(t *testing.T) {
 	require.Less(t, 4*blockCount, totalBlockCount)
 }
 
-func TestChangedKeysIncludeOnlyCommittedLocks(t *testing.T) {
+func TestChangedKeysIncludeEachCommittedLockOnce(t *testing.T) {
 	s, committed := openSplitStore(t), newTransaction(10, "a")
-	s.lockEach(committed, s.newPut("a", 1), s.newPut("x", 2), s.newPut("z", 2))
+	// The key x has a version and two shared locks.
+	s.write(8, s.newPut("x", 1))
+	s.lockEach(committed, s.newPut("a", 1), s.newIncrement("x", 2), s.newPut("z", 2))
+	s.lockEach(newTransaction(12, "c"), s.newPut("c", 1), s.newIncrement("x", 2))
+	s.commit(newTransaction(12, "c"), 19)
 	s.lockEach(newTransaction(11, "b"), s.newPut("b", 1), s.newPut("w", 2))
 	s.commit(committed, 20)
 	s.write(30, s.newPut("y", 1))
 	snapshot := s.takeSnapshot(30, keys.FullSpan())
 	view := &snapshot.Views[1]
-	for afterTS, expected := range map[timestamp]string{19: "xyz", 20: "y"} {
+	for afterTS, expected := range map[timestamp]string{7: "xyz", 18: "xyz", 19: "xyz", 20: "y"} {
 		var changed []byte
 		require.NoError(t, view.VisitChangedKeys(t.Context(), afterTS, s.readCommitTimestamps(view), func(key keys.Key) bool {
 			changed = append(changed, key...)

@@ -14,7 +14,7 @@ import (
 const changedChunkBytes = 1 << 20
 
 // VisitChangedKeys passes exactly the keys of span with a commit in (afterTS, readTS] to visit, one chunk at a
-// time and in no order. A key may be in several chunks. readTS must not be above the oracle's last timestamp.
+// time and in no order. readTS must not be above the oracle's last timestamp.
 func (c *Client) VisitChangedKeys(ctx context.Context, span keys.Span, afterTS, readTS protocol.Timestamp, visit func(keys.SpanSet) error) error {
 	var chunk []keys.Span
 	sizeBytes := 0
