@@ -35,8 +35,13 @@ func waitForReplacement(t *testing.T, cluster *testcluster.Cluster, name string,
 	})
 }
 
-func getAccountLeaderName(cluster *testcluster.Cluster) string {
-	return cluster.GetStoreName(cluster.FindRegion(getRowKey(accountTable, 0)).Leader)
+// getAccountLeaderName waits while the route names no leader, as it may during a transfer.
+func getAccountLeaderName(cluster *testcluster.Cluster) (name string) {
+	cluster.WaitUntil("meta knows the leader", func() bool {
+		name = cluster.GetStoreName(cluster.FindRegion(getRowKey(accountTable, 0)).Leader)
+		return name != ""
+	})
+	return name
 }
 
 func TestCommitsResumeAfterLossOfLeader(t *testing.T) {
