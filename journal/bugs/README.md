@@ -6,29 +6,17 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 
 | Bug | Title | Status |
 | --- | --- | --- |
-| [K10](K10.md) | Silent differences that the manual listed | partly fixed |
 | [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | open |
 | [K34](K34.md) | Recovery can take over 1.5 s | open |
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
-| [K138](K138.md) | A subquery or a join key runs before its guard | open |
+| [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
-| [K140](K140.md) | Values repeat after a setval inside another gateway's block | open |
 | [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
-| [K155](K155.md) | Old disks from before a move supersede the current replicas | open |
-| [K160](K160.md) | Waiting COPY streams delay other large statements | open |
-| [K167](K167.md) | Writers wait for a build whose transaction does anything else | open |
-| [K168](K168.md) | The build of a failed gateway leaves a definition that restricts writes | open |
-| [K175](K175.md) | Sequence calls in VALUES and in unused subqueries | open |
-| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | open |
-| [K177](K177.md) | An empty meta node joins the first cluster that answers | open |
-| [K179](K179.md) | A clock jump refuses a read timestamp within the retention | open |
-| [K180](K180.md) | An unrelated deletion fails the update of a new row | open |
-| [K181](K181.md) | An update is lost if its row changes its key in several commits | open |
-| [K182](K182.md) | A filter fails on rows that its guard on another table excludes | open |
-| [K183](K183.md) | A stale transaction is denied after its table is dropped | open |
-| [K184](K184.md) | Each move of a region restarts the expiry of an abandoned lock | open |
+| [K180](K180.md) | An unrelated deletion fails the update of a new row | partly fixed |
+| [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | open |
+| [K227](K227.md) | Values repeat after a setval inside a stopped gateway's block | open |
 
 ## Closed
 
@@ -43,6 +31,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K7](K7.md) | Time zones differ from PostgreSQL | fixed |
 | [K8](K8.md) | Templates drop digits and signs | fixed |
 | [K9](K9.md) | Grouping sets, DISTINCT ON, subscripts and numbers differ from PostgreSQL | fixed |
+| [K10](K10.md) | Silent differences that the manual listed | fixed |
 | [K11](K11.md) | A rerun does not restore currval | fixed |
 | [K12](K12.md) | A write conflict is reported as a duplicate key | fixed |
 | [K13](K13.md) | A portal sees writes made after its Bind | fixed |
@@ -166,6 +155,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K135](K135.md) | The object ID of an index or check changes when an earlier one is dropped | fixed |
 | [K136](K136.md) | A statement misses its own set_config | fixed |
 | [K137](K137.md) | A large transaction can read a commit that conflicts with its writes | fixed |
+| [K140](K140.md) | Values repeat after a setval inside another gateway's block | fixed |
 | [K141](K141.md) | A migration by primary key loses a write | fixed |
 | [K142](K142.md) | An upsert returns half of another commit | fixed |
 | [K143](K143.md) | A later statement conflicts with rows that its snapshot has | fixed |
@@ -178,20 +168,74 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K152](K152.md) | Each query checks all writes of its transaction again | fixed |
 | [K153](K153.md) | Unchecked command tags before a refused COMMIT AND CHAIN | fixed |
 | [K154](K154.md) | psycopg 3 hangs on some responses over TLS | fixed |
+| [K155](K155.md) | Old disks from before a move supersede the current replicas | fixed |
 | [K156](K156.md) | A meta group of three gains a fourth voter and cannot restart | fixed |
 | [K157](K157.md) | Machine names that repeat across zones put two replicas in one zone | fixed |
 | [K158](K158.md) | `/ready` waits for a whole rebalance | fixed |
 | [K159](K159.md) | A driver's statement cache fills the memory pool | fixed |
+| [K160](K160.md) | Waiting COPY streams delay other large statements | fixed |
 | [K161](K161.md) | Calls on values of a few megabytes fail by estimate alone | fixed |
 | [K162](K162.md) | An IN subquery that guards a later condition takes quadratic time | fixed |
 | [K163](K163.md) | New replicas of a restarted store wait for a voter that had already reported | fixed |
 | [K164](K164.md) | A guard moves above a join | fixed |
 | [K165](K165.md) | A filter with a cast is not pushed below a join | fixed |
 | [K166](K166.md) | A repeated drain skips its check | fixed |
+| [K167](K167.md) | Writers wait for a build whose transaction does anything else | fixed |
+| [K168](K168.md) | The build of a failed gateway leaves a definition that restricts writes | fixed |
 | [K169](K169.md) | A DROP hides an earlier REVOKE from an open cursor | fixed |
 | [K170](K170.md) | A query at REPEATABLE READ is denied after its table is dropped | fixed |
 | [K171](K171.md) | Failed calls delay the backup probes of a read barrier | fixed |
 | [K172](K172.md) | One-row cursors take the reserve for small statements | fixed |
 | [K173](K173.md) | Two quadratic loops of the planner ignore the timeout | fixed |
 | [K174](K174.md) | A row with a new storage key counts as inserted | fixed |
+| [K175](K175.md) | Sequence calls in VALUES and in unused subqueries | fixed |
+| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | fixed |
+| [K177](K177.md) | An empty meta node joins the first cluster that answers | fixed |
 | [K178](K178.md) | A canceled commit keeps its locks while its primary's region is unavailable | fixed |
+| [K179](K179.md) | A clock jump refuses a read timestamp within the retention | fixed |
+| [K181](K181.md) | An update is lost if its row changes its key in several commits | fixed |
+| [K182](K182.md) | A filter fails on rows that its guard on another table excludes | fixed |
+| [K183](K183.md) | A stale transaction is denied after its table is dropped | fixed |
+| [K184](K184.md) | Each move of a region restarts the expiry of an abandoned lock | fixed |
+| [K185](K185.md) | A schema change waits for a failing move, and reaches its timeout | fixed |
+| [K186](K186.md) | Queries after many writes take quadratic time | fixed |
+| [K187](K187.md) | A schema change waits for the leftover locks of a decided transaction | fixed |
+| [K188](K188.md) | A pipeline ignores the constraint that it has added | fixed |
+| [K189](K189.md) | Concurrent schema changes wait for each other in a cycle | fixed |
+| [K190](K190.md) | A stage that runs again duplicates and drops rows | fixed |
+| [K191](K191.md) | A gateway keeps a diverged catalog after a repair | fixed |
+| [K192](K192.md) | verify ignores older versions | fixed |
+| [K193](K193.md) | Irregular dates that 0.1.0 and PostgreSQL read alike are refused | fixed |
+| [K194](K194.md) | `regclass` in an array parameter, `RETURNING` and `CREATE TABLE AS` | fixed |
+| [K195](K195.md) | `substring` reads a `SIMILAR` pattern as a position | fixed |
+| [K196](K196.md) | A filter that is pushed into `EXCEPT` tells equal values apart | fixed |
+| [K197](K197.md) | Slow syncs restart an election | fixed |
+| [K198](K198.md) | A repair waits 5 minutes if no store can take the replica | fixed |
+| [K199](K199.md) | A meta disk from before the first store issues old timestamps | fixed |
+| [K200](K200.md) | `cluster restart` returns before the gateway listens | fixed |
+| [K201](K201.md) | A deleted local cluster leaves its files in `/dev/shm` | fixed |
+| [K202](K202.md) | A repeated subquery in a view follows the reader's time zone | fixed |
+| [K203](K203.md) | A write after ROLLBACK TO reads a truncated table | fixed |
+| [K204](K204.md) | verify ignores a lock that only a follower has | fixed |
+| [K205](K205.md) | The console counts no error of Parse or Bind | fixed |
+| [K206](K206.md) | A single meta node on an old disk forgets drops and drains | fixed |
+| [K207](K207.md) | A password with a compatibility character locks out the commands | fixed |
+| [K208](K208.md) | A stalled upload fails the backup | fixed |
+| [K209](K209.md) | Relays to a cut-off leader are tried 100 ms apart | fixed |
+| [K210](K210.md) | One-way messages are not relayed | fixed |
+| [K211](K211.md) | A store that is cut off from a lock's primary region blocks writers | fixed |
+| [K212](K212.md) | A query waits for several timeouts in a row in a partial partition | fixed |
+| [K213](K213.md) | A leader that is cut off from meta delays commits by 0.9 s | fixed |
+| [K214](K214.md) | A stale replica blocks snapshots for 2 s | fixed |
+| [K215](K215.md) | Running gateways keep a schema change that was lost with an abandoned store | fixed |
+| [K216](K216.md) | DISCARD ALL runs among other statements | disproved |
+| [K217](K217.md) | `node abandon` of a dead store is refused right after a meta election | fixed |
+| [K220](K220.md) | A follower learns a commit index up to 1 s late | fixed |
+| [K221](K221.md) | Each node waits 100 ms for the previous meta leader | fixed |
+| [K222](K222.md) | An aborted merge leaves a region frozen beside a quarantined replica | fixed |
+| [K223](K223.md) | A restore of thousands of objects ignores its cancellation | fixed |
+| [K224](K224.md) | An index shows a row that the transaction has deleted | fixed |
+| [K225](K225.md) | A DROP of a missing object removes a later addition of its statement | fixed |
+| [K226](K226.md) | A decommission compares machines without their zone | fixed |
+| [K229](K229.md) | A migration with a build fails with XX000 beside transfers | fixed |
+| [K230](K230.md) | The lag of a down store vanishes with its leaders | fixed |
