@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/knownbug"
+	"tessel/internal/sqlerror"
 )
 
 const nextInvoice = "SELECT nextval('invoices')"
@@ -98,5 +99,27 @@ func TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue(t *testing.T
 		value := other.run(nextInvoice)
 		f.first.run("COMMIT")
 		require.NotContains(t, []string{other.run(nextInvoice), other.run(nextInvoice)}, value, "the value was returned twice")
+	})
+}
+
+func TestRerunKeepsASetvalForward(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const insert = "INSERT INTO drawn " + nextInvoice
+		other := client{f.Connect("gateway-1"), t}
+		f.first.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint)")
+		f.first.run("BEGIN; INSERT INTO drawn SELECT setval('invoices', balance) FROM accounts WHERE id = 1;" + insert + ";" + doubleBalance)
+		other.run(insert + ";" + addToBalance)
+		f.first.requireResult("COMMIT", "COMMIT")
+		other.run(insert)
+		other.requireResult("SELECT count(DISTINCT value), min(value) FROM drawn", "4|101")
+	})
+}
+
+func TestSetvalAtTheEndOfTheFullRangeRepeatsNoValue(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE SEQUENCE invoices MINVALUE -9223372036854775808")
+		f.first.run("SELECT setval('invoices', 9223372036854775806)")
+		f.first.requireResult(nextInvoice, "9223372036854775807")
+		f.first.requireError(nextInvoice, sqlerror.SequenceGeneratorLimitExceeded)
 	})
 }

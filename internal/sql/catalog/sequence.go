@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"math"
 
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
@@ -79,7 +80,8 @@ func (e *Editor) startCounter(ctx context.Context, relation Relation, origin int
 
 // SetSequenceValue returns the definition after a setval, for the caller to store. Other transactions use the previous one until that commits.
 // So if no gateway has returned a value that follows value, both definitions share the counter, and cannot return the same one.
-func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool) (*Relation, error) {
+// earlier is nil, or the result of this call in an earlier attempt of the transaction, which may have moved the shared counter past value.
+func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool, earlier *Sequence) (*Relation, error) {
 	sequence := *relation.Sequence
 	minIndex, isExact := sequence.countSteps(value)
 	switch {
@@ -90,10 +92,14 @@ func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value 
 		isExact = isExact && minIndex > 0
 		minIndex--
 	}
-	if isExact && sequence.Minimum <= value && value <= sequence.Maximum {
-		isForward, err := e.catalog.isUnusedFrom(ctx, sequence.CounterID, minIndex)
-		if err != nil {
-			return nil, err
+	// A higher minIndex could overflow the counter.
+	if isExact && minIndex <= math.MaxInt64 && sequence.Minimum <= value && value <= sequence.Maximum {
+		isForward := earlier != nil && earlier.CounterID == sequence.CounterID && earlier.MinIndex <= minIndex
+		if !isForward {
+			var err error
+			if isForward, err = e.catalog.isUnusedFrom(ctx, sequence.CounterID, minIndex); err != nil {
+				return nil, err
+			}
 		}
 		if isForward {
 			sequence.MinIndex, relation.Sequence = minIndex, &sequence

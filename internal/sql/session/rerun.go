@@ -25,6 +25,8 @@ var errResultChanged = clustererror.NewSerializationFailure("A concurrent transa
 type initialState struct {
 	connection  connectionState
 	transaction transaction
+	// setvalResults has the latest result of each call of setval, by its index in the attempt. It outlasts reruns.
+	setvalResults map[int]*catalog.Sequence
 }
 
 // clone returns a copy that shares nothing mutable with i.
@@ -38,7 +40,7 @@ func (s *Session) saveInitialState() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.transaction.initial = nil
-	s.transaction.initial = new(initialState{s.connectionState, s.transaction}.clone())
+	s.transaction.initial = new(initialState{connection: s.connectionState, transaction: s.transaction}.clone())
 }
 
 func (s *Session) restoreInitialState() {
@@ -105,7 +107,7 @@ func (s *Session) rerunBeforeStatement(ctx context.Context, cause error) error {
 	if len(t.savepoints) == 0 {
 		t.releaseSnapshot()
 	}
-	previous := initialState{s.connectionState, *t}
+	previous := initialState{connection: s.connectionState, transaction: *t}
 	t.buffer = dml.Buffer{}
 	hasStatementFailed, err := s.rerun(ctx, cause)
 	if err == nil || hasStatementFailed {

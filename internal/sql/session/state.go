@@ -130,7 +130,12 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 		return err
 	}
 	editor := x.Cluster().Catalog.NewEditor(x.ctx, x.session.transaction.buffer.Transaction, x.snapshot)
-	restarted, err := editor.SetSequenceValue(x.ctx, *cmp.Or(x.findRestart(sequence), sequence), value, isCalled)
+	t := &x.session.transaction
+	x.session.mu.Lock()
+	callIndex, earlier := t.setvalCount, t.initial.setvalResults[t.setvalCount]
+	t.setvalCount++
+	x.session.mu.Unlock()
+	restarted, err := editor.SetSequenceValue(x.ctx, *cmp.Or(x.findRestart(sequence), sequence), value, isCalled, earlier)
 	if err != nil {
 		return err
 	}
@@ -142,7 +147,10 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	if x.restarts == nil {
 		x.restarts = map[keys.TableID]*catalog.Relation{}
 	}
-	x.restarts[sequence.ID] = restarted
+	if t.initial.setvalResults == nil {
+		t.initial.setvalResults = map[int]*catalog.Sequence{}
+	}
+	x.restarts[sequence.ID], t.initial.setvalResults[callIndex] = restarted, restarted.Sequence
 	return nil
 }
 

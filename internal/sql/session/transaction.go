@@ -64,6 +64,8 @@ type transaction struct {
 	// logBytes is the memory of log. replacedSettingsBytes is that of the former settings in log, savepoints and cursors.
 	logBytes, replacedSettingsBytes int64
 	pipelineState
+	// setvalCount is the number of calls of setval in this attempt.
+	setvalCount int
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
 }
