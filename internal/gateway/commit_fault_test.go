@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -81,13 +82,18 @@ func TestAbandonedLockExpiresWhileItsRegionMoves(t *testing.T) {
 		f.first.run("SET tessel.commit_fault = abandon_before_primary")
 		_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
 		require.Error(t, err)
-		for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(500 * time.Millisecond) {
+		transferCount := 0
+		for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(100 * time.Millisecond) {
 			previousStores := f.second.run("SELECT replica_nodes" + fromRegion)
 			f.second.run("CALL tessel.move_region(" + regionID + ")")
 			// The balancer can undo the move, so this prefers a new store but accepts any.
 			added := f.second.run("SELECT store FROM (SELECT unnest(replica_nodes) AS store" + fromRegion + ") AS stores ORDER BY store = ANY ('" + previousStores + "'::text[]) LIMIT 1")
-			_, _ = f.second.Exec(t.Context(), "CALL tessel.transfer_leader("+regionID+", '"+added+"')") // It can also remove that replica now.
+			_, err := f.second.Exec(t.Context(), "CALL tessel.transfer_leader("+regionID+", '"+added+"')") // It can also remove that replica now.
+			if err == nil && !strings.Contains(previousStores, added) {
+				transferCount++
+			}
 		}
+		require.GreaterOrEqual(t, transferCount, 5, "too few new replicas have led the region")
 		require.Equal(t, "0", f.second.run("SELECT count(*) FROM tessel.locks"), "the lock has outlived its bound")
 	})
 }
