@@ -234,6 +234,8 @@ func startBarrierRound(readTS protocol.Timestamp, reads []*Read, kind barrierKin
 		read.Err = r.checkServing(w.epoch)
 		if read.Err == nil && kind == leadershipCheck && !r.isLeader() && !r.election.isDesignated {
 			read.Err = newNotLeaderError(r.regionID)
+		} else if read.Err == nil && r.isDiskStragglerLocked(nil) && !r.isLeader() && !r.hasPassedLocked(readTS, kind) {
+			read.Err = newUnavailableError(r.regionID, "the replica's disk is slow, and those of a quorum are not")
 		}
 		if read.Err != nil {
 			w.finish(waitFailed)

@@ -21,3 +21,17 @@ func TestFollowerCutOffFromItsLeaderRejectsReadsAtOnce(t *testing.T) {
 		require.Equal(t, expected, c.read(2, makeKey(0)))
 	})
 }
+
+func TestFollowerWithStalledDiskRejectsReadsAtOnce(t *testing.T) {
+	runVoters(t, func(t *testing.T, c *testCluster) {
+		c.stallDisk(2)
+		expected := c.increment(makeKey(0))
+		c.waitUntil("the disk counts as slow", func() bool { return c.getHost(2).isDiskSlow(nil) })
+		start := time.Now()
+		_, err := c.tryRead(2, makeKey(0), c.getTimestamp())
+		require.Error(t, err)
+		require.Zero(t, time.Since(start))
+		openGate(&c.nodes[2].syncGate)
+		require.Equal(t, expected, c.read(2, makeKey(0)))
+	})
+}
