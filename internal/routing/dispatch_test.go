@@ -191,3 +191,17 @@ func BenchmarkGroup30000Of150000Regions(b *testing.B) {
 		router.GroupSpans([]keys.Span{{Start: getKey(start), End: getKey(start + 30_000)}}, anyReplica, 0)
 	}
 }
+
+func TestElectionOfSuccessorEndsCallsToSilentStore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, mock := startRouter(t, []*protocol.RegionRoute{newLedRoute(1, 2, newSpan(0, 3), 1), newLedRoute(2, 2, newSpan(3, 6), 1)})
+		mock.Network.Partition([]string{"client"}, []string{"store-1"})
+		const transferTime, electionTime = 250 * time.Millisecond, 550 * time.Millisecond
+		time.AfterFunc(transferTime, func() { router.UpdateRoutes([]*protocol.RegionRoute{newLedRoute(1, 3, newSpan(0, 3), 2)}) })
+		time.AfterFunc(electionTime, func() { router.UpdateRoutes([]*protocol.RegionRoute{newLedRoute(2, 3, newSpan(3, 6), 2)}) })
+		startTime := time.Now()
+		_, err := routing.Call(t.Context(), router.GetStore(1), protocol.PingStore, &protocol.PingStoreRequest{})
+		require.Error(t, err)
+		require.Equal(t, electionTime, time.Since(startTime))
+	})
+}

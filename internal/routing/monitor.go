@@ -15,6 +15,8 @@ const (
 	monitorInterval = 100 * time.Millisecond
 	// maxSilentIntervalCount is how long a store may answer neither a ping nor any call before its calls are canceled.
 	maxSilentIntervalCount = 6
+	// overdueIntervalCount replaces it once a region has elected a successor, because the store's peers miss it too.
+	overdueIntervalCount = 4
 	// maxPingBackoff bounds the pause between the pings of a failed store that no call waits for. It doubles, so
 	// that many routers cannot keep an overloaded store down.
 	maxPingBackoff = 2 * time.Second
@@ -74,6 +76,18 @@ func (s *Store) checkResponses() {
 		ctx, state.cancel = context.WithCancel(s.router.ctx)
 		s.isPinging.Store(true)
 		s.router.goroutines.Go(func() { s.ping(ctx) })
+	}
+	if state.silentIntervalCount >= overdueIntervalCount && !s.hasFailed.Load() {
+		s.cancelOverduePing.Store(new(state.cancel))
+	} else {
+		s.cancelOverduePing.Store(nil)
+	}
+}
+
+// handleLostLeadership fails the store if its ping is overdue.
+func (s *Store) handleLostLeadership() {
+	if cancel := s.cancelOverduePing.Load(); cancel != nil && !s.hasResponded.Load() {
+		(*cancel)()
 	}
 }
 

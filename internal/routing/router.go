@@ -117,6 +117,12 @@ func (r *Router) UpdateRoutes(routes []*protocol.RegionRoute) {
 		r.table.Insert(route)
 	}
 	r.snapshot.Store(r.table.Clone())
+	for _, route := range routes {
+		previous, current := snapshot.Find(route.Region.GetStartKey()), r.table.Find(route.Region.GetStartKey())
+		if previous != nil && current != nil && previous.Leader != 0 && current.Leader != 0 && current.Leader != previous.Leader {
+			r.GetStore(previous.Leader).handleLostLeadership()
+		}
+	}
 }
 
 // ReplaceRoutes replaces the cache by table, which the router then owns.

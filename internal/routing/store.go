@@ -49,6 +49,8 @@ type Store struct {
 	hasResponded atomic.Bool
 	isPinging    atomic.Bool
 	pingState    pingState
+	// cancelOverduePing is nil unless the store has been silent for overdueIntervalCount intervals of a ping.
+	cancelOverduePing atomic.Pointer[context.CancelFunc]
 	// relays, if not nil, forward the messages while the store has failed or is suspected.
 	relays           atomic.Pointer[relayList]
 	relayFailureTime atomic.Pointer[time.Time]
