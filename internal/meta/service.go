@@ -112,7 +112,7 @@ func Open(ctx context.Context, config Config) (*Service, error) {
 		Registerer:     config.Registerer,
 		WorkerCount:    2,
 
-		LoadFollowsLeader: true,
+		LoadFollowsLeader: true, SendsHeartbeatEachTick: true,
 	})
 	if err != nil {
 		return nil, err

@@ -48,7 +48,18 @@ func (r *timestampRequester) newRequest(count uint32, witnessedTerm uint64) *pro
 
 // request fails at the latest UnavailableTimeout after waitStart.
 func (r *timestampRequester) request(count uint32, waitStart time.Time) (*protocol.GetTimestampsResponse, error) {
-	if leader, choice := r.client.leader.Load(), r.choice.Load(); leader.address != "" && !leader.isRelayed && time.Now().After(choice.fallbackEnd) {
+	leader := r.client.leader.Load()
+	response, err := r.requestFrom(leader.ctx, leader, count, waitStart)
+	if err != nil && !errors.Is(err, ErrUnavailable) {
+		// A new leader's own confirmations share one connection with all that has waited for the election.
+		return r.requestFrom(r.client.ctx, r.client.leader.Load(), count, waitStart)
+	}
+	return response, err
+}
+
+// requestFrom tries witnesses for leader, and then any leader without them until ctx ends.
+func (r *timestampRequester) requestFrom(ctx context.Context, leader *leadership, count uint32, waitStart time.Time) (*protocol.GetTimestampsResponse, error) {
+	if choice := r.choice.Load(); leader.address != "" && !leader.isRelayed && (choice.failedTerm != leader.term || time.Now().After(choice.fallbackEnd)) {
 		response, err := r.requestWithWitnesses(leader, choice, count)
 		if err == nil {
 			return response, nil
@@ -56,7 +67,7 @@ func (r *timestampRequester) request(count uint32, waitStart time.Time) (*protoc
 		r.client.suspectLeader()
 		r.choice.Store(&witnessChoice{rotation: choice.rotation + 1, fallbackEnd: time.Now().Add(fallbackDuration), failedTerm: leader.term})
 	}
-	return callWithRetries(r.client.ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0), retryOptions[protocol.GetTimestampsRequest]{waitStart: waitStart})
+	return callWithRetries(ctx, r.client, protocol.GetTimestamps, r.newRequest(count, 0), retryOptions[protocol.GetTimestampsRequest]{waitStart: waitStart})
 }
 
 func (r *timestampRequester) requestWithWitnesses(leader *leadership, choice *witnessChoice, count uint32) (*protocol.GetTimestampsResponse, error) {

@@ -70,6 +70,8 @@ type Config struct {
 	// LoadFollowsLeader means that most of the node's load goes to whichever node leads, as in the meta group.
 	// High latency is then weak evidence of a slow link.
 	LoadFollowsLeader bool
+	// SendsHeartbeatEachTick must be equal on all peers. It detects a failure up to a tick sooner, and tolerates the same delay.
+	SendsHeartbeatEachTick bool
 	// WorkerCount is the size of the worker pool. The default is GOMAXPROCS, within [2, 16].
 	WorkerCount int
 	// SnapshotRate limits the snapshots that the node sends, in bytes a second. The default is 64 MiB.

@@ -141,6 +141,9 @@ func (d *failureDetector) checkPeers(now tick, due time.Time) {
 		h.logWriter.nonEmpty.Notify() // The next heartbeats carry the acknowledgements of background entries.
 	}
 	d.checkLatency(h, now)
+	if h.config.SendsHeartbeatEachTick {
+		timeout -= peerHeartbeatTicks - 1
+	}
 	for _, p := range h.peers.listPeers() {
 		d.checkPeer(p, now, timeout)
 	}
@@ -180,7 +183,7 @@ func (d *failureDetector) checkPeer(p *peer, now, timeout tick) {
 		}
 		h.peerChanges.push(peerChange{p, hasRestarted})
 	}
-	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat) {
+	if address := p.getAddress(); address != "" && isMonitored && (hasChanged || now == d.lastHeartbeat || h.config.SendsHeartbeatEachTick) {
 		protocol.PeerHeartbeats.Send(h.config.Client, address, &protocol.PeerHeartbeat{
 			FromNodeId:          uint64(h.config.NodeID),
 			ToNodeId:            uint64(p.nodeID),

@@ -4,7 +4,7 @@ Status: open
 
 - **Found by:** chaos runs
 - **Symptom:** With 600 region changes a minute, after a stalled disk or on saturated cores, clients waited over 1.5 s. Seed 467 of `TestFailover` once took 1.73 s.
-- **Cause:** Detecting the failure takes 0.7 s. Writers of a contended row then rerun one after another, and each step slows down without CPU time.
-- **Fix:** None. The real runs were not repeated after the fixes of [K32](K32.md) and [K33](K33.md).
+- **Cause:** Detecting the failure takes up to 0.7 s. Writers of a contended row then rerun one after another, and each step slows down without CPU time.
+- **Fix:** None for the queue itself. Traces of the longest simulated waits led to K209 to K214, K220, K221, K228, K231 and K241. What remains in them is a burst of writers on two rows, which alone takes up to 0.55 s with the simulated network's delays. An unrelated schema change makes such writers rerun, and that rerun loses its age; keeping the age was not tried. The real runs were not repeated.
 - **Cost:** None.
 - **Test:** `TestRecoveryUnderContention` in `internal/simulation` replays seed 467. It rarely shows the bug, and virtual time cannot show a lack of CPU time.
