@@ -123,8 +123,6 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 		return x.runApply(node, out)
 	case plan.KindInitPlan:
 		return x.runInitPlan(node, out)
-	case plan.KindFallback:
-		return x.runFallback(node, out)
 	case plan.KindSort:
 		return x.runSort(node, out)
 	case plan.KindWindow:

@@ -46,18 +46,6 @@ func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
 	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
 }
 
-func (x *execution) runFallback(node *plan.Node, out consumer) error {
-	rows := newPartitionSet(x.budget)
-	defer rows.Release()
-	read, err := x.storeRows(node.Inputs[0], rows)
-	if expr.IsValueError(err) {
-		return x.run(node.Inputs[1], out)
-	} else if err != nil {
-		return err
-	}
-	return read(out.newSink())
-}
-
 // storeRows adds the output of node to rows, and returns their reader.
 func (x *execution) storeRows(node *plan.Node, rows *PartitionSet) (workTable, error) {
 	writer := x.newChunkWriter(node.Types, partitioning{}, rows.Add)

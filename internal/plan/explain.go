@@ -185,7 +185,7 @@ var (
 		KindGather: "Gather", KindBroadcast: "Broadcast", KindFilter: "Filter", KindProject: "Project",
 		KindAggregate: "Aggregate", KindDistinct: "Distinct", KindJoin: "Join", KindApply: "Apply", KindSort: "Sort",
 		KindLimit: "Limit", KindUnionAll: "Union All", KindWindow: "Window", KindRecursiveUnion: "Recursive Union",
-		KindExchange: "Exchange", KindStage: "Gather Partitions", KindFallback: "Fallback",
+		KindExchange: "Exchange", KindStage: "Gather Partitions",
 	}
 	joinKindNames = [...]string{
 		InnerJoin: "Inner", LeftJoin: "Left", RightJoin: "Right", FullJoin: "Full",

@@ -125,8 +125,3 @@ func NewInitPlan(input, subquery *Node, kind InitPlanKind, parameterIndex int) *
 		InitPlanKind: kind, Index: parameterIndex,
 	}
 }
-
-// NewFallback returns the rows of first once it has finished, or those of second if first raises a value error.
-func NewFallback(first, second *Node) *Node {
-	return &Node{Kind: KindFallback, Types: first.Types, Inputs: []*Node{first, second}}
-}

@@ -35,7 +35,6 @@ const (
 	KindWorkTable
 	KindExchange
 	KindStage
-	KindFallback
 )
 
 // Node is one operator. Only the fields that its constructor sets are used.

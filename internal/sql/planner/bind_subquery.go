@@ -168,19 +168,6 @@ func (b *binder) bindSubqueryColumns(s *scope, link *pg.SubLink, columnCount int
 	return b.project(subquery.node, listValues(subquery.columns))
 }
 
-func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root *logical.Node, values ...*expr.Expr) *expr.Expr {
-	column := b.columns.NewColumn(resultType)
-	isLazy := b.conditionalDepth > 0 && kind != plan.InitPlanRows && (root.HasStatefulCall() || slices.ContainsFunc(b.initPlans, func(inner logical.InitPlan) bool {
-		return inner.IsLazy && root.Outer.Contains(inner.Column.Index)
-	}))
-	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values, IsLazy: isLazy})
-	b.initPlanColumns = b.initPlanColumns.Union(logical.CollectColumns(column))
-	if isLazy {
-		return expr.NewLazyReference(column)
-	}
-	return column
-}
-
 func (b *binder) isCorrelated(subquery *logical.Node) bool {
 	return !subquery.Outer.Subtract(b.initPlanColumns).IsEmpty()
 }

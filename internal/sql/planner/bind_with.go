@@ -59,7 +59,7 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		table.unusedCopy = &query
 		isShared := referenceCounts[definition.Ctename] > 1
 		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && definition.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever
-		if query.node.IsVolatile || (isShared && mayVary(query.node)) || isWorthStoring {
+		if query.node.IsVolatile || (isShared && (mayVary(query.node) || b.usesVolatileInitPlan(query.node))) || isWorthStoring {
 			table.materialized = b.materialize(query.node, listValues(query.columns))
 		}
 		outer = &scope{parent: outer, commonTable: table}

@@ -39,10 +39,12 @@ type binder struct {
 	initPlans []logical.InitPlan
 	// initPlanColumns holds the Column of each of initPlans.
 	initPlanColumns logical.ColumnSet
-	dependencies    []*Relation
-	accesses        []Access
-	changesSettings bool
-	usesAllColumns  bool
+	// volatileInitPlanColumns holds those whose subquery may have another value if it is bound again.
+	volatileInitPlanColumns logical.ColumnSet
+	dependencies            []*Relation
+	accesses                []Access
+	changesSettings         bool
+	usesAllColumns          bool
 	// origins has the columns of tables and views, by the index of their expression.
 	origins map[int]Origin
 	// lockedOffset is the OFFSET of a SELECT ... FOR UPDATE, or nil.

@@ -76,8 +76,20 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	}
 }
 
+func TestCursorWithGuardedSubqueryStreams(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	// The last row fails, so the FETCH succeeds only if it does not wait for the whole result.
+	mustExecute(t, subject, "BEGIN")
+	mustExecute(t, subject, `DECLARE export CURSOR FOR SELECT 1 / (i - 1000000), coalesce(i, (SELECT sum(j * j) FROM generate_series(1, 3) j WHERE j = i))
+		FROM generate_series(1, 1000000) i`)
+	require.Equal(t, [][]string{{"0", "1"}}, mustExecute(t, subject, "FETCH 1 FROM export").rows)
+	mustExecute(t, subject, "ROLLBACK")
+}
+
 func TestGuardsPrecedeSubqueriesAndJoinKeys(t *testing.T) {
 	for name, sql := range map[string]string{
+		"case":     "SELECT CASE WHEN d <> 0 THEN (SELECT sum(i / d) FROM generate_series(1, 3) i) END FROM generate_series(0, 1) d",
 		"subquery": "SELECT d <> 0 AND (SELECT sum(i / d) FROM generate_series(1, 3) i) > 0 FROM generate_series(0, 1) d",
 		"join key": "SELECT FROM (VALUES ('x'), ('1')) a (t), generate_series(1, 3) i WHERE length(t) > i AND t::int = i",
 	} {

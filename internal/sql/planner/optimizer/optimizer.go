@@ -53,17 +53,10 @@ func Optimize(query logical.Query) *plan.Node {
 	return plan.Distribute(result)
 }
 
-// lowerQuery returns the plan of outputs over root, and its outer columns. A guarded subquery runs once per
-// row, which is far slower than a join, so that plan runs only if the one without guards fails.
+// lowerQuery returns the plan of outputs over root, and its outer columns.
 func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr) (*plan.Node, logical.ColumnSet) {
-	root = guardSubqueries(root, outputs, hasStatefulSubquery)
-	rewritten := l.rewrite(root)
-	result := l.lowerColumns(rewritten, outputs)
-	if guarded := guardSubqueries(root, outputs, hasFallibleSubquery); guarded != root {
-		guarded = l.rewrite(guarded)
-		return plan.NewFallback(result, l.lowerColumns(guarded, outputs)), rewritten.Outer.Union(guarded.Outer)
-	}
-	return result, rewritten.Outer
+	root = l.rewrite(guardSubqueries(root, outputs))
+	return l.lowerColumns(root, outputs), root.Outer
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

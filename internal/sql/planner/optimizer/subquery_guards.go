@@ -10,9 +10,9 @@ import (
 	"tessel/internal/types"
 )
 
-// guardSubqueries returns root, in which the subquery of each join that needsGuard
-// selects has LIMIT 0 for the rows whose CASE or COALESCE does not reach it.
-func guardSubqueries(root *logical.Node, outputs []*expr.Expr, needsGuard func(join *logical.Node) bool) *logical.Node {
+// guardSubqueries returns root, in which each correlated subquery with a stateful
+// call has LIMIT 0 for the rows whose CASE or COALESCE does not reach it.
+func guardSubqueries(root *logical.Node, outputs []*expr.Expr) *logical.Node {
 	// required holds the columns that are used elsewhere than in the expressions of ancestors.
 	var visit func(node *logical.Node, ancestors []*logical.Node, required logical.ColumnSet) *logical.Node
 	visit = func(node *logical.Node, ancestors []*logical.Node, required logical.ColumnSet) *logical.Node {
@@ -26,7 +26,7 @@ func guardSubqueries(root *logical.Node, outputs []*expr.Expr, needsGuard func(j
 		}
 		left := node.Inputs[0]
 		results := node.Outputs.Subtract(left.Outputs)
-		if required.Intersects(results) || !needsGuard(node) {
+		if required.Intersects(results) || !node.IsCorrelatedJoin() || !node.Inputs[1].HasStatefulCall() {
 			return node
 		}
 		guard := findGuard(ancestors, results, left.Outputs)
@@ -95,39 +95,4 @@ func getUseCondition(e *expr.Expr, results, unavailable logical.ColumnSet) *expr
 // newCase takes pairs of a condition and a result, and then the result of ELSE.
 func newCase(arguments ...*expr.Expr) *expr.Expr {
 	return &expr.Expr{Kind: expr.KindCase, Type: arguments[1].Type, Arguments: arguments}
-}
-
-func hasStatefulSubquery(join *logical.Node) bool {
-	return join.IsCorrelatedJoin() && join.Inputs[1].HasStatefulCall()
-}
-
-// hasFallibleSubquery reports whether the right input of join may fail for some values, and may run once per row.
-func hasFallibleSubquery(join *logical.Node) bool {
-	right := join.Inputs[1]
-	return (join.IsCorrelatedJoin() || !right.IsVolatile) && (isFallible(join) || containsFallibleNode(right))
-}
-
-func containsFallibleNode(node *logical.Node) bool {
-	return isFallible(node) || slices.ContainsFunc(node.Inputs, containsFallibleNode)
-}
-
-// isFallible reports whether the operator of node may fail for some values of its columns and parameters.
-func isFallible(node *logical.Node) bool {
-	switch operator := node.Operator.(type) {
-	case logical.Join:
-		if operator.Kind == plan.SingleJoin && !node.Inputs[1].HasAtMostOneRow {
-			return true
-		}
-	case logical.Limit, logical.TableFunction:
-		return slices.ContainsFunc(node.ListExpressions(), func(e *expr.Expr) bool { return e.Kind != expr.KindConstant })
-	}
-	return slices.ContainsFunc(node.ListExpressions(), func(e *expr.Expr) bool {
-		e = e.Rewrite(func(operand *expr.Expr) *expr.Expr {
-			if operand.Kind == expr.KindParameter {
-				return expr.NewColumn(0, operand.Type)
-			}
-			return nil
-		})
-		return logical.NeedsGuard(e, logical.CollectColumns(e))
-	})
 }

@@ -39,3 +39,8 @@ SELECT CASE WHEN random() < 0 THEN (SELECT setval('guarded', 9)) END, coalesce(l
 SELECT i, CASE WHEN i > 1 THEN (SELECT nextval('guarded')) END FROM generate_series(1, 3) i;
 SELECT i, CASE WHEN i > 1 THEN (SELECT nextval('guarded') + i) END FROM generate_series(1, 3) i;
 SELECT nextval('guarded');
+SELECT coalesce((SELECT nextval('guarded')), 0), (SELECT currval('guarded')), (SELECT nextval('guarded'));
+SELECT coalesce((SELECT nextval('guarded')), 0), (WITH w AS (SELECT currval('guarded')) SELECT currval FROM w);
+SELECT coalesce((SELECT set_config('application_name', 'billing', false)), ''), (SELECT current_setting('application_name'));
+WITH w AS (SELECT (SELECT 1 + (SELECT nextval('guarded')))) TABLE w UNION TABLE w;
+WITH w AS (SELECT (SELECT gen_random_uuid())), v AS (TABLE w) SELECT count(*) FROM (TABLE v UNION TABLE v) u;
