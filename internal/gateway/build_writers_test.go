@@ -105,3 +105,16 @@ func TestConflictingStatementsWaitForABuildBeforeCommit(t *testing.T) {
 		})
 	}
 }
+
+// The migration cannot be rerun, and the online build is ready to publish in the middle of it.
+func TestOnlineBuildDoesNotFailALongerMigration(t *testing.T) {
+	runWithCommitPauses(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY)")
+		waitForBuild := f.second.sendAndSleep("ALTER TABLE accounts ADD "+slowCheck, 100*time.Millisecond)
+		waitForWrite := f.startPausedCommit("INSERT INTO payments VALUES (1)", 6*time.Second)
+		f.first.run("BEGIN; SELECT count(*) FROM payments; ALTER TABLE payments ADD code int; CREATE INDEX ON payments (code)")
+		f.first.run("COMMIT")
+		require.NoError(t, waitForWrite())
+		require.NoError(t, waitForBuild())
+	})
+}

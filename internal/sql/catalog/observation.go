@@ -104,6 +104,9 @@ func (c *Catalog) WaitForTables(ctx context.Context, tables []*Relation) error {
 	return c.waitWhileLocked(ctx, func(current *observation) bool { return current.hasLockOn(tables) })
 }
 
+// HasObservedLock reports, without a request, whether the gateway's last observation has a TableLock.
+func (c *Catalog) HasObservedLock() bool { return c.observation.Load().hasAnyLock() }
+
 // WaitUntilUnlocked returns once the gateway knows of no TableLock. The caller must hold none.
 func (c *Catalog) WaitUntilUnlocked(ctx context.Context) error {
 	return c.waitWhileLocked(ctx, (*observation).hasAnyLock)

@@ -58,7 +58,7 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 
 // BuildOnline builds pending, which has committed. After a failure, it tries to remove it.
 func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
-	err := b.buildCommitted(ctx, pending, catalog.BuildHeartbeatInterval)
+	err := b.buildCommitted(ctx, pending, true)
 	if err == nil {
 		return nil
 	}
@@ -83,10 +83,15 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 
 // FinishBuild builds pending, which another statement has committed and may still be building. A failure leaves it as it is.
 func (b *Builder) FinishBuild(ctx context.Context, pending Pending) error {
-	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, 0))
+	return txn.HideUnknownOutcome(b.buildCommitted(ctx, pending, false))
 }
 
-func (b *Builder) buildCommitted(ctx context.Context, pending Pending, heartbeatDelay time.Duration) error {
+// buildCommitted builds and publishes pending. isNew is set if the session has just committed it, and so holds no TableLock.
+func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew bool) error {
+	var heartbeatDelay time.Duration
+	if isNew {
+		heartbeatDelay = catalog.BuildHeartbeatInterval
+	}
 	ctx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
 	go b.Catalog.SendBuildHeartbeats(ctx, pending.Relation.Table.ID, heartbeatDelay)
@@ -101,6 +106,12 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, heartbeat
 	}
 	for _, index := range pending.Indexes {
 		if err := b.backfillOnline(ctx, pending, index.ID); err != nil {
+			return err
+		}
+	}
+	// The publication would undo the work of a lock's holder.
+	if isNew && b.Catalog.HasObservedLock() {
+		if err := b.Catalog.WaitUntilUnlocked(ctx); err != nil {
 			return err
 		}
 	}
