@@ -2,9 +2,12 @@ package gateway_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"tessel/internal/sqlerror"
 )
@@ -39,5 +42,33 @@ func TestPipelineUsesItsOwnPendingConstraints(t *testing.T) {
 			assert.Equal(t, c.code, getCode(err), c.statements)
 			assert.Equal(t, c.rows, f.first.run("ROLLBACK; SELECT * FROM fees WHERE name = 'a'"), c.statements)
 		}
+	})
+}
+
+func TestPipelineValidatesAConstraintBeforeItsNextChange(t *testing.T) {
+	const check, unique = "ALTER TABLE accounts ADD CONSTRAINT small CHECK (balance < 9)", "CREATE UNIQUE INDEX ON accounts (balance)"
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		sendPipeline := func(statements ...string) error {
+			var batch pgconn.Batch
+			for _, sql := range statements {
+				batch.ExecParams(sql, nil, nil, nil, nil)
+			}
+			return f.first.PgConn().ExecBatch(t.Context(), &batch).Close()
+		}
+		for _, change := range []string{"ALTER TABLE accounts DROP balance", "DELETE FROM accounts", "UPDATE accounts SET balance = id", "TRUNCATE accounts"} {
+			require.Equal(t, sqlerror.CheckViolation, getCode(sendPipeline(check, "SELECT 1", change)), change)
+			require.Equal(t, sqlerror.UniqueViolation, getCode(sendPipeline(unique, change)), change)
+		}
+		require.NoError(t, sendPipeline("ALTER TABLE accounts ADD code int", "ALTER TABLE accounts ADD UNIQUE (balance, code)", "UPDATE accounts SET code = id"))
+
+		// A violating row commits after the validation.
+		var migration errgroup.Group
+		migration.Go(func() error {
+			return sendPipeline("ALTER TABLE accounts ADD CHECK (balance > 0)", "ALTER TABLE accounts DROP balance", "SELECT pg_sleep(2)")
+		})
+		time.Sleep(time.Second)
+		f.second.run("INSERT INTO accounts VALUES (4, -4)")
+		require.Error(t, migration.Wait())
+		f.second.requireResult("SELECT sum(balance) FROM accounts", "296")
 	})
 }

@@ -65,17 +65,39 @@ func (x *execution) runDDL() (CommandTag, error) {
 		return CommandTag{}, sqlerror.Unsupported("%s", cmp.Or(strings.ToUpper(leadingKeywords.FindString(statement.Text)), nodeName))
 	}
 	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
-		earlier := editor.Snapshot()
+		t, earlier := &x.session.transaction, editor.Snapshot()
+		if err := x.validateNewConstraints(); err != nil {
+			return err
+		}
 		if err := x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement); err != nil {
 			return err
 		}
 		// The commit validates the older rows, which is too late for a transaction block to learn of a violation.
-		if table := ddl.FindConstrainedTable(earlier, editor.Snapshot()); table != nil && (x.session.transaction.state != stateImplicit || !x.isLast) {
+		if table := ddl.FindConstrainedTable(earlier, editor.Snapshot()); table != nil && (t.state != stateImplicit || !x.isLast) {
 			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
 				"inside a transaction block", table.Name).WithHint("Send the statement by itself.")
+		} else if table != nil {
+			t.validatedCatalog = earlier
+		}
+		// The commit will not validate a removed constraint again, so its first validation counts as a read.
+		for _, table := range ddl.ListUnconstrainedTables(earlier, editor.Snapshot()) {
+			t.tableReads = slices.Concat([]catalog.TableRead{{StorageID: table.Table.ID, ReadTS: t.buffer.Transaction.ReadTS()}}, t.tableReads)
 		}
 		return x.buildPending(editor)
 	})
+}
+
+// validateNewConstraints precedes a statement that may remove a constraint that the pipeline has added, or the rows that violate it.
+func (x *execution) validateNewConstraints() error {
+	t := &x.session.transaction
+	if t.validatedCatalog == nil {
+		return nil
+	}
+	err := x.newBuilder().ValidateConstraints(x.ctx, t.buffer.Transaction, t.validatedCatalog, t.snapshot)
+	if err == nil {
+		t.validatedCatalog = nil
+	}
+	return err
 }
 
 func (x *execution) newBuilder() *ddl.Builder {
@@ -83,6 +105,7 @@ func (x *execution) newBuilder() *ddl.Builder {
 	return &ddl.Builder{
 		Meta: engine.config.Meta, Router: engine.config.Router, Transactions: engine.config.Transactions, Catalog: engine.config.Catalog,
 		NewNames: engine.newNameResolver, Memory: engine.config.Memory, Environment: &x.environment,
+		QueryMemoryLimit: engine.config.QueryMemoryLimit, SpillDirectory: engine.config.SpillDirectory,
 	}
 }
 

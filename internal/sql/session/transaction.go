@@ -52,6 +52,8 @@ type transaction struct {
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
+	// validatedCatalog is nil, or the catalog before the last statement with constraints that no row has been checked against.
+	validatedCatalog *catalog.Snapshot
 	// tableReads must still be current if the transaction replaces their data.
 	tableReads []catalog.TableRead
 	// readTables has the committed definitions under which statements have read, updated, deleted or locked rows.
@@ -105,6 +107,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 }
 
 func (t *transaction) releaseSnapshot() {
+	t.validatedCatalog = nil
 	t.buffer.Close()
 	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, nil, false
 }
@@ -272,6 +275,9 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 		t.writtenTables = append(t.writtenTables, table)
 	}
 	if err := x.checkWritable(command); err != nil {
+		return err
+	}
+	if err := x.validateNewConstraints(); err != nil {
 		return err
 	}
 	// The write may depend on rows of a table that another transaction has replaced, with which no key would conflict.

@@ -5,20 +5,17 @@ import (
 	"time"
 
 	"tessel/internal/admission"
-	"tessel/internal/exec"
+	"tessel/internal/exec/spill"
 	"tessel/internal/expr"
 	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/routing"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
-	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner"
 	"tessel/internal/sql/session/dml"
-	"tessel/internal/sql/tablescan"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
-	"tessel/internal/vector"
 )
 
 // discardTimeout bounds the removal of what a failed or canceled build leaves.
@@ -38,6 +35,9 @@ type Builder struct {
 	Catalog      *catalog.Catalog
 	// Memory is charged for the scans and the passes of a build.
 	Memory *admission.MemoryPool
+	// QueryMemoryLimit and SpillDirectory are for the queries that validate constraints.
+	QueryMemoryLimit int64
+	SpillDirectory   *spill.Directory
 	// NewNames returns the planner's view of a snapshot.
 	NewNames    func(context.Context, *catalog.Snapshot) planner.Catalog
 	Environment *expr.Environment
@@ -141,30 +141,4 @@ func (b *Builder) runTransaction(ctx context.Context, pending Pending, body func
 
 func (b *Builder) newReader(transaction *txn.Transaction) *distributor.Reader {
 	return &distributor.Reader{Router: b.Router, Transaction: transaction.Freeze(), MemoryPool: b.Memory}
-}
-
-// validateChecks covers at least the rows of spans.
-func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending, spans keys.SpanSet) error {
-	name := pending.findTable(snapshot).Name
-	for _, check := range pending.Checks {
-		statements, err := parser.Parse("SELECT FROM public." + expr.QuoteIdentifier(name) + " WHERE NOT (" + check.Expression + ") LIMIT 1")
-		if err != nil {
-			return err
-		}
-		planned, err := planner.Plan(b.NewNames(ctx, snapshot), statements[0], nil)
-		if err != nil {
-			return err
-		}
-		tables := tablescan.NarrowReader(b.newReader(transaction), pending.Relation.Table.ID, spans)
-		err = exec.Run(ctx, planned.Query, exec.Options{Environment: b.Environment, Tables: tables, MemoryPool: b.Memory}, func(*vector.Batch) error {
-			if check.NotNullColumnID != 0 {
-				return sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
-			}
-			return sqlerror.New(sqlerror.CheckViolation, "check constraint %q of relation %q is violated by some row", check.Name, name)
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -33,6 +33,16 @@ func FindConstrainedTable(earlier, snapshot *catalog.Snapshot) *catalog.Relation
 	return nil
 }
 
+// ListUnconstrainedTables returns the tables that have a pending constraint in earlier and lack it, or their rows, in snapshot.
+func ListUnconstrainedTables(earlier, snapshot *catalog.Snapshot) (tables []*catalog.Relation) {
+	for _, pending := range ListPending(earlier) {
+		if pending.CanBeViolated() && pending.findTable(snapshot) == nil {
+			tables = append(tables, pending.Relation)
+		}
+	}
+	return tables
+}
+
 func listPendingSince(earlier, snapshot *catalog.Snapshot) (all []Pending) {
 	for _, relation := range snapshot.ListRelations() {
 		previous := earlier.LookupID(relation.ID)
