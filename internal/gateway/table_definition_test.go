@@ -79,9 +79,9 @@ func TestDropOfAMissingObjectRemovesNoLaterAddition(t *testing.T) {
 		for actions, expectedCode := range map[string]sqlerror.Code{
 			"DROP CONSTRAINT pair, ADD CONSTRAINT pair UNIQUE (id, balance)":              sqlerror.UndefinedObject,
 			"ADD fee int, DROP CONSTRAINT pair, ADD CONSTRAINT pair UNIQUE (id, balance)": sqlerror.UndefinedObject,
-			"DROP note, ADD note text":                                                    sqlerror.UndefinedColumn,
-			"ALTER fee DROP DEFAULT, ADD fee int DEFAULT 5":                               sqlerror.UndefinedColumn,
-			"ALTER fee DROP NOT NULL, ADD fee int NOT NULL DEFAULT 5":                     sqlerror.UndefinedColumn,
+			"DROP note, ADD note text":                                sqlerror.UndefinedColumn,
+			"ALTER fee DROP DEFAULT, ADD fee int DEFAULT 5":           sqlerror.UndefinedColumn,
+			"ALTER fee DROP NOT NULL, ADD fee int NOT NULL DEFAULT 5": sqlerror.UndefinedColumn,
 		} {
 			f.first.requireError("ALTER TABLE accounts "+actions, expectedCode)
 		}
