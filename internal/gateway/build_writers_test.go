@@ -36,9 +36,10 @@ func TestBuildBesideAnotherChangeBlocksNoWriter(t *testing.T) {
 	}
 }
 
-// requireIndexAgrees compares an index on an integer column, whose values are not negative, with its table.
+// requireIndexAgrees compares an index on an integer column with its table.
 func (c client) requireIndexAgrees(index, table, column string) {
-	query := fmt.Sprintf("SELECT id, %s FROM %s WHERE %[1]s %%s >= 0 ORDER BY id", column, table)
+	// The order and the limit make the planner choose the index, whether or not the table has statistics yet.
+	query := fmt.Sprintf("SELECT * FROM (SELECT id, %s FROM %s ORDER BY %[1]s %%s LIMIT 100000) entries ORDER BY id", column, table)
 	require.Contains(c.t, c.run("EXPLAIN "+fmt.Sprintf(query, "")), index)
 	c.requireResult(fmt.Sprintf(query, ""), c.run(fmt.Sprintf(query, "+ 0")))
 }

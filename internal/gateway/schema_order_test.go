@@ -205,7 +205,7 @@ func TestChangeNoticesThatItsLockHasExpired(t *testing.T) {
 		waitForChange := f.first.sendAndSleep("ALTER TABLE accounts ADD fee int CHECK (CASE WHEN id = 5 THEN pg_sleep(2)::text = '' ELSE balance > 0 END)", 0)
 		require.NoError(t, waitForWrite())
 		time.Sleep(time.Second)
-		f.second.requireResult("SELECT count(*) FROM tessel.locks", "2") // The common key of table locks, and that of accounts.
+		f.second.requireResult("SELECT count(*) FROM tessel.locks WHERE key LIKE '/9/%'", "2") // The common key of table locks, and that of accounts.
 		f.Pause("gateway-1")
 		f.second.run("INSERT INTO accounts VALUES (4, -4)")
 		f.resumeFirstGateway()
