@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -43,4 +44,15 @@ func TestNewClusterRemovesSharedMemoryOfDeletedOnesOnly(t *testing.T) {
 	require.NoError(t, os.Rename(c.directory, c.directory+".deleted"))
 	defer func() { require.NoError(t, os.Rename(c.directory+".deleted", c.directory)) }()
 	require.Zero(t, countFilesAfterCreation())
+}
+
+func TestStartThroughSymbolicLinkKeepsProofOfDisk(t *testing.T) {
+	c, link := startSecuredCluster(t), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(c.directory, link))
+	requireSuccess(t, "cluster", "stop", "--data-dir", link)
+	requireSuccess(t, "cluster", "start", "--data-dir", link)
+	log, err := os.ReadFile(filepath.Join(link, "store-1.log"))
+	require.NoError(t, err)
+	_, err = server.CreateBootDirectory()
+	require.Equal(t, err != nil, strings.Contains(string(log), "no proof that its disk is current"))
 }

@@ -38,6 +38,8 @@ type Cluster struct {
 	Version int     `json:"version"`
 	Options Options `json:"options"`
 	Nodes   []*Node `json:"nodes"`
+	// MirrorName is the cluster's directory in /dev/shm. Release 0.1.0 left it empty.
+	MirrorName string `json:"mirror_name,omitempty"`
 
 	directory string
 }
@@ -75,7 +77,7 @@ func Create(directory string, options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Version: manifestVersion, Options: options, Nodes: options.buildNodes(directory), directory: directory}
+	cluster := &Cluster{Version: manifestVersion, Options: options, Nodes: options.buildNodes(directory), MirrorName: generateMirrorName(), directory: directory}
 	for _, node := range cluster.Nodes {
 		if err := node.checkPorts(); err != nil {
 			return nil, err
@@ -149,6 +151,7 @@ func (c *Cluster) Restart(executable, name string) error {
 	if err != nil {
 		return err
 	}
+	c.linkMirrorDirectory()
 	return c.update(func() error {
 		if err := c.prepareCredentials(node); err != nil {
 			return err

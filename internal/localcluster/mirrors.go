@@ -1,12 +1,13 @@
 package localcluster
 
 import (
-	"crypto/sha256"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/google/renameio/v2"
 
 	"tessel/internal/server"
 )
@@ -14,14 +15,14 @@ import (
 // The nodes of a cluster keep their files in one directory of /dev/shm, with a link to the manifest. Errors are
 // ignored here: a node runs without /dev/shm, and a directory that stays takes a few pages until the next boot.
 
-func (c *Cluster) getMirrorName() string {
-	return fmt.Sprintf("cluster-%.8x", sha256.Sum256([]byte(c.directory)))
-}
+func generateMirrorName() string { return "cluster-" + rand.Text() }
 
 func (c *Cluster) linkMirrorDirectory() {
-	if parent, err := server.CreateBootDirectory(); err == nil {
-		path := filepath.Join(parent, c.getMirrorName())
-		_ = errors.Join(os.MkdirAll(path, 0o700), os.Symlink(filepath.Join(c.directory, manifestName), filepath.Join(path, manifestName)))
+	parent, parentErr := server.CreateBootDirectory()
+	manifestPath, err := filepath.EvalSymlinks(filepath.Join(c.directory, manifestName))
+	if parentErr == nil && err == nil && c.MirrorName != "" {
+		path := filepath.Join(parent, c.MirrorName)
+		_ = errors.Join(os.MkdirAll(path, 0o700), renameio.Symlink(manifestPath, filepath.Join(path, manifestName)))
 	}
 }
 

@@ -148,7 +148,7 @@ func (c *Cluster) getArguments(node *Node) []string {
 	arguments := []string{
 		string(node.Role), "--name", node.Name, "--data-dir", node.DataDir, "--listen", node.Address,
 		"--http-listen", node.getHTTPAddress(), "--join", strings.Join(metaAddresses, ","),
-		"--memory-limit", strconv.FormatInt(c.getMemoryLimit(node), 10), "--mirror-subdirectory", c.getMirrorName(),
+		"--memory-limit", strconv.FormatInt(c.getMemoryLimit(node), 10), "--mirror-subdirectory", c.MirrorName,
 	}
 	if node.Role == RoleMeta {
 		arguments = append(arguments, "--region-size", strconv.FormatInt(c.Options.RegionSize, 10),

@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** Nothing removed the file of a node before the next boot.
 - **Fix:** A local cluster has its own directory there, with a link to its manifest. The creation of a cluster removes each directory whose manifest is gone.
 - **Rejected:** Removing any node's file once its data directory is absent. The disk may be mounted again, and then needs the file as its proof.
-- **Cost:** After a local cluster has been moved, its first start counts as one after a power loss. Outside local clusters, each replaced disk still leaves one page.
+- **Cost:** A local cluster that was moved counts as deleted until its next start. Outside local clusters, each replaced disk still leaves one page.
 - **Test:** `TestNewClusterRemovesSharedMemoryOfDeletedOnesOnly` in `cmd/tessel`
