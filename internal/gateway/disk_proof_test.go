@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/server"
 	"tessel/internal/testcluster"
 )
@@ -71,6 +72,11 @@ func TestEmptyNodeWithNameOfStoppedStoreLosesNoRows(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			f.cyclePower("gateway-1", "gateway-2", "store-1")
 		},
+		"gateway is cut off": func(f fixture) {
+			f.loseRowsOnOldDisk()
+			f.Isolate("gateway-1")
+			time.AfterFunc(10*time.Second, f.Network.Heal)
+		},
 		"only meta knows the writes": func(f fixture) {
 			f.loseRowsOnOldDiskAfter(func() {
 				time.Sleep(time.Second)
@@ -85,15 +91,31 @@ func TestEmptyNodeWithNameOfStoppedStoreLosesNoRows(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				f := startFixture(t, testcluster.Options{})
 				loseRows(f)
-				for _, disk := range []*vfs.MemFS{nil, f.CopyDisk("store-2")} {
-					f.ReplaceDisk("store-2", disk)
-					f.Restart("store-2")
-					time.Sleep(15 * time.Second)
-				}
-				client{f.Connect("gateway-1"), t}.requireResult("SELECT sum(id) FROM events", "202")
+				require.Equal(t, "202", f.sumEventsAfterEmptyStart())
 			})
 		})
 	}
+}
+
+// sumEventsAfterEmptyStart starts store-2 on an empty disk, and then on its own.
+func (f fixture) sumEventsAfterEmptyStart() string {
+	for _, disk := range []*vfs.MemFS{nil, f.CopyDisk("store-2")} {
+		f.ReplaceDisk("store-2", disk)
+		f.Restart("store-2")
+		time.Sleep(15 * time.Second)
+	}
+	return client{f.Connect("gateway-1"), f.first.t}.run("SELECT sum(id) FROM events")
+}
+
+func TestEmptyNodeLosesNoRowsAfterLossOfGateway(t *testing.T) {
+	if knownbug.AllowFailure(t, "K176", "the region has lost acknowledged rows") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{})
+		f.loseRowsOnOldDiskAfter(func() { f.cyclePower("gateway-1") })
+		require.Equal(t, "202", f.sumEventsAfterEmptyStart(), "the region has lost acknowledged rows")
+	})
 }
 
 func (f fixture) cyclePower(names ...string) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/membership"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
@@ -107,13 +108,31 @@ func TestTruncationOnOldDisksDeletesNoRowOfMovedRegion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 20 * time.Second})
 		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"))
-		f.ReplaceDisk("store-2", nil)
-		f.Restart("store-2")
-		f.first.Conn = f.Connect("gateway-1")
+		f.first = f.resumeBesideEmptyStore()
 		f.first.run("TRUNCATE events")
 		time.Sleep(time.Second)
 		f.cyclePower(downNames...)
 		time.Sleep(time.Minute)
 		f.first.requireResult("SELECT sum(id) FROM events", "101")
 	})
+}
+
+func TestOldDisksDoNotSupersedeSingleMovedReplica(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K155", "the moved region has lost a row") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		downNames := f.restoreDisksFromBeforeMove([]string{"store-2"})
+		f.resumeBesideEmptyStore().run("SELECT FROM events")
+		f.cyclePower(downNames...)
+		time.Sleep(15 * time.Second)
+		require.Equal(t, "101", client{f.Connect("gateway-1"), t}.run("SELECT sum(id) FROM events"), "the moved region has lost a row")
+	})
+}
+
+func (f fixture) resumeBesideEmptyStore() client {
+	f.ReplaceDisk("store-2", nil)
+	f.Restart("store-2")
+	return client{f.Connect("gateway-1"), f.first.t}
 }

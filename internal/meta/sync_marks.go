@@ -39,5 +39,5 @@ func (l *leader) findLostSyncs(ctx context.Context, request *protocol.FindLostSy
 	isFound := slices.ContainsFunc(request.DiskMarks, func(diskMark uint64) bool {
 		return slices.ContainsFunc(marks, func(mark uint64) bool { return protocol.SyncMark(mark).FollowsInRun(protocol.SyncMark(diskMark)) })
 	})
-	return &protocol.FindLostSyncsResponse{IsFound: isFound}, nil
+	return &protocol.FindLostSyncsResponse{IsFound: isFound, IsIncomplete: slices.ContainsFunc(gateways.Answers, (*protocol.GatewayAnswer).GetIsMissing)}, nil
 }

@@ -3077,7 +3077,9 @@ func (x *FindLostSyncsRequest) GetDiskMarks() []uint64 {
 type FindLostSyncsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether a node has received a later mark of one of those runs.
-	IsFound       bool `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	IsFound bool `protobuf:"varint,1,opt,name=is_found,json=isFound,proto3" json:"is_found,omitempty"`
+	// Whether a gateway whose lease has not ended has failed to answer.
+	IsIncomplete  bool `protobuf:"varint,2,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3115,6 +3117,13 @@ func (*FindLostSyncsResponse) Descriptor() ([]byte, []int) {
 func (x *FindLostSyncsResponse) GetIsFound() bool {
 	if x != nil {
 		return x.IsFound
+	}
+	return false
+}
+
+func (x *FindLostSyncsResponse) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
 	}
 	return false
 }
@@ -3389,9 +3398,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x14FindLostSyncsRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"2\n" +
+	"disk_marks\x18\x02 \x03(\x06R\tdiskMarks\"W\n" +
 	"\x15FindLostSyncsResponse\x12\x19\n" +
-	"\bis_found\x18\x01 \x01(\bR\aisFound\"Q\n" +
+	"\bis_found\x18\x01 \x01(\bR\aisFound\x12#\n" +
+	"\ris_incomplete\x18\x02 \x01(\bR\fisIncomplete\"Q\n" +
 	"\n" +
 	"ModeChange\x12%\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x11.tessel.StoreModeR\x04mode\x12\x1c\n" +

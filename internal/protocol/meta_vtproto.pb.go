@@ -983,6 +983,7 @@ func (m *FindLostSyncsResponse) CloneVT() *FindLostSyncsResponse {
 	}
 	r := new(FindLostSyncsResponse)
 	r.IsFound = m.IsFound
+	r.IsIncomplete = m.IsIncomplete
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3525,6 +3526,16 @@ func (m *FindLostSyncsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsIncomplete {
+		i--
+		if m.IsIncomplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.IsFound {
 		i--
 		if m.IsFound {
@@ -4512,6 +4523,9 @@ func (m *FindLostSyncsResponse) SizeVT() (n int) {
 	var l int
 	_ = l
 	if m.IsFound {
+		n += 2
+	}
+	if m.IsIncomplete {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -10163,6 +10177,26 @@ func (m *FindLostSyncsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFound = bool(v != 0)
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsIncomplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsIncomplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

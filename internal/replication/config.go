@@ -42,7 +42,7 @@ type Config struct {
 	IsReplaced func(protocol.NodeID) bool
 	// FindLostSyncs, if not nil, reports whether another node has received a protocol.SyncMark of this one that
 	// follows one of diskMarks in its run.
-	FindLostSyncs func(ctx context.Context, diskMarks []uint64) (isFound bool, err error)
+	FindLostSyncs func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error)
 	// HasRoutingTable makes replicas wait for replaced and abandoned voters too, until Host.PermitNewTimelines.
 	HasRoutingTable bool
 	// FirstNewRegionID is above the ID of each region that existed before this process started, so the disk

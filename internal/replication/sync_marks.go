@@ -8,6 +8,8 @@ import "tessel/internal/timeutil"
 // Each Raft message carries the sender's protocol.SyncMark. A store passes on its peers' marks to meta in its
 // heartbeats, and to the gateway in the response to each write. A disk is old if it ends a run before such a mark.
 
+const lostSyncRetryDelay = 5 * tickInterval
+
 func (p *peer) raiseSyncMark(mark uint64) { raiseValue(&p.syncMark, mark) }
 
 // ListSyncMarks returns the last protocol.SyncMark of this node and of those that share a region with it, by node ID.
@@ -36,14 +38,14 @@ func (h *Host) maySkipReplacedPeer(p *peer) bool {
 	return p.isReplacementChecked.Load() && !h.disk.isKnownOld.Load()
 }
 
-// checkForLostSyncs returns when it has an answer, or the host closes.
+// checkForLostSyncs returns when a lost sync is found, all gateways have answered, or the host closes.
 func (h *Host) checkForLostSyncs() {
-	for isPending := h.hasMarksToCheck(); isPending; isPending = timeutil.Sleep(h.ctx, tickInterval) {
-		isFound, err := h.config.FindLostSyncs(h.ctx, h.disk.state.UnprovenMarks)
-		if isFound && !h.disk.isKnownOld.Swap(true) {
+	for isPending := h.hasMarksToCheck(); isPending; isPending = timeutil.Sleep(h.ctx, lostSyncRetryDelay) {
+		response, err := h.config.FindLostSyncs(h.ctx, h.disk.state.UnprovenMarks)
+		if response.GetIsFound() && !h.disk.isKnownOld.Swap(true) {
 			h.config.Logger.Warn("another node has seen a sync that this disk lacks, so its replicas skip no replaced voter")
 		}
-		if err == nil {
+		if err == nil && (response.IsFound || !response.IsIncomplete) {
 			return
 		}
 	}

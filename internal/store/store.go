@@ -138,10 +138,9 @@ func Open(config Config) (*Store, error) {
 		FirstNewRegionID:    config.FirstNewRegionID,
 		RecordDiskCounter:   config.RecordDiskCounter,
 		Mirror:              config.Mirror,
-		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (bool, error) {
+		FindLostSyncs: func(ctx context.Context, diskMarks []uint64) (*protocol.FindLostSyncsResponse, error) {
 			request := &protocol.FindLostSyncsRequest{NodeId: uint64(config.NodeID), DiskMarks: diskMarks}
-			response, err := metaclient.Call(ctx, config.Meta, protocol.FindLostSyncs, request)
-			return response.GetIsFound(), err
+			return metaclient.Call(ctx, config.Meta, protocol.FindLostSyncs, request)
 		},
 		SaveRows: func(region *protocol.RegionDescriptor) (string, error) {
 			return salvage.SaveRows(config.Engine, rows, region)

@@ -1,6 +1,6 @@
 # K155: Old disks from before a move supersede the current replicas
 
-Status: fixed
+Status: partly fixed
 
 - **Found by:** independent testing of the cluster
 - **Symptom:** The only meta node and two stores returned on disks from before their regions had moved away, and the third store on an empty one, or was abandoned. The three current replicas saved their rows and were replaced when their stores started.
@@ -11,4 +11,4 @@ Status: fixed
 - **Cost:** Writes to the resumed replicas before the meeting end up in `replaced/`. If the lost history has split a region and moved only one part, the other part stays unavailable, since no replica of it is left. A store of the moved region takes no replica of its keys until a majority of the others has started, or it is emptied. A stale replica that learns of its removal in a later timeline waits for the next audit. A descriptor has one more field.
 - **Impossible:** Until a store that knows of the move starts, the disks equal those after a power loss with one lost disk, which must resume. So answers in that time lack the later rows. If both histories then have acknowledged writes, to one row for example, no state satisfies both.
 - **Not covered:** If only one replica has moved, or the old disks have resumed twice, the resumed region still wins, and the others save their rows.
-- **Test:** `TestOldDisksDoNotSupersedeMovedRegion` in `internal/gateway`
+- **Test:** `TestOldDisksDoNotSupersedeMovedRegion` in `internal/gateway`; `TestOldDisksDoNotSupersedeSingleMovedReplica`, marked

@@ -1,12 +1,12 @@
 # K176: An empty node with a stopped store's address and name declares its disk lost
 
-Status: fixed
+Status: partly fixed
 
 - **Found by:** review of the fix of K118
 - **Symptom:** One store returned on an old disk, one lagged, and an empty node started with the address and name of the third. The regions resumed without acknowledged rows. When the third store's disk returned, its replicas saved their rows in `replaced/` and were replaced.
 - **Cause:** An empty store with the same address and name cannot be told from the replacement of a lost disk, so the regions stop waiting for that disk.
 - **Fix:** The other nodes now show that the first disk is old. Each Raft message carries the count of its sender's syncs. A store passes on its peers' counts to meta in each heartbeat, and to the gateway in the response to each write. Before a store without a proof skips a replaced voter, it asks meta and all gateways. If one knows a later sync than its disk has, it waits for the voter's real disk or for `tessel node abandon`. A current disk has every sync that anyone has heard of, so it never waits.
 - **Rejected:** Never skipping a replaced voter: a power loss with one lost disk would need an operator. Comparing the times of the stores' last heartbeats: a store that merely failed first would look old. Counts in the gateways' heartbeats: each would list all stores.
-- **Cost:** 9 bytes in each Raft batch, and about 20 for each peer in a heartbeat and in the response to a write; the effect on throughput was not measured. Skipping a replaced voter waits up to 2 s for a gateway that has just failed. An old disk beside a disk that is really lost now needs the operator in more cases. New fields in the host's and meta's records.
+- **Cost:** 9 bytes in each Raft batch, and about 20 for each peer in a heartbeat and in the response to a write; the effect on throughput was not measured. Skipping a replaced voter waits for a silent gateway (K239). An old disk beside a disk that is really lost now needs the operator in more cases. New fields in the host's and meta's records.
 - **Impossible:** Let A and B acknowledge a write, and let B and the gateway lose power before B's next heartbeat. A returns on a copy from just before the write, and B empty. Every disk and every memory then equals that of a run in which the power failed at the time of the copy, and B's disk was destroyed. That run must resume without an operator, so this one does. The same holds if meta is old too. Only a third synced copy of each write, or an operator after each such power loss, would exclude it.
-- **Test:** `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` and `TestPowerLossOfStoresBesideEmptyDiskNeedsNoOperator` in `internal/gateway`
+- **Test:** `TestEmptyNodeWithNameOfStoppedStoreLosesNoRows` and `TestPowerLossOfStoresBesideEmptyDiskNeedsNoOperator` in `internal/gateway`; `TestEmptyNodeLosesNoRowsAfterLossOfGateway`, marked
