@@ -16,7 +16,8 @@ import (
 
 // restoreDisksFromBeforeMove replaces the stores movedNames by new ones, commits row 100 and a column, and stops and
 // returns the new stores. meta-1, store-1 and store-3 then run on disks that do not know those, and store-2 is down.
-func (f fixture) restoreDisksFromBeforeMove(movedNames []string) (newNames []string) {
+// It restarts gatewayNames, which then cannot show that the disks are old.
+func (f fixture) restoreDisksFromBeforeMove(movedNames, gatewayNames []string) (newNames []string) {
 	f.first.run("CREATE TABLE events (id int PRIMARY KEY); INSERT INTO events VALUES (1)")
 	time.Sleep(time.Second)
 	oldDisks := map[string]*vfs.MemFS{"meta-1": f.CopyDisk("meta-1"), "store-1": f.CopyDisk("store-1"), "store-3": f.CopyDisk("store-3")}
@@ -36,8 +37,7 @@ func (f fixture) restoreDisksFromBeforeMove(movedNames []string) (newNames []str
 		f.ReplaceDisk(name, disk)
 		f.Restart(name)
 	}
-	// A gateway that kept running would show that the disks are old.
-	f.cyclePower(f.ListNames("gateway")...)
+	f.cyclePower(gatewayNames...)
 	time.Sleep(7 * time.Second)
 	return newNames
 }
@@ -58,7 +58,7 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 			t.Parallel()
 			synctest.Test(t, func(t *testing.T) {
 				f := startFixture(t, testcluster.Options{MetaCount: 1})
-				downNames := f.restoreDisksFromBeforeMove(test.movedNames)
+				downNames := f.restoreDisksFromBeforeMove(test.movedNames, f.ListNames("gateway"))
 				if test.isAbandoned {
 					downNames = append(downNames, "store-2")
 					_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, "store-2")
@@ -86,6 +86,20 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 	}
 }
 
+func TestOldDisksDoNotSupersedeMovedRegionBesideRunningGateways(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"), nil)
+		f.ReplaceDisk("store-2", nil)
+		f.Restart("store-2")
+		time.Sleep(7 * time.Second)
+		f.cyclePower(downNames...)
+		time.Sleep(15 * time.Second)
+		f.first.requireResult("SELECT sum(id) FROM events", "101")
+	})
+}
+
 func TestGatewaysForgetSchemaChangeOfAbandonedStore(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
@@ -107,7 +121,7 @@ func TestTruncationOnOldDisksDeletesNoRowOfMovedRegion(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 20 * time.Second})
-		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"))
+		downNames := f.restoreDisksFromBeforeMove(f.ListNames("store"), f.ListNames("gateway"))
 		f.first = f.resumeBesideEmptyStore()
 		f.first.run("TRUNCATE events")
 		time.Sleep(time.Second)
@@ -123,7 +137,7 @@ func TestOldDisksDoNotSupersedeSingleMovedReplica(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		f := startFixture(t, testcluster.Options{MetaCount: 1})
-		downNames := f.restoreDisksFromBeforeMove([]string{"store-2"})
+		downNames := f.restoreDisksFromBeforeMove([]string{"store-2"}, f.ListNames("gateway"))
 		f.resumeBesideEmptyStore().run("SELECT FROM events")
 		f.cyclePower(downNames...)
 		time.Sleep(15 * time.Second)

@@ -7,5 +7,5 @@ Status: fixed
 - **Cause:** The cached version still equaled meta's watermark, and meta kept the dropped span.
 - **Fix:** Meta raises the watermark when a region of the catalog enters a new timeline, and forgets its drops. The catalog repeats those that it still has (K206).
 - **Failed attempts:** Raising it to the timestamp limit. That is in the future, so a schema change in the next 750 ms would not have raised it again.
-- **Cost:** A dropped table whose deletion was in progress may keep some of its space.
+- **Cost:** A dropped table whose deletion was in progress may keep some of its space. So does one that 0.1.0 dropped and had not yet collected, since the catalog has no record of it.
 - **Test:** `TestGatewaysForgetSchemaChangeOfAbandonedStore` and `TestTruncationOnOldDisksDeletesNoRowOfMovedRegion` in `internal/gateway`
