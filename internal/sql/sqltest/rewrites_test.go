@@ -76,14 +76,25 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	}
 }
 
+func TestSubqueryWithSideEffectRunsOnlyForRows(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K238", "the unused subquery has run") {
+		return
+	}
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE SEQUENCE numbers")
+	mustExecute(t, subject, "SELECT (SELECT setval('numbers', 9)) WHERE random() < 0")
+	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
+}
+
 func TestCursorWithGuardedSubqueryStreams(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
 	// The last row fails, so the FETCH succeeds only if it does not wait for the whole result.
+	mustExecute(t, subject, "CREATE SEQUENCE numbers")
 	mustExecute(t, subject, "BEGIN")
-	mustExecute(t, subject, `DECLARE export CURSOR FOR SELECT 1 / (i - 1000000), coalesce(i, (SELECT sum(j * j) FROM generate_series(1, 3) j WHERE j = i))
+	mustExecute(t, subject, `DECLARE export CURSOR FOR SELECT nextval('numbers'), 1 / (i - 1000000), coalesce(i, (SELECT sum(j * j) FROM generate_series(1, 3) j WHERE j = i))
 		FROM generate_series(1, 1000000) i`)
-	require.Equal(t, [][]string{{"0", "1"}}, mustExecute(t, subject, "FETCH 1 FROM export").rows)
+	require.Equal(t, [][]string{{"1", "0", "1"}}, mustExecute(t, subject, "FETCH 1 FROM export").rows)
 	mustExecute(t, subject, "ROLLBACK")
 }
 

@@ -44,3 +44,5 @@ SELECT coalesce((SELECT nextval('guarded')), 0), (WITH w AS (SELECT currval('gua
 SELECT coalesce((SELECT set_config('application_name', 'billing', false)), ''), (SELECT current_setting('application_name'));
 WITH w AS (SELECT (SELECT 1 + (SELECT nextval('guarded')))) TABLE w UNION TABLE w;
 WITH w AS (SELECT (SELECT gen_random_uuid())), v AS (TABLE w) SELECT count(*) FROM (TABLE v UNION TABLE v) u;
+SELECT CASE WHEN i = 5 THEN (SELECT setval('guarded', 1)) END, CASE WHEN i = 5 THEN i IN (1, (SELECT nextval('guarded'))) END FROM generate_series(1, 3) i;
+SELECT nextval('guarded');
