@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
@@ -27,5 +28,22 @@ func TestReadTimestampSurvivesClockJump(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		f.first.requireResult(read, "101")
 		f.first.requireError(fmt.Sprintf("SET tessel.read_timestamp = '%d'", protocol.Timestamp(f.first.showLastCommitTS()).Add(-11*time.Minute)), sqlerror.SnapshotTooOld)
+	})
+}
+
+func TestNewMetaLeaderRefusesTimestampBeyondRetention(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K242", "the timestamp was accepted") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		const retention = time.Minute
+		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: retention})
+		time.Sleep(25 * time.Second) // The safe point is raised every 15 s.
+		f.Crash("meta-1")
+		f.Restart("meta-1")
+		f.first.run(accountsSchema)
+		readTS := protocol.Timestamp(f.first.showLastCommitTS()).Add(-retention - time.Second)
+		_, err := f.first.Exec(t.Context(), fmt.Sprintf("SET tessel.read_timestamp = '%d'", readTS))
+		require.Equal(t, sqlerror.SnapshotTooOld, getCode(err), "the timestamp was accepted")
 	})
 }

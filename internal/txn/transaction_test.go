@@ -141,6 +141,8 @@ func TestH05CommitTimestampFollowsTheLastPrewrite(t *testing.T) {
 
 func TestH10LostCommitResponseIsNeverReportedAsFailure(t *testing.T) {
 	txntest.Run(t, testcluster.Options{}, func(f *txntest.Fixture) {
+		// The scheduler finishes its leader transfers. Without responses, the writer could not find a new leader, and would rightly abort.
+		time.Sleep(2 * time.Second)
 		writer := f.NewClient("writer").Transactions
 		commitWithoutResponses := func(counter int64) error {
 			commit := f.StartCommit(f.BeginPut(writer, counter, txntest.LeftRow, txntest.RightRow)).WaitUntilPaused()

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"tessel/internal/admission"
@@ -92,9 +93,11 @@ func (b *Builder) buildCommitted(ctx context.Context, pending Pending, isNew boo
 	if isNew {
 		heartbeatDelay = catalog.BuildHeartbeatInterval
 	}
+	var heartbeats sync.WaitGroup
+	defer heartbeats.Wait()
 	ctx, stopHeartbeats := context.WithCancel(ctx)
 	defer stopHeartbeats()
-	go b.Catalog.SendBuildHeartbeats(ctx, pending.Relation.Table.ID, heartbeatDelay)
+	heartbeats.Go(func() { b.Catalog.SendBuildHeartbeats(ctx, pending.Relation.Table.ID, heartbeatDelay) })
 	if _, err := b.Catalog.WaitForCommits(ctx, []keys.TableID{pending.Relation.Table.ID}); err != nil {
 		return err
 	}
