@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"

@@ -14,9 +14,15 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
 | [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
+| [K155](K155.md) | Old disks from before a move supersede the current replicas | partly fixed |
+| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | partly fixed |
 | [K180](K180.md) | An unrelated deletion fails the update of a new row | partly fixed |
 | [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | open |
+| [K219](K219.md) | A pipeline sees its own new constraint as unfinished | open |
 | [K227](K227.md) | Values repeat after a setval inside a stopped gateway's block | open |
+| [K238](K238.md) | An unused `setval` subquery still runs | partly fixed |
+| [K242](K242.md) | A new meta leader accepts read timestamps beyond the retention | open |
+| [K243](K243.md) | A few valid inputs are refused | open |
 
 ## Closed
 
@@ -168,7 +174,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K152](K152.md) | Each query checks all writes of its transaction again | fixed |
 | [K153](K153.md) | Unchecked command tags before a refused COMMIT AND CHAIN | fixed |
 | [K154](K154.md) | psycopg 3 hangs on some responses over TLS | fixed |
-| [K155](K155.md) | Old disks from before a move supersede the current replicas | fixed |
 | [K156](K156.md) | A meta group of three gains a fourth voter and cannot restart | fixed |
 | [K157](K157.md) | Machine names that repeat across zones put two replicas in one zone | fixed |
 | [K158](K158.md) | `/ready` waits for a whole rebalance | fixed |
@@ -189,7 +194,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K173](K173.md) | Two quadratic loops of the planner ignore the timeout | fixed |
 | [K174](K174.md) | A row with a new storage key counts as inserted | fixed |
 | [K175](K175.md) | Sequence calls in VALUES and in unused subqueries | fixed |
-| [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | fixed |
 | [K177](K177.md) | An empty meta node joins the first cluster that answers | fixed |
 | [K178](K178.md) | A canceled commit keeps its locks while its primary's region is unavailable | fixed |
 | [K179](K179.md) | A clock jump refuses a read timestamp within the retention | fixed |
@@ -237,5 +241,16 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K224](K224.md) | An index shows a row that the transaction has deleted | fixed |
 | [K225](K225.md) | A DROP of a missing object removes a later addition of its statement | fixed |
 | [K226](K226.md) | A decommission compares machines without their zone | fixed |
+| [K228](K228.md) | A follower with a stalled disk holds each read for 125 ms | fixed |
 | [K229](K229.md) | A migration with a build fails with XX000 beside transfers | fixed |
 | [K230](K230.md) | The lag of a down store vanishes with its leaders | fixed |
+| [K231](K231.md) | A gateway waits for a silent store after the election of its successor | fixed |
+| [K232](K232.md) | Two references to a `WITH` query with a volatile subquery see different rows | fixed |
+| [K233](K233.md) | A lazy subquery with a side effect runs after later ones | fixed |
+| [K234](K234.md) | A query with a guarded subquery stores its whole result | fixed |
+| [K235](K235.md) | A rerun turns a forward setval into a backward one | fixed |
+| [K236](K236.md) | A constraint that its pipeline removes is never validated | fixed |
+| [K237](K237.md) | A sequence over the whole bigint range repeats its last value | fixed |
+| [K239](K239.md) | A paused gateway counts as knowing of no later sync | fixed |
+| [K240](K240.md) | A restart through a symbolic link counts as a power loss | fixed |
+| [K241](K241.md) | Timestamps resume up to 0.86 s after the loss of the meta leader | fixed |
