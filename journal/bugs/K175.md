@@ -8,3 +8,4 @@ Status: fixed
 - **Fix:** Each of several rows is evaluated as it is written, then its defaults, and then the next row. `setval` computes the new definition at the call, and later calls of the statement use it. The fix of K138 guards the subquery.
 - **Cost:** `VALUES` rows with sequence calls pass through a query one at a time. Not measured.
 - **Test:** `TestSequenceCallsOfOneStatementRunInOrder` in `internal/gateway`; `TestStatefulCallsInValuesAndUnusedSubqueries` and `TestStatefulCallsKeepTheirNumberAndOrder` in `internal/sql/sqltest`
+- **Not covered:** [K238](K238.md).
