@@ -46,10 +46,13 @@ func reserveAddress(t *testing.T) string {
 	for {
 		port := lastPort.Add(1)
 		require.Less(t, port, int64(firstPort+2*portRange), "no free port")
-		if listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port)); err == nil {
-			require.NoError(t, listener.Close())
-			return listener.Addr().String()
+		// A listener would not do as a probe: a process that another test is starting would keep it open until its exec.
+		address := fmt.Sprint("127.0.0.1:", port)
+		conn, err := net.Dial("tcp", address)
+		if err != nil {
+			return address
 		}
+		require.NoError(t, conn.Close())
 	}
 }
 

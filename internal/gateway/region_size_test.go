@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -14,21 +17,41 @@ func TestGarbageCollectionCorrectsSizesOfSplit(t *testing.T) {
 		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1000, '')")
 		time.Sleep(3 * time.Second)
 		f.first.run("UPDATE notes SET body = 'x'")
-		// A store waits for meta between the measurement of a split and its proposal.
-		f.Network.SetDelay(func(from, to string) time.Duration {
-			if strings.HasPrefix(from, "store") && strings.HasPrefix(to, "meta") {
-				return 80 * time.Millisecond
-			}
-			return 0
-		})
-		var splitter sync.WaitGroup
-		splitter.Go(func() { f.second.run("CALL tessel.split_at('notes', 500)") })
-		time.Sleep(20 * time.Millisecond)
-		f.first.run("INSERT INTO notes SELECT id, repeat('x', 1000) FROM generate_series(1, 50) id")
-		splitter.Wait()
+		f.insertDuringSplit()
 		f.first.run("DELETE FROM notes WHERE id IN (1, 1000)")
 		time.Sleep(8 * time.Second)
-		const listLargeRegions = "SELECT array_agg(size_bytes > 10000 ORDER BY region_id) FROM tessel.regions WHERE table_name = 'notes'"
 		f.first.requireResult(listLargeRegions, "{t,f}")
+	})
+}
+
+const listLargeRegions = "SELECT array_agg(size_bytes > 10000 ORDER BY region_id) FROM tessel.regions WHERE table_name = 'notes'"
+
+// insertDuringSplit writes 50 kB to the first piece of a split of the table notes.
+func (f fixture) insertDuringSplit() {
+	// A store waits for meta between the measurement of a split and its proposal.
+	f.Network.SetDelay(func(from, to string) time.Duration {
+		if strings.HasPrefix(from, "store") && strings.HasPrefix(to, "meta") {
+			return 80 * time.Millisecond
+		}
+		return 0
+	})
+	var splitter sync.WaitGroup
+	splitter.Go(func() { f.second.run("CALL tessel.split_at('notes', 500)") })
+	time.Sleep(20 * time.Millisecond)
+	f.first.run("INSERT INTO notes SELECT id, repeat('x', 1000) FROM generate_series(1, 50) id")
+	splitter.Wait()
+}
+
+func TestSizesOfSplitAreCorrectedWithoutGarbage(t *testing.T) {
+	if knownbug.AllowFailure(t, "K84", "the sizes are wrong") {
+		return
+	}
+	runOperationsTest(t, testcluster.Options{Retention: 2 * time.Second}, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1000, '')")
+		time.Sleep(3 * time.Second)
+		f.first.run("INSERT INTO notes VALUES (1001, '')")
+		f.insertDuringSplit()
+		time.Sleep(8 * time.Second)
+		require.Equal(t, "{t,f}", f.first.run(listLargeRegions), "the sizes are wrong")
 	})
 }
