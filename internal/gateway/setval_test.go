@@ -123,3 +123,16 @@ func TestSetvalAtTheEndOfTheFullRangeRepeatsNoValue(t *testing.T) {
 		f.first.requireError(nextInvoice, sqlerror.SequenceGeneratorLimitExceeded)
 	})
 }
+
+func TestRerunReturnsTheValueOfItsSetval(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K245", `actual  : "1001"`) {
+		return
+	}
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint)")
+		f.first.run("BEGIN; INSERT INTO drawn SELECT setval('invoices', 1000, false); INSERT INTO drawn " + nextInvoice + ";" + doubleBalance)
+		f.second.run(addToBalance)
+		f.first.requireResult("COMMIT", "COMMIT")
+		f.first.requireResult("SELECT max(value) FROM drawn", "1000")
+	})
+}
