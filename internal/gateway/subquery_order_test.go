@@ -24,9 +24,6 @@ func assertCurrvalFollowsNextval(t *testing.T, expectedRows map[string]string) {
 }
 
 func TestCurrvalFollowsAConditionalSubquery(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K244", "stale currval") {
-		return
-	}
 	assertCurrvalFollowsNextval(t, map[string]string{
 		"WITH w AS (" + selectNewID + ") SELECT (SELECT currval('ids')), id FROM w": "2|2",
 		"SELECT (SELECT currval('ids')), id FROM (" + selectNewID + ") w":           "2|2",

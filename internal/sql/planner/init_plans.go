@@ -12,12 +12,10 @@ import (
 func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root *logical.Node, values ...*expr.Expr) *expr.Expr {
 	column := b.columns.NewColumn(resultType)
 	// A subquery that may observe the side effect of a lazy one must not run before it.
-	followsLazyPlan := slices.ContainsFunc(b.initPlans, func(earlier logical.InitPlan) bool { return earlier.IsLazy }) && usesSession(root)
-	isLazy := kind != plan.InitPlanRows && (followsLazyPlan || b.conditionalDepth > 0 && root.HasStatefulCall())
+	followsLazyPlan := hasLazyPlan(b.initPlans) && usesSession(root)
+	isLazy := kind != plan.InitPlanRows && b.conditionalDepth > 0 && (followsLazyPlan || root.HasStatefulCall())
 	if followsLazyPlan && !isLazy {
-		for i := range b.initPlans {
-			b.initPlans[i].IsLazy = false
-		}
+		b.makeInitPlansEager(0)
 	}
 	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values, IsLazy: isLazy})
 	b.initPlanColumns = b.initPlanColumns.Union(logical.CollectColumns(column))
@@ -28,6 +26,20 @@ func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root
 		return expr.NewLazyReference(column)
 	}
 	return column
+}
+
+func hasLazyPlan(initPlans []logical.InitPlan) bool {
+	return slices.ContainsFunc(initPlans, func(initPlan logical.InitPlan) bool { return initPlan.IsLazy })
+}
+
+// makeInitPlansEager makes all InitPlans run before the query, in their order, if one at or after startIndex is lazy.
+// FROM and WITH items need this, because the optimizer reorders and prunes their columns.
+func (b *binder) makeInitPlansEager(startIndex int) {
+	if hasLazyPlan(b.initPlans[startIndex:]) {
+		for i := range b.initPlans {
+			b.initPlans[i].IsLazy = false
+		}
+	}
 }
 
 func (b *binder) usesVolatileInitPlan(node *logical.Node) bool {
