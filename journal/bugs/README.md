@@ -9,6 +9,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | open |
 | [K34](K34.md) | Recovery can take over 1.5 s | open |
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
+| [K84](K84.md) | Emptied regions report sizes too large to merge | partly fixed |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
@@ -23,6 +24,9 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K238](K238.md) | An unused `setval` subquery still runs | partly fixed |
 | [K242](K242.md) | A new meta leader accepts read timestamps beyond the retention | open |
 | [K243](K243.md) | A few valid inputs are refused | open |
+| [K244](K244.md) | currval runs before the nextval of a lazy subquery | partly fixed |
+| [K245](K245.md) | A rerun skips the value that its setval has set | open |
+| [K246](K246.md) | A pipeline erases a concurrent row that violates its new constraint | open |
 
 ## Closed
 
@@ -108,7 +112,6 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K81](K81.md) | Without a meta leader, statements fail after 30 s | fixed |
 | [K82](K82.md) | A meta failover makes one `merge_region` merge twice | fixed |
 | [K83](K83.md) | A small sequence is exhausted early | fixed |
-| [K84](K84.md) | Emptied regions report sizes too large to merge | fixed |
 | [K85](K85.md) | Queries within the limits fail at the transport's 256 MiB | fixed |
 | [K86](K86.md) | Valid queries fail | fixed |
 | [K87](K87.md) | Drivers never prepare an outdated statement again | fixed |
