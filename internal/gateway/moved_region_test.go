@@ -55,7 +55,7 @@ func TestOldDisksDoNotSupersedeMovedRegion(t *testing.T) {
 		"abandoned store returns": {movedNames: []string{"store-1", "store-3"}, isAbandoned: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if test.isAbandoned && knownbug.AllowFailure(t, "K155", `column "amount" does not exist|expected: "101"`) {
+			if test.isAbandoned && knownbug.AllowFailure(t, "K155", `42703|58000|XX001|expected: "101"`) {
 				return
 			}
 			t.Parallel()

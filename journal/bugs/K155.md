@@ -10,5 +10,5 @@ Status: partly fixed
 - **Rejected:** Keeping each resumed region that has taken a write. Busy regions would keep the old history beside idle ones with the current one.
 - **Cost:** Writes to the resumed replicas before the meeting end up in `replaced/`. If the lost history has split a region and moved only one part, the other part stays unavailable, since no replica of it is left. A store of the moved region takes no replica of its keys until a majority of the others has started, or it is emptied. A stale replica that learns of its removal in a later timeline waits for the next audit. A descriptor has one more field.
 - **Impossible:** Until a store that knows of the move starts, the disks equal those after a power loss with one lost disk, which must resume. So answers in that time lack the later rows. If both histories then have acknowledged writes, to one row for example, no state satisfies both.
-- **Not covered:** If only one replica has moved, or the old disks have resumed twice, the resumed region still wins, and the others save their rows. With two moved replicas and an abandoned store that returns, the resumed catalog won in 1 of about 160 test runs, for an unknown reason. That variant is marked as a race.
+- **Not covered:** If only one replica has moved, or the old disks have resumed twice, the resumed region still wins, and the others save their rows. With two moved replicas and an abandoned store that returns, 24 of 370 test runs on 32 processors failed, and none of 255 on two: the resumed catalog won, a range had no route, or the replicas differed. The reason is unknown. That variant is marked as a race.
 - **Test:** `TestOldDisksDoNotSupersedeMovedRegion` in `internal/gateway`; `TestOldDisksDoNotSupersedeSingleMovedReplica`, marked

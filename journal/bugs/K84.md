@@ -8,5 +8,5 @@ Status: partly fixed
 - **Fix:** Garbage collection reads all versions of a region anyway, and now corrects its size. A split shrinks its pieces by what was collected since its measurement.
 - **Failed attempts:** Correcting only downward left the other piece too small, and with it the sum for the table. Without the change to splits, an empty region still kept half the region size in some runs.
 - **Cost:** None in I/O. Until a region has garbage, its size can be off by the writes during its splits.
-- **Not covered:** A region without garbage is never measured again. One later run of the first case still left an empty region of 510 KiB.
+- **Not covered:** A region without garbage is never measured again. The first case still failed in 2 of 13 later runs.
 - **Test:** `TestSizesOfSplitAreCorrectedWithoutGarbage`, marked, and `TestGarbageCollectionCorrectsSizesOfSplit` in `internal/gateway`; `TestSplitOmitsBytesFreedSinceItsMeasurement` in `internal/replication`
