@@ -22,3 +22,25 @@ The last three of 19 runs were of commit `9245f43`: 49,704 transactions, 58 faul
 | A read takes under 2 s without a fault | 3,523 | **1** (2.4 s, a client's first request) |
 | Clients resume within 1.5 s | 10 | **1** (1.56 s, [K34](bugs/K34.md)) |
 | Recovery; replicas are equal | 61; 3 | 0 |
+
+## The second check
+
+Eleven further runs had 436,780 transactions, 233 faults and 48,108 region changes. The last two were of commit `5f10d83`, after which only the planner changed (K244). The power losses kept the page cache.
+
+| Promise | Checked | Violations | At `5f10d83`: checked | Violations |
+| --- | --- | --- | --- | --- |
+| P1: a result equals one snapshot | 833,132 | 0 | 187,550 | 0 |
+| P2: a read is fresh | 323,475 | 0 | 70,917 | 0 |
+| P3, P5: an acknowledged commit is stored | 185,191 | 0 | 45,569 | 0 |
+| P6: results around disk faults | 253,994 | 0 | 74,594 | 0 |
+| A failed commit is absent | 49,591 | 0 | 13,422 | 0 |
+| The first committer wins | 80,860 | 0 | 22,011 | 0 |
+| An index equals its table | 73,071 | 0 | 13,013 | 0 |
+| Sequence values are unique | 20,030 | 0 | 3,525 | 0 |
+| A time beyond the retention is refused | 2,128 | **185** ([K242](bugs/K242.md)) | 466 | **85** |
+| A conflict is rerun | 76,855 | **1** (40001 beside an unavailable region) | 18,052 | **1** |
+| Reads do not wait | 26,010 | **1** (2.4 s on shared cores) | 3,955 | **1** |
+| Service resumes in 1.5 s | 25 | **1** (2.5 s, [K34](bugs/K34.md)) | 5 | 0 |
+
+The checker flagged one more result, whose read timestamp a kill had lost. It matches the model at the start of its request.
+Two clusters of 0.1.0 that were killed under load opened whole, and two of its backups equal the model.

@@ -41,7 +41,7 @@ var lastPort atomic.Int64
 
 // reserveAddress returns a loopback address that is free now.
 func reserveAddress(t *testing.T) string {
-	const firstPort, portRange = 28_000, 4000
+	const firstPort, portRange = 28_000, 2000 // All ports are below those of outgoing connections.
 	lastPort.CompareAndSwap(0, firstPort+rand.Int64N(portRange))
 	for {
 		port := lastPort.Add(1)
@@ -50,6 +50,7 @@ func reserveAddress(t *testing.T) string {
 		address := fmt.Sprint("127.0.0.1:", port)
 		conn, err := net.Dial("tcp", address)
 		if err != nil {
+			require.ErrorIs(t, err, syscall.ECONNREFUSED)
 			return address
 		}
 		require.NoError(t, conn.Close())

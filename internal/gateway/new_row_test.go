@@ -73,5 +73,6 @@ func TestUpdateOfNewRowCommitsBesideDeletionInAReadRange(t *testing.T) {
 		assert.Equal(t, "COMMIT", f.commitAfterSteps([]string{
 			"BEGIN; SELECT count(*) FROM ranks", insertRank, "other: DELETE FROM ranks WHERE rank = 9", "UPDATE ranks SET balance = 7 WHERE rank = 2",
 		}))
+		f.second.requireResult("SELECT balance FROM ranks WHERE rank = 2", "7")
 	})
 }

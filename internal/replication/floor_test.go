@@ -24,9 +24,23 @@ func delayOracle(isCutOff func(nodeID uint64) bool) func(*Config) {
 	}
 }
 
+// refuseRelayedTimestamps fails the requests for a peer. Only a node's own request has the whole floorTimeout left.
+func refuseRelayedTimestamps(config *Config) {
+	getTimestamp := config.GetTimestamp
+	config.GetTimestamp = func(ctx context.Context) (protocol.Timestamp, error) {
+		if deadline, _ := ctx.Deadline(); time.Until(deadline) < floorTimeout {
+			return 0, context.DeadlineExceeded
+		}
+		return getTimestamp(ctx)
+	}
+}
+
 func TestLeadershipReachesOnlyVoterWithOracle(t *testing.T) {
 	var connectedID atomic.Uint64
-	configure := delayOracle(func(nodeID uint64) bool { return connectedID.Load() != nodeID })
+	configure := func(config *Config) {
+		delayOracle(func(nodeID uint64) bool { return connectedID.Load() != nodeID })(config)
+		refuseRelayedTimestamps(config)
+	}
 	runCluster(t, clusterOptions{3, 3, configure}, func(t *testing.T, c *testCluster) {
 		// From the second round on, the connected node has been cut off before.
 		for round := range 6 {
