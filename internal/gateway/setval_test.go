@@ -1,12 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 )
 
@@ -88,9 +90,6 @@ func TestSequenceCallsOfOneStatementRunInOrder(t *testing.T) {
 }
 
 func TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K227", "the value was returned twice") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.second.run("CREATE SEQUENCE invoices; " + nextInvoice)
 		f.Stop("gateway-2")
@@ -98,7 +97,35 @@ func TestUncommittedSetvalInsideAStoppedGatewaysBlockRepeatsNoValue(t *testing.T
 		f.first.run("BEGIN; SELECT setval('invoices', 31)")
 		value := other.run(nextInvoice)
 		f.first.run("COMMIT")
-		require.NotContains(t, []string{other.run(nextInvoice), other.run(nextInvoice)}, value, "the value was returned twice")
+		other.requireResult(nextInvoice, "32")
+		require.NotContains(t, []string{"32", other.run(nextInvoice), other.run(nextInvoice)}, value, "the value was returned twice")
+	})
+}
+
+func TestValuesDrawnAfterABackwardSetvalAreUnique(t *testing.T) {
+	const insert = "INSERT INTO drawn " + nextInvoice + " FROM generate_series(1, 40);"
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		f := volume.startCluster(t, 1)
+		for i, calls := range []string{"", insert, insert + "INSERT INTO targets SELECT setval('invoices', 1000) + setval('invoices', 45);"} {
+			for j, conflict := range []string{"", "UPDATE totals SET total = total + 1"} {
+				f.first.run(`CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint); CREATE TABLE targets (value bigint); CREATE TABLE totals AS SELECT 1 AS total`)
+				f.second.run(nextInvoice + " FROM generate_series(1, 10)")
+				f.first.run("BEGIN; INSERT INTO targets SELECT setval('invoices', 5);" + calls + "UPDATE totals SET total = total * 2")
+				f.second.run(insert + conflict)
+				f.first.requireResult("COMMIT", "COMMIT")
+				arguments := fmt.Sprintf("('/backups/%d-%d', '', '', '')", i, j)
+				const drop = "DROP TABLE drawn, targets, totals; DROP SEQUENCE invoices"
+				for _, statements := range [][]string{{"CALL tessel.create_backup" + arguments}, {drop, "CALL tessel.restore_backup" + arguments}} {
+					for _, sql := range statements {
+						f.first.run(sql)
+					}
+					f.second.run(insert)
+					f.first.run(insert)
+					require.Equal(t, "0|6", f.first.run("SELECT count(*) - count(DISTINCT value), min(value) FROM drawn"), "%s %s %s", calls, conflict, statements)
+				}
+				f.first.run(drop)
+			}
+		}
 	})
 }
 
@@ -125,14 +152,32 @@ func TestSetvalAtTheEndOfTheFullRangeRepeatsNoValue(t *testing.T) {
 }
 
 func TestRerunReturnsTheValueOfItsSetval(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K245", `actual  : "1001"`) {
-		return
-	}
 	runOnCluster(t, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint)")
 		f.first.run("BEGIN; INSERT INTO drawn SELECT setval('invoices', 1000, false); INSERT INTO drawn " + nextInvoice + ";" + doubleBalance)
 		f.second.run(addToBalance)
 		f.first.requireResult("COMMIT", "COMMIT")
 		f.first.requireResult("SELECT max(value) FROM drawn", "1000")
+	})
+}
+
+func TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE SEQUENCE invoices AS smallint; CREATE TABLE drawn (value bigint, expected bigint)")
+		random := rand.New(rand.NewPCG(1, 1))
+		for round := range 60 {
+			var sql strings.Builder
+			for range 1 + random.IntN(3) {
+				value := 1 + 20*round + random.IntN(100)
+				fmt.Fprintf(&sql, "INSERT INTO drawn SELECT setval('invoices', %d), %[1]d; INSERT INTO drawn %s, %[1]d + i FROM generate_series(1, %[3]d) i;",
+					value, nextInvoice, []int{0, 1, 5, 40, 700}[random.IntN(5)])
+			}
+			f.first.run("BEGIN;" + sql.String() + "UPDATE accounts SET balance = balance / 2 WHERE id = 1")
+			if random.IntN(2) == 0 {
+				f.second.run(addToBalance)
+			}
+			f.first.requireResult("COMMIT", "COMMIT")
+			require.Equal(t, "0", f.first.run("SELECT count(*) FROM drawn WHERE value <> expected"), sql.String())
+		}
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math"
 	"math/bits"
-	"slices"
 	"time"
 
 	"tessel/internal/keys"
@@ -44,6 +43,8 @@ type counter struct {
 	reservedTime time.Time
 	// isOversized is set if the block exceeds the bound of minBlockCount.
 	isOversized bool
+	// previousID is 0, or the PreviousCounter in which the block is also reserved.
+	previousID keys.TableID
 }
 
 // reserveValues advances a stored counter by count, and returns its old value.
@@ -53,29 +54,37 @@ func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint
 
 // advanceCounter adds getCount(first) to a stored counter, in a transaction of its own, and returns its old value first.
 func (c *Catalog) advanceCounter(ctx context.Context, id keys.TableID, getCount func(first uint64) uint64) (first uint64, err error) {
-	key := newSystemKey(countersTableID, id)
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
-		encoded, err := transaction.Get(ctx, key)
-		if err != nil {
+	err = c.runReservation(ctx, func(transaction *txn.Transaction) (err error) {
+		if first, err = readCounter(ctx, transaction, id); err != nil {
 			return err
 		}
-		if err := decodeValue(encoded, &first); err != nil {
-			return err
-		}
-		end, carry := bits.Add64(first, getCount(first), 0)
-		if carry != 0 {
-			return sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "counter %d has reached its limit at %d", id, first)
-		}
-		if encoded, err = encodeValue(end); err != nil {
-			return err
-		}
-		return transaction.Put(key, encoded)
+		return writeCounter(transaction, id, first, getCount(first))
 	})
+	return first, err
+}
+
+// runReservation runs reserve, which advances counters, in a transaction of its own.
+func (c *Catalog) runReservation(ctx context.Context, reserve func(*txn.Transaction) error) error {
+	err := c.runTransaction(ctx, reserve)
 	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
 		// The caller's own transaction has not committed, whatever became of this one.
-		return 0, sqlerror.New(sqlerror.SerializationFailure, "cannot reserve values of a sequence: %v", unknown.Cause)
+		return sqlerror.New(sqlerror.SerializationFailure, "cannot reserve values of a sequence: %v", unknown.Cause)
 	}
-	return first, err
+	return err
+}
+
+func readCounter(ctx context.Context, transaction *txn.Transaction, id keys.TableID) (reservedCount uint64, err error) {
+	err = readValue(ctx, transaction, newSystemKey(countersTableID, id), &reservedCount)
+	return reservedCount, err
+}
+
+// writeCounter stores first+count.
+func writeCounter(transaction *txn.Transaction, id keys.TableID, first, count uint64) error {
+	end, carry := bits.Add64(first, count, 0)
+	if carry != 0 {
+		return sqlerror.New(sqlerror.SequenceGeneratorLimitExceeded, "counter %d has reached its limit at %d", id, first)
+	}
+	return writeValue(transaction, newSystemKey(countersTableID, id), end)
 }
 
 // acquireBlock returns the gateway's block of a counter. The caller must release its permit.
@@ -90,14 +99,20 @@ func (c *Catalog) acquireBlock(ctx context.Context, id keys.TableID) (*counter, 
 
 // releaseBlock ends an acquired block, and returns the stored counter. If the block is the last one, its unused values are reserved no more.
 func (c *Catalog) releaseBlock(ctx context.Context, id keys.TableID, block *counter) (reservedCount uint64, err error) {
-	key, end := newSystemKey(countersTableID, id), block.end
+	end := block.end
 	block.end, block.isOversized = block.next, false
-	err = c.runTransaction(ctx, func(transaction *txn.Transaction) error {
-		if err := readValue(ctx, transaction, key, &reservedCount); err != nil || reservedCount != end || block.next == end {
-			return err
+	rewindCounter := func(transaction *txn.Transaction, id keys.TableID) (uint64, error) {
+		stored, err := readCounter(ctx, transaction, id)
+		if err != nil || stored != end || block.next == end {
+			return stored, err
 		}
-		reservedCount = block.next
-		return writeValue(transaction, key, reservedCount)
+		return block.next, writeCounter(transaction, id, block.next, 0)
+	}
+	err = c.runTransaction(ctx, func(transaction *txn.Transaction) (err error) {
+		if reservedCount, err = rewindCounter(transaction, id); err == nil && block.previousID != 0 {
+			_, err = rewindCounter(transaction, block.previousID)
+		}
+		return err
 	})
 	return reservedCount, txn.HideUnknownOutcome(err)
 }
@@ -112,29 +127,65 @@ func (c *Catalog) ReleaseCounter(ctx context.Context, id keys.TableID) (reserved
 	return c.releaseBlock(ctx, id, block)
 }
 
-// isUnusedFrom reports whether, at some time during the call, no gateway had returned a value of the counter from minValue on.
+// findUnusedValue returns the lowest known value, at least minValue, from which on no gateway had returned one at some time during the call.
 // The last block counts as used if its gateway has restarted or does not answer.
-func (c *Catalog) isUnusedFrom(ctx context.Context, id keys.TableID, minValue uint64) (bool, error) {
+func (c *Catalog) findUnusedValue(ctx context.Context, id keys.TableID, minValue uint64) (uint64, error) {
 	reservedCount, err := c.ReleaseCounter(ctx, id)
 	// The first value of each block is used.
 	if err != nil || reservedCount <= minValue || minValue == 0 || reservedCount-minValue >= maxBlockSize {
-		return reservedCount <= minValue, err
+		return max(reservedCount, minValue), err
 	}
 	response, err := metaclient.Call(ctx, c.meta, protocol.CallGateways, &protocol.GatewayCall{ReleasedCounterId: uint32(id)})
-	return slices.ContainsFunc(response.GetAnswers(), func(answer *protocol.GatewayAnswer) bool {
-		return answer.ReservedCount != nil && *answer.ReservedCount <= minValue
-	}), err
+	for _, answer := range response.GetAnswers() {
+		if answer.ReservedCount != nil {
+			reservedCount = min(reservedCount, *answer.ReservedCount)
+		}
+	}
+	return max(reservedCount, minValue), err
 }
 
-// takeValue returns a value of the counter from minValue on that no gateway has returned before. Values above lastValue are of no use to the caller,
-// which has taken takenCount values in its statement.
-func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, minValue, lastValue, takenCount uint64) (uint64, error) {
-	block, err := c.acquireBlock(ctx, id)
+// reserveBlock replaces an acquired block with up to getSize(first) values of the counter of sequence, of which first is the lowest.
+func (c *Catalog) reserveBlock(ctx context.Context, sequence *Sequence, block *counter, getSize func(first uint64) uint64) error {
+	var first, size uint64
+	var previousID keys.TableID
+	err := c.runReservation(ctx, func(transaction *txn.Transaction) error {
+		stored, err := readCounter(ctx, transaction, sequence.CounterID)
+		if err != nil {
+			return err
+		}
+		first, previousID = max(stored, sequence.MinIndex), 0
+		switch previous := sequence.Previous; {
+		case previous.ID == 0:
+			size = getSize(first)
+		case first < previous.SharedIndex:
+			size = min(getSize(first), previous.SharedIndex-first)
+		default:
+			if stored, err = readCounter(ctx, transaction, previous.ID); err != nil {
+				return err
+			}
+			first, previousID = max(first, stored), previous.ID
+			size = getSize(first)
+			if err := writeCounter(transaction, previous.ID, first, size); err != nil {
+				return err
+			}
+		}
+		return writeCounter(transaction, sequence.CounterID, first, size)
+	})
+	if err == nil {
+		block.next, block.end, block.blockSize, block.reservedTime, block.previousID = first, first+size, getSize(first), time.Now(), previousID
+	}
+	return err
+}
+
+// takeValue returns a value of the counter of sequence, from its MinIndex on, that no gateway has returned before. Values above lastValue are of no use
+// to the caller, which has taken takenCount values in its statement.
+func (c *Catalog) takeValue(ctx context.Context, sequence *Sequence, lastValue, takenCount uint64) (uint64, error) {
+	block, err := c.acquireBlock(ctx, sequence.CounterID)
 	if err != nil {
 		return 0, err
 	}
 	defer block.permit.Release()
-	if block.next = min(max(block.next, minValue), block.end); block.next == block.end {
+	if block.next = min(max(block.next, sequence.MinIndex), block.end); block.next == block.end {
 		maxSize := min(block.blockSize*blockGrowth, maxBlockSize)
 		if time.Since(block.reservedTime) >= blockGrowthTime {
 			maxSize = minBlockSize
@@ -143,17 +194,10 @@ func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, minValue, last
 			remainingCount := lastValue - min(first, lastValue)
 			return min(maxSize, 1+max(remainingCount/minBlockCount, min(remainingCount, takenCount)/minBurstBlockCount))
 		}
-		first, err := c.advanceCounter(ctx, id, func(stored uint64) uint64 {
-			first := max(stored, minValue)
-			return first - stored + getSize(first, takenCount)
-		})
-		if err != nil {
+		if err := c.reserveBlock(ctx, sequence, block, func(first uint64) uint64 { return getSize(first, takenCount) }); err != nil {
 			return 0, err
 		}
-		first = max(first, minValue)
-		size := getSize(first, takenCount)
-		block.next, block.end, block.blockSize, block.reservedTime = first, first+size, size, time.Now()
-		block.isOversized = size > getSize(first, 0)
+		block.isOversized = block.end-block.next > getSize(block.next, 0)
 	}
 	block.next++
 	return block.next - 1, nil
@@ -161,6 +205,6 @@ func (c *Catalog) takeValue(ctx context.Context, id keys.TableID, minValue, last
 
 // NextRowID returns a unique hidden key. The keys of one gateway increase.
 func (c *Catalog) NextRowID(ctx context.Context) (int64, error) {
-	value, err := c.takeValue(ctx, rowIDCounter, 0, math.MaxUint64, 0)
+	value, err := c.takeValue(ctx, &Sequence{CounterID: rowIDCounter}, math.MaxUint64, 0)
 	return int64(value), err
 }

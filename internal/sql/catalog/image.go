@@ -41,16 +41,14 @@ func (c *Catalog) ReadImage(ctx context.Context, reader *txn.Transaction) (*Imag
 				image.Statistics[table.ID] = stored
 			}
 		} else if relation.Sequence != nil {
-			counterIDs = append(counterIDs, relation.Sequence.CounterID)
+			counterIDs = append(counterIDs, relation.Sequence.listCounterIDs()...)
 		}
 		image.Relations = append(image.Relations, definition)
 	}
 	for _, id := range counterIDs {
-		var value uint64
-		if err := readValue(ctx, reader, newSystemKey(countersTableID, id), &value); err != nil {
+		if image.Counters[id], err = readCounter(ctx, reader, id); err != nil {
 			return nil, err
 		}
-		image.Counters[id] = value
 	}
 	return image, nil
 }
@@ -85,7 +83,7 @@ func (i *Image) listIDs() []keys.TableID {
 	ids := i.listStorageIDs()
 	for _, relation := range i.Relations {
 		if ids = append(ids, relation.ID); relation.Sequence != nil {
-			ids = append(ids, relation.Sequence.CounterID)
+			ids = append(ids, relation.Sequence.listCounterIDs()...)
 		}
 	}
 	for _, role := range i.Roles {

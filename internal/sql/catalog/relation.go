@@ -72,16 +72,25 @@ type ViewColumn struct {
 // Sequence generates Origin, Origin+Increment, and so on, within [Minimum, Maximum].
 type Sequence struct {
 	Start, Increment, Minimum, Maximum int64
-	// CounterID names the counter of generated values. It changes with Origin, which is Start until
-	// setval. IsOriginUsed omits Origin itself.
+	// CounterID names the counter of generated values. A setval may replace it, and with it Origin,
+	// which is Start until then. IsOriginUsed omits Origin itself.
 	CounterID    keys.TableID
 	Origin       int64
 	IsOriginUsed bool
 	// MinIndex is the lowest value of the counter that may be used. A setval that only skips values raises it, and keeps the counter.
 	MinIndex uint64 `cbor:",omitempty"`
+	// Previous is set if a setval has moved the sequence back and kept Origin.
+	Previous PreviousCounter `cbor:",omitzero"`
 	// OwnerID and OwnerColumnID name the column that the sequence is dropped with, if not 0.
 	OwnerID       keys.TableID
 	OwnerColumnID schema.ColumnID
+}
+
+// PreviousCounter is the counter that a setval has replaced. Statements that began before its commit still use that one,
+// so the values from SharedIndex on, which were unused at the call, are reserved in both counters. An ID of 0 means none.
+type PreviousCounter struct {
+	ID          keys.TableID
+	SharedIndex uint64
 }
 
 // Codec returns the row codec of a table.

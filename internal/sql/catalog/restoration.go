@@ -151,8 +151,11 @@ func (r *Restoration) putRelation(editor *Editor, relation Relation) error {
 	} else if old := relation.Sequence; old != nil {
 		relation.Sequence = new(*old)
 		relation.Sequence.CounterID, relation.Sequence.OwnerID = r.newIDs[old.CounterID], r.newIDs[old.OwnerID]
-		if err := writeValue(editor.transaction, newSystemKey(countersTableID, relation.Sequence.CounterID), r.image.Counters[old.CounterID]); err != nil {
-			return err
+		relation.Sequence.Previous.ID = r.newIDs[old.Previous.ID]
+		for _, id := range old.listCounterIDs() {
+			if err := writeValue(editor.transaction, newSystemKey(countersTableID, r.newIDs[id]), r.image.Counters[id]); err != nil {
+				return err
+			}
 		}
 	}
 	return editor.Put(relation)

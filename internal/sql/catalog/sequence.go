@@ -3,7 +3,6 @@ package catalog
 import (
 	"cmp"
 	"context"
-	"math"
 
 	"tessel/internal/keys"
 	"tessel/internal/sqlerror"
@@ -19,18 +18,30 @@ func (s *Sequence) countSteps(value int64) (stepCount uint64, isExact bool) {
 	return distance / step, isAhead && distance%step == 0
 }
 
+// listCounterIDs returns the stored counters that s uses.
+func (s *Sequence) listCounterIDs() []keys.TableID {
+	if s.Previous.ID == 0 {
+		return []keys.TableID{s.CounterID}
+	}
+	return []keys.TableID{s.CounterID, s.Previous.ID}
+}
+
 // NextValue returns an unused value of a sequence. Values are in order on each gateway, and may have gaps.
 // takenCount is the number of values that the statement has taken before. It must call TrimBlock at its end.
-func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount uint64) (int64, error) {
+// setval is nil, or the transaction's last such call on the sequence.
+func (c *Catalog) NextValue(ctx context.Context, relation *Relation, takenCount uint64, setval *SetvalCall) (_ int64, err error) {
 	sequence := relation.Sequence
 	limit := sequence.Maximum
 	if sequence.Increment < 0 {
 		limit = sequence.Minimum
 	}
 	lastIndex, _ := sequence.countSteps(limit)
-	index, err := c.takeValue(ctx, sequence.CounterID, sequence.MinIndex, lastIndex, takenCount)
-	if err != nil {
-		return 0, err
+	index, isReused := setval.reuseIndex(sequence)
+	if !isReused {
+		if index, err = c.takeValue(ctx, sequence, lastIndex, takenCount); err != nil {
+			return 0, err
+		}
+		setval.recordIndex(sequence, index)
 	}
 	if sequence.IsOriginUsed {
 		index++
@@ -73,38 +84,7 @@ func (e *Editor) startCounter(ctx context.Context, relation Relation, origin int
 	if sequence.CounterID, err = e.AllocateID(ctx); err != nil {
 		return nil, err
 	}
-	sequence.Origin, sequence.IsOriginUsed, sequence.MinIndex = origin, isOriginUsed, 0
+	sequence.Origin, sequence.IsOriginUsed, sequence.MinIndex, sequence.Previous = origin, isOriginUsed, 0, PreviousCounter{}
 	relation.ID, relation.Sequence = cmp.Or(relation.ID, sequence.CounterID), &sequence
 	return &relation, nil
-}
-
-// SetSequenceValue returns the definition after a setval, for the caller to store. Other transactions use the previous one until that commits.
-// So if no gateway has returned a value that follows value, both definitions share the counter, and cannot return the same one.
-// earlier is nil, or the result of this call in an earlier attempt of the transaction, which may have moved the shared counter past value.
-func (e *Editor) SetSequenceValue(ctx context.Context, relation Relation, value int64, isUsed bool, earlier *Sequence) (*Relation, error) {
-	sequence := *relation.Sequence
-	minIndex, isExact := sequence.countSteps(value)
-	switch {
-	case isUsed && !sequence.IsOriginUsed:
-		minIndex++
-		isExact = isExact && minIndex > 0
-	case !isUsed && sequence.IsOriginUsed:
-		isExact = isExact && minIndex > 0
-		minIndex--
-	}
-	// A higher minIndex could overflow the counter.
-	if isExact && minIndex <= math.MaxInt64 && sequence.Minimum <= value && value <= sequence.Maximum {
-		isForward := earlier != nil && earlier.CounterID == sequence.CounterID && earlier.MinIndex <= minIndex
-		if !isForward {
-			var err error
-			if isForward, err = e.catalog.isUnusedFrom(ctx, sequence.CounterID, minIndex); err != nil {
-				return nil, err
-			}
-		}
-		if isForward {
-			sequence.MinIndex, relation.Sequence = minIndex, &sequence
-			return &relation, nil
-		}
-	}
-	return e.startCounter(ctx, relation, value, isUsed)
 }

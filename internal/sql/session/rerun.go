@@ -26,7 +26,7 @@ type initialState struct {
 	connection  connectionState
 	transaction transaction
 	// setvalResults has the latest result of each call of setval, by its index in the attempt. It outlasts reruns.
-	setvalResults map[int]*catalog.Sequence
+	setvalResults map[int]*catalog.SetvalCall
 }
 
 // clone returns a copy that shares nothing mutable with i.

@@ -51,22 +51,24 @@ func (x *execution) NextValue(sequence *catalog.Relation) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, x.countTakenValue(sequence.Sequence.CounterID))
+	takenCount, setval := x.countTakenValue(sequence)
+	value, err := x.Cluster().Catalog.NextValue(x.ctx, sequence, takenCount, setval)
 	if err == nil {
 		x.session.setLastValue(sequence, value)
 	}
 	return value, err
 }
 
-// countTakenValue returns the number of earlier calls with counterID.
-func (x *execution) countTakenValue(counterID keys.TableID) uint64 {
+// countTakenValue returns the number of earlier calls with the counter of sequence, and the transaction's last setval on it, or nil.
+func (x *execution) countTakenValue(sequence *catalog.Relation) (uint64, *catalog.SetvalCall) {
+	counterID := sequence.Sequence.CounterID
 	x.session.mu.Lock()
 	defer x.session.mu.Unlock()
 	if x.takenCounts == nil {
 		x.takenCounts = map[keys.TableID]uint64{}
 	}
 	x.takenCounts[counterID]++
-	return x.takenCounts[counterID] - 1
+	return x.takenCounts[counterID] - 1, x.session.transaction.lastSetvals[sequence.ID]
 }
 
 func (x *execution) trimSequenceBlocks() {
@@ -135,7 +137,7 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	callIndex, earlier := t.setvalCount, t.initial.setvalResults[t.setvalCount]
 	t.setvalCount++
 	x.session.mu.Unlock()
-	restarted, err := editor.SetSequenceValue(x.ctx, *cmp.Or(x.findRestart(sequence), sequence), value, isCalled, earlier)
+	setval, err := editor.SetSequenceValue(x.ctx, *cmp.Or(x.findRestart(sequence), sequence), value, isCalled, earlier)
 	if err != nil {
 		return err
 	}
@@ -148,9 +150,12 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 		x.restarts = map[keys.TableID]*catalog.Relation{}
 	}
 	if t.initial.setvalResults == nil {
-		t.initial.setvalResults = map[int]*catalog.Sequence{}
+		t.initial.setvalResults = map[int]*catalog.SetvalCall{}
 	}
-	x.restarts[sequence.ID], t.initial.setvalResults[callIndex] = restarted, restarted.Sequence
+	if t.lastSetvals == nil {
+		t.lastSetvals = map[keys.TableID]*catalog.SetvalCall{}
+	}
+	x.restarts[sequence.ID], t.initial.setvalResults[callIndex], t.lastSetvals[sequence.ID] = setval.Relation, setval, setval
 	return nil
 }
 

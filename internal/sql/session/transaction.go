@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/keys"
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
@@ -66,8 +67,9 @@ type transaction struct {
 	// logBytes is the memory of log. replacedSettingsBytes is that of the former settings in log, savepoints and cursors.
 	logBytes, replacedSettingsBytes int64
 	pipelineState
-	// setvalCount is the number of calls of setval in this attempt.
+	// setvalCount is the number of calls of setval in this attempt. lastSetvals has the last one of each sequence. Session.mu guards both.
 	setvalCount int
+	lastSetvals map[keys.TableID]*catalog.SetvalCall
 	// lastCopy names the line of a duplicate key that only the commit finds.
 	lastCopy *copyLines
 }
