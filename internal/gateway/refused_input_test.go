@@ -4,19 +4,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"tessel/internal/knownbug"
 )
 
 func TestIrregularValidInputsAreAccepted(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K243", "(?s)22007.*22P02") {
-		return
-	}
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		var text string
 		assert.NoError(t, f.first.QueryRow(t.Context(), "SELECT '2024.002T24:00Europe/Paris'::time::text").Scan(&text))
 		assert.Equal(t, "24:00:00", text)
 		assert.NoError(t, f.first.QueryRow(t.Context(), "SELECT substring('abc' SIMILAR $1 ESCAPE $2)", `a#"b#"c`, "#").Scan(&text))
 		assert.Equal(t, "b", text)
+		assert.NoError(t, f.first.QueryRow(t.Context(), "SELECT substring('abc' FROM $1 /* ESCAPE */ FOR $2)", 2, 2).Scan(&text))
+		assert.Equal(t, "bc", text)
 	})
 }

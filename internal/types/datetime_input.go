@@ -123,8 +123,13 @@ func (p *dateTimeParser) parseTokens(text string) (ok bool) {
 			return true
 		case tokenNumber:
 			// In a time, PostgreSQL takes 2024.123 before a zone name for a day of the year.
-			nextKind, _, _ := cutToken(rest)
-			ok = p.parseNumber(token) && (!p.isTimeOnly || !isFirst || nextKind != tokenCompound || !strings.Contains(token, "."))
+			nextKind, next, _ := cutToken(rest)
+			precedesTime := strings.Contains(rest, ":") || nextKind == tokenNumber || strings.EqualFold(next, "t")
+			if p.isTimeOnly && isFirst && precedesTime && isDayOfYear(token) && getLastTokenKind(rest) == tokenCompound {
+				ok = true
+			} else {
+				ok = p.parseNumber(token) && (!p.isTimeOnly || !isFirst || nextKind != tokenCompound || !strings.Contains(token, "."))
+			}
 		case tokenClock:
 			ok = p.parseClock(token)
 		case tokenSigned:
@@ -150,6 +155,12 @@ func (p *dateTimeParser) parseTokens(text string) (ok bool) {
 			return false
 		}
 	}
+}
+
+// isDayOfYear reports whether token is a date such as 2024.366.
+func isDayOfYear(token string) bool {
+	year, day, _ := strings.Cut(token, ".")
+	return len(year) > 2 && len(year) <= maxFieldDigits && parseDigits(year) > 0 && len(day) == len("366") && "001" <= day && day <= "366"
 }
 
 // parseNumber reads one field of a date, a date such as 20240229, or a time such as 0304.

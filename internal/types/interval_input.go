@@ -133,7 +133,7 @@ func (p *intervalParser) addClock(token string) bool {
 // addQuantity adds the number in token. It returns following without the number's unit.
 func (p *intervalParser) addQuantity(token, following string, defaultUnit Unit) (rest string, ok bool) {
 	value, suffix, ok := p.cutQuantity(token)
-	if !ok {
+	if ok = ok || token == "."; !ok { // PostgreSQL reads a lone point as 0.
 		return "", false
 	}
 	if suffix != "" {

@@ -8,6 +8,7 @@ package parser
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -126,6 +127,20 @@ func ListNames(nodes []*pg.Node) []string {
 		names[i] = node.GetString_().GetSval()
 	}
 	return names
+}
+
+// HasEscapeBetweenParameters reports whether call ends with "$1 ESCAPE $2" in source, which may be empty.
+// The syntax trees of substring(x SIMILAR $1 ESCAPE $2) and substring(x FROM $1 FOR $2) are equal.
+func HasEscapeBetweenParameters(source string, call *pg.FuncCall) bool {
+	if len(call.Args) != 3 {
+		return false
+	}
+	pattern, escape := call.Args[1].GetParamRef(), call.Args[2].GetParamRef()
+	if pattern == nil || escape == nil || !slices.IsSorted([]int32{0, pattern.Location, escape.Location, int32(len(source))}) {
+		return false
+	}
+	tokens, _ := scanTokens(source[pattern.Location:escape.Location], 0) // The parser has accepted these tokens.
+	return slices.ContainsFunc(tokens, func(token *pg.ScanToken) bool { return token.Token == pg.Token_ESCAPE })
 }
 
 // ConvertLocation converts a byte offset into source to the 1-based character

@@ -68,7 +68,11 @@ func (b *binder) bindFunction(s *scope, call *pg.FuncCall) *expr.Expr {
 	case isSetFunction(name):
 		return b.convertSetElement(name, b.bindSetFunction(s, call).Defined[0])
 	}
-	result := b.callFunction(name, b.bindExpressions(s, orderNamedArguments(name, call.Args)))
+	arguments := b.bindExpressions(s, orderNamedArguments(name, call.Args))
+	if name == "substring" && parser.HasEscapeBetweenParameters(b.source, call) {
+		arguments[1] = b.resolveUnknown(arguments[1])
+	}
+	result := b.callFunction(name, arguments)
 	requireScalarSyntax(name, call)
 	return result
 }
