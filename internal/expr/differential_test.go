@@ -138,6 +138,9 @@ func isDocumentedDifference(t *testing.T, r reference, e *Expr, row []types.Datu
 	if e.Kind != KindCall {
 		return false
 	}
+	if expected == tooComplexRegexp {
+		return actual.Code == "" || actual.Code == expected.Code
+	}
 	if expected.Code == sqlerror.InvalidRegularExpression && actual.Code == "" {
 		standardRow := slices.Clone(row)
 		standardRow[1] = types.NewString(removePerlSyntax(row[1].Text()))

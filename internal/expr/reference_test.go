@@ -27,6 +27,9 @@ type outcome struct {
 	Text    string
 }
 
+// tooComplexRegexp is PostgreSQL's outcome for a valid pattern that exceeds the memory limit of its compiler.
+var tooComplexRegexp = outcome{Code: sqlerror.InvalidRegularExpression, Text: "regular expression is too complex"}
+
 const nullText = "<NULL>"
 
 func describeValue(t types.Type, value types.Datum, err error, environment *Environment) outcome {
@@ -57,6 +60,9 @@ func newReference(t *testing.T, server *pgtest.Server, zoneName string) referenc
 func describeError(t *testing.T, err error) outcome {
 	var serverError *pgconn.PgError
 	require.ErrorAs(t, err, &serverError)
+	if strings.HasSuffix(serverError.Message, tooComplexRegexp.Text) {
+		return tooComplexRegexp
+	}
 	return outcome{Code: sqlerror.Code(serverError.Code)}
 }
 
