@@ -76,3 +76,13 @@ func TestSessionThatSendsDataIsNotIdle(t *testing.T) {
 		requireFatalError(t, f.first, sqlerror.IdleInTransactionSessionTimeout)
 	})
 }
+
+func TestTimeoutFailsAStalledCopyAtItsNextMessage(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("SET statement_timeout = '1s'")
+		f.first.sendMessages(newQuery("COPY accounts FROM STDIN"), &pgproto3.CopyData{Data: []byte("4\t4\n")})
+		time.Sleep(2 * time.Second)
+		require.Equal(t, []string{"error 57014"}, f.first.listResponses(&pgproto3.CopyDone{}))
+		f.first.requireResult(sumBalances, "300")
+	})
+}
