@@ -12,6 +12,7 @@ import (
 
 	"tessel/internal/pgtest"
 	"tessel/internal/testcluster"
+	"tessel/internal/types"
 )
 
 type messageList = []pgproto3.FrontendMessage
@@ -74,6 +75,7 @@ func listProtocolSequences() map[string]messageList {
 	sync, copyDone := &pgproto3.Sync{}, &pgproto3.CopyDone{}
 	query := func(sql string) *pgproto3.Query { return &pgproto3.Query{String: sql} }
 	copyData := func(data string) *pgproto3.CopyData { return &pgproto3.CopyData{Data: []byte(data)} }
+	fetchRow := func(sql string) messageList { return append(newExecution(sql)[:3], &execute{MaxRows: 1}) }
 	binary := func(sql string, values ...string) messageList {
 		messages := newExecution(sql, values...)
 		messages[1].(*bind).ParameterFormatCodes = []int16{1}
@@ -167,6 +169,22 @@ func listProtocolSequences() map[string]messageList {
 		"select into before parse": listMessages("SELECT 1 AS a INTO u", "SELECT * FROM u", "DROP TABLE u", sync),
 		"setval before parse": listMessages(query("CREATE SEQUENCE q"),
 			"SELECT setval('q', 5)", "SELECT nextval('q')", "DROP SEQUENCE q", sync),
+		"setval with a row limit": listMessages(query("CREATE SEQUENCE limited"), fetchRow("SELECT setval('limited', 5)"), sync, query("SELECT nextval('limited')"),
+			fetchRow("SELECT * FROM setval('limited', 50)"), fetchRow("SELECT nextval('limited')"), fetchRow("VALUES ((SELECT setval('limited', count(*) + 9) FROM t))"),
+			&execute{}, sync, query("SELECT nextval('limited'); DROP SEQUENCE limited")),
+		"set_config with a row limit": listMessages(fetchRow("SELECT set_config('TimeZone', 'Asia/Tokyo', false), to_timestamp(0)"), sync, query("BEGIN"),
+			fetchRow("SELECT set_config('app.tenant', '7', true)"), sync, query("SELECT current_setting('app.tenant'), to_timestamp(0)"),
+			query("COMMIT; SELECT concat(current_setting('app.tenant', true))")),
+		"unused set_config with a row limit": listMessages(
+			fetchRow("SELECT CASE WHEN i < 0 THEN set_config('app.tenant', '7', false) END FROM generate_series(1, 3) i"), &execute{}, sync),
+		"names in declared parameters": listMessages(query("BEGIN; CREATE TABLE named ()"),
+			&parse{Query: "SELECT $1::text, $2::text, $3::text", ParameterOIDs: []uint32{types.RegClass.OID(), types.RegClass.Array().OID(), types.RegNamespace.OID()}},
+			&bind{Parameters: [][]byte{[]byte("public.NAMED"), []byte("{t,t_pkey,NULL,7}"), []byte("public")}}, &execute{}, sync, query("ROLLBACK"),
+			&parse{Query: "SELECT $1::text", ParameterOIDs: []uint32{types.RegClass.OID()}}, &bind{Parameters: [][]byte{[]byte("t")}}, &execute{},
+			&bind{Parameters: [][]byte{[]byte("named")}}, &execute{}, sync),
+		"names in copy": listMessages(query("ALTER TABLE t ADD relation regclass, ADD relations regclass[]"), query("COPY t (id, relation, relations) FROM STDIN"),
+			copyData("1\tt\t{t_pkey,pg_class}\n2\t7\t\\N\n"), copyDone, query("COPY t TO STDOUT"),
+			query("COPY t (id, relation) FROM STDIN"), copyData("3\tmissing\n"), copyDone, query("ALTER TABLE t DROP relation, DROP relations")),
 		"execute a cursor": listMessages(query("BEGIN; DECLARE c CURSOR FOR SELECT * FROM generate_series(1,3)"),
 			&describe{ObjectType: 'P', Name: "c"}, &execute{Portal: "c", MaxRows: 2}, &execute{Portal: "c"}, sync, query("ROLLBACK")),
 		"show after rollback": listMessages("BEGIN", divisionByZero, sync, "ROLLBACK", "SELECT 1", sync),
@@ -215,6 +233,17 @@ func TestRowLimitOfWriteKeepsItsPipeline(t *testing.T) {
 		}
 		measureLatency(0)
 		require.Equal(t, measureLatency(0), measureLatency(1))
+	})
+}
+
+func TestCallsBeyondARowLimitHaveNoEffect(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE SEQUENCE invoices; SET app.tenant = 0")
+		for _, call := range []string{"setval('invoices', i)", "set_config('app.tenant', i::text, false)"} {
+			messages := append(newExecution("SELECT " + call + " FROM generate_series(1, 2) i")[:3], &pgproto3.Execute{MaxRows: 1}, &pgproto3.Sync{})
+			require.Contains(t, fmt.Sprint(exchange(t, f.first.Conn, "", messages...)), "0A000")
+		}
+		f.first.requireResult("SELECT nextval('invoices'), current_setting('app.tenant')", "1|0")
 	})
 }
 

@@ -74,6 +74,13 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	// The query yields names, but the binary format of a table has the object IDs that COPY FROM reads.
+	var referenceIndexes []int
+	for i, column := range planned.Columns {
+		if layout.Format == copyformat.Binary && node.Query == nil && expr.IsCatalogReference(column.SourceType.Element()) {
+			referenceIndexes, layout.Columns[i].Type = append(referenceIndexes, i), column.SourceType
+		}
+	}
 	x.writer.BeginCopyOut(layout.Format == copyformat.Binary, len(columns))
 	writer, err := copyformat.NewWriter(layout, x.writer.WriteCopyData)
 	if err != nil {
@@ -83,6 +90,15 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 	x.sink = func(batch *vector.Batch) (err error) {
 		for i := 0; err == nil && i < batch.RowCount; i++ {
 			row = batch.GetRow(i, row)
+			for _, index := range referenceIndexes {
+				if row[index].IsNull() {
+					continue
+				}
+				column := planned.Columns[index]
+				if row[index], err = x.parseCatalogReference(column.SourceType, types.FormatText(column.Type, row[index], nil)); err != nil {
+					return err
+				}
+			}
 			err = writer.WriteRow(row)
 		}
 		return err
@@ -166,6 +182,9 @@ func (x *execution) newCopyLoader(node *pg.CopyStmt) (*copyLoader, error) {
 	columns := make([]copyformat.Column, len(loader.ordinals))
 	for i, ordinal := range loader.ordinals {
 		columns[i] = copyformat.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type}
+		if expr.IsCatalogReference(columns[i].Type.Element()) {
+			columns[i].ParseText = x.parseCatalogReference
+		}
 	}
 	loader.layout, err = copyformat.NewLayout(node, columns, x.settings.TimeZone)
 	return loader, err

@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"tessel/internal/admission"
+	"tessel/internal/expr"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/types"
 )
@@ -142,7 +143,8 @@ func (s *Session) DecodeParameter(parameterType types.Type, data []byte, isBinar
 		}
 		return types.ParseMonitoredText(parameterType, string(data), s.settings.TimeZone, monitor)
 	}
-	if len(data) < minChargedParameterBytes {
+	needsCatalog := !isBinary && expr.IsCatalogReference(parameterType.Element())
+	if len(data) < minChargedParameterBytes && !needsCatalog {
 		return decode(nil)
 	}
 	sizeBytes := types.EstimateParseMemory(parameterType, unsafe.String(unsafe.SliceData(data), len(data)))
@@ -150,7 +152,9 @@ func (s *Session) DecodeParameter(parameterType types.Type, data []byte, isBinar
 		sizeBytes += types.DecodedElementBytes * min(int64(binary.BigEndian.Uint32(data[binaryArrayLengthOffset:])), int64(len(data)/4))
 	}
 	err = s.runOutsideStatement(func(ctx context.Context) (err error) {
-		if err = s.memory.addUntilSettled(sizeBytes); err == nil {
+		if err = s.memory.addUntilSettled(sizeBytes); err == nil && needsCatalog {
+			value, err = s.decodeCatalogReference(ctx, parameterType, string(data))
+		} else if err == nil {
 			value, err = decode(&sessionMonitor{ctx, &s.memory})
 		}
 		// Bind charges the value. Until then, only its excess over the message is uncounted.

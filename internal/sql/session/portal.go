@@ -57,6 +57,8 @@ type cursor struct {
 	query       *exec.Cursor
 	cancelQuery context.CancelCauseFunc
 	tag         CommandTag
+	// firstRowLimit is that of the first Execute message. It is 0 after DECLARE.
+	firstRowLimit int64
 	// source is the execution that computes the rows.
 	source *execution
 }
@@ -223,7 +225,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 		}
 		return err
 	case !hasStarted:
-		portal.cursor = &cursor{}
+		portal.cursor = &cursor{firstRowLimit: int64(rowLimit)}
 		if err := x.openCursor(portal.cursor, x.runStatement); err != nil {
 			return err
 		}
@@ -248,7 +250,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 	return nil
 }
 
-// openCursor directs the rows of run to opened. A SELECT only starts; anything else runs to completion.
+// openCursor directs the rows of run to opened. A SELECT without side effects only starts; anything else runs to completion.
 func (x *execution) openCursor(opened *cursor, run func() (CommandTag, error)) (err error) {
 	x.session.transaction.forbidRerun()
 	x.cursor, opened.source, opened.memory.Pool = opened, x, x.session.engine.config.Memory

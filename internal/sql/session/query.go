@@ -13,6 +13,7 @@ import (
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
+	"tessel/internal/sqlerror"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -82,8 +83,9 @@ func (x *execution) newOptions(planned *cachedPlan, statistics *exec.Statistics)
 }
 
 func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) (CommandTag, error) {
-	tag := newCountTag("SELECT", 0)
-	if x.cursor != nil && x.sink == nil && len(planned.Locks) == 0 {
+	tag, previousSettings := newCountTag("SELECT", 0), x.settings
+	isLazy := x.cursor != nil && x.sink == nil && len(planned.Locks) == 0
+	if isLazy && (x.cursor.firstRowLimit == 0 || !planned.ChangesSettings && !callsSetval(planned.Query)) {
 		// The query outlives this execution, so it gets a copy with a context of its own.
 		suspended := *x
 		suspended.ctx, x.cursor.cancelQuery = context.WithCancelCause(x.session.ctx)
@@ -114,6 +116,10 @@ func (x *execution) runSelect(planned *cachedPlan, statistics *exec.Statistics) 
 			batch, skippedCount = batch.Slice(int(count), batch.RowCount), skippedCount+count
 		}
 		tag.RowCount += int64(batch.RowCount)
+		if isLazy && tag.RowCount > x.cursor.firstRowLimit && (x.settings != previousSettings || len(x.restarts) > 0) {
+			// The calls for rows that the client may never fetch must not take effect.
+			return sqlerror.Unsupported("set_config() or setval() in a query with more rows than its row limit of %d", x.cursor.firstRowLimit)
+		}
 		return x.emitRows(batch)
 	})
 	return tag, err

@@ -57,7 +57,7 @@ func (x *execution) runShow(node *pg.VariableShowStmt) error {
 // ChangeSetting sets a setting until the end of the session, or with isLocal of the transaction.
 func (x *execution) ChangeSetting(name, text string, isLocal bool) error {
 	if x.isSuspendable {
-		return sqlerror.Unsupported("set_config() in a cursor or with a row limit")
+		return sqlerror.Unsupported("set_config() in a cursor")
 	}
 	s, t := x.session, &x.session.transaction
 	text, err := s.engine.convertReadTime(x.ctx, s.settings, name, text)

@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"tessel/internal/expr"
 	"tessel/internal/keys"
+	"tessel/internal/plan"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/privilege"
 	"tessel/internal/sql/session/settings"
@@ -123,7 +125,7 @@ func (x *execution) GetLastValue(sequence *catalog.Relation) (int64, error) {
 
 func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled bool) error {
 	if x.isSuspendable {
-		return sqlerror.Unsupported("setval() in a cursor or with a row limit")
+		return sqlerror.Unsupported("setval() in a cursor")
 	}
 	if err := x.requirePrivileges(requirement{sequence, privilege.Update}); err != nil {
 		return err
@@ -157,6 +159,13 @@ func (x *execution) SetValue(sequence *catalog.Relation, value int64, isCalled b
 	}
 	x.restarts[sequence.ID], t.initial.setvalResults[callIndex], t.lastSetvals[sequence.ID] = setval.Relation, setval, setval
 	return nil
+}
+
+// callsSetval reports whether node or one of its inputs calls setval for a row.
+func callsSetval(node *plan.Node) bool {
+	return slices.ContainsFunc(node.Inputs, callsSetval) || slices.ContainsFunc(append(slices.Concat(node.Rows...), node.ListExpressions()...), func(e *expr.Expr) bool {
+		return e.Contains(func(e *expr.Expr) bool { return e.Kind == expr.KindCall && e.Function.Name == "setval" })
+	})
 }
 
 // findRestart returns the definition of sequence after the statement's last setval, or nil.

@@ -36,6 +36,8 @@ const (
 type Column struct {
 	Name string
 	Type types.Type
+	// ParseText, if not nil, replaces types.ParseText.
+	ParseText func(types.Type, string) (types.Datum, error)
 
 	forceQuote, forceNotNull, forceNull bool
 }

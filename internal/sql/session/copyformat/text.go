@@ -52,7 +52,12 @@ func (r *Reader) readTextRow(row []types.Datum) error {
 			continue
 		}
 		var err error
-		if row[i], err = types.ParseText(column.Type, value.text, r.layout.zone); err != nil {
+		if column.ParseText != nil {
+			row[i], err = column.ParseText(column.Type, value.text)
+		} else {
+			row[i], err = types.ParseText(column.Type, value.text, r.layout.zone)
+		}
+		if err != nil {
 			if len(r.fields) < len(columns) {
 				err = sqlerror.From(err).WithHint("%s", r.describeFieldCount())
 			}
