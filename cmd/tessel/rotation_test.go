@@ -13,6 +13,21 @@ import (
 	"tessel/internal/localcluster"
 )
 
+// requireLoginWithRejectedPasswords uses passwords that SASLprep rejects and pgx would normalize, on both sides of the block size of HMAC.
+func requireLoginWithRejectedPasswords(t *testing.T, adminURL string) {
+	connection, err := credentials.Connect(t.Context(), adminURL)
+	require.NoError(t, err)
+	for _, padding := range []int{0, 59, 61, 200} {
+		password := strings.Repeat("a", padding) + "\u05d0\u00a0"
+		_, err = connection.Exec(t.Context(), "DROP USER IF EXISTS ann; CREATE USER ann SUPERUSER PASSWORD '"+password+"'")
+		require.NoError(t, err)
+		userURL := parseURL(t, adminURL)
+		userURL.User = url.UserPassword("ann", password)
+		requireSuccess(t, "node", "status", "--url", userURL.String())
+	}
+	require.NoError(t, connection.Close(t.Context()))
+}
+
 func TestLocalClusterFollowsRotationOfPassword(t *testing.T) {
 	const newPassword = "rotated-\u00b5-password" // NFKC changes U+00B5, and NFC does not.
 	c := startSecuredCluster(t)
@@ -30,6 +45,7 @@ func TestLocalClusterFollowsRotationOfPassword(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, restarted.GetSQLURLs()[0], url.PathEscape(newPassword))
 	requireSuccess(t, "node", "status", "--url", restarted.GetSQLURLs()[0])
+	requireLoginWithRejectedPasswords(t, restarted.GetSQLURLs()[0])
 
 	requireSuccess(t, "cluster", "stop", "--data-dir", c.directory)
 	require.NoError(t, os.WriteFile(directory.GetPassfilePath(), passfile, 0o600))
