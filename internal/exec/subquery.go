@@ -17,14 +17,11 @@ func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	}
 	evaluate := func() (types.Datum, error) { return x.evaluateSubquery(node.Inputs[1], node.InitPlanKind) }
 	if node.IsLazy {
-		scope := x.withParameters(node.Index, types.Null)
-		scope.environment.LazyParameters = map[int]func() (types.Datum, error){node.Index: sync.OnceValues(evaluate)}
-		maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
-		return scope.run(node.Inputs[0], out)
+		return x.withLazyParameter(node.Index, sync.OnceValues(evaluate)).run(node.Inputs[0], out)
 	}
 	value, err := evaluate()
 	scope := x.withParameters(node.Index, value)
-	if node.DefersErrors && expr.IsValueError(err) {
+	if isDeferredError(node, err) {
 		scope.environment.ParameterErrors = map[int]*sqlerror.Error{node.Index: sqlerror.From(err)}
 		maps.Copy(scope.environment.ParameterErrors, x.environment.ParameterErrors)
 	} else if err != nil {
@@ -33,17 +30,39 @@ func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	return scope.run(node.Inputs[0], out)
 }
 
+// isDeferredError reports whether err, of the subquery of node, is raised only where the result is used. That includes the error of currval before nextval.
+func isDeferredError(node *plan.Node, err error) bool {
+	return node.DefersErrors && (expr.IsValueError(err) || sqlerror.GetCode(err) == sqlerror.ObjectNotInPrerequisiteState)
+}
+
+// withLazyParameter returns a scope in which reading the parameter at index calls evaluate.
+func (x *execution) withLazyParameter(index int, evaluate func() (types.Datum, error)) *execution {
+	scope := x.withParameters(index, types.Null)
+	scope.environment.LazyParameters = map[int]func() (types.Datum, error){index: evaluate}
+	maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
+	return scope
+}
+
 // runWithStoredRows runs an InitPlan that fills a work table, which may spill.
 func (x *execution) runWithStoredRows(node *plan.Node, out consumer) error {
 	rows := newPartitionSet(x.budget)
 	defer rows.Release()
-	read, err := x.storeRows(node.Inputs[1], rows)
-	if node.DefersErrors && expr.IsValueError(err) {
-		read = func(sink) error { return err }
-	} else if err != nil {
+	scope, store := x, sync.OnceValues(func() (workTable, error) { return x.storeRows(node.Inputs[1], rows) })
+	if node.IsLazy {
+		scope = x.withLazyParameter(node.Index, func() (types.Datum, error) {
+			_, err := store()
+			return types.Null, err
+		})
+	} else if _, err := store(); err != nil && !isDeferredError(node, err) {
 		return err
 	}
-	return x.withWorkTable(node.Index, read).run(node.Inputs[0], out)
+	return scope.withWorkTable(node.Index, func(next sink) error {
+		read, err := store()
+		if err != nil {
+			return err
+		}
+		return read(next)
+	}).run(node.Inputs[0], out)
 }
 
 // storeRows adds the output of node to rows, and returns their reader.

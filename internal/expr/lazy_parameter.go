@@ -1,13 +1,22 @@
 package expr
 
-var lazyReference = &Function{Name: "lazy", Evaluate: func(_ *Call, arguments []datum) (datum, error) { return arguments[0], nil }}
+var lazyReference, lazySideEffectReference = newLazyFunction(), newLazyFunction()
 
-// NewLazyReference returns e as an expression that is not serializable, and so may read Environment.LazyParameters.
-func NewLazyReference(e *Expr) *Expr {
-	return &Expr{Kind: KindCall, Type: e.Type, Function: lazyReference, Arguments: []*Expr{e}}
+func newLazyFunction() *Function {
+	return &Function{Name: "lazy", Evaluate: func(_ *Call, arguments []datum) (datum, error) { return arguments[0], nil }}
 }
 
-// hasLazyReference reports whether evaluating e before a row needs it may have a side effect.
-func (e *Expr) hasLazyReference() bool {
-	return e.Contains(func(node *Expr) bool { return node.Function == lazyReference })
+// NewLazyReference returns a stateful call that reads result, one of Environment.LazyParameters.
+// It is not volatile, because only its first evaluation runs the subquery.
+func NewLazyReference(result *Expr, hasSideEffect bool) *Expr {
+	reference := &Expr{Kind: KindCall, Type: result.Type, Function: lazyReference, Arguments: []*Expr{result}}
+	if hasSideEffect {
+		reference.Function = lazySideEffectReference
+	}
+	return reference
+}
+
+// IsLazyReference reports whether e is a result of NewLazyReference.
+func (e *Expr) IsLazyReference() bool {
+	return e.Function == lazyReference || e.Function == lazySideEffectReference
 }

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-
-	"tessel/internal/knownbug"
 )
 
 const selectNewID = "SELECT coalesce((SELECT nextval('ids')), 0) AS id"
@@ -35,8 +33,5 @@ func TestCurrvalFollowsAConditionalSubquery(t *testing.T) {
 }
 
 func TestCurrvalInASetFunctionFollowsAConditionalSubquery(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K244", "stale currval") {
-		return
-	}
 	assertCurrvalFollowsNextval(t, map[string]string{selectNewID + ", generate_series(2, coalesce((SELECT currval('ids')), 0))": "2|2"})
 }

@@ -65,7 +65,7 @@ type Node struct {
 	InitPlanKind  InitPlanKind   `cbor:"-"`
 	// DefersErrors makes an InitPlan raise a value error of its subquery only where the result is used.
 	DefersErrors bool `cbor:"-"`
-	// IsLazy makes an InitPlan run its subquery when an expr.NewLazyReference first reads the result.
+	// IsLazy makes an InitPlan run its subquery when an expr.NewLazyReference or a WorkTable first reads the result.
 	IsLazy bool `cbor:"-"`
 	// IsRowByRow makes a Filter or a Project pass each row on before it evaluates the next.
 	IsRowByRow bool `cbor:"-"`

@@ -22,10 +22,6 @@ func (b *binder) bindExpression(s *scope, node *pg.Node) *expr.Expr {
 	b.reportGrowth(0)
 	enclosing := b.current
 	b.current = node
-	if node.GetCaseExpr() != nil || node.GetCoalesceExpr() != nil {
-		b.conditionalDepth++
-		defer func() { b.conditionalDepth-- }()
-	}
 	bound := b.dispatchExpression(s, node)
 	if node.GetAConst().GetFval() != nil {
 		b.reportGrowth(int64(len(bound.Value.Text()))) // An exponent stands for many digits.

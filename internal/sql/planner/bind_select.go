@@ -29,18 +29,6 @@ func (b *binder) projectRelation(query relation) relation {
 	return relation{node, replaceValues(query.columns, columns)}
 }
 
-// projectStatefulCalls is projectRelation for only the columns with stateful calls.
-func (b *binder) projectStatefulCalls(query relation) relation {
-	values := listValues(query.columns)
-	node, columns := b.project(query.node, slices.DeleteFunc(slices.Clone(values), func(value *expr.Expr) bool { return !value.HasStatefulCall() }))
-	for i, value := range values {
-		if value.HasStatefulCall() {
-			values[i], columns = columns[0], columns[1:]
-		}
-	}
-	return relation{node, replaceValues(query.columns, values)}
-}
-
 // queryState collects what the expressions of one SELECT need from the nodes
 // between its FROM clause and its select list.
 type queryState struct {
@@ -286,19 +274,14 @@ func (s *selection) checkDistinctOrder() {
 	}
 }
 
-// finishSelection applies DISTINCT, ORDER BY and LIMIT. Outputs that they do not
-// need stay unevaluated, so they are computed only for the rows that remain.
-func (b *binder) finishSelection(outer *scope, s selection, statement *pg.SelectStmt) relation {
-	if s.isDistinct {
-		s.mapExpressions(b.resolveUnknown)
-		requireComparable(listValues(s.columns)...)
-	}
-	s.checkDistinctOrder()
-	keys := slices.Concat(listSortExpressions(s.sortKeys), s.distinctOn)
-	// As in PostgreSQL, a sorted DISTINCT ON selects its rows before the set-returning functions that no key needs.
-	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.usesSetFunction(s.setFunctions, keys...)
-	if !expandsLast {
-		s.node = b.joinSetFunctions(s.node, s.setFunctions)
+func (s *selection) listKeys() []*expr.Expr {
+	return slices.Concat(listSortExpressions(s.sortKeys), s.distinctOn)
+}
+
+// projectKeys computes keys in the node of s, and replaces the equal expressions of s by their columns.
+func (b *binder) projectKeys(s *selection, keys []*expr.Expr) {
+	if len(keys) == 0 {
+		return
 	}
 	var keyColumns []*expr.Expr
 	s.node, keyColumns = b.project(s.node, keys)
@@ -309,6 +292,24 @@ func (b *binder) finishSelection(outer *scope, s selection, statement *pg.Select
 		}
 		return e
 	})
+}
+
+// finishSelection applies DISTINCT, ORDER BY and LIMIT. Outputs that they do not
+// need stay unevaluated, so they are computed only for the rows that remain.
+func (b *binder) finishSelection(outer *scope, s selection, statement *pg.SelectStmt) relation {
+	if s.isDistinct {
+		s.mapExpressions(b.resolveUnknown)
+		requireComparable(listValues(s.columns)...)
+	}
+	s.checkDistinctOrder()
+	keys := s.listKeys()
+	// As in PostgreSQL, a sorted DISTINCT ON selects its rows before the set-returning functions that no key needs.
+	expandsLast := len(s.distinctOn) > 0 && len(s.sortKeys) > 0 && len(s.setFunctions) > 0 && !b.usesSetFunction(s.setFunctions, keys...)
+	b.projectKeys(&s, b.listEarlyOutputs(s, keys))
+	if !expandsLast {
+		s.node = b.joinSetFunctions(s.node, s.setFunctions)
+	}
+	b.projectKeys(&s, s.listKeys())
 	if s.isDistinct {
 		s.relation = b.projectRelation(s.relation)
 		s.node = removeDuplicates(s.node, listValues(s.columns))

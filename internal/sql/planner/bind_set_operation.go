@@ -53,8 +53,9 @@ func (b *binder) combineRelations(operation logical.SetOperation, keyword string
 
 // newSetOperation completes operation with rows[i] as the columns of inputs[i].
 func (b *binder) newSetOperation(operation logical.SetOperation, rows [][]*expr.Expr, inputs ...*logical.Node) *logical.Node {
-	for i, row := range rows {
-		inputs[i] = b.attachDeferred(inputs[i], logical.CollectColumns(row...))
+	for i := range rows {
+		inputs[i], rows[i] = b.projectEarlierCalls(inputs[i], rows[i])
+		inputs[i] = b.attachDeferred(inputs[i], logical.CollectColumns(rows[i]...))
 	}
 	operation.InputColumns = rows
 	return logical.New(operation, b.columns.NewColumns(rows[0]), inputs...)

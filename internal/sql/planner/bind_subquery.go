@@ -133,6 +133,7 @@ func (b *binder) addFilter(input *logical.Node, condition *expr.Expr) *logical.N
 // and those columns. No column is a deferred one, so the scope of an enclosing
 // query never attaches it again.
 func (b *binder) project(input *logical.Node, values []*expr.Expr) (*logical.Node, []*expr.Expr) {
+	input, values = b.projectEarlierCalls(input, values)
 	var defined, computed []*expr.Expr
 	columns := mapSlice(values, func(value *expr.Expr) *expr.Expr {
 		if _, isDeferred := b.deferred[value.Index]; value.Kind == expr.KindColumn && !isDeferred && input.Outputs.Contains(value.Index) {
@@ -211,12 +212,12 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 	query := b.bindSubqueryRelation(s, link, 1)
 	subquery, value := query.node, query.columns[0].value
-	if used := logical.CollectColumns(value); logical.NeedsGuard(value, used) && !value.IsVolatile() && !b.hasDeferredColumn(used) {
+	if used := logical.CollectColumns(value); logical.NeedsGuard(value, used) && !value.IsVolatile() && !value.HasStatefulCall() && !b.hasDeferredColumn(used) {
 		columns, isNullWithoutRow := b.columns.ListColumns(used.Intersect(subquery.Outputs)), value.PropagatesNull(subquery.Outputs.Contains)
 		if isNullWithoutRow && len(columns) == 1 && !subquery.IsVolatile {
 			return logical.Substitute(value, columns, b.selectOnlyRow(s, subquery, columns))
 		}
-		if subquery.HasAtMostOneRow && (b.isCorrelated(subquery) || s.isConditional && s.query != nil && !subquery.IsVolatile) {
+		if subquery.HasAtMostOneRow && (b.isCorrelated(subquery) || s.isConditional && s.query != nil && !subquery.IsVolatile && !subquery.Outer.Intersects(b.lazyInitPlanColumns)) {
 			if isNullWithoutRow {
 				return logical.Substitute(value, columns, b.deferScalars(subquery, columns...))
 			}

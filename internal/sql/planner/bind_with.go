@@ -45,7 +45,6 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 	if clause == nil {
 		return outer
 	}
-	defer b.makeInitPlansEager(len(b.initPlans))
 	names, referenceCounts := map[string]bool{}, countReferences(statement)
 	for _, item := range clause.Ctes {
 		definition := item.GetCommonTableExpr()
@@ -60,7 +59,7 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		table.unusedCopy = &query
 		isShared := referenceCounts[definition.Ctename] > 1
 		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && definition.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever
-		if query.node.IsVolatile || (isShared && (mayVary(query.node) || b.usesVolatileInitPlan(query.node))) || isWorthStoring {
+		if query.node.IsVolatile || query.node.HasSideEffect() || (isShared && (mayVary(query.node) || b.usesVolatileInitPlan(query.node))) || isWorthStoring {
 			table.materialized = b.materialize(query.node, listValues(query.columns))
 		}
 		outer = &scope{parent: outer, commonTable: table}

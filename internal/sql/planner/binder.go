@@ -39,6 +39,8 @@ type binder struct {
 	initPlans []logical.InitPlan
 	// initPlanColumns holds the Column of each of initPlans.
 	initPlanColumns logical.ColumnSet
+	// lazyInitPlanColumns holds those that run at their first use, and sideEffectInitPlanColumns those that then have a side effect.
+	lazyInitPlanColumns, sideEffectInitPlanColumns logical.ColumnSet
 	// volatileInitPlanColumns holds those whose subquery may have another value if it is bound again.
 	volatileInitPlanColumns logical.ColumnSet
 	dependencies            []*Relation
@@ -57,8 +59,6 @@ type binder struct {
 	relationCount           int
 	volatileCallCount       int
 	subscriptDepth          int
-	// conditionalDepth counts the enclosing CASE and COALESCE expressions, also those of outer queries.
-	conditionalDepth int
 }
 
 type bindFailure struct{ err error }

@@ -56,6 +56,8 @@ func TestNullifKeepsSkippedLocalTime(t *testing.T) { compareOnCluster(t, "nullif
 
 func TestStatefulCallsKeepTheirNumberAndOrder(t *testing.T) { compareOnCluster(t, "stateful_calls") }
 
+func TestSubqueriesRunAtTheirFirstUse(t *testing.T) { compareOnCluster(t, "lazy_subqueries") }
+
 func TestConditionsStayBehindTheirGuards(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments
@@ -77,13 +79,20 @@ func TestConditionsStayBehindTheirGuards(t *testing.T) {
 }
 
 func TestSubqueryWithSideEffectRunsOnlyForRows(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K238", "the unused subquery has run") {
-		return
-	}
 	subject := startCluster(t).withSegments
 	mustExecute(t, subject, "CREATE SEQUENCE numbers")
 	mustExecute(t, subject, "SELECT (SELECT setval('numbers', 9)) WHERE random() < 0")
 	require.Equal(t, [][]string{{"1"}}, mustExecute(t, subject, "SELECT nextval('numbers')").rows, "the unused subquery has run")
+}
+
+func TestStoresReadTheResultOfACurrvalSubquery(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE items (id serial PRIMARY KEY, batch bigint)")
+	mustExecute(t, subject, "INSERT INTO items (batch) VALUES (1), (2)")
+	const insert = "INSERT INTO items SELECT nextval('items_id_seq'), id FROM items WHERE batch = (SELECT currval('items_id_seq')) RETURNING *"
+	require.Regexp(t, `Scan on items.*\n(.*\n)? *Filter: .*batch = \$1`, mustExecute(t, subject, "EXPLAIN "+insert).format(true))
+	require.Equal(t, [][]string{{"3", "2"}}, mustExecute(t, subject, insert).rows)
 }
 
 func TestCursorWithGuardedSubqueryStreams(t *testing.T) {

@@ -36,6 +36,8 @@ type Query struct {
 	Columns   *ColumnAllocator
 	// ParameterCount is the number of parameters that the client supplies.
 	ParameterCount int
+	// HasBarrier is set if Root or one of InitPlans may contain a Barrier.
+	HasBarrier bool
 }
 
 // InitPlan computes Column once per execution, from the rows of Root.
@@ -115,8 +117,15 @@ func (n *Node) ListExpressions() (expressions []*expr.Expr) {
 }
 
 // HasStatefulCall reports whether the subtree n must run even if none of its columns is used.
-func (n *Node) HasStatefulCall() bool {
-	return n.IsVolatile && (slices.ContainsFunc(n.ListExpressions(), (*expr.Expr).HasStatefulCall) || slices.ContainsFunc(n.Inputs, (*Node).HasStatefulCall))
+func (n *Node) HasStatefulCall() bool { return n.hasCall((*expr.Expr).HasStatefulCall) }
+
+// HasSideEffect reports whether expr.Expr.HasSideEffect is true for an expression of the subtree n.
+func (n *Node) HasSideEffect() bool { return n.hasCall((*expr.Expr).HasSideEffect) }
+
+// hasCall skips the subtrees without a stateful call, which is volatile or reads the outer column of an InitPlan.
+func (n *Node) hasCall(matches func(*expr.Expr) bool) bool {
+	return (n.IsVolatile || !n.Outer.IsEmpty()) &&
+		(slices.ContainsFunc(n.ListExpressions(), matches) || slices.ContainsFunc(n.Inputs, func(input *Node) bool { return input.hasCall(matches) }))
 }
 
 // WithInputs returns n with other inputs.

@@ -24,7 +24,7 @@ func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
 		join.Kind = plan.LeftJoin
 		node = logical.New(join, nil, left, right)
 	}
-	if !node.IsCorrelatedJoin() || right.IsVolatile {
+	if !node.IsCorrelatedJoin() || right.IsVolatile || right.HasStatefulCall() {
 		return node
 	}
 

@@ -17,6 +17,8 @@ type lowering struct {
 	// each work table to its number, which is unique among the parameters.
 	parameters     map[logical.ColumnID]int
 	parameterCount int
+	// lazyColumns holds the Column of each lazy InitPlan.
+	lazyColumns logical.ColumnSet
 	// barrierOperands holds the operands of the barriers that have been lowered.
 	barrierOperands []*expr.Expr
 	hasBarrier      bool

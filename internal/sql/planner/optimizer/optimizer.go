@@ -29,9 +29,11 @@ import (
 func Optimize(query logical.Query) *plan.Node {
 	l := &lowering{columns: query.Columns, parameters: map[logical.ColumnID]int{}, parameterCount: query.ParameterCount}
 	for _, initPlan := range query.InitPlans {
-		l.addParameter(initPlan.Column.Index)
+		if l.addParameter(initPlan.Column.Index); initPlan.IsLazy {
+			l.lazyColumns = l.lazyColumns.Union(logical.CollectColumns(initPlan.Column))
+		}
 	}
-	result, used := l.lowerQuery(query.Root, query.Outputs)
+	result, used := l.lowerQuery(query.Root, query.Outputs, query.HasBarrier)
 	for _, initPlan := range slices.Backward(query.InitPlans) {
 		if !used.Contains(initPlan.Column.Index) {
 			continue
@@ -42,7 +44,7 @@ func Optimize(query logical.Query) *plan.Node {
 		}
 		// Below a barrier, a deferred error would reveal that a hidden row has reached it.
 		defersErrors := !l.hasBarrier
-		lowered, outer := l.lowerQuery(subquery, initPlan.Values)
+		lowered, outer := l.lowerQuery(subquery, initPlan.Values, query.HasBarrier)
 		result = plan.NewInitPlan(result, lowered, initPlan.Kind, l.parameters[initPlan.Column.Index])
 		result.DefersErrors, result.IsLazy, used = defersErrors, initPlan.IsLazy, used.Union(outer)
 	}
@@ -54,9 +56,14 @@ func Optimize(query logical.Query) *plan.Node {
 }
 
 // lowerQuery returns the plan of outputs over root, and its outer columns.
-func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr) (*plan.Node, logical.ColumnSet) {
+func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*plan.Node, logical.ColumnSet) {
+	root, earlyColumns := hoistLazyReferences(root, l.lazyColumns, hasBarrier)
 	root = l.rewrite(guardSubqueries(root, outputs))
-	return l.lowerColumns(root, outputs), root.Outer
+	result := l.lowerColumns(root, outputs)
+	for _, column := range slices.Backward(l.columns.ListColumns(earlyColumns.Intersect(root.Outer))) {
+		result = l.readLazyInitPlan(column, result)
+	}
+	return result, root.Outer
 }
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {

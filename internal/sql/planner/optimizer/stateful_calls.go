@@ -40,12 +40,18 @@ func areIndependent(calls []*expr.Expr) bool {
 
 // markRowByRow sets IsRowByRow in the new plan node wherever evaluation by batch would change the
 // order or the number of stateful calls. laterCalls and isLimited describe the operators above node.
-func markRowByRow(node *plan.Node, laterCalls []*expr.Expr, isLimited bool) {
-	if calls := listStatefulCalls(node.ListExpressions()); len(calls) > 0 {
+// It returns the stateful calls of the subtree node.
+func markRowByRow(node *plan.Node, laterCalls []*expr.Expr, isLimited bool) []*expr.Expr {
+	calls := listStatefulCalls(node.ListExpressions())
+	if len(calls) > 0 {
 		laterCalls = slices.Concat(calls, laterCalls)
 		node.IsRowByRow = isLimited || !areIndependent(laterCalls)
 	}
-	for _, input := range node.Inputs {
-		markRowByRow(input, laterCalls, isLimited || node.Kind == plan.KindLimit)
+	for _, input := range slices.Backward(node.Inputs) {
+		inputCalls := markRowByRow(input, laterCalls, isLimited || node.Kind == plan.KindLimit)
+		if calls = append(calls, inputCalls...); node.Kind == plan.KindApply {
+			laterCalls = slices.Concat(inputCalls, laterCalls)
+		}
 	}
+	return calls
 }

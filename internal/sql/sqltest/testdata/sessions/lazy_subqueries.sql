@@ -1,0 +1,39 @@
+CREATE SEQUENCE s;
+CREATE TABLE items (id int PRIMARY KEY, n bigint);
+CREATE TABLE pairs (a bigint, b bigint);
+INSERT INTO items SELECT i, i FROM generate_series(1, 4) i;
+-- No row needs these subqueries, so currval raises no error and the sequence does not advance.
+SELECT (SELECT currval('s')) FROM pairs;
+SELECT CASE WHEN n > 9 THEN (SELECT currval('s')) END FROM items;
+SELECT (SELECT nextval('s')) FROM items WHERE n > 9;
+SELECT (SELECT nextval('s')) FROM items LIMIT 0;
+SELECT n > 9 AND (SELECT nextval('s')) > 0, n > 0 OR (SELECT nextval('s')) > 0 FROM items;
+SELECT * FROM (SELECT CASE WHEN n > 9 THEN (SELECT nextval('s')) END FROM items) q;
+SELECT CASE WHEN n > 9 THEN (WITH w AS (SELECT nextval('s') id) SELECT id FROM w) END FROM items;
+WITH w AS (SELECT nextval('s') id) UPDATE pairs SET a = (SELECT id FROM w);
+DELETE FROM pairs WHERE a = (SELECT nextval('s'));
+-- fails
+SELECT (SELECT currval('s')) FROM items;
+-- Each currval follows its nextval.
+SELECT (SELECT nextval('s')) UNION ALL SELECT n FROM items WHERE id = (SELECT currval('s'));
+SELECT nextval('s'), (SELECT count(*) FROM items WHERE n <= (SELECT currval('s')));
+SELECT (SELECT nextval('s')), (SELECT count(*) FROM items WHERE id = i AND n <= (SELECT currval('s'))) FROM generate_series(1, 4) i;
+SELECT nextval('s'), (SELECT currval('s'));
+INSERT INTO pairs (a) VALUES (nextval('s')), ((SELECT currval('s'))) RETURNING a;
+INSERT INTO pairs (b, a) SELECT nextval('s'), (SELECT currval('s')) FROM items RETURNING *;
+SELECT (SELECT nextval('s')) WHERE (SELECT currval('s')) < 0;
+SELECT * FROM (SELECT (SELECT nextval('s')) id) q WHERE (SELECT currval('s')) = id;
+SELECT * FROM (SELECT (SELECT nextval('s')) a) p LEFT JOIN (SELECT (SELECT currval('s')) b) q ON true;
+SELECT nextval('s'), (WITH w AS (SELECT currval('s') id) SELECT id FROM w);
+SELECT (SELECT nextval('s')) UNION ALL (WITH w AS (SELECT currval('s')) TABLE w);
+SELECT (SELECT nextval('s')) INTERSECT SELECT (SELECT currval('s'));
+SELECT (SELECT nextval('s')), (SELECT currval('s')) FROM items ORDER BY 2;
+SELECT nextval('s'), (SELECT currval('s')) FROM items ORDER BY 1;
+SELECT DISTINCT nextval('s'), (SELECT currval('s')) FROM items ORDER BY 2, 1;
+SELECT (SELECT (SELECT nextval('s')) + n), (SELECT currval('s')) FROM items ORDER BY n LIMIT 2;
+SELECT nextval('s'), (SELECT currval('s') + i) FROM generate_series(1, 3) i;
+SELECT (SELECT nextval('s')) + (SELECT (SELECT currval('s')) + i) FROM generate_series(1, 3) i;
+SELECT CASE WHEN (SELECT nextval('s')) > 0 THEN (SELECT (SELECT currval('s')) + i) END FROM generate_series(1, 3) i;
+-- A sort precedes volatile outputs, but not subqueries.
+SELECT nextval('s'), (SELECT currval('s')) FROM items ORDER BY n LIMIT 2;
+SELECT (SELECT set_config('TimeZone', 'Asia/Tokyo', false)), (SELECT to_timestamp(n)::text FROM items WHERE id = 1);
