@@ -99,6 +99,11 @@ func (a *rerunAnalysis) visitGroupKeys(keys []variability) []variability {
 	return keys
 }
 
+// MayDependOnRowOrder reports whether the function of c may return an unequal result for the same rows in another order.
+func (c *AggregateCall) MayDependOnRowOrder() bool {
+	return (&AggregateCall{Function: c.Function, Type: c.Type}).getVariability(nil) == arbitrary
+}
+
 // getVariability describes the result of c. For a partial aggregate, that is the result of merging its rows.
 func (c *AggregateCall) getVariability(columns []variability) variability {
 	input := getMaxVariability(listVariabilities(c.Arguments, columns))

@@ -44,3 +44,14 @@ func TestChoiceAmongEqualValuesIsNotRepeatableAsText(t *testing.T) {
 		})
 	}
 }
+
+func TestPartialLimitIsNotRepeatable(t *testing.T) {
+	key := expr.NewColumn(0, types.Int4)
+	keys, limit := []*expr.Expr{key}, Limit{Count: expr.NewBigint(1), IsPartial: true}
+	rows := NewExchange(NewValues([]types.Type{key.Type}, nil), keys)
+	require.True(t, NewStage(NewProject(rows, keys)).IsRepeatable(key))
+	for _, limited := range []*Node{NewLimit(rows, limit), NewTopN(rows, []SortKey{{Expr: key}}, limit)} {
+		require.False(t, NewStage(limited).IsRepeatable(key))
+		require.False(t, NewStage(NewProject(NewExchange(NewStage(limited), keys), keys)).IsRepeatable())
+	}
+}

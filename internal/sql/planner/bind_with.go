@@ -59,7 +59,7 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		table.unusedCopy = &query
 		isShared := referenceCounts[definition.Ctename] > 1
 		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && definition.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever
-		if query.node.IsVolatile || query.node.HasSideEffect() || (isShared && (mayVary(query.node) || b.usesVolatileInitPlan(query.node))) || isWorthStoring {
+		if query.node.IsVolatile || query.node.HasSideEffect() || (isShared && (mayVary(query.node) || b.usesVaryingInitPlan(outer, query.node))) || isWorthStoring {
 			table.materialized = b.materialize(query.node, listValues(query.columns))
 		}
 		outer = &scope{parent: outer, commonTable: table}

@@ -41,12 +41,10 @@ type binder struct {
 	initPlanColumns logical.ColumnSet
 	// lazyInitPlanColumns holds those that run at their first use, and sideEffectInitPlanColumns those that then have a side effect.
 	lazyInitPlanColumns, sideEffectInitPlanColumns logical.ColumnSet
-	// volatileInitPlanColumns holds those whose subquery may have another value if it is bound again.
-	volatileInitPlanColumns logical.ColumnSet
-	dependencies            []*Relation
-	accesses                []Access
-	changesSettings         bool
-	usesAllColumns          bool
+	dependencies                                   []*Relation
+	accesses                                       []Access
+	changesSettings                                bool
+	usesAllColumns                                 bool
 	// origins has the columns of tables and views, by the index of their expression.
 	origins map[int]Origin
 	// lockedOffset is the OFFSET of a SELECT ... FOR UPDATE, or nil.

@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sql/planner/logical"
@@ -15,9 +17,6 @@ func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root
 	hasSideEffect := root.HasSideEffect() || root.Outer.Intersects(b.sideEffectInitPlanColumns)
 	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values, IsLazy: isLazy})
 	b.initPlanColumns = b.initPlanColumns.Union(logical.CollectColumns(column))
-	if kind != plan.InitPlanRows && (root.IsVolatile || b.usesVolatileInitPlan(root)) {
-		b.volatileInitPlanColumns = b.volatileInitPlanColumns.Union(logical.CollectColumns(column))
-	}
 	if isLazy {
 		b.lazyInitPlanColumns = b.lazyInitPlanColumns.Union(logical.CollectColumns(column))
 	}
@@ -30,6 +29,24 @@ func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root
 	return column
 }
 
-func (b *binder) usesVolatileInitPlan(node *logical.Node) bool {
-	return node.Outer.Intersects(b.volatileInitPlanColumns)
+// usesVaryingInitPlan reports whether node needs an InitPlan whose result may differ from that of its
+// counterpart in another copy of node. The copies share only the stored WITH items of outer.
+func (b *binder) usesVaryingInitPlan(outer *scope, node *logical.Node) bool {
+	var shared logical.ColumnSet
+	for ; outer != nil; outer = outer.parent {
+		if table := outer.commonTable; table != nil && table.materialized != nil {
+			shared = shared.Union(logical.CollectColumns(table.materialized.table.ID))
+		}
+	}
+	used := node.Outer
+	for _, initPlan := range slices.Backward(b.initPlans) {
+		if id := initPlan.Column.Index; !used.Contains(id) || shared.Contains(id) {
+			continue
+		}
+		if initPlan.Kind == plan.InitPlanArray || mayVary(initPlan.Root) {
+			return true
+		}
+		used = used.Union(initPlan.Root.Outer)
+	}
+	return false
 }
