@@ -7,11 +7,11 @@ import (
 )
 
 // getTargetName returns the name of a select list item, as PostgreSQL derives it.
-func getTargetName(target *pg.ResTarget) string {
+func (b *binder) getTargetName(target *pg.ResTarget) string {
 	if target.Name != "" {
 		return target.Name
 	}
-	if name, _ := deriveName(target.Val); name != "" {
+	if name, _ := b.deriveName(target.Val); name != "" {
 		return name
 	}
 	return "?column?"
@@ -21,7 +21,7 @@ func getLastName(names []*pg.Node) string { return parser.ListNames(names)[len(n
 
 // deriveName returns the name of an expression, or "". A fallback name, such as
 // the type of a cast, yields to the name of an enclosing cast or CASE.
-func deriveName(node *pg.Node) (name string, isFallback bool) {
+func (b *binder) deriveName(node *pg.Node) (name string, isFallback bool) {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		return getLastName(n.ColumnRef.Fields), false
@@ -31,15 +31,15 @@ func deriveName(node *pg.Node) (name string, isFallback bool) {
 		if field := getLastName(n.AIndirection.Indirection); field != "" {
 			return field, false
 		}
-		return deriveName(n.AIndirection.Arg)
+		return b.deriveName(n.AIndirection.Arg)
 	case *pg.Node_CollateClause:
-		return deriveName(n.CollateClause.Arg)
+		return b.deriveName(n.CollateClause.Arg)
 	case *pg.Node_TypeCast:
-		return deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names))
+		return b.deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names))
 	case *pg.Node_CaseExpr:
-		return deriveNameOr(n.CaseExpr.Defresult, "case")
+		return b.deriveNameOr(n.CaseExpr.Defresult, "case")
 	case *pg.Node_SubLink:
-		return deriveSubqueryName(n.SubLink), false
+		return b.deriveSubqueryName(n.SubLink), false
 	case *pg.Node_AExpr:
 		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
 			return "nullif", false
@@ -58,27 +58,21 @@ func deriveName(node *pg.Node) (name string, isFallback bool) {
 	return "", true
 }
 
-func deriveNameOr(node *pg.Node, fallback string) (name string, isFallback bool) {
-	if name, isFallback = deriveName(node); isFallback {
+func (b *binder) deriveNameOr(node *pg.Node, fallback string) (name string, isFallback bool) {
+	if name, isFallback = b.deriveName(node); isFallback {
 		return fallback, true
 	}
 	return name, false
 }
 
-func deriveSubqueryName(link *pg.SubLink) string {
+func (b *binder) deriveSubqueryName(link *pg.SubLink) string {
 	switch link.SubLinkType {
 	case pg.SubLinkType_EXISTS_SUBLINK:
 		return "exists"
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		return "array"
 	case pg.SubLinkType_EXPR_SUBLINK:
-		query := link.Subselect.GetSelectStmt()
-		for query.Larg != nil {
-			query = query.Larg
-		}
-		if len(query.TargetList) > 0 {
-			return getTargetName(query.TargetList[0].GetResTarget())
-		}
+		return b.subqueryNames[link]
 	}
 	return ""
 }

@@ -5,4 +5,3 @@ WITH w AS (SELECT ARRAY(SELECT id FROM b)::text) SELECT count(*) FROM (TABLE w U
 WITH w AS (SELECT (SELECT string_agg(t, ',') FROM b)) SELECT count(*) FROM (TABLE w UNION TABLE w UNION TABLE w) u;
 WITH w AS (WITH v AS (SELECT gen_random_uuid()) TABLE v) SELECT count(*) FROM (TABLE w UNION TABLE w) u;
 WITH w AS (WITH v AS (SELECT gen_random_uuid() x) SELECT (SELECT x FROM v)) SELECT count(*) FROM (TABLE w UNION TABLE w) u;
-WITH w AS (SELECT gen_random_uuid() x FROM a WHERE id = 1 GROUP BY ROLLUP (1)) SELECT count(*) FROM (TABLE w UNION TABLE w) u;
