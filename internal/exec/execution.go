@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"tessel/internal/expr"
@@ -39,9 +40,9 @@ func newConcurrentConsumer(receive sink) consumer {
 type stage func(next sink) sink
 
 // prepend returns the consumer that applies the stage of node before c.
-func (c consumer) prepend(node *plan.Node, newInstance stage) consumer {
-	if node.IsRowByRow {
-		newInstance = splitIntoRows(newInstance)
+func (x *execution) prepend(c consumer, node *plan.Node, newInstance stage) consumer {
+	if x.isRowByRow(node) {
+		newInstance = x.splitIntoRows(node, newInstance)
 	}
 	return consumer{newSink: func() sink { return newInstance(c.newSink()) }, isConcurrent: c.isConcurrent && node.IsSerializable()}
 }
@@ -57,6 +58,8 @@ type execution struct {
 	virtualTables VirtualTableReader
 	statistics    *Statistics
 	workTables    map[int]workTable
+	// isInitPlanPending holds, by parameter index, whether each lazy InitPlan has yet to run.
+	isInitPlanPending map[int]*atomic.Bool
 	// broadcasts holds the encoded batches of each Broadcast node of a fragment.
 	broadcasts [][]byte
 	// broadcastTables holds the hash table of each join with a Broadcast in a stage.
@@ -110,9 +113,9 @@ func (x *execution) runOperator(node *plan.Node, out consumer) error {
 	case plan.KindTableFunction:
 		return x.runTableFunction(node, out)
 	case plan.KindFilter:
-		return x.run(node.Inputs[0], out.prepend(node, x.newFilterStage(node)))
+		return x.run(node.Inputs[0], x.prepend(out, node, x.newFilterStage(node)))
 	case plan.KindProject:
-		return x.run(node.Inputs[0], out.prepend(node, x.newProjectStage(node)))
+		return x.run(node.Inputs[0], x.prepend(out, node, x.newProjectStage(node)))
 	case plan.KindLimit:
 		return x.runLimit(node, out)
 	case plan.KindAggregate:

@@ -49,7 +49,7 @@ func (x *execution) probeAll(t *joinTable, out consumer, runLeft func(consumer) 
 	if t.rowCount == 0 && needsRightRows(node.Join.Kind) {
 		return nil
 	}
-	probers := out.prepend(node, x.newProbeStage(t))
+	probers := x.prepend(out, node, x.newProbeStage(t))
 	probers.isConcurrent = probers.isConcurrent && t.isMatched == nil
 	if err := runLeft(probers); err != nil || t.isMatched == nil {
 		return err
@@ -103,7 +103,7 @@ func listPrefixSpans(codec *rowcodec.Codec, prefixes *vector.Batch) (spans []key
 
 func (x *execution) runApply(node *plan.Node, out consumer) error {
 	if function := matchLateralFunction(node); function != nil {
-		return x.run(node.Inputs[0], out.prepend(node, func(next sink) sink { return x.newLateralFunctionSink(function, node.Inputs[0], next) }))
+		return x.run(node.Inputs[0], x.prepend(out, node, func(next sink) sink { return x.newLateralFunctionSink(function, node.Inputs[0], next) }))
 	}
 	next, evaluators := out.newSink(), expr.CompileAll(node.Expressions, x.environment)
 	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {

@@ -3,6 +3,7 @@ package exec
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 
 	"tessel/internal/expr"
 	"tessel/internal/plan"
@@ -17,7 +18,7 @@ func (x *execution) runInitPlan(node *plan.Node, out consumer) error {
 	}
 	evaluate := func() (types.Datum, error) { return x.evaluateSubquery(node.Inputs[1], node.InitPlanKind) }
 	if node.IsLazy {
-		return x.withLazyParameter(node.Index, sync.OnceValues(evaluate)).run(node.Inputs[0], out)
+		return x.withLazyParameter(node.Index, evaluate).run(node.Inputs[0], out)
 	}
 	value, err := evaluate()
 	scope := x.withParameters(node.Index, value)
@@ -35,10 +36,17 @@ func isDeferredError(node *plan.Node, err error) bool {
 	return node.DefersErrors && (expr.IsValueError(err) || sqlerror.GetCode(err) == sqlerror.ObjectNotInPrerequisiteState)
 }
 
-// withLazyParameter returns a scope in which reading the parameter at index calls evaluate.
+// withLazyParameter returns a scope in which the first read of the parameter at index calls evaluate.
 func (x *execution) withLazyParameter(index int, evaluate func() (types.Datum, error)) *execution {
 	scope := x.withParameters(index, types.Null)
-	scope.environment.LazyParameters = map[int]func() (types.Datum, error){index: evaluate}
+	var isPending atomic.Bool
+	isPending.Store(true)
+	scope.isInitPlanPending = map[int]*atomic.Bool{index: &isPending}
+	maps.Copy(scope.isInitPlanPending, x.isInitPlanPending)
+	scope.environment.LazyParameters = map[int]func() (types.Datum, error){index: sync.OnceValues(func() (types.Datum, error) {
+		isPending.Store(false)
+		return evaluate()
+	})}
 	maps.Copy(scope.environment.LazyParameters, x.environment.LazyParameters)
 	return scope
 }

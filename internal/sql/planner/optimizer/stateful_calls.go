@@ -38,14 +38,20 @@ func areIndependent(calls []*expr.Expr) bool {
 	return true
 }
 
-// markRowByRow sets IsRowByRow in the new plan node wherever evaluation by batch would change the
+// markRowByRow sets IsRowByRow or RowByRowParameters in the new plan node wherever evaluation by batch would change the
 // order or the number of stateful calls. laterCalls and isLimited describe the operators above node.
 // It returns the stateful calls of the subtree node.
 func markRowByRow(node *plan.Node, laterCalls []*expr.Expr, isLimited bool) []*expr.Expr {
 	calls := listStatefulCalls(node.ListExpressions())
 	if len(calls) > 0 {
 		laterCalls = slices.Concat(calls, laterCalls)
-		node.IsRowByRow = isLimited || !areIndependent(laterCalls)
+		references, directCalls := partition(laterCalls, (*expr.Expr).IsLazyReference)
+		node.IsRowByRow = slices.ContainsFunc(calls, (*expr.Expr).IsVolatile) && (isLimited || !areIndependent(directCalls))
+		if isLimited || len(laterCalls) > 1 {
+			for _, reference := range references {
+				node.RowByRowParameters = append(node.RowByRowParameters, reference.Arguments[0].Index)
+			}
+		}
 	}
 	for _, input := range slices.Backward(node.Inputs) {
 		inputCalls := markRowByRow(input, laterCalls, isLimited || node.Kind == plan.KindLimit)

@@ -34,6 +34,7 @@ SELECT (SELECT (SELECT nextval('s')) + n), (SELECT currval('s')) FROM items ORDE
 SELECT nextval('s'), (SELECT currval('s') + i) FROM generate_series(1, 3) i;
 SELECT (SELECT nextval('s')) + (SELECT (SELECT currval('s')) + i) FROM generate_series(1, 3) i;
 SELECT CASE WHEN (SELECT nextval('s')) > 0 THEN (SELECT (SELECT currval('s')) + i) END FROM generate_series(1, 3) i;
+SELECT nextval('s'), CASE WHEN i > 2 THEN (SELECT currval('s')) END FROM generate_series(1, 5) i;
 -- A sort precedes volatile outputs, but not subqueries.
 SELECT nextval('s'), (SELECT currval('s')) FROM items ORDER BY n LIMIT 2;
 SELECT (SELECT set_config('TimeZone', 'Asia/Tokyo', false)), (SELECT to_timestamp(n)::text FROM items WHERE id = 1);
