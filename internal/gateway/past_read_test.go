@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/protocol"
 	"tessel/internal/sqlerror"
 	"tessel/internal/testcluster"
@@ -34,9 +33,6 @@ func TestReadTimestampSurvivesClockJump(t *testing.T) {
 }
 
 func TestNewMetaLeaderRefusesTimestampBeyondRetention(t *testing.T) {
-	if knownbug.ExpectFailure(t, "K242", "the timestamp was accepted") {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		const retention = time.Minute
 		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: retention})
@@ -44,8 +40,38 @@ func TestNewMetaLeaderRefusesTimestampBeyondRetention(t *testing.T) {
 		f.Crash("meta-1")
 		f.Restart("meta-1")
 		f.first.run(accountsSchema)
-		readTS := protocol.Timestamp(f.first.showLastCommitTS()).Add(-retention - time.Second)
+		readTS := protocol.NewTimestamp(time.Now()).Add(-retention - time.Second)
 		_, err := f.first.Exec(t.Context(), fmt.Sprintf("SET tessel.read_timestamp = '%d'", readTS))
 		require.Equal(t, sqlerror.SnapshotTooOld, getCode(err), "the timestamp was accepted")
 	})
+}
+
+func TestRetentionWindowContinuesAcrossMetaLeaders(t *testing.T) {
+	for _, jump := range []time.Duration{0, time.Hour} {
+		t.Run(fmt.Sprint("jump=", jump), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const retention, outage, margin = time.Minute, 10 * time.Second, 2 * time.Second
+				var offset atomic.Int64
+				f := startFixture(t, testcluster.Options{
+					MetaCount: 3, Retention: retention, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) },
+				})
+				f.first.run(accountsSchema)
+				f.first.run(addToBalance)
+				expiry := time.Now().Add(retention)
+				set := fmt.Sprintf("SET tessel.read_timestamp = '%d'", f.first.showLastCommitTS())
+				time.Sleep(25 * time.Second)
+				f.Crash(f.GetMetaLeaderName())
+				for _, name := range f.ListNames("meta") {
+					f.Isolate(name)
+				}
+				time.Sleep(outage)
+				offset.Store(int64(jump))
+				f.Network.Heal()
+				time.Sleep(time.Until(expiry) - margin)
+				f.first.requireResult(set+";"+readBalance+"; RESET tessel.read_timestamp", "101")
+				time.Sleep(time.Until(expiry) + margin)
+				f.first.requireError(set, sqlerror.SnapshotTooOld)
+			})
+		})
+	}
 }

@@ -74,7 +74,7 @@ func (l *leader) prepare() error {
 		isNewCluster = l.state.cluster.ClusterId == 0
 		l.inheritedLimit = protocol.Timestamp(l.state.cluster.TimestampLimit)
 		l.oracle = newOracle(l.inheritedLimit, time.Now())
-		l.retentionWindow = newRetentionWindow(l.config.Retention, protocol.Timestamp(l.state.gc.SafePoint))
+		l.retentionWindow = l.state.inheritRetentionWindow(l.config.Retention)
 		l.oracle.getClockOffset = l.config.GetClockOffset
 	})
 	if isNewCluster {

@@ -112,7 +112,10 @@ func (l *leader) reserveTimestamps() error {
 	// The two commands share a round of replication, for which a failover waits.
 	var recording errgroup.Group
 	recording.Go(l.recordClockLead)
-	_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)}})
+	_, err := l.propose(l.ctx, &protocol.MetaCommand{
+		Kind:           &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)},
+		RetentionStart: uint64(l.retentionWindow.getStart(limit.Add(-reservationWindow))),
+	})
 	if err = errors.Join(err, recording.Wait()); err == nil {
 		l.oracle.raiseLimit(limit)
 	}

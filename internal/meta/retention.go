@@ -22,11 +22,27 @@ type retentionSample struct {
 	sampleTime time.Time
 }
 
-// newRetentionWindow continues from safePoint, unless it is 0: the previous leader's clock may have been behind.
-func newRetentionWindow(retention time.Duration, safePoint protocol.Timestamp) *retentionWindow {
-	window := &retentionWindow{retention: retention}
-	if safePoint != 0 {
-		window.samples = []retentionSample{{startTS: safePoint, sampleTime: time.Now()}}
+func (s retentionSample) getCurrentStart() protocol.Timestamp {
+	return s.startTS.Add(time.Since(s.sampleTime))
+}
+
+func (s *state) applyRetentionStart(start uint64) {
+	if start != 0 {
+		s.cluster.RetentionStart = start
+		s.retentionStarts = [2]retentionSample{s.retentionStarts[1], {startTS: protocol.Timestamp(start), sampleTime: time.Now()}}
+	}
+}
+
+// inheritRetentionWindow continues the window of the previous leader, whose clock may have been behind. The state is locked.
+func (s *state) inheritRetentionWindow(retention time.Duration) *retentionWindow {
+	window, startTS := &retentionWindow{retention: retention}, protocol.Timestamp(s.gc.SafePoint)
+	for _, sample := range s.retentionStarts {
+		if sample.startTS != 0 {
+			startTS = max(startTS, sample.getCurrentStart())
+		}
+	}
+	if startTS != 0 {
+		window.samples = []retentionSample{{startTS: startTS, sampleTime: time.Now()}}
 	}
 	return window
 }
@@ -47,7 +63,7 @@ func (w *retentionWindow) getStart(currentTS protocol.Timestamp) protocol.Timest
 	defer w.mutex.Unlock()
 	startTS := currentTS.Add(-w.retention)
 	for _, sample := range w.samples {
-		startTS = min(startTS, sample.startTS.Add(time.Since(sample.sampleTime)))
+		startTS = min(startTS, sample.getCurrentStart())
 	}
 	return startTS
 }

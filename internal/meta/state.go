@@ -89,6 +89,9 @@ type state struct {
 	voterCounts, leaderCounts map[protocol.NodeID]int
 	// recentChanges is oldest first. It is not part of the stored state.
 	recentChanges []*protocol.CompletedChange
+	// retentionStarts has the last two values of cluster.RetentionStart, as of when this replica applied or loaded them.
+	// The last reservation of a term may be applied only after the next election.
+	retentionStarts [2]retentionSample
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter
@@ -116,6 +119,7 @@ func (s *state) loadRecord(kind recordKind, value []byte) error {
 	case clusterRecord:
 		err := s.cluster.UnmarshalVT(value)
 		s.catalogWatermark.Store(s.cluster.CatalogWatermark)
+		s.applyRetentionStart(s.cluster.RetentionStart)
 		return err
 	case gcRecord:
 		err := s.gc.UnmarshalVT(value)
@@ -176,6 +180,7 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		}
 	case *protocol.MetaCommand_RaiseTimestampLimit:
 		s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, kind.RaiseTimestampLimit)
+		s.applyRetentionStart(command.RetentionStart)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
 	case *protocol.MetaCommand_AllocateRegionIds:

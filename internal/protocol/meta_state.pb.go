@@ -119,10 +119,12 @@ type ClusterRecord struct {
 	CatalogWatermark uint64 `protobuf:"varint,3,opt,name=catalog_watermark,json=catalogWatermark,proto3" json:"catalog_watermark,omitempty"`
 	LastRegionId     uint64 `protobuf:"varint,4,opt,name=last_region_id,json=lastRegionId,proto3" json:"last_region_id,omitempty"`
 	// The version of the most recent change that watches see.
-	LastVersion   uint64              `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	ChangeCounts  *RegionChangeCounts `protobuf:"bytes,6,opt,name=change_counts,json=changeCounts,proto3" json:"change_counts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastVersion  uint64              `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	ChangeCounts *RegionChangeCounts `protobuf:"bytes,6,opt,name=change_counts,json=changeCounts,proto3" json:"change_counts,omitempty"`
+	// The start of the retention window at the last reservation of timestamps.
+	RetentionStart uint64 `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3" json:"retention_start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -195,6 +197,13 @@ func (x *ClusterRecord) GetChangeCounts() *RegionChangeCounts {
 		return x.ChangeCounts
 	}
 	return nil
+}
+
+func (x *ClusterRecord) GetRetentionStart() uint64 {
+	if x != nil {
+		return x.RetentionStart
+	}
+	return 0
 }
 
 // ClockLead is a reading of the oracle's clock that was ahead of the wall clock.
@@ -668,9 +677,11 @@ type MetaCommand struct {
 	//	*MetaCommand_RaiseLastRegionId
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
-	Kind          isMetaCommand_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
+	// Accompanies raise_timestamp_limit, unless it is 0.
+	RetentionStart uint64 `protobuf:"varint,23,opt,name=retention_start,json=retentionStart,proto3" json:"retention_start,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *MetaCommand) Reset() {
@@ -845,6 +856,13 @@ func (x *MetaCommand) GetAddClockLead() *ClockLead {
 	return nil
 }
 
+func (x *MetaCommand) GetRetentionStart() uint64 {
+	if x != nil {
+		return x.RetentionStart
+	}
+	return 0
+}
+
 type isMetaCommand_Kind interface {
 	isMetaCommand_Kind()
 }
@@ -956,7 +974,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12'\n" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\"\x8e\x02\n" +
+	"modeChange\"\xb7\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -964,7 +982,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x11catalog_watermark\x18\x03 \x01(\x04R\x10catalogWatermark\x12$\n" +
 	"\x0elast_region_id\x18\x04 \x01(\x04R\flastRegionId\x12!\n" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12?\n" +
-	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\"P\n" +
+	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\x12'\n" +
+	"\x0fretention_start\x18\a \x01(\x04R\x0eretentionStart\"P\n" +
 	"\tClockLead\x12%\n" +
 	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xf7\x01\n" +
@@ -1009,7 +1028,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf6\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9f\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1026,7 +1045,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x129\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLeadB\x06\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12'\n" +
+	"\x0fretention_start\x18\x17 \x01(\x04R\x0eretentionStartB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (

@@ -53,6 +53,7 @@ func (m *ClusterRecord) CloneVT() *ClusterRecord {
 	r.LastRegionId = m.LastRegionId
 	r.LastVersion = m.LastVersion
 	r.ChangeCounts = m.ChangeCounts.CloneVT()
+	r.RetentionStart = m.RetentionStart
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -236,6 +237,7 @@ func (m *MetaCommand) CloneVT() *MetaCommand {
 		return (*MetaCommand)(nil)
 	}
 	r := new(MetaCommand)
+	r.RetentionStart = m.RetentionStart
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isMetaCommand_Kind }).CloneVT()
 	}
@@ -484,6 +486,11 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStart))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ChangeCounts != nil {
 		size, err := m.ChangeCounts.MarshalToSizedBufferVT(dAtA[:i])
@@ -1007,6 +1014,13 @@ func (m *MetaCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RetentionStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStart))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1304,6 +1318,9 @@ func (m *ClusterRecord) SizeVT() (n int) {
 		l = m.ChangeCounts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.RetentionStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionStart))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1490,6 +1507,9 @@ func (m *MetaCommand) SizeVT() (n int) {
 	_ = l
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.RetentionStart != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionStart))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1993,6 +2013,25 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStart", wireType)
+			}
+			m.RetentionStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3681,6 +3720,25 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &MetaCommand_AddClockLead{AddClockLead: v}
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStart", wireType)
+			}
+			m.RetentionStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
