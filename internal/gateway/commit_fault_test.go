@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -72,20 +73,31 @@ func TestH49PausedAndAbandonedCommitsAreReadAndSwept(t *testing.T) {
 	})
 }
 
-func TestAbandonedLockExpiresWhileItsRegionMoves(t *testing.T) {
+func TestAbandonedLockExpiresWhileItsRegionMoves(t *testing.T) { testLockExpiryBesideMoves(t, 1) }
+
+func TestAbandonedLockExpiresWhileItsRegionMovesAndSplits(t *testing.T) {
+	testLockExpiryBesideMoves(t, 100)
+}
+
+// testLockExpiryBesideMoves locks rowCount rows, and splits off the last of them after each move until one is left.
+func testLockExpiryBesideMoves(t *testing.T, rowCount int) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const fromRegion = " FROM tessel.regions WHERE table_name = 'items'"
+		const fromRegion = " FROM (SELECT * FROM tessel.regions WHERE table_name = 'items' LIMIT 1) AS first_region"
 		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, AllowsCommitFaults: true})
-		f.first.run("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 0)")
-		regionID := f.second.run("SELECT region_id" + fromRegion)
+		f.first.run(fmt.Sprintf("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items SELECT generate_series(1, %d), 0", rowCount))
 		f.first.run("SET tessel.commit_fault = abandon_before_primary")
 		_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
 		require.Error(t, err)
 		transferCount := 0
 		for startTime := time.Now(); time.Since(startTime) < 5*time.Second; time.Sleep(100 * time.Millisecond) {
+			regionID := f.second.run("SELECT region_id" + fromRegion)
 			previousStores := f.second.run("SELECT replica_nodes" + fromRegion)
 			f.second.run("CALL tessel.move_region(" + regionID + ")")
+			if rowCount > 1 {
+				f.second.run(fmt.Sprintf("CALL tessel.split_at('items', '%d')", rowCount))
+				rowCount--
+			}
 			// The balancer can undo the move, so this prefers a new store but accepts any.
 			added := f.second.run("SELECT store FROM (SELECT unnest(replica_nodes) AS store" + fromRegion + ") AS stores ORDER BY store = ANY ('" + previousStores + "'::text[]) LIMIT 1")
 			_, err := f.second.Exec(t.Context(), "CALL tessel.transfer_leader("+regionID+", '"+added+"')") // It can also remove that replica now.

@@ -71,7 +71,7 @@ func newLockGroup(prewrite *protocol.Prewrite) (*lockGroup, error) {
 
 // withMutations returns a group of the same transaction that holds mutations.
 func (g *lockGroup) withMutations(mutations MutationList) *lockGroup {
-	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations, loadTime: g.loadTime}
+	group := &lockGroup{Transaction: g.Transaction, priority: g.priority, mutations: mutations, loadTime: g.loadTime, isCopied: g.isCopied}
 	group.expiryTS.Store(g.expiryTS.Load())
 	return group
 }
