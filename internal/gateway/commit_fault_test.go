@@ -109,3 +109,24 @@ func testLockExpiryBesideMoves(t *testing.T, rowCount int) {
 		require.Equal(t, "0", f.second.run("SELECT count(*) FROM tessel.locks"), "the lock has outlived its bound")
 	})
 }
+
+func TestNewLeaderResolvesExpiredLockAtOnce(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const fromRegion = " FROM tessel.regions WHERE table_name = 'items'"
+		f := startFixture(t, testcluster.Options{MetaCount: 1, AllowsCommitFaults: true})
+		f.first.run("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 0)")
+		regionID := f.second.run("SELECT region_id" + fromRegion)
+		f.first.run("SET tessel.commit_fault = abandon_before_primary")
+		for range 5 { // Each round has another offset from the regular sweeps.
+			_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
+			require.Error(t, err)
+			time.Sleep(txn.LockTTL + 10*time.Millisecond)
+			for _, name := range f.ListNames("store") {
+				f.second.run("CALL tessel.transfer_leader(" + regionID + ", '" + name + "')")
+			}
+			time.Sleep(20 * time.Millisecond)
+			f.second.requireResult("SELECT count(*) FROM tessel.locks", "0")
+		}
+	})
+}

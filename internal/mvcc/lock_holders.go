@@ -54,15 +54,24 @@ func (e *Engine) FindOldestLock() (oldestTS protocol.Timestamp) {
 	return oldestTS
 }
 
+// IsLocked reports whether any transaction has a lock in the region.
+func (e *Engine) IsLocked(regionID protocol.RegionID) bool {
+	return e.checkLocks(regionID, func(locks *lockTable) bool { return len(locks.groups) > 0 })
+}
+
 // HasLocks reports whether the transaction at startTS has a lock in the region.
 func (e *Engine) HasLocks(regionID protocol.RegionID, startTS protocol.Timestamp) bool {
+	return e.checkLocks(regionID, func(locks *lockTable) bool { return len(locks.groups[startTS]) > 0 })
+}
+
+func (e *Engine) checkLocks(regionID protocol.RegionID, condition func(*lockTable) bool) bool {
 	owner := e.getRegion(regionID)
 	if owner == nil {
 		return false
 	}
 	owner.mutex.RLock()
 	defer owner.mutex.RUnlock()
-	return len(owner.locks.groups[startTS]) > 0
+	return condition(&owner.locks)
 }
 
 // ListExpiredHolders returns, for each region that satisfies isSelected, the transactions that have a

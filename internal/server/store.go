@@ -114,7 +114,7 @@ func startStore(ctx context.Context, node *node) error {
 	export.Register(server, regions, node.newReservingFS())
 	checksum.Register(server, regions, segments, config.Logger)
 	storeAgent, err := agent.Start(agent.Config{
-		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads,
+		NodeID: node.description.ID(), TakeRegionLoads: regions.TakeRegionLoads, RequestSweep: regions.RequestSweep,
 		Host: regions.Host(), Rows: regions.Rows(), Meta: node.meta, Server: server, IsDiskStalled: member.IsDiskStalled, Logger: config.Logger,
 	}, joined)
 	if err != nil {

@@ -62,6 +62,7 @@ type Store struct {
 	reservations     reservationTable
 	spanReservations spanReservationTable
 	liveWriters      liveWriterTable
+	sweepRequests    syncutil.Signal
 	loads            loadTracker
 	logger           *slog.Logger
 	metrics          metrics
@@ -154,18 +155,19 @@ func Open(config Config) (*Store, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{
-		host:         host,
-		engine:       config.Engine,
-		bulkSlots:    newBulkSlots(),
-		lockMemory:   lockMemory{limitBytes: config.LockMemoryLimit},
-		memory:       config.Memory,
-		rows:         rows,
-		meta:         config.Meta,
-		transactions: txn.NewClient(config.Meta, config.Router, txn.GroupLimits{}, config.Logger, nil),
-		logger:       config.Logger,
-		metrics:      newMetrics(config.Registerer, rows),
-		collections:  collectionQueue{signal: syncutil.NewSignal()},
-		cancel:       cancel,
+		sweepRequests: syncutil.NewSignal(),
+		host:          host,
+		engine:        config.Engine,
+		bulkSlots:     newBulkSlots(),
+		lockMemory:    lockMemory{limitBytes: config.LockMemoryLimit},
+		memory:        config.Memory,
+		rows:          rows,
+		meta:          config.Meta,
+		transactions:  txn.NewClient(config.Meta, config.Router, txn.GroupLimits{}, config.Logger, nil),
+		logger:        config.Logger,
+		metrics:       newMetrics(config.Registerer, rows),
+		collections:   collectionQueue{signal: syncutil.NewSignal()},
+		cancel:        cancel,
 	}
 	protocol.StoreWrite.Handle(config.Server, s.handleWrite)
 	protocol.StoreWriteBulk.Handle(config.Server, s.handleWriteBulk)

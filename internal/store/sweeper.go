@@ -10,7 +10,6 @@ import (
 	"tessel/internal/mvcc"
 	"tessel/internal/protocol"
 	"tessel/internal/routing"
-	"tessel/internal/timeutil"
 	"tessel/internal/txn"
 )
 
@@ -38,7 +37,7 @@ func (s *Store) runSweeper(ctx context.Context) {
 	// currentTS was requested at currentTime.
 	var currentTS protocol.Timestamp
 	var currentTime time.Time
-	for timeutil.Sleep(ctx, sweepInterval) {
+	for s.awaitSweep(ctx) {
 		oldestTS := s.rows.FindOldestLock()
 		if oldestTS == 0 || oldestTS > watchedTS {
 			watchedTS, watchStart = oldestTS, time.Now()
@@ -63,6 +62,21 @@ func (s *Store) runSweeper(ctx context.Context) {
 			s.logger.Debug("cannot resolve all expired locks", "error", err)
 		}
 	}
+}
+
+// RequestSweep starts a sweep at once if the region has locks: its leadership may end before the next regular one.
+func (s *Store) RequestSweep(regionID protocol.RegionID) {
+	if s.rows.IsLocked(regionID) {
+		s.sweepRequests.Notify()
+	}
+}
+
+// awaitSweep returns false if ctx ends before the next sweep is due.
+func (s *Store) awaitSweep(ctx context.Context) bool {
+	intervalCtx, cancel := context.WithTimeout(ctx, sweepInterval)
+	defer cancel()
+	s.sweepRequests.Wait(intervalCtx)
+	return ctx.Err() == nil
 }
 
 // listSweptHolders returns the holders of expired locks, except those of live writers whose primary key is

@@ -26,7 +26,9 @@ type Config struct {
 	TakeRegionLoads func(elapsed time.Duration) []*protocol.RegionLoad
 	// IsDiskStalled answers pings.
 	IsDiskStalled func() bool
-	Logger        *slog.Logger
+	// RequestSweep is called after each change of a region that the store leads, and must not block.
+	RequestSweep func(protocol.RegionID)
+	Logger       *slog.Logger
 }
 
 // Agent is the consumer of its host's changes.
@@ -121,6 +123,7 @@ func (a *Agent) followChanges(ctx context.Context) {
 			if change.IsLeader {
 				a.reports.add(id)
 				a.splits.add(id)
+				a.RequestSweep(id)
 			}
 		}
 		a.replicaCount.Store(int64(len(descriptors)))
