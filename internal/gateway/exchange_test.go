@@ -4,12 +4,17 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/protocol"
+	"tessel/internal/testcluster"
 )
 
 const (
@@ -179,5 +184,46 @@ func TestOutputsAreRenewedAndOnlyRepeatableOnesReplaced(t *testing.T) {
 		rowCount, err = runWithPausedCursor(t, f, "id > 0", restartStore)
 		require.NoError(t, err)
 		require.Equal(t, 16*exchangeKeyCount, rowCount)
+	})
+}
+
+func TestRollingRestartFailsNoQueryWithUnrepeatableOutputs(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const shutdownTimeout = 30 * time.Second
+		f := startFixture(t, testcluster.Options{ShutdownTimeout: shutdownTimeout})
+		f.first.run("CREATE TABLE events (id int PRIMARY KEY, label text)")
+		f.first.run("INSERT INTO events SELECT id, md5(id::text) FROM generate_series(1, 300) id; ANALYZE events")
+		for id := 50; id < 300; id += 50 {
+			f.first.run(fmt.Sprintf("CALL tessel.split_at('events', %d)", id))
+		}
+		f.first.run("CALL tessel.scatter('events')")
+		f.Network.SetDelay(func(string, string) time.Duration { return 20 * time.Millisecond })
+		var isStopped atomic.Bool
+		var readers sync.WaitGroup
+		for _, input := range []string{"SELECT * FROM events WHERE random() >= 0", "SELECT label, row_number() OVER (PARTITION BY id % 300) AS id FROM events"} {
+			for _, replicaRead := range []string{"any", "follower", "follower", "follower"} {
+				time.Sleep(30 * time.Millisecond) // The queries overlap.
+				connection := f.Connect("gateway-1")
+				_, err := connection.Exec(t.Context(), "SET tessel.exchange_threshold = 1; SET tessel.replica_read = '"+replicaRead+"'")
+				require.NoError(t, err)
+				readers.Go(func() {
+					for !isStopped.Load() {
+						var rowCount int
+						query := "SELECT count(b.id) FROM events a FULL JOIN (" + input + ") b USING (label)"
+						assert.NoError(t, connection.QueryRow(t.Context(), query).Scan(&rowCount))
+						assert.Equal(t, 300, rowCount)
+					}
+				})
+			}
+		}
+		for _, name := range f.ListNames("store") {
+			time.Sleep(3 * time.Second)
+			startTime := time.Now()
+			f.Restart(name)
+			assert.Less(t, time.Since(startTime), shutdownTimeout/3, "new queries have delayed the stop of %s", name)
+		}
+		isStopped.Store(true)
+		readers.Wait()
 	})
 }

@@ -32,8 +32,10 @@ type TaskRequest struct {
 	// The store retains a result of at least min_retained_size bytes for this exchange.
 	ExchangeId      uint64 `protobuf:"varint,5,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
 	MinRetainedSize int64  `protobuf:"varint,6,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The output cannot be produced again, so a store that is stopping waits for its release.
+	IsUnrepeatable bool `protobuf:"varint,7,opt,name=is_unrepeatable,json=isUnrepeatable,proto3" json:"is_unrepeatable,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskRequest) Reset() {
@@ -106,6 +108,13 @@ func (x *TaskRequest) GetMinRetainedSize() int64 {
 		return x.MinRetainedSize
 	}
 	return 0
+}
+
+func (x *TaskRequest) GetIsUnrepeatable() bool {
+	if x != nil {
+		return x.IsUnrepeatable
+	}
+	return false
 }
 
 // TaskInput locates the rows of one input of a task.
@@ -486,7 +495,7 @@ var File_exchange_proto protoreflect.FileDescriptor
 
 const file_exchange_proto_rawDesc = "" +
 	"\n" +
-	"\x0eexchange.proto\x12\x06tessel\x1a\x0efragment.proto\"\xe4\x01\n" +
+	"\x0eexchange.proto\x12\x06tessel\x1a\x0efragment.proto\"\x8d\x02\n" +
 	"\vTaskRequest\x12\x1a\n" +
 	"\bfragment\x18\x01 \x01(\fR\bfragment\x12!\n" +
 	"\fmemory_limit\x18\x02 \x01(\x03R\vmemoryLimit\x12\x1e\n" +
@@ -496,7 +505,8 @@ const file_exchange_proto_rawDesc = "" +
 	"\x06inputs\x18\x04 \x03(\v2\x11.tessel.TaskInputR\x06inputs\x12\x1f\n" +
 	"\vexchange_id\x18\x05 \x01(\x04R\n" +
 	"exchangeId\x12*\n" +
-	"\x11min_retained_size\x18\x06 \x01(\x03R\x0fminRetainedSize\"S\n" +
+	"\x11min_retained_size\x18\x06 \x01(\x03R\x0fminRetainedSize\x12'\n" +
+	"\x0fis_unrepeatable\x18\a \x01(\bR\x0eisUnrepeatable\"S\n" +
 	"\tTaskInput\x12\x16\n" +
 	"\x06chunks\x18\x01 \x01(\fR\x06chunks\x12.\n" +
 	"\asources\x18\x02 \x03(\v2\x14.tessel.OutputSourceR\asources\"H\n" +

@@ -27,6 +27,7 @@ func (m *TaskRequest) CloneVT() *TaskRequest {
 	r.MemoryLimit = m.MemoryLimit
 	r.ExchangeId = m.ExchangeId
 	r.MinRetainedSize = m.MinRetainedSize
+	r.IsUnrepeatable = m.IsUnrepeatable
 	if rhs := m.Fragment; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -244,6 +245,16 @@ func (m *TaskRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnrepeatable {
+		i--
+		if m.IsUnrepeatable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.MinRetainedSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinRetainedSize))
@@ -723,6 +734,9 @@ func (m *TaskRequest) SizeVT() (n int) {
 	if m.MinRetainedSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinRetainedSize))
 	}
+	if m.IsUnrepeatable {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1093,6 +1107,26 @@ func (m *TaskRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnrepeatable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnrepeatable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -38,6 +38,8 @@ type FragmentRequest struct {
 	// If not 0, the store retains the rows of a page of at least min_retained_size bytes for this exchange.
 	ExchangeId      uint64 `protobuf:"varint,8,opt,name=exchange_id,json=exchangeId,proto3" json:"exchange_id,omitempty"`
 	MinRetainedSize int64  `protobuf:"varint,12,opt,name=min_retained_size,json=minRetainedSize,proto3" json:"min_retained_size,omitempty"`
+	// As in TaskRequest.
+	IsUnrepeatable bool `protobuf:"varint,23,opt,name=is_unrepeatable,json=isUnrepeatable,proto3" json:"is_unrepeatable,omitempty"`
 	// Lets the store decline large spans for which it has no column segments.
 	MayDecline bool `protobuf:"varint,9,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	// The size of the output, in bytes, at which the page ends.
@@ -141,6 +143,13 @@ func (x *FragmentRequest) GetMinRetainedSize() int64 {
 		return x.MinRetainedSize
 	}
 	return 0
+}
+
+func (x *FragmentRequest) GetIsUnrepeatable() bool {
+	if x != nil {
+		return x.IsUnrepeatable
+	}
+	return false
 }
 
 func (x *FragmentRequest) GetMayDecline() bool {
@@ -669,7 +678,7 @@ var File_fragment_proto protoreflect.FileDescriptor
 
 const file_fragment_proto_rawDesc = "" +
 	"\n" +
-	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xfb\x03\n" +
+	"\x0efragment.proto\x12\x06tessel\x1a\fcommon.proto\x1a\vstore.proto\"\xa4\x04\n" +
 	"\x0fFragmentRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x126\n" +
 	"\freplica_read\x18\x02 \x01(\x0e2\x13.tessel.ReplicaReadR\vreplicaRead\x12\x14\n" +
@@ -680,7 +689,8 @@ const file_fragment_proto_rawDesc = "" +
 	"\x11bypasses_segments\x18\a \x01(\bR\x10bypassesSegments\x12\x1f\n" +
 	"\vexchange_id\x18\b \x01(\x04R\n" +
 	"exchangeId\x12*\n" +
-	"\x11min_retained_size\x18\f \x01(\x03R\x0fminRetainedSize\x12\x1f\n" +
+	"\x11min_retained_size\x18\f \x01(\x03R\x0fminRetainedSize\x12'\n" +
+	"\x0fis_unrepeatable\x18\x17 \x01(\bR\x0eisUnrepeatable\x12\x1f\n" +
 	"\vmay_decline\x18\t \x01(\bR\n" +
 	"mayDecline\x12\x1b\n" +
 	"\tpage_size\x18\x14 \x01(\x03R\bpageSize\x124\n" +

@@ -31,6 +31,7 @@ func (m *FragmentRequest) CloneVT() *FragmentRequest {
 	r.BypassesSegments = m.BypassesSegments
 	r.ExchangeId = m.ExchangeId
 	r.MinRetainedSize = m.MinRetainedSize
+	r.IsUnrepeatable = m.IsUnrepeatable
 	r.MayDecline = m.MayDecline
 	r.PageSize = m.PageSize
 	r.HasLargeOutput = m.HasLargeOutput
@@ -272,6 +273,18 @@ func (m *FragmentRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnrepeatable {
+		i--
+		if m.IsUnrepeatable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.HasLargeOutput {
 		i--
@@ -883,6 +896,9 @@ func (m *FragmentRequest) SizeVT() (n int) {
 	if m.HasLargeOutput {
 		n += 3
 	}
+	if m.IsUnrepeatable {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1401,6 +1417,26 @@ func (m *FragmentRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLargeOutput = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnrepeatable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnrepeatable = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,10 +54,10 @@ func (r *Router) ChooseStore(region *Region, replicaRead protocol.ReplicaRead, a
 }
 
 // chooseReadStore is ChooseStore, except that the first attempts prefer any other allowed replica to a
-// slow store or to excluded.
+// slow or stopping store or to excluded.
 func (r *Router) chooseReadStore(region *Region, replicaRead protocol.ReplicaRead, attempt int, excluded *Store) *Store {
 	chosen := r.ChooseStore(region, replicaRead, attempt)
-	if replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER || attempt >= leaderHintAttemptCount || chosen != excluded && !chosen.isSlow() {
+	if replicaRead == protocol.ReplicaRead_REPLICA_READ_LEADER || attempt >= leaderHintAttemptCount || chosen != excluded && !chosen.isAvoided() {
 		return chosen
 	}
 	for i := range region.Voters {

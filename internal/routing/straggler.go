@@ -124,4 +124,7 @@ func (s *Store) isSlow() bool {
 	return last != nil && time.Now().Before(last.end)
 }
 
-func (s *Store) isResponsive() bool { return s.isHealthy() && !s.isSlow() }
+// isAvoided reports whether reads prefer other replicas.
+func (s *Store) isAvoided() bool { return s.isSlow() || s.router.meta.FindStore(s.ID).GetIsStopping() }
+
+func (s *Store) isResponsive() bool { return s.isHealthy() && !s.isAvoided() }

@@ -104,7 +104,7 @@ func startStore(ctx context.Context, node *node) error {
 	router.ServeRelay(server)
 	node.meta.UseHeartbeatRelays(server, regions.Host().ListReturnedPeers)
 	node.tasks.Go(func() error { return segments.Run(ctx, regions.Rows()) })
-	fragment.Register(fragment.Config{
+	fragments := fragment.Register(fragment.Config{
 		NodeID: node.description.ID(), Server: server, Store: regions, Segments: segments, Router: router,
 		Scheduler:         node.startScheduler(),
 		Memory:            memory,
@@ -127,6 +127,7 @@ func startStore(ctx context.Context, node *node) error {
 	node.markReady(member, func(ctx context.Context) {
 		member.Conditions.IsStopping.Store(true)
 		node.awaitLeaderTransfers(ctx, regions.Host())
+		fragments.Drain(ctx)
 	})
 	return member.Run(ctx, storeAgent.HandleHeartbeat)
 }

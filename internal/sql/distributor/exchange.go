@@ -169,7 +169,7 @@ func (e *exchange) Scatter(ctx context.Context, request *exec.GatherRequest, del
 		return nil, err
 	}
 	defer g.annotate()
-	g.exchangeID = e.id
+	g.exchangeID, g.isUnrepeatable = e.id, !request.IsRepeatable
 	result := e.newOutputs()
 	cover := func(ctx context.Context, spans []keys.Span) error {
 		g.minRetainedSize = e.getMinRetainedSize()

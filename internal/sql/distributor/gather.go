@@ -27,6 +27,7 @@ type gather struct {
 	// exchangeID is 0 unless stores retain their results of at least minRetainedSize bytes.
 	exchangeID      uint64
 	minRetainedSize int64
+	isUnrepeatable  bool
 	relay           *txn.OutcomeRelay
 	startTime       time.Time
 	// hasLargeOutput is set once a response has reported that.

@@ -68,6 +68,7 @@ func (g *gather) newRequest(group routing.SpanGroup, mayDecline bool) (request *
 		BypassesSegments: g.BypassesSegments,
 		ExchangeId:       g.exchangeID,
 		MinRetainedSize:  g.minRetainedSize,
+		IsUnrepeatable:   g.isUnrepeatable,
 		MayDecline:       mayDecline,
 		PageSize:         pageSize,
 		HasLargeOutput:   g.hasLargeOutput.Load(),

@@ -159,7 +159,7 @@ func (s *stage) runRound(ctx context.Context, tasks []task) (remaining []task, l
 func (s *stage) callStore(ctx context.Context, store *routing.Store, t task) taskResult {
 	request := &protocol.TaskRequest{
 		Fragment: s.request.Fragment, MemoryLimit: s.MemoryLimit, ExchangeId: s.id, MinRetainedSize: s.getMinRetainedSize(),
-		Partitions: t.partitions,
+		Partitions: t.partitions, IsUnrepeatable: !s.request.IsRepeatable,
 	}
 	if s.request.DeliverFetched != nil {
 		request.MinRetainedSize = min(maxResponseSize, s.threshold*(maxResponseSize/DefaultExchangeThreshold))

@@ -13,6 +13,7 @@ import (
 	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/protocol"
+	"tessel/internal/syncutil"
 )
 
 // A response with partitions ends at maxFetchSize bytes, or at minFetchSize if the pool has no room for more. It
@@ -29,21 +30,36 @@ type outputRegistry struct {
 	mutex sync.Mutex
 	// byID is guarded by mutex. IDs are random, so none survives a restart.
 	byID map[uint64]*retainedOutput
+	// isDrained is guarded by mutex. Once it is set, no unrepeatable output is added.
+	isDrained bool
+	removals  syncutil.Signal
 }
 
 type retainedOutput struct {
-	exchangeID uint64
-	rows       *exec.PartitionSet
+	exchangeID     uint64
+	isUnrepeatable bool
+	rows           *exec.PartitionSet
 	// expiry removes the output protocol.OutputLifetime after its last renewal.
 	expiry *time.Timer
 	// referenceCount is guarded by the registry's mutex. It counts byID and the running reads.
 	referenceCount int
 }
 
-// finishFragment returns the page of fragment. If exchangeID is not 0 and the rows have at least
-// minRetainedSize bytes, they are not in the page but in the output, which is otherwise nil.
-func (r *outputRegistry) finishFragment(fragment *exec.Fragment, exchangeID uint64, minRetainedSize int64) ([]byte, *protocol.RetainedOutput, error) {
-	if exchangeID == 0 {
+// outputRequest is a protocol.FragmentRequest or a protocol.TaskRequest.
+type outputRequest interface {
+	GetExchangeId() uint64
+	GetMinRetainedSize() int64
+	GetIsUnrepeatable() bool
+}
+
+// errIsDrained means that the store is about to close.
+var errIsDrained = errors.New("the store retains no more unrepeatable outputs")
+
+// finishFragment returns the page of fragment. If request is part of an exchange and the rows have at least
+// its MinRetainedSize, they are not in the page but in the output, which is otherwise nil.
+func (r *outputRegistry) finishFragment(fragment *exec.Fragment, request outputRequest) ([]byte, *protocol.RetainedOutput, error) {
+	minRetainedSize := request.GetMinRetainedSize()
+	if request.GetExchangeId() == 0 {
 		minRetainedSize = math.MaxInt64
 	}
 	page, rows, err := fragment.FinishOrRetain(minRetainedSize)
@@ -57,11 +73,18 @@ func (r *outputRegistry) finishFragment(fragment *exec.Fragment, exchangeID uint
 	id := rand.Uint64() | 1
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.byID[id] = &retainedOutput{exchangeID: exchangeID, rows: rows, referenceCount: 1, expiry: time.AfterFunc(protocol.OutputLifetime, func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		r.removeLocked(id)
-	})}
+	if r.isDrained && request.GetIsUnrepeatable() {
+		rows.Release()
+		return nil, nil, errIsDrained
+	}
+	r.byID[id] = &retainedOutput{
+		exchangeID: request.GetExchangeId(), isUnrepeatable: request.GetIsUnrepeatable(), rows: rows, referenceCount: 1,
+		expiry: time.AfterFunc(protocol.OutputLifetime, func() {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.removeLocked(id)
+		}),
+	}
 	return page, &protocol.RetainedOutput{Id: id, PartitionSizes: rows.ListSizes()}, nil
 }
 
@@ -70,7 +93,29 @@ func (r *outputRegistry) removeLocked(id uint64) {
 		output.expiry.Stop()
 		delete(r.byID, id)
 		output.dropReferenceLocked()
+		r.removals.Notify()
 	}
+}
+
+// Drain returns when no query would fail if the store closed, or when ctx ends. The caller then closes the store.
+func (s *Service) Drain(ctx context.Context) {
+	for !s.outputs.tryDrain() {
+		if !s.outputs.removals.Wait(ctx) {
+			return
+		}
+	}
+}
+
+func (r *outputRegistry) tryDrain() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, output := range r.byID {
+		if output.isUnrepeatable {
+			return false
+		}
+	}
+	r.isDrained = true
+	return true
 }
 
 func (o *retainedOutput) dropReferenceLocked() {

@@ -63,12 +63,12 @@ type Service struct {
 }
 
 // Register serves fragments from the store's replicas.
-func Register(config Config) {
+func Register(config Config) *Service {
 	service := &Service{
 		nodeID: config.NodeID, store: config.Store, segments: config.Segments, router: config.Router,
 		scheduler: config.Scheduler,
 		memory:    config.Memory,
-		outputs:   outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}},
+		outputs:   outputRegistry{budget: exec.NewBudget(config.OutputMemoryLimit, nil), byID: map[uint64]*retainedOutput{}, removals: syncutil.NewSignal()},
 	}
 	service.outputs.budget.SpillDirectory = config.SpillDirectory
 	protocol.StoreRunFragment.Handle(config.Server, service.handleRequest)
@@ -76,6 +76,7 @@ func Register(config Config) {
 	protocol.StoreFetchPartitions.Handle(config.Server, service.handleFetch)
 	protocol.StoreRenewOutputs.Handle(config.Server, service.outputs.handleRenewal)
 	protocol.StoreReleaseOutputs.Handle(config.Server, service.outputs.handleRelease)
+	return service
 }
 
 func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentRequest) (*protocol.FragmentResponse, error) {
@@ -87,6 +88,9 @@ func (s *Service) handleRequest(ctx context.Context, request *protocol.FragmentR
 	switch {
 	case ctx.Err() != nil:
 		// The caller has stopped waiting, or the store is closing and has closed the connection.
+		return nil, ctx.Err()
+	case errors.Is(err, errIsDrained):
+		<-ctx.Done() // The caller asks another replica once the connection is closed.
 		return nil, ctx.Err()
 	case err != nil:
 		return &protocol.FragmentResponse{Error: newQueryError(err)}, nil
@@ -190,7 +194,7 @@ func (s *Service) runFragment(ctx context.Context, request *protocol.FragmentReq
 
 // finishPage sets the page of response, whose rows the store may retain for an exchange.
 func (s *Service) finishPage(request *protocol.FragmentRequest, fragment *exec.Fragment, response *protocol.FragmentResponse) (err error) {
-	response.Page, response.Output, err = s.outputs.finishFragment(fragment, request.ExchangeId, request.MinRetainedSize)
+	response.Page, response.Output, err = s.outputs.finishFragment(fragment, request)
 	return err
 }
 

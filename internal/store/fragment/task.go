@@ -24,7 +24,7 @@ func (s *Service) handleTask(ctx context.Context, request *protocol.TaskRequest)
 		return err
 	})
 	switch {
-	case ctx.Err() != nil:
+	case ctx.Err() != nil || errors.Is(err, errIsDrained):
 		// If the store is closing, the gateway must run the task elsewhere. Otherwise it has stopped waiting.
 		return &protocol.TaskResponse{LostStoreIds: []uint64{uint64(s.nodeID)}}, nil
 	case err != nil:
@@ -49,7 +49,7 @@ func (s *Service) runTask(ctx context.Context, request *protocol.TaskRequest, bu
 	if err := task.Run(s.scheduler.ThreadCount(), func(run func() error) error { return job.RunOnce(ctx, run) }); err != nil {
 		return nil, err
 	}
-	response.Page, response.Output, err = s.outputs.finishFragment(task.Fragment, request.ExchangeId, request.MinRetainedSize)
+	response.Page, response.Output, err = s.outputs.finishFragment(task.Fragment, request)
 	return response, err
 }
 
