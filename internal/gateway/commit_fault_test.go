@@ -118,13 +118,17 @@ func TestNewLeaderResolvesExpiredLockAtOnce(t *testing.T) {
 		f.first.run("CREATE TABLE items (id int PRIMARY KEY, amount int); INSERT INTO items VALUES (1, 0)")
 		regionID := f.second.run("SELECT region_id" + fromRegion)
 		f.first.run("SET tessel.commit_fault = abandon_before_primary")
-		for range 5 { // Each round has another offset from the regular sweeps.
-			_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
-			require.Error(t, err)
-			time.Sleep(txn.LockTTL + 10*time.Millisecond)
+		rotateLeadership := func() {
 			for _, name := range f.ListNames("store") {
 				f.second.run("CALL tessel.transfer_leader(" + regionID + ", '" + name + "')")
 			}
+		}
+		for range 5 { // Each round has another offset from the regular sweeps.
+			_, err := f.first.Exec(t.Context(), "UPDATE items SET amount = 1")
+			require.Error(t, err)
+			rotateLeadership() // Each replica measures the lock's age from when it applies the prewrite.
+			time.Sleep(txn.LockTTL + 10*time.Millisecond)
+			rotateLeadership()
 			time.Sleep(20 * time.Millisecond)
 			f.second.requireResult("SELECT count(*) FROM tessel.locks", "0")
 		}
