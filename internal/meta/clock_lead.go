@@ -1,6 +1,7 @@
 package meta
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -14,15 +15,26 @@ import (
 // slowClockDivisor is the fraction of the elapsed time by which a lead shrinks.
 const slowClockDivisor = 8
 
-// convertWallTime returns the reading of the oracle's clock when the wall clock showed wall.
+// convertWallTime returns the reading of the oracle's clock when the wall clock last showed wall.
+//
+// The last wall clock to pass wall may have skipped it, by a step or without a leader. The result is then the end of that gap,
+// or the earlier reading if that is closer to the clock after the gap, which has then corrected a step back.
 func (s *state) convertWallTime(wall uint64) uint64 {
-	for _, lead := range slices.Backward(s.gc.ClockLeads) {
-		if wall >= lead.WallTimestamp {
-			elapsed := wall - lead.WallTimestamp
-			return max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
+	leads := slices.Concat([]*protocol.ClockLead{{}}, s.gc.ClockLeads)
+	var gapEnd *protocol.ClockLead
+	for index, lead := range slices.Backward(leads) {
+		if wall < lead.WallTimestamp {
+			continue
+		}
+		elapsed := wall - lead.WallTimestamp
+		reading := max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
+		if index+1 < len(leads) && reading > leads[index+1].Timestamp {
+			gapEnd = cmp.Or(gapEnd, leads[index+1])
+		} else if gapEnd == nil || (gapEnd.Timestamp-reading)/2 < gapEnd.WallTimestamp-wall {
+			return reading
 		}
 	}
-	return wall
+	return gapEnd.Timestamp
 }
 
 func (s *state) applyClockLead(lead *protocol.ClockLead) {

@@ -46,7 +46,7 @@ func (s *state) applySafePoint(limit uint64) {
 			limit = min(limit, record.HeldTimestamp-1)
 		}
 	}
-	s.gc.SafePoint = max(s.gc.SafePoint, limit)
+	s.gc.SafePoint, s.gcRoundTime = max(s.gc.SafePoint, limit), time.Now()
 
 	spans := protocol.KeySpans(s.gc.DroppedSpans)
 	s.gc.PendingDrops = slices.DeleteFunc(s.gc.PendingDrops, func(drop *protocol.DropSpanRequest) bool {
@@ -71,7 +71,10 @@ func (l *leader) runGC() {
 	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
 		l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	}
-	for timeutil.Sleep(l.ctx, min(l.config.Retention/4, maxGCInterval)) {
+	interval := min(l.config.Retention/4, maxGCInterval)
+	var delay time.Duration
+	l.state.inspect(func() { delay = interval - time.Since(l.state.gcRoundTime) })
+	for ; timeutil.Sleep(l.ctx, delay); delay = interval {
 		l.logFailure("complete a round of garbage collection", l.collectGarbage())
 	}
 }

@@ -92,6 +92,8 @@ type state struct {
 	// retentionStarts has the last two values of cluster.RetentionStart, as of when this replica applied or loaded them.
 	// The last reservation of a term may be applied only after the next election.
 	retentionStarts [2]retentionSample
+	// gcRoundTime is when this replica last applied the start of a round of garbage collection, or was loaded.
+	gcRoundTime time.Time
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter
@@ -107,6 +109,7 @@ func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 		regions:       map[protocol.RegionID]*protocol.RegionRecord{},
 		fingerprints:  map[protocol.NodeID]uint64{},
 		lostGateways:  lostGateways{},
+		gcRoundTime:   time.Now(),
 		voterCounts:   map[protocol.NodeID]int{},
 		leaderCounts:  map[protocol.NodeID]int{},
 	}
@@ -179,7 +182,7 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 			s.cluster.ClusterId = kind.SetClusterId
 		}
 	case *protocol.MetaCommand_RaiseTimestampLimit:
-		s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, kind.RaiseTimestampLimit)
+		s.raiseTimestampLimit(kind.RaiseTimestampLimit)
 		s.applyRetentionStart(command.RetentionStart)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)

@@ -160,3 +160,16 @@ func describeStore(record *protocol.NodeRecord) placement.StoreInfo {
 	}
 	return info
 }
+
+// raiseTimestampLimit omits from the silence of each node the time that the oracle skips, in a clock jump or without a leader.
+func (s *state) raiseTimestampLimit(limit uint64) {
+	if expectedLimit := uint64(protocol.Timestamp(s.cluster.TimestampLimit).Add(reservationWindow)); limit > expectedLimit {
+		for id, record := range s.nodes {
+			if record.SilenceTimestamp != 0 && !record.IsDown {
+				record.SilenceTimestamp += limit - expectedLimit
+				s.writer.put(nodeRecord, uint64(id), record)
+			}
+		}
+	}
+	s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, limit)
+}

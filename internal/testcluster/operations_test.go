@@ -3,6 +3,7 @@ package testcluster_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -130,6 +131,41 @@ func TestLostStoreIsReplacedDespiteMetaFailovers(t *testing.T) {
 		}
 		require.NotContains(t, cluster.ListRegions()[0].Voters, lostID)
 	})
+}
+
+func TestClockJumpDoesNotShortenStoreDownTime(t *testing.T) {
+	var offset atomic.Int64
+	options := testcluster.Options{StoreCount: 4, StoreDownTime: 10 * time.Minute, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
+	runCluster(t, options, func(t *testing.T, cluster *testcluster.Cluster) {
+		stoppedID := cluster.ListRegions()[0].Voters[0]
+		cluster.Stop(cluster.GetStoreName(stoppedID))
+		time.Sleep(8 * time.Second)
+		offset.Store(int64(time.Hour))
+		time.Sleep(time.Second)
+		cluster.Restart(cluster.GetMetaLeaderName())
+		time.Sleep(30 * time.Second)
+		require.Contains(t, cluster.ListRegions()[0].Voters, stoppedID)
+	})
+}
+
+func TestGarbageCollectionKeepsUpDespiteMetaFailovers(t *testing.T) {
+	for _, termDuration := range []time.Duration{7 * time.Second, 18 * time.Second} {
+		t.Run(termDuration.String(), func(t *testing.T) {
+			const retention = 40 * time.Second
+			runCluster(t, testcluster.Options{Retention: retention}, func(t *testing.T, cluster *testcluster.Cluster) {
+				time.Sleep(retention / 2)
+				for range 8 {
+					cluster.Isolate(cluster.GetMetaLeaderName())
+					time.Sleep(2 * time.Second)
+					cluster.Network.Heal()
+					time.Sleep(termDuration - 2*time.Second)
+				}
+				delaySeconds := cluster.SumGauge("tessel_cluster_gc_delay_seconds")
+				require.Positive(t, delaySeconds)
+				require.Less(t, delaySeconds, (retention * 3 / 4).Seconds())
+			})
+		})
+	}
 }
 
 func TestStoreCutOffFromMetaHandsOverItsLeaders(t *testing.T) {

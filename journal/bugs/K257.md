@@ -1,0 +1,10 @@
+# K257: Each change of the meta leader adds to the delay of garbage collection
+
+Status: fixed
+
+- **Found by:** independent testing of the core
+- **Symptom:** With terms of 9 s and a retention of 20 s, the delay grew by 4 s with each term.
+- **Cause:** Since [K151](K151.md), a new leader continued from the safe point, and lost the time since the last round.
+- **Fix:** That of [K242](K242.md).
+- **Cost:** None.
+- **Test:** `TestGarbageCollectionKeepsUpDespiteMetaFailovers` in `internal/testcluster`
