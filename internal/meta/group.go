@@ -67,7 +67,10 @@ func (s *Service) getPeerStatus(_ context.Context, request *protocol.GetMetaPeer
 	_, witnessed, witnessErr := replication.ReadIncarnations(s.config.Engine, request.Sender.ID())
 	response.WitnessedIncarnation, response.IsStateCurrent = witnessed, s.isStateCurrent()
 	response.ClusterId = s.config.Client.Identity.GetClusterID()
-	response.AdmitsSender = s.serving.Load() != nil && slices.Contains(s.config.Addresses, request.Sender.GetAddress())
+	if s.serving.Load() != nil {
+		response.GroupAddresses = s.config.Addresses
+	}
+	response.AdmitsSender = slices.Contains(response.GroupAddresses, request.Sender.GetAddress())
 	if hasGroup {
 		response.InitialGroup = group
 	}

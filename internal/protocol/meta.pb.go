@@ -2797,9 +2797,11 @@ type GetMetaPeerStatusResponse struct {
 	// 0 if the node does not know it yet.
 	ClusterId uint64 `protobuf:"varint,12,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The node leads its group, whose addresses include that of the sender.
-	AdmitsSender  bool `protobuf:"varint,13,opt,name=admits_sender,json=admitsSender,proto3" json:"admits_sender,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdmitsSender bool `protobuf:"varint,13,opt,name=admits_sender,json=admitsSender,proto3" json:"admits_sender,omitempty"`
+	// The addresses that the node was told to join, if it leads its group.
+	GroupAddresses []string `protobuf:"bytes,14,rep,name=group_addresses,json=groupAddresses,proto3" json:"group_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetMetaPeerStatusResponse) Reset() {
@@ -2886,6 +2888,13 @@ func (x *GetMetaPeerStatusResponse) GetAdmitsSender() bool {
 		return x.AdmitsSender
 	}
 	return false
+}
+
+func (x *GetMetaPeerStatusResponse) GetGroupAddresses() []string {
+	if x != nil {
+		return x.GroupAddresses
+	}
+	return nil
 }
 
 // The load that one store has seen on a region since its previous report, in units per second.
@@ -3372,7 +3381,7 @@ const file_meta_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x03 \x01(\bR\visPermanent\"@\n" +
 	"\x18GetMetaPeerStatusRequest\x12$\n" +
-	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\xe7\x02\n" +
+	"\x06sender\x18\x01 \x01(\v2\f.tessel.NodeR\x06sender\"\x90\x03\n" +
 	"\x19GetMetaPeerStatusResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12=\n" +
 	"\rinitial_group\x18\x02 \x01(\v2\x18.tessel.RegionDescriptorR\finitialGroup\x12\x1b\n" +
@@ -3383,7 +3392,8 @@ const file_meta_proto_rawDesc = "" +
 	"\x10is_state_current\x18\v \x01(\bR\x0eisStateCurrent\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\f \x01(\x04R\tclusterId\x12#\n" +
-	"\radmits_sender\x18\r \x01(\bR\fadmitsSender\"\x98\x01\n" +
+	"\radmits_sender\x18\r \x01(\bR\fadmitsSender\x12'\n" +
+	"\x0fgroup_addresses\x18\x0e \x03(\tR\x0egroupAddresses\"\x98\x01\n" +
 	"\n" +
 	"RegionLoad\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\x04R\bregionId\x12\x14\n" +

@@ -895,6 +895,11 @@ func (m *GetMetaPeerStatusResponse) CloneVT() *GetMetaPeerStatusResponse {
 	r.IsStateCurrent = m.IsStateCurrent
 	r.ClusterId = m.ClusterId
 	r.AdmitsSender = m.AdmitsSender
+	if rhs := m.GroupAddresses; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.GroupAddresses = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3276,6 +3281,15 @@ func (m *GetMetaPeerStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.GroupAddresses) > 0 {
+		for iNdEx := len(m.GroupAddresses) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.GroupAddresses[iNdEx])
+			copy(dAtA[i:], m.GroupAddresses[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.GroupAddresses[iNdEx])))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if m.AdmitsSender {
 		i--
 		if m.AdmitsSender {
@@ -4450,6 +4464,12 @@ func (m *GetMetaPeerStatusResponse) SizeVT() (n int) {
 	}
 	if m.AdmitsSender {
 		n += 2
+	}
+	if len(m.GroupAddresses) > 0 {
+		for _, s := range m.GroupAddresses {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9719,6 +9739,38 @@ func (m *GetMetaPeerStatusResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AdmitsSender = bool(v != 0)
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GroupAddresses", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GroupAddresses = append(m.GroupAddresses, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

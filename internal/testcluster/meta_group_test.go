@@ -174,3 +174,18 @@ func TestEmptyMetaNodeAtAnotherAddressReplacesLostOne(t *testing.T) {
 		}
 	})
 }
+
+func TestGatewayRestartsBeforeNewMetaNodesRun(t *testing.T) {
+	for _, counts := range [][2]int{{1, 3}, {1, 5}, {3, 7}} {
+		t.Run(fmt.Sprintf("%d to %d", counts[0], counts[1]), func(t *testing.T) {
+			runCluster(t, testcluster.Options{MetaCount: counts[0], GatewayCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+				cluster.SetMetaAddresses(testcluster.ListMetaAddresses(counts[1]))
+				for _, name := range append(cluster.ListNames("meta"), "gateway-1") {
+					cluster.Restart(name)
+					time.Sleep(2 * time.Second)
+				}
+				require.NoError(t, cluster.Connect("gateway-1").Ping(t.Context()))
+			})
+		})
+	}
+}
