@@ -6,7 +6,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/server"
@@ -146,14 +145,7 @@ func TestIndexBuiltInATransactionAgreesWithTheTable(t *testing.T) {
 
 func TestPipelineCommitsItsConstraintOnlyAtTheEnd(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		sendPipeline := func(statements ...string) error {
-			var batch pgconn.Batch
-			for _, sql := range statements {
-				batch.ExecParams(sql, nil, nil, nil, nil)
-			}
-			_, err := f.first.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
-			return err
-		}
+		sendPipeline := f.first.sendPipeline
 		for _, change := range []string{"ALTER TABLE accounts ADD fee int CHECK (fee >= 0)", "CREATE UNIQUE INDEX ON accounts (id, balance)"} {
 			require.Equal(t, sqlerror.UniqueViolation, getCode(sendPipeline(change, "INSERT INTO accounts VALUES (1, 1)")))
 			f.second.requireResult("SELECT * FROM accounts WHERE id = 1; SELECT count(*) FROM pg_index", "1|100\n1")

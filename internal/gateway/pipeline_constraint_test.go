@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,11 +13,25 @@ import (
 	"tessel/internal/sqlerror"
 )
 
+// runPipeline sends statements with one Sync, and returns their results.
+func (c client) runPipeline(statements ...string) ([]*pgconn.Result, error) {
+	var batch pgconn.Batch
+	for _, sql := range statements {
+		batch.ExecParams(sql, nil, nil, nil, nil)
+	}
+	return c.PgConn().ExecBatch(c.t.Context(), &batch).ReadAll()
+}
+
+func (c client) sendPipeline(statements ...string) error {
+	_, err := c.runPipeline(statements...)
+	return err
+}
+
 func TestPipelineUsesItsOwnPendingConstraints(t *testing.T) {
 	const index, insert = "CREATE UNIQUE INDEX ON fees (name)", "INSERT INTO fees VALUES (2, 'a', 5) ON CONFLICT "
 	const upsert, setNotNull = insert + "(name) DO UPDATE SET amount = fees.amount + excluded.amount", "ALTER TABLE fees ALTER amount SET NOT NULL"
 	const insertNull, rename = "INSERT INTO fees VALUES (2, 'b')", "ALTER TABLE fees RENAME amount TO price"
-	const success = sqlerror.SuccessfulCompletion
+	const insertDuplicate, success = "INSERT INTO fees VALUES (2, 'a', 5)", sqlerror.SuccessfulCompletion
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		for _, c := range []struct {
 			statements []string
@@ -30,16 +45,17 @@ func TestPipelineUsesItsOwnPendingConstraints(t *testing.T) {
 			{[]string{index, "BEGIN", "SAVEPOINT s", upsert, "ROLLBACK TO s", upsert, "COMMIT"}, success, "1|a|6"},
 			{[]string{"INSERT INTO fees VALUES (3, 'a')", index, upsert}, sqlerror.UniqueViolation, "1|a|1"},
 			{[]string{setNotNull, "ALTER TABLE fees ALTER amount DROP NOT NULL", insertNull}, success, "1|a|1"},
+			{[]string{index, insertDuplicate, "DELETE FROM fees WHERE id = 1"}, sqlerror.UniqueViolation, "1|a|1"},
+			{[]string{index, insertDuplicate, "DROP INDEX fees_name_idx"}, sqlerror.UniqueViolation, "1|a|1"},
+			{[]string{index, "BEGIN", "SAVEPOINT s", "DELETE FROM fees", "ROLLBACK TO s", insertDuplicate}, sqlerror.UniqueViolation, "1|a|1"},
+			{[]string{index, "DELETE FROM fees", insertDuplicate}, success, "2|a|5"},
+			{[]string{setNotNull, insertNull}, sqlerror.NotNullViolation, "1|a|1"},
+			{[]string{insertNull, setNotNull, "INSERT INTO accounts VALUES (1, 1)"}, sqlerror.NotNullViolation, "1|a|1"},
 			{[]string{setNotNull, rename}, success, "1|a|1"},
 			{[]string{insertNull, setNotNull, rename}, sqlerror.NotNullViolation, "1|a|1"},
 		} {
 			f.first.run("DROP TABLE IF EXISTS fees; CREATE TABLE fees (id int PRIMARY KEY, name text, amount int); INSERT INTO fees VALUES (1, 'a', 1)")
-			var batch pgconn.Batch
-			for _, sql := range c.statements {
-				batch.ExecParams(sql, nil, nil, nil, nil)
-			}
-			_, err := f.first.PgConn().ExecBatch(t.Context(), &batch).ReadAll()
-			assert.Equal(t, c.code, getCode(err), c.statements)
+			assert.Equal(t, c.code, getCode(f.first.sendPipeline(c.statements...)), c.statements)
 			assert.Equal(t, c.rows, f.first.run("ROLLBACK; SELECT * FROM fees WHERE name = 'a'"), c.statements)
 		}
 	})
@@ -48,13 +64,7 @@ func TestPipelineUsesItsOwnPendingConstraints(t *testing.T) {
 func TestPipelineValidatesAConstraintBeforeItsNextChange(t *testing.T) {
 	const check, unique = "ALTER TABLE accounts ADD CONSTRAINT small CHECK (balance < 9)", "CREATE UNIQUE INDEX ON accounts (balance)"
 	runOnCluster(t, func(t *testing.T, f fixture) {
-		sendPipeline := func(statements ...string) error {
-			var batch pgconn.Batch
-			for _, sql := range statements {
-				batch.ExecParams(sql, nil, nil, nil, nil)
-			}
-			return f.first.PgConn().ExecBatch(t.Context(), &batch).Close()
-		}
+		sendPipeline := f.first.sendPipeline
 		for _, change := range []string{"ALTER TABLE accounts DROP balance", "DELETE FROM accounts", "UPDATE accounts SET balance = id", "TRUNCATE accounts"} {
 			require.Equal(t, sqlerror.CheckViolation, getCode(sendPipeline(check, "SELECT 1", change)), change)
 			require.Equal(t, sqlerror.UniqueViolation, getCode(sendPipeline(unique, change)), change)
@@ -70,5 +80,63 @@ func TestPipelineValidatesAConstraintBeforeItsNextChange(t *testing.T) {
 		f.second.run("INSERT INTO accounts VALUES (4, -4)")
 		require.Error(t, migration.Wait())
 		f.second.requireResult("SELECT sum(balance) FROM accounts", "296")
+	})
+}
+
+func TestPipelineReportsViolationOfItsNotNull(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE notes (note text)")
+		require.Equal(t, sqlerror.NotNullViolation, getCode(f.first.sendPipeline("ALTER TABLE notes ALTER note SET NOT NULL", "INSERT INTO notes VALUES (NULL)")))
+	})
+}
+
+func TestPipelineSeesItsConstraintsAsValid(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for query, expected := range map[string]string{
+			"SELECT string_agg(conname, ',' ORDER BY conname) FROM pg_constraint WHERE conrelid = 'notes'::regclass": "notes_id_check,notes_pkey",
+			"SELECT is_nullable FROM information_schema.columns WHERE table_name = 'notes' AND column_name = 'id'":   "NO",
+			"SELECT note FROM notes GROUP BY id": "a",
+			countUnfinished:                      "0",
+		} {
+			f.first.run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int, note text); INSERT INTO notes VALUES (1, 'a')")
+			results, err := f.first.runPipeline("ALTER TABLE notes ADD PRIMARY KEY (id), ADD CHECK (id > 0)", query)
+			require.NoError(t, err, query)
+			assert.Equal(t, expected, string(results[1].Rows[0][0]), query)
+		}
+	})
+}
+
+func TestPipelineKeepsConcurrentRowThatViolatesItsCheck(t *testing.T) {
+	const check, unique = "ALTER TABLE notes ADD CONSTRAINT short CHECK (length(note) = 1)", "ALTER TABLE notes ADD UNIQUE (note)"
+	const insert, erase = "INSERT INTO notes VALUES ", "UPDATE notes SET note = '-' WHERE id > 1"
+	const upsert = insert + "(4, 'a'), (5, 'c') ON CONFLICT (note) DO NOTHING"
+	const success = sqlerror.SuccessfulCompletion
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, c := range []struct {
+			earlier           []string
+			concurrent, later string
+			code              sqlerror.Code
+			rows              string
+		}{
+			{[]string{check, "DELETE FROM accounts WHERE id = 1"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a,2long"},
+			{[]string{check, "TABLE notes"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a,2long"},
+			{[]string{check, "ALTER TABLE notes DROP CONSTRAINT short"}, insert + "(2, 'long')", erase, sqlerror.CheckViolation, "1a,2long"},
+			{[]string{check, "TABLE notes"}, insert + "(2, 'b')", erase, success, "1a,2-"},
+			{[]string{unique, "DELETE FROM accounts WHERE id = 1"}, insert + "(2, 'a')", erase, sqlerror.UniqueViolation, "1a,2a"},
+			{[]string{unique, insert + "(3, 'b')"}, insert + "(2, 'a')", "DELETE FROM notes", sqlerror.UniqueViolation, "1a,2a"},
+			{[]string{unique, insert + "(3, 'b')"}, insert + "(2, 'b')", "DELETE FROM notes", sqlerror.UniqueViolation, "1a,2b"},
+			{[]string{unique, insert + "(3, 'b') ON CONFLICT DO NOTHING"}, "UPDATE notes SET note = 'c'", upsert, success, "1c,3b,4a"},
+			{[]string{unique, "UPDATE notes SET note = 'b'"}, "UPDATE notes SET note = 'b'", upsert, success, "1b,4a,5c"},
+		} {
+			f.first.run("DROP TABLE IF EXISTS notes; CREATE TABLE notes (id int PRIMARY KEY, note text); " + insert + "(1, 'a')")
+			var migration errgroup.Group
+			migration.Go(func() error {
+				return f.first.sendPipeline(slices.Concat(c.earlier, []string{"SELECT pg_sleep(2)", c.later})...)
+			})
+			time.Sleep(time.Second)
+			f.second.run(c.concurrent)
+			assert.Equal(t, c.code, getCode(migration.Wait()), c)
+			assert.Equal(t, c.rows, f.second.run("SELECT string_agg(id::text || note, ',' ORDER BY id) FROM notes"), c)
+		}
 	})
 }

@@ -153,6 +153,11 @@ func (t *Table) Clone() *Table {
 	return &clone
 }
 
+// HasNotNullCheck reports whether a validating check is to make the column with columnID NotNull.
+func (t *Table) HasNotNullCheck(columnID ColumnID) bool {
+	return slices.ContainsFunc(t.Checks, func(check Check) bool { return check.NotNullColumnID == columnID })
+}
+
 // Validate checks the invariants that the row format depends on.
 func (t *Table) Validate() error {
 	if t.LastColumnID > MaxColumnID {

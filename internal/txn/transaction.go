@@ -99,6 +99,12 @@ func (t *Transaction) IsReadOnly() bool { return t.priority == 0 }
 // HasWrites reports whether Commit has anything to write.
 func (t *Transaction) HasWrites() bool { return t.buffer.sizeBytes > 0 }
 
+// HasWritten reports whether Commit has a write of key.
+func (t *Transaction) HasWritten(key keys.Key) bool {
+	_, isBuffered := t.buffer.get(key)
+	return isBuffered
+}
+
 // GetWriteBytes returns the size of the buffered writes.
 func (t *Transaction) GetWriteBytes() int { return t.buffer.sizeBytes }
 
@@ -165,6 +171,12 @@ func (t *Transaction) Peek(ctx context.Context, rowKeys []keys.Key) ([][]byte, e
 		return nil, err
 	}
 	return values, nil
+}
+
+// PeekStored is Peek without the transaction's writes, at a readTS between its first snapshot and the oracle's last timestamp.
+func (t *Transaction) PeekStored(ctx context.Context, rowKeys []keys.Key, readTS protocol.Timestamp) ([][]byte, error) {
+	reader := Transaction{ReadMemory: t.ReadMemory, client: t.client, attempt: attempt{startTS: readTS}}
+	return reader.Peek(ctx, rowKeys)
 }
 
 // findValue returns the value of key in the sorted rows, or nil.
@@ -287,6 +299,12 @@ func (t *Transaction) Freeze() *Transaction {
 		view.writeCheck, view.usedStorageIDs = &writeCheck{view: view, writer: new(t.attempt), checkedTimestamps: t.checkedTimestamps}, t.usedStorageIDs
 	}
 	return view
+}
+
+// FreezeAt is Freeze with only the writes up to savepoint. Its reads report no conflict.
+func (t *Transaction) FreezeAt(savepoint Savepoint) *Transaction {
+	t.MarkRead()
+	return &Transaction{ReplicaRead: t.ReplicaRead, client: t.client, attempt: attempt{startTS: t.GetStatementTS()}, buffer: savepoint.buffer.clone()}
 }
 
 // MarkRead records that the caller depends on the snapshot, for example on a result of Peek.

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/plan"
 	"tessel/internal/schema"
 	"tessel/internal/sql/planner/logical"
@@ -251,7 +252,7 @@ func (q *queryState) requireGrouped(column *expr.Expr) {
 		if name = entry.columns[index].name; entry.name != "" {
 			name = entry.name + "." + name
 		}
-		if entry.table != nil && !slices.ContainsFunc(getDeclaredKey(entry.table), func(ordinal int) bool { return !q.isInEverySet(entry.columns[ordinal].value) }) {
+		if entry.table != nil && !slices.ContainsFunc(getDeclaredKey(entry.table, entry.newIndexIDs), func(ordinal int) bool { return !q.isInEverySet(entry.columns[ordinal].value) }) {
 			q.groupingSets = crossSets(q.groupingSets, []groupingSet{{len(q.groupKeys)}})
 			q.groupKeys, q.keyColumns = append(q.groupKeys, column), append(q.keyColumns, column)
 			return
@@ -261,9 +262,9 @@ func (q *queryState) requireGrouped(column *expr.Expr) {
 }
 
 // getDeclaredKey returns the ordinals of the PRIMARY KEY constraint, which ALTER TABLE adds as an index.
-func getDeclaredKey(table *schema.Table) []int {
+func getDeclaredKey(table *schema.Table, newIndexIDs []keys.TableID) []int {
 	for _, index := range table.Indexes {
-		if index.Origin == schema.OriginPrimaryKey && !index.IsBuilding {
+		if index.Origin == schema.OriginPrimaryKey && (!index.IsBuilding || slices.Contains(newIndexIDs, index.ID)) {
 			return index.Columns
 		}
 	}

@@ -27,7 +27,7 @@ type Relation struct {
 	IsStored bool
 	// Table is set for a stored table.
 	Table *schema.Table
-	// NewIndexIDs has the building indexes of Table that the transaction has added itself. ON CONFLICT may name them.
+	// NewIndexIDs has the building indexes of Table that the transaction has added itself. ON CONFLICT and GROUP BY may rely on them.
 	NewIndexIDs []keys.TableID
 	// ViewQuery is the SELECT statement of a view.
 	ViewQuery string

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"tessel/internal/expr"
+	"tessel/internal/keys"
 	"tessel/internal/schema"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/planner/logical"
@@ -28,6 +29,8 @@ type rangeEntry struct {
 	columns          []namedValue
 	// table is set for a stored table. columns then has one element for each ordinal.
 	table *schema.Table
+	// newIndexIDs is Relation.NewIndexIDs.
+	newIndexIDs []keys.TableID
 	// fieldNames is set for a catalog relation, whose whole row ignores the aliases of columns.
 	fieldNames []string
 	// isScalar is set for a function with one column, whose whole row is that column.

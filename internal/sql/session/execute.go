@@ -140,8 +140,9 @@ func (s *Session) newExecution(ctx context.Context, inputs call, writer ResultWr
 	return x
 }
 
-func (x *execution) runStatement() (CommandTag, error) {
+func (x *execution) runStatement() (_ CommandTag, err error) {
 	defer x.trimSequenceBlocks()
+	defer func() { err = x.findEarlierViolation(err) }()
 	switch node := x.prepared.statement.Node.GetNode().(type) {
 	case nil:
 		return CommandTag{}, nil

@@ -54,6 +54,13 @@ func (x *execution) runQuery() (CommandTag, error) {
 // runPlan emits the rows of planned. statistics is nil except for EXPLAIN ANALYZE.
 func (x *execution) runPlan(planned *cachedPlan, statistics *exec.Statistics) (tag CommandTag, err error) {
 	x.recordTableReads(planned)
+	for _, dependency := range planned.Dependencies {
+		if dependency.Table != nil && dependency.IsStored {
+			if err := x.validateNewConstraints(dependency.Table.ID); err != nil {
+				return tag, err
+			}
+		}
+	}
 	if planned.Write != nil {
 		tag, err = x.runWrite(planned, statistics)
 	} else {
@@ -140,11 +147,6 @@ func (x *execution) runWrite(planned *cachedPlan, statistics *exec.Statistics) (
 	}
 	if promisesSnapshot(x.settings.Isolation) {
 		x.session.transaction.buffer.Transaction.MarkRead()
-	}
-	if planned.Write.OnConflict != nil {
-		if err := x.backfillArbiters(planned.target); err != nil {
-			return tag, err
-		}
 	}
 	if err := x.prefetchPipeline(); err != nil {
 		return tag, err

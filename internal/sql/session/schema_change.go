@@ -10,6 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/parser"
 	"tessel/internal/sql/session/ddl"
@@ -66,36 +67,47 @@ func (x *execution) runDDL() (CommandTag, error) {
 	}
 	return CommandTag{Command: command}, x.editCatalog(command, func(editor *catalog.Editor) error {
 		t, earlier := &x.session.transaction, editor.Snapshot()
-		if err := x.validateNewConstraints(); err != nil {
-			return err
-		}
 		if err := x.newDDLExecutor(x.ctx, editor).Execute(x.ctx, statement.Statement); err != nil {
 			return err
 		}
 		// The commit validates the older rows, which is too late for a transaction block to learn of a violation.
-		if table := ddl.FindConstrainedTable(earlier, editor.Snapshot()); table != nil && (t.state != stateImplicit || !x.isLast) {
+		if pending := ddl.FindNewConstraints(earlier, editor.Snapshot()); pending != nil && (t.state != stateImplicit || !x.isLast) {
 			return sqlerror.New(sqlerror.ActiveSQLTransaction, "a constraint or unique index cannot be added to the existing table %q "+
-				"inside a transaction block", table.Name).WithHint("Send the statement by itself.")
-		} else if table != nil {
-			t.validatedCatalog = earlier
+				"inside a transaction block", pending.Relation.Name).WithHint("Send the statement by itself.")
+		} else if pending != nil {
+			t.newConstraints = append(t.newConstraints, ddl.RecordConstraints(t.buffer.Transaction, editor.Snapshot(), *pending))
 		}
-		// The commit will not validate a removed constraint again, so its first validation counts as a read.
+		// The commit will not validate a removed constraint, so this validation counts as a read.
 		for _, table := range ddl.ListUnconstrainedTables(earlier, editor.Snapshot()) {
+			if err := x.validateNewConstraints(table.Table.ID); err != nil {
+				return err
+			}
 			t.tableReads = slices.Concat([]catalog.TableRead{{StorageID: table.Table.ID, ReadTS: t.buffer.Transaction.ReadTS()}}, t.tableReads)
 		}
 		return x.buildPending(editor)
 	})
 }
 
-// validateNewConstraints precedes a statement that may remove a constraint that the pipeline has added, or the rows that violate it.
-func (x *execution) validateNewConstraints() error {
+// validateNewConstraints precedes each use of the rows with storageID, so that the constraints which the transaction has added hold for them.
+func (x *execution) validateNewConstraints(storageID keys.TableID) error {
 	t := &x.session.transaction
-	if t.validatedCatalog == nil {
-		return nil
+	for _, constraints := range t.newConstraints {
+		if constraints.GetStorageID() == storageID {
+			if err := constraints.Validate(x.ctx, x.newBuilder(), &t.buffer); err != nil {
+				return err
+			}
+		}
 	}
-	err := x.newBuilder().ValidateConstraints(x.ctx, t.buffer.Transaction, t.validatedCatalog, t.snapshot)
-	if err == nil {
-		t.validatedCatalog = nil
+	return nil
+}
+
+// findEarlierViolation returns the violation of a new constraint that precedes the statement's failure with err, or else err.
+func (x *execution) findEarlierViolation(err error) error {
+	t := &x.session.transaction
+	for i := 0; i < len(t.newConstraints) && mayHideEarlierFailure(x.ctx, err); i++ {
+		if violation := t.newConstraints[i].Validate(x.ctx, x.newBuilder(), &t.buffer); mayHideEarlierFailure(x.ctx, violation) {
+			return violation
+		}
 	}
 	return err
 }
@@ -117,21 +129,6 @@ func (x *execution) buildPending(editor *catalog.Editor) error {
 			if err := x.newBuilder().BuildInTransaction(x.ctx, x.session.transaction.buffer.Transaction, editor, pending); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// backfillArbiters lets ON CONFLICT find the older rows of table in the unique indexes that the transaction has added to it.
-// Other writers do not maintain these entries, so the commit still builds the indexes.
-func (x *execution) backfillArbiters(table *catalog.Relation) error {
-	buffer := &x.session.transaction.buffer
-	for _, indexID := range x.snapshot.ListNewUniqueIndexes(table) {
-		if !slices.Contains(buffer.BackfilledIndexIDs, indexID) {
-			if err := x.newBuilder().BackfillInTransaction(x.ctx, buffer, table, indexID); err != nil {
-				return err
-			}
-			buffer.BackfilledIndexIDs = append(buffer.BackfilledIndexIDs, indexID)
 		}
 	}
 	return nil

@@ -12,6 +12,7 @@ import (
 	"tessel/internal/metaclient"
 	"tessel/internal/protocol"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sql/session/dml"
 	"tessel/internal/sql/session/settings"
 	"tessel/internal/sqlerror"
@@ -53,8 +54,8 @@ type transaction struct {
 	isProvisional bool
 	// writtenTables must have the same definitions when the transaction commits.
 	writtenTables []*catalog.Relation
-	// validatedCatalog is nil, or the catalog before the last statement with constraints that no row has been checked against.
-	validatedCatalog *catalog.Snapshot
+	// newConstraints has those that the transaction has added to tables with older rows, even if it has removed them since.
+	newConstraints []*ddl.NewConstraints
 	// tableReads must still be current if the transaction replaces their data.
 	tableReads []catalog.TableRead
 	// readTables has the committed definitions under which statements have read, updated, deleted or locked rows.
@@ -109,7 +110,7 @@ func (s *Session) endTransaction(isCommitted bool) {
 }
 
 func (t *transaction) releaseSnapshot() {
-	t.validatedCatalog = nil
+	t.newConstraints = nil
 	t.buffer.Close()
 	t.snapshot, t.firstCatalog, t.writtenTables, t.tableReads, t.readTables, t.isProvisional = nil, nil, nil, nil, nil, false
 }
@@ -279,7 +280,7 @@ func (x *execution) beginWrite(command string, table *catalog.Relation) error {
 	if err := x.checkWritable(command); err != nil {
 		return err
 	}
-	if err := x.validateNewConstraints(); err != nil {
+	if err := x.validateNewConstraints(table.Table.ID); err != nil {
 		return err
 	}
 	// The write may depend on rows of a table that another transaction has replaced, with which no key would conflict.

@@ -55,7 +55,7 @@ func (e *Executor) alterTable(ctx context.Context, statement *pg.AlterTableStmt)
 			return err
 		}
 	}
-	if slices.ContainsFunc(statement.Cmds, isIrreversible) && FindConstrainedTable(earlier, e.Editor.Snapshot()) != nil {
+	if slices.ContainsFunc(statement.Cmds, isIrreversible) && FindNewConstraints(earlier, e.Editor.Snapshot()) != nil {
 		return sqlerror.Unsupported("an ALTER TABLE that both adds a constraint and drops or changes something").
 			WithHint("Send the actions as separate statements.")
 	}

@@ -68,10 +68,10 @@ func (b *Builder) scanRows(
 	})
 }
 
-// BackfillInTransaction writes to buffer the entries of all rows that it reads.
-func (b *Builder) BackfillInTransaction(ctx context.Context, buffer *dml.Buffer, relation *catalog.Relation, indexID keys.TableID) error {
-	writer, index := dml.Writer{Buffer: buffer, Table: relation}, relation.FindIndex(indexID)
-	return b.scanRows(ctx, buffer.Transaction, relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
+// backfillInTransaction writes to transaction the entries of all rows that it reads.
+func (b *Builder) backfillInTransaction(ctx context.Context, transaction *txn.Transaction, relation *catalog.Relation, indexID keys.TableID) error {
+	writer, index := dml.Writer{Buffer: &dml.Buffer{Transaction: transaction}, Table: relation}, relation.FindIndex(indexID)
+	return b.scanRows(ctx, transaction, relation, index, getRowSpans(relation), func(rows [][]types.Datum) error {
 		return writer.Backfill(ctx, index, rows)
 	})
 }

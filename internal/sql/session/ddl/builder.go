@@ -14,7 +14,6 @@ import (
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/distributor"
 	"tessel/internal/sql/planner"
-	"tessel/internal/sql/session/dml"
 	"tessel/internal/sqlerror"
 	"tessel/internal/txn"
 )
@@ -50,7 +49,7 @@ func (b *Builder) BuildInTransaction(ctx context.Context, transaction *txn.Trans
 		return err
 	}
 	for _, index := range pending.Indexes {
-		if err := b.BackfillInTransaction(ctx, &dml.Buffer{Transaction: transaction}, pending.Relation, index.ID); err != nil {
+		if err := b.backfillInTransaction(ctx, transaction, pending.Relation, index.ID); err != nil {
 			return err
 		}
 	}

@@ -23,14 +23,25 @@ func ListPending(snapshot *catalog.Snapshot) []Pending {
 	return listPendingSince(snapshot.WithoutUncommittedChanges(), snapshot)
 }
 
-// FindConstrainedTable returns a table with older rows that has a pending constraint in snapshot and lacks it in earlier, or nil.
-func FindConstrainedTable(earlier, snapshot *catalog.Snapshot) *catalog.Relation {
+// FindNewConstraints returns what is pending in snapshot and absent from earlier, if older rows can violate it, or nil.
+func FindNewConstraints(earlier, snapshot *catalog.Snapshot) *Pending {
 	for _, pending := range listPendingSince(earlier, snapshot) {
 		if pending.CanBeViolated() && !snapshot.IsNewTable(pending.Relation) {
-			return pending.Relation
+			return &pending
 		}
 	}
 	return nil
+}
+
+// GetBuiltTable returns relation.Table as it is once the builds of the uncommitted changes of snapshot have succeeded.
+func GetBuiltTable(snapshot *catalog.Snapshot, relation *catalog.Relation) *schema.Table {
+	pending := findPendingSince(snapshot.WithoutUncommittedChanges(), relation)
+	if pending == nil {
+		return relation.Table
+	}
+	table := relation.Table.Clone()
+	pending.markValid(table)
+	return table
 }
 
 // ListUnconstrainedTables returns the tables that have a pending constraint in earlier and lack it, or their rows, in snapshot.
@@ -45,30 +56,38 @@ func ListUnconstrainedTables(earlier, snapshot *catalog.Snapshot) (tables []*cat
 
 func listPendingSince(earlier, snapshot *catalog.Snapshot) (all []Pending) {
 	for _, relation := range snapshot.ListRelations() {
-		previous := earlier.LookupID(relation.ID)
-		if relation.Table == nil || previous == relation {
-			continue
-		}
-		previousTable := &schema.Table{}
-		if previous != nil {
-			previousTable = previous.Table
-		}
-		pending := Pending{Relation: relation}
-		for _, index := range relation.Table.Indexes {
-			if index.IsBuilding && !slices.Contains(previousTable.ListStorageIDs(), index.ID) {
-				pending.Indexes = append(pending.Indexes, index)
-			}
-		}
-		for _, check := range relation.Table.Checks {
-			if check.IsValidating && !containsCheck(previousTable.Checks, check) {
-				pending.Checks = append(pending.Checks, check)
-			}
-		}
-		if len(pending.Indexes)+len(pending.Checks) > 0 {
-			all = append(all, pending)
+		if pending := findPendingSince(earlier, relation); pending != nil {
+			all = append(all, *pending)
 		}
 	}
 	return all
+}
+
+// findPendingSince returns nil if earlier has all that is pending in relation.
+func findPendingSince(earlier *catalog.Snapshot, relation *catalog.Relation) *Pending {
+	previous := earlier.LookupID(relation.ID)
+	if relation.Table == nil || previous == relation {
+		return nil
+	}
+	previousTable := &schema.Table{}
+	if previous != nil {
+		previousTable = previous.Table
+	}
+	pending := &Pending{Relation: relation}
+	for _, index := range relation.Table.Indexes {
+		if index.IsBuilding && !slices.Contains(previousTable.ListStorageIDs(), index.ID) {
+			pending.Indexes = append(pending.Indexes, index)
+		}
+	}
+	for _, check := range relation.Table.Checks {
+		if check.IsValidating && !containsCheck(previousTable.Checks, check) {
+			pending.Checks = append(pending.Checks, check)
+		}
+	}
+	if len(pending.Indexes)+len(pending.Checks) == 0 {
+		return nil
+	}
+	return pending
 }
 
 // CanBuildOnline reports whether the uncommitted changes of snapshot only add pending indexes and constraints to

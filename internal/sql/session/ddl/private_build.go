@@ -3,9 +3,7 @@ package ddl
 import (
 	"cmp"
 	"context"
-	"maps"
 	"math"
-	"slices"
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
@@ -23,6 +21,8 @@ type privateBuild struct {
 	// snapshot has the definitions as pending, so that no validation relies on them.
 	snapshot *catalog.Snapshot
 	tables   []privateTable
+	// checkEntry, if not nil, can refuse an entry before its insertion. It is called concurrently.
+	checkEntry func(rowcodec.Entry) error
 }
 
 type privateTable struct {
@@ -87,10 +87,12 @@ func (p *privateBuild) coverAllRows(ctx context.Context, editor *catalog.Editor)
 // definePrivateTable makes pending valid in editor. Its indexes get new key prefixes, without the entries that the transaction has written.
 func definePrivateTable(ctx context.Context, editor *catalog.Editor, pending Pending) (_ privateTable, err error) {
 	newIDs := map[keys.TableID]keys.TableID{}
-	for _, index := range pending.Indexes {
-		if newIDs[index.ID], err = editor.ReserveStorage(ctx); err != nil {
+	indexIDs := make([]keys.TableID, len(pending.Indexes))
+	for i, index := range pending.Indexes {
+		if indexIDs[i], err = editor.ReserveStorage(ctx); err != nil {
 			return privateTable{}, err
 		}
+		newIDs[index.ID] = indexIDs[i]
 	}
 	err = editTable(ctx, editor, pending.Relation, func(table *schema.Table) {
 		pending.markValid(table)
@@ -98,7 +100,7 @@ func definePrivateTable(ctx context.Context, editor *catalog.Editor, pending Pen
 			table.Indexes[i].ID = cmp.Or(newIDs[index.ID], index.ID)
 		}
 	})
-	return privateTable{pending, editor.Snapshot().LookupID(pending.Relation.ID), slices.Sorted(maps.Values(newIDs))}, err
+	return privateTable{pending, editor.Snapshot().LookupID(pending.Relation.ID), indexIDs}, err
 }
 
 // coverChanges advances the snapshot to readTS, and returns the number of rows that have changed.
@@ -109,23 +111,29 @@ func (p *privateBuild) coverChanges(ctx context.Context, readTS protocol.Timesta
 	}
 	p.transaction.AdvanceSnapshot(readTS)
 	for _, table := range p.tables {
-		visitChanges := func(visit func(keys.SpanSet) error) error {
-			return p.Transactions.VisitChangedKeys(ctx, keys.TableSpan(table.valid.Table.ID), previous.ReadTS(), readTS, visit)
-		}
-		// All old entries go first, because a unique value may have passed from one row to another.
-		hasChanges := false
-		err := visitChanges(func(spans keys.SpanSet) error {
-			hasChanges, changeCount = true, changeCount+len(spans.Spans())
-			return p.writeEntries(ctx, previous, table, spans, p.deletePrivateRun)
-		})
-		if err == nil && hasChanges {
-			err = visitChanges(func(spans keys.SpanSet) error { return p.addRows(ctx, table, spans) })
-		}
+		count, err := p.replaceChangedRows(ctx, table, previous)
 		if err != nil {
 			return 0, err
 		}
+		changeCount += count
 	}
 	return changeCount, nil
+}
+
+// replaceChangedRows is the round for one table that follows the round for previous.
+func (p *privateBuild) replaceChangedRows(ctx context.Context, table privateTable, previous *txn.Transaction) (changeCount int, err error) {
+	visitChanges := func(visit func(keys.SpanSet) error) error {
+		return p.Transactions.VisitChangedKeys(ctx, keys.TableSpan(table.valid.Table.ID), previous.ReadTS(), p.transaction.GetStatementTS(), visit)
+	}
+	// All old entries go first, because a unique value may have passed from one row to another.
+	err = visitChanges(func(spans keys.SpanSet) error {
+		changeCount += len(spans.Spans())
+		return p.writeEntries(ctx, previous, table, spans, p.deletePrivateRun)
+	})
+	if err == nil && changeCount > 0 {
+		err = visitChanges(func(spans keys.SpanSet) error { return p.addRows(ctx, table, spans) })
+	}
+	return changeCount, err
 }
 
 // addRows validates and indexes the rows in spans.
@@ -134,6 +142,11 @@ func (p *privateBuild) addRows(ctx context.Context, table privateTable, spans ke
 		return err
 	}
 	return p.writeEntries(ctx, p.transaction, table, spans, func(ctx context.Context, run []rowcodec.Entry) error {
+		for i := 0; p.checkEntry != nil && i < len(run); i++ {
+			if err := p.checkEntry(run[i]); err != nil {
+				return err
+			}
+		}
 		return p.insertPrivateRun(ctx, table.valid, run)
 	})
 }

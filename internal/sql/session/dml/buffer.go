@@ -12,6 +12,7 @@ import (
 
 	"tessel/internal/keys"
 	"tessel/internal/protocol"
+	"tessel/internal/rowcodec"
 	"tessel/internal/txn"
 )
 
@@ -23,14 +24,30 @@ type Buffer struct {
 	DefersChecks bool
 	// HasUncheckedWrites is set once DefersChecks has saved a read, so a statement's result may be wrong.
 	HasUncheckedWrites bool
-	// BackfilledIndexIDs has the building indexes whose entries of all rows are among the writes.
-	BackfilledIndexIDs []keys.TableID
+	// entryReaders has, by ID, the building indexes whose stored entries are complete, but under another key prefix.
+	entryReaders map[keys.TableID]ValueReader
 	// resources is nil if the writes are not charged.
 	resources *Resources
 	// prefetched holds values by key, nil for an absent row. A write removes its key.
 	prefetched map[string][]byte
 	// hasUncheckedKeys is set if prefetched has keys that have not passed txn.Transaction.CheckKeys.
 	hasUncheckedKeys bool
+}
+
+// ValueReader returns the value of each key, or nil for an absent one.
+type ValueReader func(context.Context, []keys.Key) ([][]byte, error)
+
+// SetEntryReader makes read the source of the entries of a building index that the transaction has not written.
+func (b *Buffer) SetEntryReader(indexID keys.TableID, read ValueReader) {
+	if b.entryReaders == nil {
+		b.entryReaders = map[keys.TableID]ValueReader{}
+	}
+	b.entryReaders[indexID] = read
+}
+
+// mayLackEntries reports whether b may read a row and not its entry in index.
+func (b *Buffer) mayLackEntries(index *rowcodec.IndexCodec) bool {
+	return index.Index.IsBuilding && b.entryReaders[index.Index.ID] == nil
 }
 
 // Close discards the transaction, if there is one, and returns its memory.
@@ -52,10 +69,27 @@ func (b *Buffer) Prefetch(ctx context.Context, rowKeys []keys.Key) error {
 		_, isPrefetched := b.prefetched[string(key)]
 		return isPrefetched
 	})
+	for indexID, read := range b.entryReaders {
+		var entryKeys []keys.Key
+		rowKeys = slices.DeleteFunc(rowKeys, func(key keys.Key) bool {
+			isStoredEntry := keys.DecodeTableID(key) == indexID && !b.Transaction.HasWritten(key)
+			if isStoredEntry {
+				entryKeys = append(entryKeys, key)
+			}
+			return isStoredEntry
+		})
+		if err := b.prefetchFrom(ctx, read, entryKeys); err != nil {
+			return err
+		}
+	}
+	return b.prefetchFrom(ctx, b.Transaction.Peek, rowKeys)
+}
+
+func (b *Buffer) prefetchFrom(ctx context.Context, read ValueReader, rowKeys []keys.Key) error {
 	if len(rowKeys) == 0 {
 		return nil
 	}
-	values, err := b.Transaction.Peek(ctx, rowKeys)
+	values, err := read(ctx, rowKeys)
 	if err != nil {
 		return err
 	}
@@ -87,13 +121,18 @@ func (b *Buffer) SetUsedTables(storageIDs []keys.TableID) {
 
 // RollbackTo undoes the writes since savepoint.
 func (b *Buffer) RollbackTo(savepoint txn.Savepoint) {
-	b.prefetched, b.BackfilledIndexIDs = nil, nil
+	b.prefetched = nil
 	b.Transaction.RollbackTo(savepoint)
 }
 
 // get returns the value of key, or nil if it has no row.
 func (b *Buffer) get(ctx context.Context, key keys.Key) ([]byte, error) {
 	b.Transaction.MarkRead()
+	if b.entryReaders[keys.DecodeTableID(key)] != nil {
+		if err := b.Prefetch(ctx, []keys.Key{key}); err != nil {
+			return nil, err
+		}
+	}
 	if value, isPrefetched := b.prefetched[string(key)]; isPrefetched {
 		if b.hasUncheckedKeys {
 			if err := b.Transaction.CheckKeys(ctx, maps.Keys(b.prefetched)); err != nil {

@@ -17,7 +17,7 @@ const maxDetailLength = 64
 func (w *Writer) checkRow(row []types.Datum) error {
 	table := w.Write.Table
 	for ordinal := range table.Columns {
-		if column := &table.Columns[ordinal]; column.NotNull && row[ordinal].IsNull() {
+		if column := &table.Columns[ordinal]; row[ordinal].IsNull() && (column.NotNull || table.HasNotNullCheck(column.ID)) {
 			violation := sqlerror.New(sqlerror.NotNullViolation, "null value in column %q of relation %q violates not-null constraint",
 				column.Name, table.Name)
 			violation.ColumnName = column.Name

@@ -36,7 +36,7 @@ func (w *Writer) insertEntry(ctx context.Context, entry rowcodec.Entry) error {
 // deleteEntry removes the entry of row. While a unique index is building, the key may instead hold
 // the entry of a newer row with the same values, which must stay.
 func (w *Writer) deleteEntry(ctx context.Context, index *rowcodec.IndexCodec, entry rowcodec.Entry, row []types.Datum) error {
-	if entry.IsUnique && index.Index.IsBuilding {
+	if entry.IsUnique && w.Buffer.mayLackEntries(index) {
 		if isTaken, err := w.isTakenByOtherRow(ctx, index, entry.Key, row); err != nil {
 			return err
 		} else if isTaken {

@@ -18,7 +18,7 @@ import (
 func (w *Writer) needsCheck(id keys.TableID) bool {
 	table := w.Table.Table
 	isKeyGenerated := id == table.ID && table.Columns[table.PrimaryKey[0]].IsHidden
-	return !isKeyGenerated && (w.Write.OnConflict != nil || (!w.Buffer.DefersChecks && !w.IsNewTable))
+	return !isKeyGenerated && (w.Write.OnConflict != nil || w.Buffer.entryReaders[id] != nil || (!w.Buffer.DefersChecks && !w.IsNewTable))
 }
 
 // AppendUniqueKeys appends the keys of a table row that no other row may have.
@@ -133,12 +133,10 @@ func (w *Writer) findConflictingRow(ctx context.Context, proposed []types.Datum)
 		}
 		if key, err = w.findEntryOwner(ctx, index, entry.Key); err != nil {
 			return nil, nil, err
-		} else if key != nil && index.Index.IsBuilding && !slices.Contains(w.Buffer.BackfilledIndexIDs, index.Index.ID) {
+		} else if key != nil && w.Buffer.mayLackEntries(index) {
 			return nil, nil, newBuildingArbiterError(index)
 		} else if key != nil {
-			if value, err = w.Buffer.get(ctx, key); value == nil && err == nil && index.Index.IsBuilding {
-				err = newBuildingArbiterError(index) // Another transaction has deleted the row since the backfill.
-			}
+			value, err = w.Buffer.get(ctx, key)
 			return key, value, err
 		}
 	}

@@ -138,7 +138,7 @@ func getIndexDefinition(state State, arguments []types.Datum) (any, error) {
 
 func getConstraintDefinition(state State, arguments []types.Datum) (any, error) {
 	if relation := findOwner(state, arguments[0].Int()); relation != nil && relation.Table != nil {
-		for _, candidate := range listConstraints(describeRelation(relation)[0]) {
+		for _, candidate := range listConstraints(describeRelation(state, relation)[0]) {
 			if candidate.oid == arguments[0].Int() {
 				return candidate.keywords + " " + candidate.argument, nil
 			}

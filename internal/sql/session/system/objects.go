@@ -78,7 +78,7 @@ func listClasses(state State) []class {
 		classes = append(classes, describeVirtualTable(table))
 	}
 	for _, relation := range state.Snapshot().ListRelations() {
-		classes = append(classes, describeRelation(relation)...)
+		classes = append(classes, describeRelation(state, relation)...)
 	}
 	return classes
 }
@@ -89,7 +89,7 @@ func findClass(state State, oid int64) (class, bool) {
 		return describeVirtualTable(state.Registry().tables[index]), true
 	}
 	if relation := findOwner(state, oid); relation != nil {
-		for _, candidate := range describeRelation(relation) {
+		for _, candidate := range describeRelation(state, relation) {
 			if candidate.oid == oid {
 				return candidate, true
 			}
@@ -114,15 +114,15 @@ func describeVirtualTable(table *Table) class {
 }
 
 // describeRelation returns the class of relation, followed by those of its indexes.
-func describeRelation(relation *catalog.Relation) []class {
-	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: relation.Table}
+func describeRelation(state State, relation *catalog.Relation) []class {
+	table := ddl.GetBuiltTable(state.Snapshot(), relation)
+	described := class{oid: getOID(relation), schemaName: UserSchema, name: relation.Name, kind: "S", table: table}
 	if relation.View != nil {
 		described.kind = "v"
 		for _, column := range relation.View.Columns {
 			described.addColumn(schema.Column{Name: column.Name, Type: column.Type})
 		}
 	}
-	table := relation.Table
 	if table == nil {
 		return []class{described}
 	}
