@@ -59,7 +59,13 @@ func (i *Image) Encode() ([]byte, error) { return encodeValue(i) }
 // DecodeImage is the inverse of Encode.
 func DecodeImage(encoded []byte) (*Image, error) {
 	image := &Image{}
-	return image, decodeValue(encoded, image)
+	if err := decodeValue(encoded, image); err != nil {
+		return nil, err
+	}
+	for i := range image.Relations {
+		image.Relations[i].upgradeDefinitions(encoded[0])
+	}
+	return image, nil
 }
 
 func (i *Image) listStorageIDs() (ids []keys.TableID) {

@@ -185,6 +185,7 @@ func decodeRelation(encoded []byte) (*Relation, error) {
 	if err := decodeValue(encoded, relation); err != nil {
 		return nil, fmt.Errorf("decode relation: %w", err)
 	}
+	relation.upgradeDefinitions(encoded[0])
 	if relation.Table != nil {
 		if err := relation.Table.Validate(); err != nil {
 			return nil, err

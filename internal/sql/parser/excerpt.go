@@ -152,9 +152,38 @@ func ReplaceLiterals(parse func(string) (*pg.Node, error), text string, findValu
 	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
 		literal, _ := message.Interface().(*pg.A_Const)
 		if value, isReplaced := values[literal]; isReplaced {
-			literal.GetSval().Sval, replacements[literal.Location] = value, "'"+strings.ReplaceAll(value, "'", "''")+"'"
+			literal.GetSval().Sval, replacements[literal.Location] = value, quoteLiteral(value)
 		}
 	})
+	if text, err = spliceLiterals(text, replacements); err != nil {
+		return "", err
+	}
+	return text, checkText(parse, text, node)
+}
+
+func quoteLiteral(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
+
+// CastSubstringPositions returns text, an expression or a query, with casts to int4 in each call such as substring(x, '1', '2').
+func CastSubstringPositions(text string) (string, error) {
+	node, err := ParseExpression(text)
+	if err != nil {
+		return "", err
+	}
+	replacements := map[int32]string{}
+	visitLocations(node, func(message protoreflect.Message, _ protoreflect.FieldDescriptor) {
+		call, _ := message.Interface().(*pg.FuncCall)
+		if len(call.GetArgs()) == 3 && slices.Contains(ListNames(call.Funcname), "substring") &&
+			call.Args[1].GetAConst().GetSval() != nil && call.Args[2].GetAConst().GetSval() != nil {
+			for _, argument := range call.Args[1:] {
+				replacements[argument.GetAConst().Location] = quoteLiteral(argument.GetAConst().GetSval().Sval) + "::int4"
+			}
+		}
+	})
+	return spliceLiterals(text, replacements)
+}
+
+// spliceLiterals returns text with the SQL in replacements for the string literals at those locations of its tree.
+func spliceLiterals(text string, replacements map[int32]string) (string, error) {
 	tokens, err := scanTokens(text, 0)
 	if err != nil {
 		return "", err
@@ -169,8 +198,7 @@ func ReplaceLiterals(parse func(string) (*pg.Node, error), text string, findValu
 		}
 		copiedEnd = tokens[index].End
 	}
-	text = replaced.String() + text[copiedEnd:]
-	return text, checkText(parse, text, node)
+	return replaced.String() + text[copiedEnd:], nil
 }
 
 // checkText fails unless text parses to expected.

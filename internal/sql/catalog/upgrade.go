@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"strings"
+
+	"tessel/internal/sql/parser"
+)
+
+// upgradeDefinitions keeps the meaning of the SQL in a relation that was decoded from a value with storedVersion.
+// Version 1, that of release 0.1.0, read two string literals in substring as positions, not as a pattern and an escape.
+func (r *Relation) upgradeDefinitions(storedVersion byte) {
+	upgradeText := func(text *string) {
+		if storedVersion != 1 || !strings.Contains(strings.ToLower(*text), "substring") {
+			return
+		}
+		// A text that does not parse must fail only the statements that use it.
+		if upgraded, err := parser.CastSubstringPositions(*text); err == nil {
+			*text = upgraded
+		}
+	}
+	if r.View != nil {
+		upgradeText(&r.View.Query)
+	}
+	if r.Table != nil {
+		for i := range r.Table.Columns {
+			upgradeText(&r.Table.Columns[i].Default)
+		}
+		for i := range r.Table.Checks {
+			upgradeText(&r.Table.Checks[i].Expression)
+		}
+	}
+}
