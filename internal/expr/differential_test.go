@@ -130,6 +130,14 @@ func isMissingDigitsError(err error) bool {
 	return isNumeric && !startsWithAny(input, digitCharacters)
 }
 
+// isDayBeyondMonthWithoutYear reports whether input is a date such as November 31, which PostgreSQL moves into the next month.
+func isDayBeyondMonthWithoutYear(input, template string) bool {
+	parser := templateParser{input: input, rest: input}
+	err := parser.read(dateTimeSyntax.tokenize(template))
+	return err == nil && parser.values[fieldYear] == 0 &&
+		slices.Contains([][2]int{{2, 30}, {2, 31}, {4, 31}, {6, 31}, {9, 31}, {11, 31}}, [2]int{parser.values[fieldMonth], parser.values[fieldDay]})
+}
+
 // isDocumentedDifference reports the differences that docs/sql-types.md lists.
 func isDocumentedDifference(t *testing.T, r reference, e *Expr, row []types.Datum, expected, actual outcome) bool {
 	if actual.Code == sqlerror.FeatureNotSupported {
@@ -156,9 +164,12 @@ func isDocumentedDifference(t *testing.T, r reference, e *Expr, row []types.Datu
 	case "^", "pow", "power":
 		return len(expected.Text) > maxResultExponent && actual.Code == sqlerror.NumericValueOutOfRange
 	case "to_date", "to_timestamp":
-		// PostgreSQL can read a numeric field without digits as 0, and then fails at a later field.
+		// PostgreSQL can read a numeric field without digits as 0, and then fails at a later field, or after FX may succeed.
 		_, err := e.Evaluate(&Environment{}, row)
-		return expected.Code != "" && actual.Code == sqlerror.InvalidDatetimeFormat && isMissingDigitsError(err)
+		if actual.Code == sqlerror.InvalidDatetimeFormat && isMissingDigitsError(err) {
+			return expected.Code != "" || strings.Contains(strings.ToUpper(row[1].Text()), "FX") && strings.Contains(row[0].Text(), "  ")
+		}
+		return expected.Code == "" && actual.Code == sqlerror.DatetimeFieldOverflow && isDayBeyondMonthWithoutYear(row[0].Text(), row[1].Text())
 	case "width_bucket":
 		// PostgreSQL 15 converts an overflowed float to an arbitrary integer.
 		return e.Arguments[0].Type == types.Float8 && len(row) == 4 && expected.Code == "" && actual.Code == sqlerror.NumericValueOutOfRange &&

@@ -101,8 +101,8 @@ func newSegmentMatcher(segments []string) matcher {
 }
 
 // rewritePattern concatenates convert(character, isEscaped) for the characters of
-// pattern. A trailing escape character becomes a backslash.
-func rewritePattern(pattern, escape string, convert func(character string, isEscaped bool) string) (string, error) {
+// pattern. A trailing escape character becomes trailingEscape.
+func rewritePattern(pattern, escape, trailingEscape string, convert func(character string, isEscaped bool) string) (string, error) {
 	if utf8.RuneCountInString(escape) > 1 {
 		return "", sqlerror.New(sqlerror.InvalidEscapeSequence, "invalid escape string").WithHint("Use one character or an empty string.")
 	}
@@ -117,14 +117,14 @@ func rewritePattern(pattern, escape string, convert func(character string, isEsc
 		isEscaped = false
 	}
 	if isEscaped {
-		result.WriteByte('\\')
+		result.WriteString(trailingEscape)
 	}
 	return result.String(), nil
 }
 
 // convertLikeEscape rewrites a pattern so that its escape character is the backslash.
 func convertLikeEscape(_ *Call, arguments []datum) (datum, error) {
-	pattern, err := rewritePattern(arguments[0].Text(), arguments[1].Text(), func(character string, isEscaped bool) string {
+	pattern, err := rewritePattern(arguments[0].Text(), arguments[1].Text(), `\`, func(character string, isEscaped bool) string {
 		if isEscaped || character == `\` {
 			return `\` + character
 		}
@@ -173,7 +173,7 @@ func (c *similarConverter) convert(character string, isEscaped bool) string {
 // convertSimilarPattern rewrites the pattern of SIMILAR TO as a regular expression.
 func convertSimilarPattern(_ *Call, arguments []datum) (datum, error) {
 	var converter similarConverter
-	pattern, err := rewritePattern(arguments[0].Text(), getOptional(arguments, 1, types.NewString(`\`)).Text(), converter.convert)
+	pattern, err := rewritePattern(arguments[0].Text(), getOptional(arguments, 1, types.NewString(`\`)).Text(), "", converter.convert)
 	if converter.markerCount > len(similarMarkers) {
 		return types.Null, sqlerror.New(sqlerror.InvalidUseOfEscapeCharacter, "a SIMILAR pattern may have at most two escaped double quotes")
 	}

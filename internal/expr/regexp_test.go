@@ -42,6 +42,8 @@ func drawRegexp(s sampler, depth int) (pattern string) {
 
 func checkRegexps(t *testing.T, r reference) {
 	s := newSampler(t)
+	checkTextCall(t, r, "similar_to_escape", "a#", "#")
+	checkTextCall(t, r, "similar_to_escape", `a\`)
 	for range 100 * *caseCount {
 		text := drawText(s, 9, "a", "a", "a", "b", "b", "ab", "A", " ", "\n", pick(s, "é", "-"))
 		pattern, flags := drawRegexp(s, 2), pick(s, "", "", "", "", "i", "n", "p", "w", "x")
