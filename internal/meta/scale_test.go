@@ -32,7 +32,7 @@ const (
 )
 
 // startSimulatedStores returns stores that send heartbeats and follow the directory, and have no garbage.
-func startSimulatedStores(b *testing.B, cluster *testcluster.Cluster, count int) []placement.StoreInfo {
+func startSimulatedStores(b testing.TB, cluster *testcluster.Cluster, count int) []placement.StoreInfo {
 	var addresses []string
 	for _, name := range cluster.ListNames("meta") {
 		addresses = append(addresses, name+":7000")

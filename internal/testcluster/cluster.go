@@ -65,6 +65,8 @@ type Options struct {
 	WrapFS func(name string, fs vfs.FS) vfs.FS
 	// WrapDialed, if not nil, wraps each connection that a node dials, to inject faults into its messages.
 	WrapDialed func(net.Conn) net.Conn
+	// WrapConn, if not nil, wraps each connection that a node dials or accepts.
+	WrapConn func(net.Conn) net.Conn
 }
 
 type node struct {
@@ -196,7 +198,7 @@ func (c *Cluster) Restart(name string) {
 	c.Stop(name)
 	started := c.getNode(name)
 	config := started.config
-	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed}
+	started.network = &nodeNetwork{Network: c.Network.Host(name), wrapDialed: c.options.WrapDialed, wrapConn: c.options.WrapConn}
 	config.Network, config.NewRegistry = started.network, c.newRegistry
 	config.Mirror.FS, config.GetClockOffset = started.bootMemory, c.options.GetClockOffset
 	config.Hooks = storage.Hooks{BeforeSync: started.syncGate.waitUntilOpen, BeforeTick: started.tickGate.waitUntilOpen, SnapshotChunkSize: c.options.SnapshotChunkSize}

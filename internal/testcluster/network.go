@@ -12,6 +12,7 @@ import (
 type nodeNetwork struct {
 	transport.Network
 	wrapDialed     func(net.Conn) net.Conn
+	wrapConn       func(net.Conn) net.Conn
 	isDisconnected atomic.Bool
 }
 
@@ -20,6 +21,9 @@ func (n *nodeNetwork) disconnect() { n.isDisconnected.Store(true) }
 func (n *nodeNetwork) admit(conn net.Conn, err error) (net.Conn, error) {
 	if err == nil && n.isDisconnected.Load() {
 		_ = conn.Close() // Its user fails at the first read or write.
+	}
+	if err == nil && n.wrapConn != nil {
+		conn = n.wrapConn(conn)
 	}
 	return conn, err
 }
