@@ -151,6 +151,23 @@ func TestAcceptedPastReadKeepsItsSnapshot(t *testing.T) {
 	})
 }
 
+func TestRestoreIsRefusedInReadOnlySession(t *testing.T) {
+	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
+		f := volume.startCluster(t, 1)
+		f.first.run(accountsSchema)
+		f.first.run(createBackup)
+		f.first.run("DROP TABLE accounts")
+		for _, setting := range []string{"default_transaction_read_only = on", "tessel.read_timestamp = " + f.first.run("SHOW tessel.last_commit_timestamp")} {
+			f.first.run("SET " + setting)
+			f.first.requireError(restoreBackup, sqlerror.ReadOnlySQLTransaction)
+			f.first.run("RESET ALL")
+		}
+		f.first.requireResult(countTables, "0")
+		f.first.run(restoreBackup)
+		f.first.requireResult(sumBalances, "300")
+	})
+}
+
 func TestBackupSavesTheStateAtTheReadTimestamp(t *testing.T) {
 	runWithVolume(t, func(t *testing.T, volume *backupVolume) {
 		source, target := volume.startCluster(t, 1), volume.startCluster(t, 1)

@@ -257,18 +257,12 @@ func (s *Session) checkReadTimestamp(ctx context.Context, readTS protocol.Timest
 
 // checkWritable fails if the transaction may not run command.
 func (x *execution) checkWritable(command string) error {
-	switch {
-	case x.settings.ReadTimestamp != 0:
-		return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s while %s is set", command, settings.ReadTimestamp).
-			WithHint("Run RESET %s.", settings.ReadTimestamp)
-	case x.settings.IsReadOnly:
-		return sqlerror.New(sqlerror.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
-	case x.settings.Isolation == settings.Serializable:
+	err := x.settings.CheckReadWrite(command)
+	if err == nil && x.settings.Isolation == settings.Serializable {
 		return sqlerror.Unsupported("%s under SERIALIZABLE isolation", command).
 			WithHint("Use REPEATABLE READ, with SELECT ... FOR UPDATE on the rows that the write depends on.")
-	default:
-		return nil
 	}
+	return err
 }
 
 // beginWrite checks that command may write table, and has the commit check the table's definition.

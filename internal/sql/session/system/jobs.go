@@ -73,6 +73,16 @@ func defineBackupProcedure(run func(backup.Job, context.Context) (string, error)
 	}}
 }
 
+func defineRestoreProcedure() *Procedure {
+	procedure := defineBackupProcedure(backup.Job.Restore)
+	return &Procedure{ArgumentTypes: procedure.ArgumentTypes, Run: func(state State, arguments []types.Datum) error {
+		if err := state.Settings().CheckReadWrite("restore_backup()"); err != nil {
+			return err
+		}
+		return procedure.Run(state, arguments)
+	}}
+}
+
 func verifyReplicas(state State, arguments []types.Datum) error {
 	cluster := state.Cluster()
 	return runJob(state, func(ctx context.Context, reporter *jobReporter) (string, error) {

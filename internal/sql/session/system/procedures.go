@@ -54,7 +54,7 @@ func defineProcedures() map[string]*Procedure {
 		"tessel.start_decommission": setStoreMode(protocol.StoreMode_STORE_MODE_DECOMMISSION),
 		"tessel.create_backup":      defineBackupProcedure(backup.Job.Create),
 		"tessel.check_backup":       defineBackupProcedure(backup.Job.Check),
-		"tessel.restore_backup":     defineBackupProcedure(backup.Job.Restore),
+		"tessel.restore_backup":     defineRestoreProcedure(),
 		"tessel.verify_replicas":    {ArgumentTypes: []types.Type{types.Bool}, Run: verifyReplicas},
 		"tessel.resume_store":       setStoreMode(protocol.StoreMode_STORE_MODE_ACTIVE),
 		"tessel.split_region":       changeRegion((*metaclient.Client).SplitRegion),
