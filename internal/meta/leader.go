@@ -73,6 +73,7 @@ func (l *leader) prepare() error {
 	l.state.inspect(func() {
 		isNewCluster = l.state.cluster.ClusterId == 0
 		l.inheritedLimit = protocol.Timestamp(l.state.cluster.TimestampLimit)
+		l.liveness.inheritedSilences = l.state.listSilences()
 		l.oracle = newOracle(l.inheritedLimit, time.Now())
 		l.retentionWindow = l.state.inheritRetentionWindow(l.config.Retention)
 		l.oracle.getClockOffset = l.config.GetClockOffset

@@ -44,7 +44,10 @@ type heartbeat struct {
 
 // livenessTracker holds the last heartbeat of each node in this term.
 type livenessTracker struct {
-	startTime  time.Time
+	startTime time.Time
+	// inheritedSilences has the silences of the earlier terms, as far as this node has seen them. It is immutable.
+	inheritedSilences map[protocol.NodeID]time.Duration
+
 	mutex      sync.Mutex
 	heartbeats map[protocol.NodeID]heartbeat
 }
@@ -67,14 +70,14 @@ func (t *livenessTracker) record(id protocol.NodeID, usage *protocol.NodeUsage, 
 	}
 }
 
-// findLast treats the start of the term as a heartbeat of every node.
+// findLast treats the start of the term as a heartbeat of every node that was not overdue.
 func (t *livenessTracker) findLast(id protocol.NodeID) heartbeat {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if last, ok := t.heartbeats[id]; ok {
 		return last
 	}
-	return heartbeat{time: t.startTime, usage: &protocol.NodeUsage{}}
+	return heartbeat{time: t.startTime.Add(-t.inheritedSilences[id]), usage: &protocol.NodeUsage{}}
 }
 
 func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.HeartbeatRequest) (*protocol.HeartbeatResponse, error) {
@@ -222,7 +225,7 @@ func (l *leader) findExpiredNodes(counts *storeCounts) *protocol.UpdateNodesComm
 		}
 		// Otherwise frequent changes of leader would prevent all repairs.
 		if silence > livenessTimeout && record.SilenceTimestamp != 0 && protocol.Timestamp(record.SilenceTimestamp) <= l.inheritedLimit {
-			silence += livenessTimeout + l.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp))
+			silence = max(silence, now.Sub(l.liveness.startTime)+livenessTimeout+l.inheritedLimit.Sub(protocol.Timestamp(record.SilenceTimestamp)))
 		}
 		switch {
 		case node.IsLive && silence > livenessTimeout:

@@ -94,6 +94,10 @@ type state struct {
 	retentionStarts [2]retentionSample
 	// gcRoundTime is when this replica last applied the start of a round of garbage collection, or was loaded.
 	gcRoundTime time.Time
+	// leaderUptime is for how long the group has had a leader since this replica was loaded, by the count of
+	// reservations. heartbeatUptimes has its value at each node's last heartbeat.
+	leaderUptime     time.Duration
+	heartbeatUptimes map[protocol.NodeID]time.Duration
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter
@@ -113,6 +117,7 @@ func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 		voterCounts:   map[protocol.NodeID]int{},
 		leaderCounts:  map[protocol.NodeID]int{},
 	}
+	created.heartbeatUptimes = map[protocol.NodeID]time.Duration{}
 	created.scheduler = placement.NewScheduler(&created.table, regionSizeBytes)
 	return created
 }

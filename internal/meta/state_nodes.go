@@ -5,9 +5,11 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"tessel/internal/membership"
 	"tessel/internal/meta/placement"
 	"tessel/internal/protocol"
 )
@@ -67,6 +69,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 		request.Node.GatewayIndex = s.chooseGatewayIndex(request.Node)
 	}
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
+	s.heartbeatUptimes[id] = s.leaderUptime
 	modeChange := known.GetModeChange()
 	if request.ModeChange.GetTimestamp() > modeChange.GetTimestamp() {
 		modeChange, request.Node.Mode = request.ModeChange, request.ModeChange.Mode
@@ -113,6 +116,7 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	s.lostGateways.recordNode(record)
 	if record.IsDown && record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		delete(s.nodes, id)
+		delete(s.heartbeatUptimes, id)
 		s.writer.delete(nodeRecord, uint64(id))
 		return
 	}
@@ -172,4 +176,16 @@ func (s *state) raiseTimestampLimit(limit uint64) {
 		}
 	}
 	s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, limit)
+	s.leaderUptime += reservationInterval
+}
+
+// listSilences returns by how long the heartbeats of nodes are overdue. The state is locked.
+func (s *state) listSilences() map[protocol.NodeID]time.Duration {
+	silences, interval := map[protocol.NodeID]time.Duration{}, membership.GetHeartbeatInterval(s.storesByVersion.Len())
+	for id := range s.nodes {
+		if silence := s.leaderUptime - s.heartbeatUptimes[id] - 2*interval; silence > 0 {
+			silences[id] = silence
+		}
+	}
+	return silences
 }

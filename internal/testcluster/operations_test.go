@@ -133,6 +133,21 @@ func TestLostStoreIsReplacedDespiteMetaFailovers(t *testing.T) {
 	})
 }
 
+func TestLostStoreIsReplacedDespiteShortMetaTerms(t *testing.T) {
+	runCluster(t, testcluster.Options{StoreCount: 4, StoreDownTime: 10 * time.Second}, func(t *testing.T, cluster *testcluster.Cluster) {
+		voters := cluster.ListRegions()[0].Voters
+		cluster.Crash(cluster.GetStoreName(voters[0]))
+		for range 16 {
+			cluster.Isolate(cluster.GetMetaLeaderName())
+			time.Sleep(1500 * time.Millisecond)
+			cluster.Network.Heal()
+			time.Sleep(time.Second)
+		}
+		require.NotContains(t, cluster.ListRegions()[0].Voters, voters[0])
+		require.Equal(t, "active", getState(t, cluster, cluster.GetStoreName(voters[1])))
+	})
+}
+
 func TestClockJumpDoesNotShortenStoreDownTime(t *testing.T) {
 	var offset atomic.Int64
 	options := testcluster.Options{StoreCount: 4, StoreDownTime: 10 * time.Minute, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
