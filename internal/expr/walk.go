@@ -95,6 +95,11 @@ func (e *Expr) IsRowIndependent() bool {
 	return !e.IsVolatile() && !e.Contains(func(node *Expr) bool { return node.Kind == KindColumn })
 }
 
+// IsConditional reports whether e evaluates its arguments from left to right, and only those that it needs.
+func (e *Expr) IsConditional() bool {
+	return e.Kind == KindCase || e.Kind == KindCoalesce || e.Kind == KindAnd || e.Kind == KindOr
+}
+
 // IsIntegerAsNumeric reports whether e casts an integer to a numeric without a precision.
 func (e *Expr) IsIntegerAsNumeric() bool {
 	return e.Kind == KindCast && e.Type == types.NumericType && e.Arguments[0].Type.IsInteger()

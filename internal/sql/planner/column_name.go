@@ -39,7 +39,8 @@ func (b *binder) deriveName(node *pg.Node) (name string, isFallback bool) {
 	case *pg.Node_CaseExpr:
 		return b.deriveNameOr(n.CaseExpr.Defresult, "case")
 	case *pg.Node_SubLink:
-		return b.deriveSubqueryName(n.SubLink), false
+		name = b.deriveSubqueryName(n.SubLink)
+		return name, name == ""
 	case *pg.Node_AExpr:
 		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
 			return "nullif", false

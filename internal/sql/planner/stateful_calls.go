@@ -52,7 +52,7 @@ func (b *binder) projectEarlierCalls(input *logical.Node, values []*expr.Expr) (
 		values = slices.Clone(values)
 		input = b.replaceStatefulValues(input, values[:i])
 		values[i] = new(*value)
-		if slices.Contains([]expr.Kind{expr.KindCase, expr.KindCoalesce, expr.KindAnd, expr.KindOr}, value.Kind) {
+		if value.IsConditional() {
 			values[i].Arguments = slices.Clone(value.Arguments)
 			input = b.replaceStatefulValues(input, values[i].Arguments[:1]) // The other operands are conditional.
 		} else {

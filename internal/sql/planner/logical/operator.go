@@ -107,6 +107,8 @@ type Join struct {
 	// Test is the comparison of an ANY subquery, or nil. A mark join computes its
 	// three-valued OR over the matches, and an anti join keeps the rows where that is false.
 	Test *expr.Expr
+	// Guard is nil, or a condition on the left row that cannot fail. Unless it is true, nothing reads the result of the subquery on the right.
+	Guard *expr.Expr
 }
 
 // Aggregate keeps the columns GroupBy and defines one for each of Calls.
@@ -171,7 +173,7 @@ func (o Project) MapExpressions(r Rewriter) Operator { return Project{r.ApplyAll
 
 // MapExpressions implements Operator.
 func (o Join) MapExpressions(r Rewriter) Operator {
-	return Join{o.Kind, r.Apply(o.Condition), r.Apply(o.Test)}
+	return Join{o.Kind, r.Apply(o.Condition), r.Apply(o.Test), r.Apply(o.Guard)}
 }
 
 // MapExpressions implements Operator.

@@ -21,10 +21,18 @@ var functionsOfOneValue = map[string]int{
 
 // NeedsGuard reports whether e may fail for some values of columns and not for others.
 func NeedsGuard(e *expr.Expr, columns ColumnSet) bool {
-	return e.Contains(func(node *expr.Expr) bool { return rejectsSomeValues(node, columns) && columns.IsUsedBy(node) })
+	return e.Contains(func(node *expr.Expr) bool { return rejectsSomeValues(node, columns.IsUsedBy) && columns.IsUsedBy(node) })
 }
 
-func rejectsSomeValues(e *expr.Expr, columns ColumnSet) bool {
+// MayRejectOperands reports whether the root of e may fail for some values of columns and parameters, and not for others.
+func MayRejectOperands(e *expr.Expr) bool {
+	isVarying := func(operand *expr.Expr) bool {
+		return operand.Contains(func(node *expr.Expr) bool { return node.Kind == expr.KindColumn || node.Kind == expr.KindParameter })
+	}
+	return rejectsSomeValues(e, isVarying) && isVarying(e)
+}
+
+func rejectsSomeValues(e *expr.Expr, isVarying func(*expr.Expr) bool) bool {
 	switch {
 	case e.Kind == expr.KindCast:
 		source := e.Arguments[0].Type
@@ -36,7 +44,7 @@ func rejectsSomeValues(e *expr.Expr, columns ColumnSet) bool {
 		return e.Type.IsInteger() || e.Type.Class() == types.ClassFloat
 	}
 	if index, isListed := functionsOfOneValue[e.Function.Name]; isListed && index < len(e.Arguments) {
-		return slices.ContainsFunc(slices.Concat(e.Arguments[:index], e.Arguments[index+1:]), columns.IsUsedBy)
+		return slices.ContainsFunc(slices.Concat(e.Arguments[:index], e.Arguments[index+1:]), isVarying)
 	}
 	return !slices.Contains(totalFunctions, e.Function.Name)
 }

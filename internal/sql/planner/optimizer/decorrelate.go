@@ -6,10 +6,13 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/plan"
 	"tessel/internal/sql/planner/logical"
+	"tessel/internal/types"
 )
 
 type decorrelator struct {
 	columns *logical.ColumnAllocator
+	// guard is the Guard of the join that is being rewritten.
+	guard *expr.Expr
 }
 
 // decorrelate rewrites joins so that their right input does not refer to their left input.
@@ -24,17 +27,27 @@ func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
 		join.Kind = plan.LeftJoin
 		node = logical.New(join, nil, left, right)
 	}
-	if !node.IsCorrelatedJoin() || right.IsVolatile || right.HasStatefulCall() {
+	if !node.IsCorrelatedJoin() {
+		return guardPlainJoin(node, join)
+	}
+	if right.IsVolatile || right.HasStatefulCall() {
 		return node
 	}
 
+	if !join.Guard.IsSerializable() {
+		// As a condition, the guard could move the scan of right to the gateway.
+		column := d.columns.NewColumn(types.Bool)
+		left, join.Guard = logical.NewProject(left, []*expr.Expr{column}, []*expr.Expr{join.Guard}), column
+		node = node.WithInputs(left, right)
+	}
+	d.guard = join.Guard
 	var extended *logical.Node
 	if join.Kind == plan.InnerJoin || (join.Kind == plan.LeftJoin && join.Condition == nil) {
 		if extended = d.extendRows(join.Kind, left, right); extended != nil {
 			extended = logical.NewFilter(extended, join.Condition)
 		}
 	}
-	return chooseCheapest(extended, pullIntoJoin(node, join), pushIntoSubquery(node, join))
+	return chooseCheapest(extended, d.pullIntoJoin(node, join), pushIntoSubquery(node, join))
 }
 
 // pushIntoSubquery keeps the right input correlated. It runs once per row, so the
@@ -46,7 +59,7 @@ func pushIntoSubquery(node *logical.Node, join logical.Join) *logical.Node {
 }
 
 // pullIntoJoin moves the correlated conditions of the right input into the join, or returns nil.
-func pullIntoJoin(node *logical.Node, join logical.Join) *logical.Node {
+func (d decorrelator) pullIntoJoin(node *logical.Node, join logical.Join) *logical.Node {
 	left, right := node.Inputs[0], node.Inputs[1]
 	// The projections of a subquery whose columns do not leave the join can be inlined.
 	for !join.Kind.HasRightColumns() {
@@ -64,8 +77,23 @@ func pullIntoJoin(node *logical.Node, join logical.Join) *logical.Node {
 	if right == nil {
 		return nil
 	}
-	join.Condition = expr.NewAnd(append(conditions, join.Condition)...)
+	conditions = d.guardKeys(left, append(conditions, join.Condition.Conjuncts()...))
+	// A mark join without other conditions does not list the matches of a key, so it gets none.
+	if _, _, others := logical.SplitEqualities(conditions, left.Outputs, right.Outputs); len(others) > 0 || join.Kind == plan.SingleJoin {
+		conditions = slices.Insert(conditions, 0, d.guard)
+	}
+	join.Condition, join.Test, join.Guard = expr.NewAnd(conditions...), guardParts(d.guard, join.Test, left.Outputs.IsUsedBy), nil
 	return logical.New(join, node.Defined, left, right)
+}
+
+// guardMatches returns the conjunction of conditions, as a join condition that only the guarded rows of left evaluate.
+func (d decorrelator) guardMatches(left *logical.Node, conditions []*expr.Expr) *expr.Expr {
+	return expr.NewAnd(d.guard, expr.NewAnd(d.guardKeys(left, conditions)...))
+}
+
+// guardKeys guards the operands of conditions that use left, because a join computes its keys for all rows.
+func (d decorrelator) guardKeys(left *logical.Node, conditions []*expr.Expr) []*expr.Expr {
+	return logical.Rewriter(func(condition *expr.Expr) *expr.Expr { return guardParts(d.guard, condition, left.Outputs.IsUsedBy) }).ApplyAll(conditions)
 }
 
 // pullConditions returns a node that does not refer to outer, and the conditions

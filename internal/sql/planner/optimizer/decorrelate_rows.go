@@ -27,11 +27,11 @@ func (d decorrelator) extendRows(kind plan.JoinKind, left, right *logical.Node) 
 			return nil
 		}
 		if joined := d.extendRows(kind, left, input); joined != nil {
-			return right.WithInputs(joined)
+			return logical.NewProject(joined, right.Defined, newGuardRewriter(d.guard).ApplyAll(operator.Values))
 		}
 	case logical.Values:
 		if hasOneRow(right) {
-			return logical.NewProject(left, right.Defined, operator.Rows[0])
+			return logical.NewProject(left, right.Defined, newGuardRewriter(d.guard).ApplyAll(operator.Rows[0]))
 		}
 	case logical.Aggregate:
 		if input, conditions := pullConditions(right.Inputs[0], left.Outputs); input != nil && hasOneRow(right) {
@@ -74,7 +74,7 @@ func (d decorrelator) aggregateBeforeJoin(left, right, input *logical.Node, cond
 			values[i] = &expr.Expr{Kind: expr.KindCoalesce, Type: call.Type, Arguments: []*expr.Expr{results[i], expr.NewBigint(0)}}
 		}
 	}
-	return logical.NewProject(logical.NewJoin(plan.LeftJoin, left, grouped, conditions...), right.Defined, values)
+	return logical.NewProject(logical.NewJoin(plan.LeftJoin, left, grouped, d.guardKeys(left, conditions)...), right.Defined, values)
 }
 
 // aggregateAfterJoin numbers the rows of left, joins them with input on any
@@ -101,7 +101,7 @@ func (d decorrelator) aggregateAfterJoin(left, right, input *logical.Node, condi
 	for _, column := range d.columns.ListColumns(left.Outputs) {
 		defined, aggregate.Calls = append(defined, column), append(aggregate.Calls, newAnyValue(column))
 	}
-	result := logical.New(aggregate, defined, logical.NewJoin(plan.LeftJoin, numbered, input, conditions...))
+	result := logical.New(aggregate, defined, logical.NewJoin(plan.LeftJoin, numbered, input, d.guardMatches(left, conditions)))
 	if hasOrder(left) {
 		return logical.New(logical.Sort{Keys: []plan.SortKey{{Expr: numbered.Defined[0]}}}, nil, result)
 	}
@@ -112,7 +112,7 @@ func (d decorrelator) aggregateAfterJoin(left, right, input *logical.Node, condi
 func (d decorrelator) limitAfterJoin(kind plan.JoinKind, left, input *logical.Node, count *expr.Expr) *logical.Node {
 	var window logical.Window
 	if sort, isSort := input.Operator.(logical.Sort); isSort {
-		window.OrderBy, input = sort.Keys, input.Inputs[0]
+		window.OrderBy, input = newGuardRewriter(d.guard).ApplyToKeys(sort.Keys), input.Inputs[0]
 	}
 	input, conditions := pullConditions(input, left.Outputs)
 	if input == nil || left.RowCount <= maxRepeatedRowCount || (len(window.OrderBy) == 0 && hasOrder(input)) {
@@ -120,7 +120,7 @@ func (d decorrelator) limitAfterJoin(kind plan.JoinKind, left, input *logical.No
 	}
 	numbered := d.numberRows(left, logical.Window{})
 	window.PartitionBy = numbered.Defined
-	ranked := d.numberRows(logical.NewJoin(kind, numbered, input, conditions...), window)
+	ranked := d.numberRows(logical.NewJoin(kind, numbered, input, d.guardMatches(left, conditions)), window)
 	return logical.NewFilter(ranked, expr.NewCompare(expr.LessOrEqual, ranked.Defined[0], count))
 }
 

@@ -71,6 +71,16 @@ func guardConjuncts(node *logical.Node, conjuncts []*expr.Expr) (independent []*
 	return append(independent, &expr.Expr{Kind: expr.KindCoalesce, Type: types.Bool, Arguments: arguments})
 }
 
+// guardLeftKeys keeps keys from failing for a row that the other conditions of their join exclude by itself.
+// An outer, anti or mark join cannot remove such a row beforehand.
+func guardLeftKeys(keys, conditions []*expr.Expr, rightColumns logical.ColumnSet) []*expr.Expr {
+	guards, _ := splitByColumns(conditions, rightColumns)
+	if len(guards) == 0 {
+		return keys
+	}
+	return newGuardRewriter(expr.NewTry(expr.NewAnd(guards...))).ApplyAll(keys)
+}
+
 func isJoinEquality(node *logical.Node, condition *expr.Expr) bool {
 	return condition.Kind == expr.KindCompare && condition.Comparison == expr.Equal &&
 		!slices.ContainsFunc(condition.Arguments, (*expr.Expr).IsRowIndependent) && !isFromOneScan(node, logical.CollectColumns(condition))

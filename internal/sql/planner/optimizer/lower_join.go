@@ -90,6 +90,8 @@ type joinInputs struct {
 	join        plan.Join
 	// mark holds the column of a mark join.
 	mark []*expr.Expr
+	// guard is logical.Join.Guard.
+	guard *expr.Expr
 }
 
 func (j *joinInputs) swap() {
@@ -109,7 +111,7 @@ func (l *lowering) chooseLookup(j joinInputs, needed logical.ColumnSet) *lookup 
 
 // splitJoin separates the keys of a join from its other conditions.
 func splitJoin(node *logical.Node, operator logical.Join) joinInputs {
-	j := joinInputs{left: node.Inputs[0], right: node.Inputs[1], join: plan.Join{Kind: operator.Kind}, mark: node.Defined}
+	j := joinInputs{left: node.Inputs[0], right: node.Inputs[1], join: plan.Join{Kind: operator.Kind}, mark: node.Defined, guard: operator.Guard}
 	conditions := operator.Condition.Conjuncts()
 	if !node.IsCorrelatedJoin() {
 		if operator.Test != nil && len(conditions) == 0 {
@@ -119,6 +121,7 @@ func splitJoin(node *logical.Node, operator logical.Join) joinInputs {
 			}
 		}
 		j.join.LeftKeys, j.join.RightKeys, conditions = logical.SplitEqualities(conditions, j.left.Outputs, j.right.Outputs)
+		j.join.LeftKeys = guardLeftKeys(j.join.LeftKeys, conditions, j.right.Outputs)
 	}
 	if operator.Kind == plan.MarkJoin {
 		j.join.MarkCondition = operator.Test
@@ -175,6 +178,7 @@ func (l *lowering) lowerJoin(node *logical.Node, operator logical.Join, r reques
 	}
 	left := l.lower(j.left, r)
 	right := l.lower(j.right, request{columns: r.columns}).prune(r.columns).gather(r.columns)
+	right.node = runIf(l.newCompiler(nil).Apply(j.guard), right.node)
 	var operandColumns, operands []*expr.Expr
 	if j.right.RowCount*minBroadcastRatio <= j.left.RowCount {
 		operandColumns, operands = l.precomputeOperands(&j)
@@ -219,6 +223,7 @@ func hasOrder(node *logical.Node) bool {
 
 func (l *lowering) lowerLookupJoin(j joinInputs, lookup *lookup, r request) stream {
 	j.join.LeftKeys, j.join.RightKeys = lookup.leftKeys, lookup.rightKeys
+	j.join.LeftKeys[0] = expr.NewGuarded(j.guard, j.join.LeftKeys[0]) // A NULL key reads no row.
 	left := l.lower(j.left, r).gatherFor(r)
 	needed := r.columns.Union(logical.CollectColumns(lookup.rightKeys...))
 	if lookup.rows != nil {
@@ -242,11 +247,12 @@ func (l *lowering) lowerApply(j joinInputs, r request) stream {
 		j.right = limitToOneRow(j.right)
 	}
 	enclosing, firstParameter := maps.Clone(l.parameters), l.parameterCount
-	arguments := l.columns.ListColumns(j.right.Outer.Intersect(j.left.Outputs))
+	arguments := l.columns.ListColumns(j.right.Outer.Union(logical.CollectColumns(j.guard)).Intersect(j.left.Outputs))
 	for _, argument := range arguments {
 		l.addParameter(argument.Index)
 	}
 	right := l.lower(j.right, request{columns: r.columns}).gather(r.columns)
+	right.node = runIf(l.newCompiler(nil).Apply(j.guard), right.node)
 	l.parameters = enclosing
 	j.join.KeepsRightOrder = j.left.HasAtMostOneRow && hasOrder(j.right)
 	join, layout := l.compileJoin(j, left, right)

@@ -68,7 +68,7 @@ func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarri
 
 func (l *lowering) rewrite(node *logical.Node) *logical.Node {
 	node = pushFilters(attachGuards(simplify(addComparisonKeys(l.columns, node))), nil)
-	if decorrelated := (decorrelator{l.columns}).decorrelate(node); decorrelated != node {
+	if decorrelated := (decorrelator{columns: l.columns}).decorrelate(node); decorrelated != node {
 		node = pushFilters(decorrelated, nil)
 	}
 	return l.reorderJoins(l.convertToAntiJoins(node))

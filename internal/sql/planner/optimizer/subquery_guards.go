@@ -1,7 +1,6 @@
 package optimizer
 
 import (
-	"cmp"
 	"slices"
 
 	"tessel/internal/expr"
@@ -10,89 +9,89 @@ import (
 	"tessel/internal/types"
 )
 
-// guardSubqueries returns root, in which each correlated subquery with a stateful
-// call has LIMIT 0 for the rows whose CASE or COALESCE does not reach it.
+// guardSubqueries returns root, in which a subquery raises no error and has no side effect for the rows whose CASE, COALESCE,
+// AND, OR or FILTER does not reach it. That excludes what a plain join computes from only the subquery's own rows.
 func guardSubqueries(root *logical.Node, outputs []*expr.Expr) *logical.Node {
-	// required holds the columns that are used elsewhere than in the expressions of ancestors.
-	var visit func(node *logical.Node, ancestors []*logical.Node, required logical.ColumnSet) *logical.Node
-	visit = func(node *logical.Node, ancestors []*logical.Node, required logical.ColumnSet) *logical.Node {
-		inputRequired, path := required, append(ancestors, node) //nolint:gocritic // ancestors is a stack.
-		if node.IsCorrelatedJoin() {
-			inputRequired = required.Union(node.Inputs[1].Outer)
+	required := logical.CollectColumns(outputs...)
+	var visit func(node *logical.Node, ancestors []*logical.Node) *logical.Node
+	visit = func(node *logical.Node, ancestors []*logical.Node) *logical.Node {
+		user := node
+		if join, isJoin := node.Operator.(logical.Join); isJoin && (join.Kind == plan.SingleJoin || join.Kind == plan.MarkJoin) {
+			needsGuard := isObservable(join, node.Inputs[1])
+			// The guard of a Test also applies to the subqueries in it.
+			if results := node.Outputs.Subtract(node.Inputs[0].Outputs); !required.Intersects(results) && (needsGuard || join.Test != nil) {
+				// Another outer column could keep an enclosing subquery from becoming a join. root.Outer holds the InitPlans.
+				join.Guard = findGuard(ancestors, results, node.Inputs[0].Outputs.Union(node.Inputs[1].Outer).Union(node.Used).Union(root.Outer))
+				user = logical.New(join, node.Defined, node.Inputs...)
+			}
+			if needsGuard {
+				node = user
+			}
 		}
-		node = node.MapInputs(func(input *logical.Node) *logical.Node { return visit(input, path, inputRequired) })
-		if join, isJoin := node.Operator.(logical.Join); !isJoin || join.Kind != plan.SingleJoin && join.Kind != plan.MarkJoin {
-			return node
-		}
-		left := node.Inputs[0]
-		results := node.Outputs.Subtract(left.Outputs)
-		if required.Intersects(results) || !node.IsCorrelatedJoin() || !node.Inputs[1].HasStatefulCall() {
-			return node
-		}
-		guard := findGuard(ancestors, results, left.Outputs)
-		if guard == nil {
-			return node
-		}
-		count := newCase(expr.NewTry(guard), expr.NewConstant(types.Null, types.Int8), expr.NewBigint(0))
-		// The Project keeps the Limit from becoming part of a Sort.
-		return node.WithInputs(left, logical.New(logical.Limit{Count: count}, nil, logical.New(logical.Project{}, nil, node.Inputs[1])))
+		ancestors = append(ancestors, user)
+		return node.MapInputs(func(input *logical.Node) *logical.Node { return visit(input, ancestors) })
 	}
-	return visit(root, nil, logical.CollectColumns(outputs...))
+	return visit(root, nil)
 }
 
-// findGuard returns a condition over the available and the outer columns that is true if one of users reads results, or nil.
-func findGuard(users []*logical.Node, results, available logical.ColumnSet) *expr.Expr {
-	var guards []*expr.Expr
-	for _, user := range users {
-		if user.Used.Intersects(results) {
-			unavailable := user.Used.Subtract(user.Outer).Subtract(available)
-			guards = append(guards, listUseConditions(user.ListExpressions(), results, unavailable)...)
-		}
-	}
-	if guard := combineUseConditions(guards); logical.CountNodes(guard) <= maxSubstitutedSize {
-		return guard
-	}
-	return nil
+// isObservable reports whether join may fail or have a side effect for a row that does not need its subquery.
+func isObservable(join logical.Join, subquery *logical.Node) bool {
+	return join.Kind == plan.SingleJoin && !subquery.HasAtMostOneRow || join.Test.Contains(logical.MayRejectOperands) ||
+		subquery.HasStatefulCall() || mayFail(subquery)
 }
 
-// listUseConditions returns the getUseCondition of each of expressions that uses results.
-func listUseConditions(expressions []*expr.Expr, results, unavailable logical.ColumnSet) (conditions []*expr.Expr) {
-	for _, e := range expressions {
-		if results.IsUsedBy(e) {
-			conditions = append(conditions, getUseCondition(e, results, unavailable))
+// mayFail reports whether the subtree node may fail for some rows or outer values, and not for others.
+func mayFail(node *logical.Node) bool {
+	switch operator := node.Operator.(type) {
+	case logical.Aggregate, logical.Window, logical.Limit, logical.TableFunction:
+		if node.Used.Intersects(node.Outer) {
+			return true // The value may be a fraction, a count or a step.
+		}
+	case logical.Join:
+		if operator.Kind == plan.SingleJoin && !node.Inputs[1].HasAtMostOneRow {
+			return true
 		}
 	}
-	return conditions
+	return slices.ContainsFunc(node.ListExpressions(), func(e *expr.Expr) bool { return e.Contains(logical.MayRejectOperands) }) ||
+		slices.ContainsFunc(node.Inputs, mayFail)
 }
 
-func combineUseConditions(conditions []*expr.Expr) *expr.Expr {
-	if len(conditions) == 0 || slices.Contains(conditions, nil) {
+// guardPlainJoin applies the Guard of join, the operator of the uncorrelated node, to its Test. The subquery
+// runs once, so the Guard remains only if it is the same for all rows.
+func guardPlainJoin(node *logical.Node, join logical.Join) *logical.Node {
+	if join.Guard == nil {
+		return node
+	}
+	left, right := node.Inputs[0], node.Inputs[1]
+	join.Test = guardParts(join.Guard, join.Test, func(part *expr.Expr) bool { return !right.Outputs.IsUsedBy(part) })
+	if left.Outputs.IsUsedBy(join.Guard) {
+		join.Guard = nil
+	}
+	return logical.New(join, node.Defined, left, right)
+}
+
+// newGuardRewriter returns a rewriter that makes each part that can fail NULL unless guard, which may be nil, is true.
+func newGuardRewriter(guard *expr.Expr) logical.Rewriter {
+	return func(e *expr.Expr) *expr.Expr { return guardParts(guard, e, func(*expr.Expr) bool { return true }) }
+}
+
+// guardParts is newGuardRewriter for only the parts of e that satisfy selects.
+func guardParts(guard, e *expr.Expr, selects func(*expr.Expr) bool) *expr.Expr {
+	return e.Rewrite(func(part *expr.Expr) *expr.Expr {
+		switch {
+		case guard == nil || part.Kind == expr.KindTry:
+			return part
+		case logical.MayRejectOperands(part) && selects(part):
+			return expr.NewGuarded(guard, part)
+		}
 		return nil
-	}
-	return expr.NewOr(conditions...)
+	})
 }
 
-// getUseCondition returns a condition without unavailable that is true if evaluating e reads results. nil stands for true.
-func getUseCondition(e *expr.Expr, results, unavailable logical.ColumnSet) *expr.Expr {
-	getCondition := func(operands []*expr.Expr) *expr.Expr {
-		conditions := listUseConditions(operands, results, unavailable)
-		return cmp.Or(combineUseConditions(conditions), expr.NewBool(len(conditions) > 0))
+// runIf returns a plan that runs node only if the row-independent guard is true or nil, and otherwise has no rows.
+func runIf(guard *expr.Expr, node *plan.Node) *plan.Node {
+	if guard == nil {
+		return node
 	}
-	var branches []*expr.Expr
-	rest := e.Arguments
-	for ; e.Kind == expr.KindCase && len(rest) > 1 && logical.IsConstantOver(rest[0], unavailable); rest = rest[2:] {
-		branches = append(branches, rest[0], getCondition(rest[1:2]))
-	}
-	for ; e.Kind == expr.KindCoalesce && len(rest) > 1 && logical.IsConstantOver(rest[0], unavailable); rest = rest[1:] {
-		branches = append(branches, expr.NewNot(expr.NewIsNull(rest[0])), expr.NewBool(false))
-	}
-	if len(branches) == 0 {
-		return combineUseConditions(listUseConditions(rest, results, unavailable))
-	}
-	return newCase(append(branches, getCondition(rest))...)
-}
-
-// newCase takes pairs of a condition and a result, and then the result of ELSE.
-func newCase(arguments ...*expr.Expr) *expr.Expr {
-	return &expr.Expr{Kind: expr.KindCase, Type: arguments[1].Type, Arguments: arguments}
+	return plan.NewLimit(node, plan.Limit{Count: newCase(guard, expr.NewConstant(types.Null, types.Int8), expr.NewBigint(0))})
 }

@@ -10,3 +10,4 @@ SELECT d, EXISTS (SELECT FROM fields WHERE d <> 0 AND account IN (1, 100 / d)) F
 SELECT id FROM fields WHERE owner = ANY (ARRAY(SELECT generate_series(5, 1100))) AND id = ANY (ARRAY(SELECT generate_series(1, 2200, 2))) ORDER BY owner DESC, id DESC;
 SELECT count(*) FROM fields f JOIN kinds k ON f.kind = k.kind AND is_number AND id - 8 > 0 WHERE 100 / (id - 8) > 1;
 SELECT count(*) FROM kinds k, fields WHERE is_number AND regexp_like(value, '^[0-9]+$') AND k.kind = value::int % 4;
+SELECT CASE WHEN d * length(current_user) <> 0 THEN (SELECT count(*) FROM fields WHERE kind = 1 / d) END FROM generate_series(0, 2) d;

@@ -46,3 +46,5 @@ WITH w AS (SELECT (SELECT 1 + (SELECT nextval('guarded')))) TABLE w UNION TABLE 
 WITH w AS (SELECT (SELECT gen_random_uuid())), v AS (TABLE w) SELECT count(*) FROM (TABLE v UNION TABLE v) u;
 SELECT CASE WHEN i = 5 THEN (SELECT setval('guarded', 1)) END, CASE WHEN i = 5 THEN i IN (1, (SELECT nextval('guarded'))) END FROM generate_series(1, 3) i;
 SELECT nextval('guarded');
+SELECT i > 2 AND (SELECT nextval('guarded') + i) > 0, length(current_user) > 0 OR i IN (SELECT nextval('guarded')) FROM generate_series(1, 3) i;
+SELECT nextval('guarded');
