@@ -99,6 +99,17 @@ func TestBuildDoesNotPublishALaterCheckOfTheSameName(t *testing.T) {
 	})
 }
 
+func TestNotNullValidatesItsColumnAfterAConcurrentRename(t *testing.T) {
+	runWithCommitPauses(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY, amount int, new_amount int DEFAULT 0); INSERT INTO payments VALUES (1, NULL)")
+		waitForBuild := f.startDelayedBuild("ALTER TABLE payments ALTER amount SET NOT NULL", "payments")
+		f.Network.Partition([]string{"gateway-1"}, f.ListNames("store"))
+		f.second.run("ALTER TABLE payments RENAME amount TO old_amount; ALTER TABLE payments RENAME new_amount TO amount")
+		f.Network.Heal()
+		require.Equal(t, sqlerror.NotNullViolation, getCode(waitForBuild()))
+	})
+}
+
 func TestTruncateCompletesTheBuildOfAPrimaryKey(t *testing.T) {
 	runOnCluster(t, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE staging (id int); INSERT INTO staging VALUES (1)")

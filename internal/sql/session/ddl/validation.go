@@ -17,8 +17,13 @@ import (
 
 // validateChecks covers at least the rows of spans.
 func (b *Builder) validateChecks(ctx context.Context, transaction *txn.Transaction, snapshot *catalog.Snapshot, pending Pending, spans keys.SpanSet) error {
-	name := pending.findTable(snapshot).Name
-	for _, check := range pending.Checks {
+	table := pending.findTable(snapshot).Table
+	name := table.Name
+	// A RENAME may have changed the expressions since pending.
+	for _, check := range table.Checks {
+		if !pending.hasCheck(check) {
+			continue
+		}
 		violation := sqlerror.New(sqlerror.CheckViolation, "check constraint %q of relation %q is violated by some row", check.Name, name)
 		if check.NotNullColumnID != 0 {
 			violation = sqlerror.New(sqlerror.NotNullViolation, "relation %q contains null values that violate %s", name, check.Expression)
