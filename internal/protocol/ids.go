@@ -11,3 +11,6 @@ type ReplicaID uint64
 
 // Epoch is the version of a region's descriptor.
 type Epoch uint64
+
+// TimelineBits is the number of low bits of a term or an epoch that count the changes within a timeline.
+const TimelineBits = 32

@@ -11,18 +11,15 @@ import (
 // that the voter can have reached. The descriptor of a lost split, merge or move is therefore older than those of the
 // resumed regions, in every comparison of epochs.
 
-// timelineBits is the number of low bits of a term or an epoch that count the changes within a timeline.
-const timelineBits = 32
-
 // timelineOrigin is the Unix time, in seconds, from which stores number their timelines.
 const timelineOrigin = 946_684_800
 
 // getTimeline returns the timeline of a term or an epoch. An entry that was committed in one timeline may be missing in the next.
-func getTimeline(termOrEpoch uint64) uint64 { return termOrEpoch >> timelineBits }
+func getTimeline(termOrEpoch uint64) uint64 { return termOrEpoch >> protocol.TimelineBits }
 
 // getNextTimelineTerm returns the first term of the timeline after that of termOrEpoch.
 func getNextTimelineTerm(termOrEpoch uint64) uint64 {
-	return (getTimeline(termOrEpoch) + 1) << timelineBits
+	return (getTimeline(termOrEpoch) + 1) << protocol.TimelineBits
 }
 
 // PermitNewTimelines tells the host that the routing table proves none of its replicas stale, and what time it is.
@@ -30,7 +27,7 @@ func getNextTimelineTerm(termOrEpoch uint64) uint64 {
 // A stale replica in a new timeline would supersede the region's current ones. The time orders the timelines of
 // different regions: a lost merge can have given a region's keys the epoch of a neighbor that has resumed before.
 func (h *Host) PermitNewTimelines(now time.Time) {
-	h.clockTerm.Store(uint64(min(max(now.Unix()-timelineOrigin, 1), math.MaxInt32)) << timelineBits)
+	h.clockTerm.Store(uint64(min(max(now.Unix()-timelineOrigin, 1), math.MaxInt32)) << protocol.TimelineBits)
 }
 
 func (h *Host) mayStartTimeline() bool { return !h.config.HasRoutingTable || h.clockTerm.Load() != 0 }
@@ -42,7 +39,7 @@ func enterTimeline(state *protocol.RegionState, term uint64) *protocol.RegionSta
 	}
 	next := state.CloneVT()
 	next.Region.Fork = newFork(state.Region)
-	next.Region.Epoch = getTimeline(term) << timelineBits
+	next.Region.Epoch = getTimeline(term) << protocol.TimelineBits
 	next.Region.NextReplicaId = next.Region.Epoch
 	return next
 }

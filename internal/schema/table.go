@@ -87,6 +87,8 @@ type Table struct {
 	Indexes        []Index
 	// LastColumnID is the highest ID ever assigned, dropped columns included.
 	LastColumnID ColumnID
+	// ColumnTimeline is the timeline of the catalog in which LastColumnID was assigned.
+	ColumnTimeline uint64 `cbor:",omitempty"`
 	// LastIndexNumber and LastCheckNumber are the numbers that AssignObjectNumbers has assigned last.
 	LastIndexNumber, LastCheckNumber ObjectNumber `cbor:",omitempty"`
 }

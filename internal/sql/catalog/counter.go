@@ -19,6 +19,8 @@ import (
 const (
 	relationIDCounter keys.TableID = iota + 1
 	rowIDCounter
+	// timelineCounter has the last timeline in which relationIDCounter has advanced.
+	timelineCounter
 )
 
 // A gateway reserves counter values in blocks. A block that lasts less than
@@ -45,11 +47,6 @@ type counter struct {
 	isOversized bool
 	// previousID is 0, or the PreviousCounter in which the block is also reserved.
 	previousID keys.TableID
-}
-
-// reserveValues advances a stored counter by count, and returns its old value.
-func (c *Catalog) reserveValues(ctx context.Context, id keys.TableID, count uint64) (first uint64, err error) {
-	return c.advanceCounter(ctx, id, func(uint64) uint64 { return count })
 }
 
 // advanceCounter adds getCount(first) to a stored counter, in a transaction of its own, and returns its old value first.
@@ -205,6 +202,7 @@ func (c *Catalog) takeValue(ctx context.Context, sequence *Sequence, lastValue, 
 
 // NextRowID returns a unique hidden key. The keys of one gateway increase.
 func (c *Catalog) NextRowID(ctx context.Context) (int64, error) {
-	value, err := c.takeValue(ctx, &Sequence{CounterID: rowIDCounter}, math.MaxUint64, 0)
+	// No cluster takes 2^32 keys a second, so each timeline starts above those of all earlier ones.
+	value, err := c.takeValue(ctx, &Sequence{CounterID: rowIDCounter, MinIndex: c.getTimeline() << 32}, math.MaxUint64, 0)
 	return int64(value), err
 }

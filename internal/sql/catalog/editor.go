@@ -35,8 +35,7 @@ func (e *Editor) Snapshot() *Snapshot { return e.snapshot }
 
 // AllocateID returns an ID that is never returned again, even if the transaction rolls back.
 func (e *Editor) AllocateID(ctx context.Context) (keys.TableID, error) {
-	index, err := e.catalog.reserveValues(ctx, relationIDCounter, 1)
-	return keys.FirstUserTableID + keys.TableID(index), err
+	return e.catalog.reserveIDs(ctx, 1)
 }
 
 // ReserveStorage returns a new key prefix that other transactions may write. Its rows are deleted

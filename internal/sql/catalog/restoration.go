@@ -46,11 +46,10 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 	}
 	// The first new ID names the record.
 	oldIDs := image.listIDs()
-	firstIndex, err := c.reserveValues(ctx, relationIDCounter, uint64(1+len(oldIDs)))
+	recordID, err := c.reserveIDs(ctx, uint64(1+len(oldIDs)))
 	if err != nil {
 		return nil, err
 	}
-	recordID := keys.FirstUserTableID + keys.TableID(firstIndex)
 	r := &Restoration{catalog: c, image: image, newIDs: map[keys.TableID]keys.TableID{}, recordKey: newSystemKey(restorationsTableID, recordID)}
 	for i, id := range oldIDs {
 		r.newIDs[id] = recordID + 1 + keys.TableID(i)

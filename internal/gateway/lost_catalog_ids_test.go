@@ -1,0 +1,84 @@
+package gateway_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/knownbug"
+	"tessel/internal/membership"
+	"tessel/internal/testcluster"
+)
+
+// runAfterCatalogLoss runs test once the catalog has resumed without the writes of lostStatements. The table events has lost none.
+func runAfterCatalogLoss(t *testing.T, lostStatements []string, test func(*testing.T, client)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6})
+		f.first.run("CREATE TABLE events (number int); CREATE SEQUENCE numbers")
+		catalogNames := f.separateEventsFromCatalog()
+		names, oldDisks := append(f.ListNames("store"), "meta-1", "gateway-1", "gateway-2"), map[string]*vfs.MemFS{}
+		for _, name := range []string{"meta-1", catalogNames[1], catalogNames[2]} {
+			oldDisks[name] = f.CopyDisk(name)
+		}
+		for _, sql := range lostStatements {
+			f.first.run(sql)
+		}
+		time.Sleep(time.Second)
+		for _, name := range names {
+			f.Crash(name)
+		}
+		for name, disk := range oldDisks {
+			f.ReplaceDisk(name, disk)
+		}
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return name == catalogNames[0] }) {
+			f.Restart(name)
+		}
+		time.Sleep(7 * time.Second)
+		_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, catalogNames[0])
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second)
+		test(t, client{f.Connect("gateway-1"), t})
+	})
+}
+
+// separateEventsFromCatalog moves the table events until it shares no store with the catalog, and returns the catalog's stores.
+func (f fixture) separateEventsFromCatalog() []string {
+	for {
+		time.Sleep(time.Second)
+		regions := strings.Fields(f.first.run("SELECT array_to_string(replica_nodes, ',') FROM tessel.regions ORDER BY region_id"))
+		catalogNames := strings.Split(regions[0], ",")
+		if !slices.ContainsFunc(catalogNames, func(name string) bool { return strings.Contains(regions[1], name) }) {
+			return catalogNames
+		}
+		f.first.run("CALL tessel.move_region(" + f.first.run("SELECT max(region_id) FROM tessel.regions") + ")")
+	}
+}
+
+func TestResumedCatalogReusesNoLostID(t *testing.T) {
+	runAfterCatalogLoss(t, []string{
+		"CREATE TABLE salaries (id int PRIMARY KEY); INSERT INTO salaries VALUES (1)",
+		"ALTER TABLE events ADD note text; INSERT INTO events VALUES (1, 'abc')",
+	}, func(t *testing.T, c client) {
+		c.requireError("TABLE salaries", "42P01")
+		assert.Equal(t, "0", c.run("CREATE TABLE comments (id int PRIMARY KEY); SELECT count(*) FROM comments"))
+		assert.Equal(t, "1|0", c.run("ALTER TABLE events ADD fee numeric DEFAULT 0; TABLE events"))
+		c.requireResult("INSERT INTO events VALUES (2); SELECT sum(number) FROM events", "3")
+	})
+}
+
+func TestResumedCatalogRepeatsNoSequenceValue(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K247", "a value is repeated") {
+		return
+	}
+	const insert = "INSERT INTO events VALUES (nextval('numbers'))"
+	runAfterCatalogLoss(t, []string{insert}, func(t *testing.T, c client) {
+		require.Equal(t, "2|2", c.run(insert+"; SELECT count(*), count(DISTINCT number) FROM events"), "a value is repeated")
+	})
+}
