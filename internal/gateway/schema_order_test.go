@@ -274,3 +274,31 @@ func TestTableWithoutAMajorityCanBeDropped(t *testing.T) {
 		f.first.requireResult("DROP TABLE accounts", "DROP TABLE")
 	})
 }
+
+func TestSlowWritersCommitBesideRepeatedChanges(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		for _, changes := range [][2]string{
+			{"ALTER TABLE accounts ALTER balance SET DEFAULT 1", "ALTER TABLE accounts ALTER balance DROP DEFAULT"},
+			{"CREATE INDEX by_balance ON accounts (balance)", "DROP INDEX by_balance"},
+		} {
+			results := make(chan error, 2)
+			for i := range cap(results) {
+				writer := client{f.Connect("gateway-1"), t}
+				writer.run("SET statement_timeout = '6s'")
+				go func() {
+					_, err := writer.Exec(t.Context(), "UPDATE accounts SET balance = balance + 1 WHERE id = $1 AND pg_sleep(1)::text = ''", i+1)
+					results <- err
+				}()
+			}
+			for len(results) < cap(results) {
+				for _, change := range changes {
+					f.second.run(change)
+					time.Sleep(200 * time.Millisecond)
+				}
+			}
+			require.NoError(t, <-results)
+			require.NoError(t, <-results)
+		}
+		f.second.requireResult("SELECT sum(balance) FROM accounts", "304")
+	})
+}

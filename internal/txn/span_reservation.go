@@ -52,6 +52,12 @@ func (a attempt) planReservation(conflictKey keys.Key, mutations []mvcc.Mutation
 	return reservationPlan{keys.NewSpanSet(append(spans, a.reservedSpans.Spans()...)...), maxDurationFactor * time.Since(a.startTime)}
 }
 
+// NewConflict returns the failure of an attempt that the writers of spans have outdated. Younger ones fail until its rerun has finished.
+func (t *Transaction) NewConflict(spans ...keys.Span) *ConflictError {
+	plan := reservationPlan{t.reservedSpans.Union(keys.NewSpanSet(spans...)), maxDurationFactor * time.Since(t.startTime)}
+	return &ConflictError{priority: t.priority, reservation: plan}
+}
+
 // coverKeys returns spans of bounded total size with the keys of mutations, except those of inserts.
 func coverKeys(mutations []mvcc.Mutation) (spans []keys.Span) {
 	var rowKeys []keys.Key

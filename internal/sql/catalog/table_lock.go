@@ -53,6 +53,15 @@ func getTableLockKey(storageID keys.TableID) keys.Key {
 	return newSystemKey(tableLocksTableID, storageID)
 }
 
+// ListLockSpans returns the keys that a TableLock on tables writes. Their reservation delays that lock, and no writer.
+func ListLockSpans(tables []*Relation) []keys.Span {
+	spans := make([]keys.Span, len(tables))
+	for i, table := range tables {
+		spans[i] = keys.PointSpan(getTableLockKey(table.Table.ID))
+	}
+	return spans
+}
+
 // ExcludeChanges makes lock delay other schema changes, which would fail the commit of snapshot, but no writer.
 func (c *Catalog) ExcludeChanges(ctx context.Context, lock *TableLock, snapshot *Snapshot) error {
 	return c.acquireLock(ctx, lock, snapshot, nil)

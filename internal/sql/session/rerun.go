@@ -133,6 +133,10 @@ func (s *Session) commitWithReruns(ctx context.Context) (hasStatementFailed bool
 		if !isConflict(err) && !clustererror.HasType[*txn.DuplicateKeyError](err) && (!t.buffer.HasUncheckedWrites || !mayHideEarlierFailure(ctx, err)) {
 			break
 		}
+		if attempt > 1 && errors.Is(err, catalog.ErrTableChanged) && !t.snapshot.HasUncommittedChanges() {
+			// Schema changes may follow each other faster than an attempt runs.
+			err = t.buffer.Transaction.NewConflict(catalog.ListLockSpans(t.writtenTables)...)
+		}
 		if hasStatementFailed, err = s.rerun(ctx, err); err != nil {
 			return hasStatementFailed, err
 		}
