@@ -33,6 +33,7 @@ func newAbandonCommand() *cobra.Command {
 
 A node that restarts with no proof that its disk is current waits for the other replicas of each region.
 This command ends the wait for NODE: the address or ID in the error message, or the node's name.
+It also removes a store from the regions that have only one other replica, which then serves alone.
 If the restarted disk was an old copy, the writes that only NODE has are lost. Otherwise nothing is.`
 	command.Args = cobra.ExactArgs(1)
 	command.Flags().StringSliceVar(&metaAddresses, "join", []string{server.DefaultMetaListen}, "advertised addresses of all meta nodes, separated by commas")

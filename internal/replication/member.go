@@ -63,6 +63,9 @@ func (r *Replica) setMembersLocked(region *protocol.RegionDescriptor) {
 	countMembers(members, 1)
 	countMembers(r.members, -1)
 	r.members, r.voters = members, newVoterSets(region)
+	if r.excludedVoter != nil {
+		r.voters = voterSets{r.self, r.self}
+	}
 }
 
 func countMembers(members []*member, delta int64) {

@@ -169,6 +169,7 @@ func (a *applier) applyChangeReplicas(region *protocol.RegionDescriptor) bool {
 	}
 	state := &protocol.RegionState{Region: region}
 	a.commitState(state, func() {
+		r.endExclusionLocked()
 		oldMembers := r.members
 		r.raft.ApplyConfChange(newConfChange(r.state.Region, region))
 		r.setStateLocked(state)

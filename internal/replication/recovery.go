@@ -157,10 +157,15 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 
 // hasUnappliedConfChangeLocked considers only the entries that are known to be committed.
 func (r *Replica) hasUnappliedConfChangeLocked() bool {
-	if r.isStopped || r.appliedIndex >= r.commitIndex {
+	return r.hasConfChangeThroughLocked(r.commitIndex)
+}
+
+// hasConfChangeThroughLocked considers the unapplied entries up to and including lastIndex.
+func (r *Replica) hasConfChangeThroughLocked(lastIndex uint64) bool {
+	if r.isStopped || r.appliedIndex >= lastIndex {
 		return false
 	}
-	entries, err := (*raftStorage)(r).Entries(r.appliedIndex+1, r.commitIndex+1, math.MaxUint64)
+	entries, err := (*raftStorage)(r).Entries(r.appliedIndex+1, lastIndex+1, math.MaxUint64)
 	mustSucceed(err, "read the unapplied entries")
 	return slices.ContainsFunc(entries, isConfChange)
 }

@@ -69,7 +69,7 @@ func (w *waitReporter) reportWaits(h *Host, now tick, waitingCounts map[protocol
 }
 
 // handleAbandonPeer lasts until the peer's next heartbeat, or the end of the process.
-func (h *Host) handleAbandonPeer(_ context.Context, request *protocol.AbandonPeerRequest) (*protocol.AbandonPeerResponse, error) {
+func (h *Host) handleAbandonPeer(ctx context.Context, request *protocol.AbandonPeerRequest) (*protocol.AbandonPeerResponse, error) {
 	response := &protocol.AbandonPeerResponse{}
 	for _, p := range h.peers.listPeers() {
 		if request.Peer != strconv.FormatUint(uint64(p.nodeID), 10) && (request.Peer == "" || request.Peer != p.getAddress()) {
@@ -78,14 +78,25 @@ func (h *Host) handleAbandonPeer(_ context.Context, request *protocol.AbandonPee
 			response.IsLive = response.IsLive || p.regionCount.Load() > 0
 			continue
 		}
+		var resumedIDs []protocol.RegionID
 		for _, r := range h.index.listReplicas() {
 			r.mutex.Lock()
 			if !r.isStopped && slices.Contains(r.recovery.listAwaited(), p.nodeID) {
-				response.ReplicaCount++
+				resumedIDs = append(resumedIDs, r.regionID)
 			}
 			r.mutex.Unlock()
 		}
 		p.liveness.isAbandoned.Store(true)
+		// The meta group's members follow from its addresses.
+		if h.config.HasRoutingTable {
+			regionIDs, err := h.removeAbandonedVoter(ctx, p)
+			if err != nil {
+				return nil, err
+			}
+			resumedIDs = append(resumedIDs, regionIDs...)
+		}
+		slices.Sort(resumedIDs)
+		response.ReplicaCount += uint64(len(slices.Compact(resumedIDs)))
 		h.config.Logger.Warn("an operator has abandoned a peer", "peer_node_id", p.nodeID, "replica_count", response.ReplicaCount)
 	}
 	return response, nil

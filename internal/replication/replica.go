@@ -73,6 +73,8 @@ type Replica struct {
 	log  raftLog
 	// outsider is the last sender that is in a newer descriptor than state.Region.
 	outsider *member
+	// excludedVoter is the abandoned member that counts in no quorum, or nil; see sole_survivor.go.
+	excludedVoter *member
 	// fork is the last that noteFork has accepted, or nil. forkEpoch is the highest epoch of their descriptors.
 	fork      *protocol.TimelineFork
 	forkEpoch uint64

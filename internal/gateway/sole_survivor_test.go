@@ -1,0 +1,85 @@
+package gateway_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"tessel/internal/keys"
+	"tessel/internal/membership"
+	"tessel/internal/protocol"
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+func (f fixture) waitForVoterCount(voterCount int) {
+	f.WaitUntil(fmt.Sprintf("each region has %d voters", voterCount), func() bool {
+		regions, err := f.Meta.ListRegions(f.first.t.Context(), keys.FullSpan())
+		return err == nil && !slices.ContainsFunc(regions, func(status *protocol.RegionStatus) bool {
+			return len(status.Route.Region.Replicas) != voterCount || status.Route.Region.HasUnfinishedChange()
+		})
+	})
+}
+
+func TestSurvivorOfTwoStoresServesOnceTheOtherIsAbandoned(t *testing.T) {
+	for name, test := range map[string]struct{ losesPower, losesDisk bool }{
+		"store returns": {}, "disk is lost": {losesDisk: true}, "survivor restarts": {losesPower: true}, "survivor restarts and disk is lost": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 2})
+				f.first.run("CREATE TABLE payments (id int PRIMARY KEY)")
+				f.first.run("CALL tessel.presplit('payments', 6, '1', '100')")
+				f.waitForVoterCount(2)
+				time.Sleep(5 * time.Second)
+				f.first.run("INSERT INTO payments SELECT generate_series(1, 100)")
+				f.Crash("store-2")
+				if test.losesPower {
+					f.Crash("store-1")
+					f.Restart("store-1")
+				}
+				if test.losesDisk {
+					f.ReplaceDisk("store-2", vfs.NewCrashableMem())
+					f.Restart("store-2")
+				}
+				f.first.requireError("SELECT sum(id) FROM payments", sqlerror.SystemError)
+
+				replicaCount, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, "store-2")
+				require.NoError(t, err)
+				f.first.requireResult("SELECT sum(id) FROM payments", "5050")
+				require.Greater(t, replicaCount, uint64(6))
+				f.first.run("INSERT INTO payments VALUES (1000)")
+				f.Crash("store-1")
+				f.Restart("store-1")
+				f.second.requireResult("SELECT sum(id) FROM payments", "6050")
+
+				f.Restart("store-2")
+				f.AddStore()
+				f.waitForVoterCount(3)
+				f.verifyReplicas(false, sqlerror.SuccessfulCompletion)
+				f.Crash("store-1")
+				f.second.requireResult("SELECT sum(id) FROM payments", "6050")
+			})
+		})
+	}
+}
+
+func TestSurvivorOfThreeStoresStaysUnavailable(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.Crash("store-2")
+		f.Crash("store-3")
+		time.Sleep(5 * time.Second)
+		for _, name := range []string{"store-2", "store-3"} {
+			replicaCount, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, name)
+			require.NoError(t, err)
+			require.Zero(t, replicaCount)
+		}
+		f.first.requireError("SELECT count(*) FROM accounts", sqlerror.SystemError)
+	})
+}
