@@ -53,7 +53,11 @@ func (c clusterCollector) Collect(metrics chan<- prometheus.Metric) {
 	nodes, nodeCounts := map[protocol.NodeID]*protocol.Node{}, map[[2]string]float64{}
 	for _, node := range status.Nodes {
 		nodes[node.Node.ID()] = node.Node
-		nodeCounts[[2]string{node.Node.Role.Label(), node.DescribeState()}]++
+		state := node.DescribeState()
+		if !node.Node.IsLive && node.HasReplicas {
+			state = "down" // Also while it is decommissioning.
+		}
+		nodeCounts[[2]string{node.Node.Role.Label(), state}]++
 	}
 	for labels, count := range nodeCounts {
 		sink.addGauge(nodesMetric, count, labels[:]...)

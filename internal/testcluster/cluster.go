@@ -20,6 +20,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -287,6 +288,16 @@ func (c *Cluster) SumCounters() map[string]float64 {
 // SumGauge returns the total of a gauge over the same nodes.
 func (c *Cluster) SumGauge(name string) float64 {
 	return c.sumMetrics(func(metric *dto.Metric) float64 { return metric.GetGauge().GetValue() })[name]
+}
+
+// SumLabeledGauge is SumGauge for the series that have a label with labelValue.
+func (c *Cluster) SumLabeledGauge(name, labelValue string) float64 {
+	return c.sumMetrics(func(metric *dto.Metric) float64 {
+		if !slices.ContainsFunc(metric.GetLabel(), func(label *dto.LabelPair) bool { return label.GetValue() == labelValue }) {
+			return 0
+		}
+		return metric.GetGauge().GetValue()
+	})[name]
 }
 
 func (c *Cluster) sumMetrics(getValue func(*dto.Metric) float64) map[string]float64 {

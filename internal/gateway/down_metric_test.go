@@ -1,0 +1,20 @@
+package gateway_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDeadStoreCountsAsDownWhileItIsDecommissioning(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.AddStore()
+		f.WaitUntil("the store has joined", func() bool { return f.first.run("SELECT count(*) FROM tessel.nodes WHERE role = 'store'") == "4" })
+		f.Crash("store-3")
+		f.Crash("store-4")
+		f.first.run("CALL tessel.start_decommission('store-3')")
+		f.WaitUntil("both stores are silent", func() bool { return f.first.run("SELECT count(*) FROM tessel.nodes WHERE NOT is_live") == "2" })
+		f.first.requireResult("SELECT state FROM tessel.nodes WHERE name = 'store-3'", "decommissioning")
+		require.EqualValues(t, 2, f.SumLabeledGauge("tessel_cluster_nodes", "down"))
+	})
+}
