@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -116,6 +117,10 @@ func (j Job) exportSpans(ctx context.Context, readTS protocol.Timestamp, spans [
 			request := &protocol.ExportRequest{Location: j.Location, ReadTs: uint64(readTS), Spans: protocol.NewSpans(pending.Spans())}
 			response, err := routing.Call(ctx, store, protocol.StoreExport, request)
 			if clustererror.HasType[*transport.RemoteError](err) {
+				// A remote error has only its text.
+				if tooOld := (&txn.SnapshotTooOldError{Timestamp: readTS}); strings.Contains(err.Error(), tooOld.Error()) {
+					return nil, tooOld
+				}
 				return nil, sqlerror.New(sqlerror.IOError, "%s: %v", j.Meta.FindStore(store.ID).GetName(), err).WithHint(sharedLocationHint)
 			} else if err != nil {
 				return append(rejected, pending.Spans()...), err
