@@ -13,54 +13,61 @@ import (
 // checkSequenceDependents fails if a default, a CHECK constraint or a view names one of candidates
 // that is a sequence and has been dropped. With cascade, it drops those objects instead.
 func (e *Executor) checkSequenceDependents(ctx context.Context, candidates []*catalog.Relation, cascade bool) error {
+	dropped := droppedSequences{Executor: e, names: map[string]bool{}, cascade: cascade}
 	for _, sequence := range candidates {
-		if sequence.Sequence == nil || e.Editor.Snapshot().HasName(sequence.Name) {
-			continue
+		if sequence.Sequence != nil && !e.Editor.Snapshot().HasName(sequence.Name) {
+			dropped.names[sequence.Name] = true
 		}
-		dropped := droppedSequence{Executor: e, name: sequence.Name, cascade: cascade}
-		for _, relation := range e.Editor.Snapshot().ListRelations() {
-			var err error
-			switch {
-			case relation.Table != nil:
-				err = dropped.checkTable(ctx, relation)
-			case relation.View != nil && e.Editor.Snapshot().HasName(relation.Name):
-				err = dropped.checkView(relation)
-			}
-			if err != nil {
-				return err
-			}
+	}
+	if len(dropped.names) == 0 {
+		return ctx.Err()
+	}
+	for _, relation := range e.Editor.Snapshot().ListRelations() {
+		var err error
+		switch {
+		case relation.Table != nil:
+			err = dropped.checkTable(ctx, relation)
+		case relation.View != nil && e.Editor.Snapshot().HasName(relation.Name):
+			err = dropped.checkView(relation)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return ctx.Err() // A cancellation also makes a definition fail to bind.
 }
 
-type droppedSequence struct {
+type droppedSequences struct {
 	*Executor
-	name    string
+	names   map[string]bool
 	cascade bool
 }
 
 // reportDependent returns nil if the described object is to be dropped with the sequence.
-func (s droppedSequence) reportDependent(description string) error {
+func (s droppedSequences) reportDependent(sequenceName, description string) error {
 	if !s.cascade {
-		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because %s depends on it", s.name, description).
+		return sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because %s depends on it", sequenceName, description).
 			WithHint("Use DROP ... CASCADE to drop the dependent objects too.")
 	}
 	s.SendNotice(sqlerror.New(sqlerror.SuccessfulCompletion, "drop cascades to %s", description))
 	return nil
 }
 
-// isListed reports whether the sequence is among the names in a definition. One from an earlier release that
-// no longer binds cannot use the sequence.
-func (s droppedSequence) isListed(names []string, bindErr error) bool {
-	return bindErr == nil && slices.Contains(names, s.name)
+// findListed returns the first dropped sequence among the names in a definition, or "". A definition from an earlier
+// release that no longer binds uses no sequence.
+func (s droppedSequences) findListed(names []string, bindErr error) string {
+	if index := slices.IndexFunc(names, func(name string) bool { return s.names[name] }); bindErr == nil && index >= 0 {
+		return names[index]
+	}
+	return ""
 }
 
-func (s droppedSequence) checkView(view *catalog.Relation) error {
-	if !s.isListed(planner.ListRelationsInView(s.Catalog, view.View.Query)) {
+func (s droppedSequences) checkView(view *catalog.Relation) error {
+	sequenceName := s.findListed(planner.ListRelationsInView(s.Catalog, view.View.Query))
+	if sequenceName == "" {
 		return nil
 	}
-	if err := s.reportDependent("view " + view.Name); err != nil {
+	if err := s.reportDependent(sequenceName, "view "+view.Name); err != nil {
 		return err
 	}
 	if err := s.Editor.Drop(view); err != nil {
@@ -69,7 +76,7 @@ func (s droppedSequence) checkView(view *catalog.Relation) error {
 	return s.checkDependentViews(view.Name, true)
 }
 
-func (s droppedSequence) checkTable(ctx context.Context, relation *catalog.Relation) error {
+func (s droppedSequences) checkTable(ctx context.Context, relation *catalog.Relation) error {
 	ordinals, err := s.findDependentDefaults(relation.Table)
 	if err != nil {
 		return err
@@ -91,14 +98,14 @@ func (s droppedSequence) checkTable(ctx context.Context, relation *catalog.Relat
 	return builder.finish()
 }
 
-func (s droppedSequence) findDependentDefaults(table *schema.Table) (ordinals []int, err error) {
+func (s droppedSequences) findDependentDefaults(table *schema.Table) (ordinals []int, err error) {
 	for ordinal, column := range table.Columns {
-		switch {
-		case !s.isListed(planner.ListRelationsInDefault(s.Catalog, column)):
+		switch sequenceName := s.findListed(planner.ListRelationsInDefault(s.Catalog, column)); {
+		case sequenceName == "":
 		case column.Identity != schema.IdentityNone:
-			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because column %s of table %s requires it", s.name, column.Name, table.Name)
+			err = sqlerror.New(sqlerror.DependentObjectsStillExist, "cannot drop sequence %s because column %s of table %s requires it", sequenceName, column.Name, table.Name)
 		default:
-			ordinals, err = append(ordinals, ordinal), s.reportDependent("default value for column "+column.Name+" of table "+table.Name)
+			ordinals, err = append(ordinals, ordinal), s.reportDependent(sequenceName, "default value for column "+column.Name+" of table "+table.Name)
 		}
 		if err != nil {
 			return nil, err
@@ -107,10 +114,10 @@ func (s droppedSequence) findDependentDefaults(table *schema.Table) (ordinals []
 	return ordinals, nil
 }
 
-func (s droppedSequence) findDependentChecks(table *schema.Table) (checkNames []string, err error) {
+func (s droppedSequences) findDependentChecks(table *schema.Table) (checkNames []string, err error) {
 	for _, check := range table.Checks {
-		if s.isListed(planner.ListRelationsInCheck(s.Catalog, table, check)) {
-			checkNames, err = append(checkNames, check.Name), s.reportDependent("constraint "+check.Name+" on table "+table.Name)
+		if sequenceName := s.findListed(planner.ListRelationsInCheck(s.Catalog, table, check)); sequenceName != "" {
+			checkNames, err = append(checkNames, check.Name), s.reportDependent(sequenceName, "constraint "+check.Name+" on table "+table.Name)
 		}
 		if err != nil {
 			return nil, err
