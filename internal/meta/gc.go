@@ -27,7 +27,7 @@ func (s *state) getDroppedSpans() keys.SpanSet {
 
 func (s *state) applyDrop(drop *protocol.DropSpanRequest) {
 	s.gc.PendingDrops = append(s.gc.PendingDrops, drop)
-	s.writer.put(gcRecord, 0, s.gc)
+	s.writer.extend(gcRecord, 0, &protocol.GCRecord{PendingDrops: []*protocol.DropSpanRequest{drop}})
 }
 
 // forgetDrops follows a loss of catalog changes, after which a dropped span may hold a table again. The catalog

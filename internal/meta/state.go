@@ -163,6 +163,13 @@ func (w *recordWriter) put(kind recordKind, id uint64, record interface{ Marshal
 	w.err = errors.Join(w.err, err, w.batch.Set(encodeRecordKey(kind, id), value, nil))
 }
 
+// extend appends the repeated fields of suffix to a record. Pebble's default merger concatenates values, and
+// the concatenation of two Protobuf messages encodes their merge.
+func (w *recordWriter) extend(kind recordKind, id uint64, suffix interface{ MarshalVT() ([]byte, error) }) {
+	value, err := suffix.MarshalVT()
+	w.err = errors.Join(w.err, err, w.batch.Merge(encodeRecordKey(kind, id), value, nil))
+}
+
 func (w *recordWriter) delete(kind recordKind, id uint64) {
 	w.err = errors.Join(w.err, w.batch.Delete(encodeRecordKey(kind, id), nil))
 }

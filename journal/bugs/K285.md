@@ -1,0 +1,10 @@
+# K285: Each drop rewrites meta's list of all drops
+
+Status: fixed
+
+- **Found by:** independent testing of the operator's tools
+- **Symptom:** A loop of `TRUNCATE` raised a meta node's writes from 7 to 118 MB in 20 s.
+- **Cause:** The pending drops and the dropped spans are one record, which each drop wrote anew.
+- **Fix:** A drop appends itself to the record with Pebble's merge, which 0.2.0 reads as the same record.
+- **Cost:** None.
+- **Test:** `TestDropWritesOnlyItself` in `internal/meta`
