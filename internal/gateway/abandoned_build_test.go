@@ -8,7 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/schema"
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sql/session/ddl"
 	"tessel/internal/sqlerror"
 )
 
@@ -46,5 +48,28 @@ func TestAbandonedBuildOfTheFirstReleaseIsKept(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.second.requireResult(countUnfinished, "2")
 		f.second.requireError("INSERT INTO accounts VALUES (4, -4)", sqlerror.CheckViolation)
+	})
+}
+
+func TestCanceledSetNotNullLeavesNoCheckAfterConcurrentOne(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE TABLE payments (id int PRIMARY KEY, amount int); INSERT INTO payments VALUES (1, 1)")
+		definitions := catalog.New(f.Meta, f.Router, f.Transactions, nil, slog.New(slog.DiscardHandler))
+		var pending ddl.Pending
+		require.NoError(t, definitions.RunChange(t.Context(), func(_ context.Context, editor *catalog.Editor) error {
+			relation := editor.Snapshot().Lookup("payments")
+			table := relation.Table.Clone()
+			table.Checks = []schema.Check{{
+				Name: "pending", Expression: "amount IS NOT NULL", IsValidating: true, NotNullColumnID: table.Columns[1].ID, AddedVersion: table.Version,
+			}}
+			pending = ddl.Pending{Relation: &catalog.Relation{ID: relation.ID, Name: relation.Name, Table: table}, Checks: table.Checks}
+			return editor.Put(*pending.Relation)
+		}))
+		f.second.run("ALTER TABLE payments ALTER amount SET NOT NULL")
+		canceledCtx, cancel := context.WithCancel(t.Context())
+		cancel()
+		require.NoError(t, (&ddl.Builder{Catalog: definitions, Transactions: f.Transactions}).BuildOnline(canceledCtx, pending))
+		f.second.requireResult(countUnfinished, "0")
+		f.second.requireError("INSERT INTO payments VALUES (2, NULL)", sqlerror.NotNullViolation)
 	})
 }

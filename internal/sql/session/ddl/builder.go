@@ -67,7 +67,7 @@ func (b *Builder) BuildOnline(ctx context.Context, pending Pending) error {
 	var isValid bool
 	discardErr := b.Catalog.RunChange(ctx, func(ctx context.Context, editor *catalog.Editor) error {
 		if isValid = pending.isValid(editor.Snapshot()); isValid {
-			return nil
+			return pending.discardRedundantChecks(ctx, editor)
 		}
 		return pending.discard(ctx, editor)
 	})

@@ -157,6 +157,20 @@ func (p Pending) discard(ctx context.Context, editor *catalog.Editor) error {
 	return nil
 }
 
+// discardRedundantChecks requires isValid. It removes the pending checks of the columns that another transaction has made NOT NULL.
+func (p Pending) discardRedundantChecks(ctx context.Context, editor *catalog.Editor) error {
+	redundant := Pending{Relation: editor.Snapshot().LookupID(p.Relation.ID)}
+	for _, check := range redundant.Relation.Table.Checks {
+		if check.IsValidating && p.hasCheck(check) {
+			redundant.Checks = append(redundant.Checks, check)
+		}
+	}
+	if len(redundant.Checks) == 0 {
+		return nil
+	}
+	return redundant.discard(ctx, editor)
+}
+
 // editTable stores the next version of relation, with a change that nothing else depends on.
 func editTable(ctx context.Context, editor *catalog.Editor, relation *catalog.Relation, edit func(*schema.Table)) error {
 	builder, err := (&Executor{Editor: editor}).beginChange(ctx, relation)
