@@ -73,7 +73,7 @@ func (c *Catalog) BeginRestoration(ctx context.Context, image *Image) (*Restorat
 }
 
 func checkNamesUnused(ctx context.Context, image *Image, snapshot *Snapshot) error {
-	const hint = "A restore overwrites nothing. Use a new cluster, or drop or rename what exists."
+	const hint = "A restore overwrites nothing. Use a new cluster, or drop what exists. A renamed table keeps the names of its indexes and sequences."
 	for _, relation := range image.Relations {
 		if err := ctx.Err(); err != nil {
 			return err
