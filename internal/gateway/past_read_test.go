@@ -110,3 +110,22 @@ func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreportedSnapshotSurvivesMetaOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const retention = 8 * time.Second
+		f := startFixture(t, testcluster.Options{MetaCount: 3, Retention: retention})
+		f.first.run(accountsSchema)
+		time.Sleep(retention)
+		f.first.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+readBalance, "100")
+		f.second.run(addToBalance)
+		f.Crash(f.GetMetaLeaderName())
+		for _, name := range f.ListNames("meta") {
+			f.Isolate(name)
+		}
+		time.Sleep(retention + 3*time.Second)
+		f.Network.Heal()
+		time.Sleep(retention)
+		f.first.requireResult(sumBalances, "300")
+	})
+}

@@ -71,12 +71,30 @@ func (l *leader) runGC() {
 	if now, err := l.getTimestamps(l.ctx, &protocol.GetTimestampsRequest{Count: 1}); err == nil {
 		l.retentionWindow.addSample(protocol.Timestamp(now.FirstTimestamp))
 	}
+	for !l.hasCurrentHolds() {
+		if !timeutil.Sleep(l.ctx, registryInterval) {
+			return
+		}
+	}
 	interval := min(l.config.Retention/4, maxGCInterval)
 	var delay time.Duration
 	l.state.inspect(func() { delay = interval - time.Since(l.state.gcRoundTime) })
 	for ; timeutil.Sleep(l.ctx, delay); delay = interval {
 		l.logFailure("complete a round of garbage collection", l.collectGarbage())
 	}
+}
+
+// hasCurrentHolds reports whether each live gateway has reported the holds that it took before this term. Its first heartbeat
+// may be the retry of an older one, and it sends the third only after the second is applied.
+func (l *leader) hasCurrentHolds() bool {
+	l.state.mutex.Lock()
+	defer l.state.mutex.Unlock()
+	for id, record := range l.state.nodes {
+		if record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY && record.Node.IsLive && l.liveness.findLast(id).count < 3 {
+			return false
+		}
+	}
+	return true
 }
 
 // collectGarbage runs one round. Only after stores have resolved the locks below its safe point in

@@ -1,0 +1,10 @@
+# K293: A new meta leader collects garbage before it knows the gateways' holds
+
+Status: fixed
+
+- **Found by:** independent testing of the fixes
+- **Symptom:** A transaction that began just before an outage of the meta group, which outlasted the retention, then failed with 72000. No release has this bug.
+- **Cause:** With the fixes of [K242](K242.md) and [K256](K256.md), the overdue round ran before the gateway's next heartbeat.
+- **Fix:** A term's first round waits until each live gateway has reported its holds.
+- **Cost:** That takes two heartbeat intervals, so still shorter terms collect nothing.
+- **Test:** `TestUnreportedSnapshotSurvivesMetaOutage` in `internal/gateway`
