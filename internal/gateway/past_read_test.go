@@ -77,8 +77,8 @@ func TestRetentionWindowContinuesAcrossMetaLeaders(t *testing.T) {
 }
 
 func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
-	for _, step := range []time.Duration{-10 * time.Second, -time.Hour, time.Hour} {
-		t.Run(step.String(), func(t *testing.T) {
+	for _, steps := range [][]time.Duration{{-10 * time.Second}, {-time.Hour}, {time.Hour}, {-5 * time.Second, -3500 * time.Millisecond}} {
+		t.Run(fmt.Sprint(steps), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var offset atomic.Int64
 				f := startFixture(t, testcluster.Options{
@@ -92,7 +92,7 @@ func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
 				readBeforeStep := buildRead()
 				time.Sleep(3 * time.Second)
 				f.first.run(addToBalance)
-				for _, current := range []time.Duration{step, 0} {
+				for _, current := range append(steps, 0) {
 					offset.Store(int64(current))
 					time.Sleep(time.Second)
 				}

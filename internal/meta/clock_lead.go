@@ -1,7 +1,6 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -18,23 +17,27 @@ const slowClockDivisor = 8
 // convertWallTime returns the reading of the oracle's clock when the wall clock last showed wall.
 //
 // The last wall clock to pass wall may have skipped it, by a step or without a leader. The result is then the end of that gap,
-// or the earlier reading if that is closer to the clock after the gap, which has then corrected a step back.
+// or the earlier reading if that is closer to a clock after the gap, which has then corrected a step back.
 func (s *state) convertWallTime(wall uint64) uint64 {
 	leads := slices.Concat([]*protocol.ClockLead{{}}, s.gc.ClockLeads)
-	var gapEnd *protocol.ClockLead
+	var afterGap []*protocol.ClockLead
 	for index, lead := range slices.Backward(leads) {
 		if wall < lead.WallTimestamp {
 			continue
 		}
 		elapsed := wall - lead.WallTimestamp
 		reading := max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
-		if index+1 < len(leads) && reading > leads[index+1].Timestamp {
-			gapEnd = cmp.Or(gapEnd, leads[index+1])
-		} else if gapEnd == nil || (gapEnd.Timestamp-reading)/2 < gapEnd.WallTimestamp-wall {
+		isCloserThanGap := func(later *protocol.ClockLead) bool {
+			return wall+later.Timestamp-later.WallTimestamp < reading/2+afterGap[0].Timestamp/2
+		}
+		isReached := index == len(leads)-1 || reading <= leads[index+1].Timestamp
+		if isReached && (afterGap == nil || slices.ContainsFunc(afterGap, isCloserThanGap)) {
 			return reading
+		} else if afterGap == nil {
+			afterGap = leads[index+1:]
 		}
 	}
-	return gapEnd.Timestamp
+	return afterGap[0].Timestamp
 }
 
 func (s *state) applyClockLead(lead *protocol.ClockLead) {

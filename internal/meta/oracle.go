@@ -113,8 +113,8 @@ func (l *leader) reserveTimestamps() error {
 	var recording errgroup.Group
 	recording.Go(l.recordClockLead)
 	_, err := l.propose(l.ctx, &protocol.MetaCommand{
-		Kind:           &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)},
-		RetentionStart: uint64(l.retentionWindow.getStart(limit.Add(-reservationWindow))),
+		Kind:            &protocol.MetaCommand_RaiseTimestampLimit{RaiseTimestampLimit: uint64(limit)},
+		RetentionWindow: l.retentionWindow.describe(limit.Add(-reservationWindow)),
 	})
 	if err = errors.Join(err, recording.Wait()); err == nil {
 		l.oracle.raiseLimit(limit)

@@ -47,7 +47,7 @@ type heartbeat struct {
 // livenessTracker holds the last heartbeat of each node in this term.
 type livenessTracker struct {
 	startTime time.Time
-	// inheritedSilences has the silences of the earlier terms, as far as this node has seen them. It is immutable.
+	// inheritedSilences has the silences of the earlier terms. It is immutable.
 	inheritedSilences map[protocol.NodeID]time.Duration
 
 	mutex      sync.Mutex

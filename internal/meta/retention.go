@@ -2,6 +2,7 @@ package meta
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,23 +27,40 @@ func (s retentionSample) getCurrentStart() protocol.Timestamp {
 	return s.startTS.Add(time.Since(s.sampleTime))
 }
 
-func (s *state) applyRetentionStart(start uint64) {
-	if start != 0 {
-		s.cluster.RetentionStart = start
-		s.retentionStarts = [2]retentionSample{s.retentionStarts[1], {startTS: protocol.Timestamp(start), sampleTime: time.Now()}}
+func (s *state) applyRetentionWindow(window *protocol.RetentionWindow) {
+	if window == nil {
+		return
 	}
+	nextAge := time.Duration(window.NextAgeNanoseconds)
+	s.cluster.RetentionWindow = window
+	s.retentionSamples = [2][]retentionSample{s.retentionSamples[1], {
+		{startTS: protocol.Timestamp(window.Start), sampleTime: time.Now()},
+		{startTS: protocol.Timestamp(window.NextStart).Add(-nextAge), sampleTime: time.Now().Add(-nextAge)},
+	}}
 }
 
 // inheritRetentionWindow continues the window of the previous leader, whose clock may have been behind. The state is locked.
 func (s *state) inheritRetentionWindow(retention time.Duration) *retentionWindow {
-	window, startTS := &retentionWindow{retention: retention}, protocol.Timestamp(s.gc.SafePoint)
-	for _, sample := range s.retentionStarts {
-		if sample.startTS != 0 {
-			startTS = max(startTS, sample.getCurrentStart())
+	window := &retentionWindow{retention: retention}
+	if s.gc.SafePoint != 0 {
+		window.samples = []retentionSample{{startTS: protocol.Timestamp(s.gc.SafePoint), sampleTime: time.Now()}}
+	}
+	for _, samples := range s.retentionSamples {
+		if samples != nil && (window.samples == nil || samples[0].getCurrentStart() >= window.samples[0].getCurrentStart()) {
+			window.samples = slices.Clone(samples)
 		}
 	}
-	if startTS != 0 {
-		window.samples = []retentionSample{{startTS: startTS, sampleTime: time.Now()}}
+	return window
+}
+
+// describe returns what the next leader needs, given the oracle's currentTS.
+func (w *retentionWindow) describe(currentTS protocol.Timestamp) *protocol.RetentionWindow {
+	start := uint64(w.getStart(currentTS))
+	window := &protocol.RetentionWindow{Start: start, NextStart: start}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.samples) > 1 {
+		window.NextStart, window.NextAgeNanoseconds = uint64(w.samples[1].getCurrentStart()), int64(time.Since(w.samples[1].sampleTime))
 	}
 	return window
 }

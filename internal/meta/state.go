@@ -89,15 +89,11 @@ type state struct {
 	voterCounts, leaderCounts map[protocol.NodeID]int
 	// recentChanges is oldest first. It is not part of the stored state.
 	recentChanges []*protocol.CompletedChange
-	// retentionStarts has the last two values of cluster.RetentionStart, as of when this replica applied or loaded them.
+	// retentionSamples has the last two values of cluster.RetentionWindow, as of when this replica applied or loaded them.
 	// The last reservation of a term may be applied only after the next election.
-	retentionStarts [2]retentionSample
+	retentionSamples [2][]retentionSample
 	// gcRoundTime is when this replica last applied the start of a round of garbage collection, or was loaded.
 	gcRoundTime time.Time
-	// leaderUptime is for how long the group has had a leader since this replica was loaded, by the count of
-	// reservations. heartbeatUptimes has its value at each node's last heartbeat.
-	leaderUptime     time.Duration
-	heartbeatUptimes map[protocol.NodeID]time.Duration
 
 	// writer receives the changed records while a command is applied.
 	writer recordWriter
@@ -117,7 +113,6 @@ func newState(regionSizeBytes uint64, peerAddresses *sync.Map) *state {
 		voterCounts:   map[protocol.NodeID]int{},
 		leaderCounts:  map[protocol.NodeID]int{},
 	}
-	created.heartbeatUptimes = map[protocol.NodeID]time.Duration{}
 	created.scheduler = placement.NewScheduler(&created.table, regionSizeBytes)
 	return created
 }
@@ -127,7 +122,7 @@ func (s *state) loadRecord(kind recordKind, value []byte) error {
 	case clusterRecord:
 		err := s.cluster.UnmarshalVT(value)
 		s.catalogWatermark.Store(s.cluster.CatalogWatermark)
-		s.applyRetentionStart(s.cluster.RetentionStart)
+		s.applyRetentionWindow(s.cluster.RetentionWindow)
 		return err
 	case gcRecord:
 		err := s.gc.UnmarshalVT(value)
@@ -195,7 +190,7 @@ func (s *state) Apply(batch *replication.ApplyBatch, entry replication.Command) 
 		}
 	case *protocol.MetaCommand_RaiseTimestampLimit:
 		s.raiseTimestampLimit(kind.RaiseTimestampLimit)
-		s.applyRetentionStart(command.RetentionStart)
+		s.applyRetentionWindow(command.RetentionWindow)
 	case *protocol.MetaCommand_RaiseCatalogWatermark:
 		s.raiseCatalogWatermark(kind.RaiseCatalogWatermark)
 	case *protocol.MetaCommand_AllocateRegionIds:

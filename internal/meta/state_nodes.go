@@ -69,7 +69,6 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 		request.Node.GatewayIndex = s.chooseGatewayIndex(request.Node)
 	}
 	request.Node.IsLive, request.Node.IsReplaced, request.Node.Mode = true, false, known.GetNode().GetMode()
-	s.heartbeatUptimes[id] = s.leaderUptime
 	modeChange := known.GetModeChange()
 	if request.ModeChange.GetTimestamp() > modeChange.GetTimestamp() {
 		modeChange, request.Node.Mode = request.ModeChange, request.ModeChange.Mode
@@ -77,7 +76,7 @@ func (s *state) applyHeartbeat(request *protocol.HeartbeatRequest) protocol.Hear
 	s.saveNode(&protocol.NodeRecord{
 		Node: request.Node, DiskCounter: request.DiskCounter, HeldTimestamp: request.HeldTimestamp, Copyset: known.GetCopyset(),
 		IsCounterUnverified: request.IsJoining && (hasLostState || known.GetIsCounterUnverified()), IsCatchingUp: request.IsCatchingUp,
-		SyncMarks: s.mergeSyncMarks(known.GetSyncMarks(), request.SyncMarks), ModeChange: modeChange,
+		SyncMarks: s.mergeSyncMarks(known.GetSyncMarks(), request.SyncMarks), ModeChange: modeChange, ReservationCount: s.cluster.ReservationCount,
 	})
 	return protocol.HeartbeatVerdict_HEARTBEAT_VERDICT_ACCEPTED
 }
@@ -116,7 +115,6 @@ func (s *state) saveNode(record *protocol.NodeRecord) {
 	s.lostGateways.recordNode(record)
 	if record.IsDown && record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY {
 		delete(s.nodes, id)
-		delete(s.heartbeatUptimes, id)
 		s.writer.delete(nodeRecord, uint64(id))
 		return
 	}
@@ -176,14 +174,15 @@ func (s *state) raiseTimestampLimit(limit uint64) {
 		}
 	}
 	s.cluster.TimestampLimit = max(s.cluster.TimestampLimit, limit)
-	s.leaderUptime += reservationInterval
+	s.cluster.ReservationCount++
 }
 
 // listSilences returns by how long the heartbeats of nodes are overdue. The state is locked.
 func (s *state) listSilences() map[protocol.NodeID]time.Duration {
 	silences, interval := map[protocol.NodeID]time.Duration{}, membership.GetHeartbeatInterval(s.storesByVersion.Len())
-	for id := range s.nodes {
-		if silence := s.leaderUptime - s.heartbeatUptimes[id] - 2*interval; silence > 0 {
+	for id, record := range s.nodes {
+		silence := time.Duration(s.cluster.ReservationCount-record.ReservationCount)*reservationInterval - 2*interval
+		if silence > 0 && record.ReservationCount != 0 {
 			silences[id] = silence
 		}
 	}

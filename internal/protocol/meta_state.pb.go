@@ -121,10 +121,12 @@ type ClusterRecord struct {
 	// The version of the most recent change that watches see.
 	LastVersion  uint64              `protobuf:"varint,5,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	ChangeCounts *RegionChangeCounts `protobuf:"bytes,6,opt,name=change_counts,json=changeCounts,proto3" json:"change_counts,omitempty"`
-	// The start of the retention window at the last reservation of timestamps.
-	RetentionStart uint64 `protobuf:"varint,7,opt,name=retention_start,json=retentionStart,proto3" json:"retention_start,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As of the last reservation of timestamps.
+	RetentionWindow *RetentionWindow `protobuf:"bytes,7,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
+	// Measures for how long the group has had a leader.
+	ReservationCount uint64 `protobuf:"varint,8,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ClusterRecord) Reset() {
@@ -199,9 +201,78 @@ func (x *ClusterRecord) GetChangeCounts() *RegionChangeCounts {
 	return nil
 }
 
-func (x *ClusterRecord) GetRetentionStart() uint64 {
+func (x *ClusterRecord) GetRetentionWindow() *RetentionWindow {
 	if x != nil {
-		return x.RetentionStart
+		return x.RetentionWindow
+	}
+	return nil
+}
+
+func (x *ClusterRecord) GetReservationCount() uint64 {
+	if x != nil {
+		return x.ReservationCount
+	}
+	return 0
+}
+
+// RetentionWindow lets the next leader continue the window, whose start trails a jump of the oracle's time by the retention.
+type RetentionWindow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start uint64                 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Replaces start when next_age_nanoseconds reaches the retention.
+	NextStart          uint64 `protobuf:"varint,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	NextAgeNanoseconds int64  `protobuf:"varint,3,opt,name=next_age_nanoseconds,json=nextAgeNanoseconds,proto3" json:"next_age_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *RetentionWindow) Reset() {
+	*x = RetentionWindow{}
+	mi := &file_meta_state_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionWindow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionWindow) ProtoMessage() {}
+
+func (x *RetentionWindow) ProtoReflect() protoreflect.Message {
+	mi := &file_meta_state_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionWindow.ProtoReflect.Descriptor instead.
+func (*RetentionWindow) Descriptor() ([]byte, []int) {
+	return file_meta_state_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RetentionWindow) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *RetentionWindow) GetNextStart() uint64 {
+	if x != nil {
+		return x.NextStart
+	}
+	return 0
+}
+
+func (x *RetentionWindow) GetNextAgeNanoseconds() int64 {
+	if x != nil {
+		return x.NextAgeNanoseconds
 	}
 	return 0
 }
@@ -217,7 +288,7 @@ type ClockLead struct {
 
 func (x *ClockLead) Reset() {
 	*x = ClockLead{}
-	mi := &file_meta_state_proto_msgTypes[2]
+	mi := &file_meta_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +300,7 @@ func (x *ClockLead) String() string {
 func (*ClockLead) ProtoMessage() {}
 
 func (x *ClockLead) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[2]
+	mi := &file_meta_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +313,7 @@ func (x *ClockLead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockLead.ProtoReflect.Descriptor instead.
 func (*ClockLead) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{2}
+	return file_meta_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClockLead) GetWallTimestamp() uint64 {
@@ -277,7 +348,7 @@ type GCRecord struct {
 
 func (x *GCRecord) Reset() {
 	*x = GCRecord{}
-	mi := &file_meta_state_proto_msgTypes[3]
+	mi := &file_meta_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +360,7 @@ func (x *GCRecord) String() string {
 func (*GCRecord) ProtoMessage() {}
 
 func (x *GCRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[3]
+	mi := &file_meta_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +373,7 @@ func (x *GCRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GCRecord.ProtoReflect.Descriptor instead.
 func (*GCRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{3}
+	return file_meta_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GCRecord) GetSafePoint() uint64 {
@@ -356,6 +427,8 @@ type NodeRecord struct {
 	IsCatchingUp bool `protobuf:"varint,8,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The timestamp limit when the node ceased to be live, or 0.
 	SilenceTimestamp uint64 `protobuf:"varint,9,opt,name=silence_timestamp,json=silenceTimestamp,proto3" json:"silence_timestamp,omitempty"`
+	// That of the ClusterRecord at the last heartbeat, or 0 if it is unknown.
+	ReservationCount uint64 `protobuf:"varint,30,opt,name=reservation_count,json=reservationCount,proto3" json:"reservation_count,omitempty"`
 	// Those of the store's heartbeats.
 	SyncMarks     map[uint64]uint64 `protobuf:"bytes,10,rep,name=sync_marks,json=syncMarks,proto3" json:"sync_marks,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	ModeChange    *ModeChange       `protobuf:"bytes,11,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
@@ -365,7 +438,7 @@ type NodeRecord struct {
 
 func (x *NodeRecord) Reset() {
 	*x = NodeRecord{}
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +450,7 @@ func (x *NodeRecord) String() string {
 func (*NodeRecord) ProtoMessage() {}
 
 func (x *NodeRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[4]
+	mi := &file_meta_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +463,7 @@ func (x *NodeRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRecord.ProtoReflect.Descriptor instead.
 func (*NodeRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{4}
+	return file_meta_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeRecord) GetNode() *Node {
@@ -456,6 +529,13 @@ func (x *NodeRecord) GetSilenceTimestamp() uint64 {
 	return 0
 }
 
+func (x *NodeRecord) GetReservationCount() uint64 {
+	if x != nil {
+		return x.ReservationCount
+	}
+	return 0
+}
+
 func (x *NodeRecord) GetSyncMarks() map[uint64]uint64 {
 	if x != nil {
 		return x.SyncMarks
@@ -483,7 +563,7 @@ type RegionRecord struct {
 
 func (x *RegionRecord) Reset() {
 	*x = RegionRecord{}
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +575,7 @@ func (x *RegionRecord) String() string {
 func (*RegionRecord) ProtoMessage() {}
 
 func (x *RegionRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[5]
+	mi := &file_meta_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +588,7 @@ func (x *RegionRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRecord.ProtoReflect.Descriptor instead.
 func (*RegionRecord) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{5}
+	return file_meta_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RegionRecord) GetStatus() *RegionStatus {
@@ -546,7 +626,7 @@ type UpdateRegionsCommand struct {
 
 func (x *UpdateRegionsCommand) Reset() {
 	*x = UpdateRegionsCommand{}
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +638,7 @@ func (x *UpdateRegionsCommand) String() string {
 func (*UpdateRegionsCommand) ProtoMessage() {}
 
 func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[6]
+	mi := &file_meta_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +651,7 @@ func (x *UpdateRegionsCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRegionsCommand.ProtoReflect.Descriptor instead.
 func (*UpdateRegionsCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{6}
+	return file_meta_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateRegionsCommand) GetRegions() []*RegionStatus {
@@ -608,7 +688,7 @@ type UpdateNodesCommand struct {
 
 func (x *UpdateNodesCommand) Reset() {
 	*x = UpdateNodesCommand{}
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +700,7 @@ func (x *UpdateNodesCommand) String() string {
 func (*UpdateNodesCommand) ProtoMessage() {}
 
 func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[7]
+	mi := &file_meta_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +713,7 @@ func (x *UpdateNodesCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateNodesCommand.ProtoReflect.Descriptor instead.
 func (*UpdateNodesCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{7}
+	return file_meta_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateNodesCommand) GetSilentNodeIds() []uint64 {
@@ -678,15 +758,15 @@ type MetaCommand struct {
 	//	*MetaCommand_MarkCountersUnverified
 	//	*MetaCommand_AddClockLead
 	Kind isMetaCommand_Kind `protobuf_oneof:"kind"`
-	// Accompanies raise_timestamp_limit, unless it is 0.
-	RetentionStart uint64 `protobuf:"varint,23,opt,name=retention_start,json=retentionStart,proto3" json:"retention_start,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Accompanies raise_timestamp_limit.
+	RetentionWindow *RetentionWindow `protobuf:"bytes,23,opt,name=retention_window,json=retentionWindow,proto3" json:"retention_window,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MetaCommand) Reset() {
 	*x = MetaCommand{}
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +778,7 @@ func (x *MetaCommand) String() string {
 func (*MetaCommand) ProtoMessage() {}
 
 func (x *MetaCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_state_proto_msgTypes[8]
+	mi := &file_meta_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +791,7 @@ func (x *MetaCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaCommand.ProtoReflect.Descriptor instead.
 func (*MetaCommand) Descriptor() ([]byte, []int) {
-	return file_meta_state_proto_rawDescGZIP(), []int{8}
+	return file_meta_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MetaCommand) GetKind() isMetaCommand_Kind {
@@ -856,11 +936,11 @@ func (x *MetaCommand) GetAddClockLead() *ClockLead {
 	return nil
 }
 
-func (x *MetaCommand) GetRetentionStart() uint64 {
+func (x *MetaCommand) GetRetentionWindow() *RetentionWindow {
 	if x != nil {
-		return x.RetentionStart
+		return x.RetentionWindow
 	}
-	return 0
+	return nil
 }
 
 type isMetaCommand_Kind interface {
@@ -974,7 +1054,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\fdisk_counter\x18\x04 \x01(\x04R\vdiskCounter\x12'\n" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x123\n" +
 	"\vmode_change\x18\x10 \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\"\xb7\x02\n" +
+	"modeChange\"\xff\x02\n" +
 	"\rClusterRecord\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x12'\n" +
@@ -982,8 +1062,14 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x11catalog_watermark\x18\x03 \x01(\x04R\x10catalogWatermark\x12$\n" +
 	"\x0elast_region_id\x18\x04 \x01(\x04R\flastRegionId\x12!\n" +
 	"\flast_version\x18\x05 \x01(\x04R\vlastVersion\x12?\n" +
-	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\x12'\n" +
-	"\x0fretention_start\x18\a \x01(\x04R\x0eretentionStart\"P\n" +
+	"\rchange_counts\x18\x06 \x01(\v2\x1a.tessel.RegionChangeCountsR\fchangeCounts\x12B\n" +
+	"\x10retention_window\x18\a \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindow\x12+\n" +
+	"\x11reservation_count\x18\b \x01(\x04R\x10reservationCount\"x\n" +
+	"\x0fRetentionWindow\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x02 \x01(\x04R\tnextStart\x120\n" +
+	"\x14next_age_nanoseconds\x18\x03 \x01(\x03R\x12nextAgeNanoseconds\"P\n" +
 	"\tClockLead\x12%\n" +
 	"\x0ewall_timestamp\x18\x01 \x01(\x04R\rwallTimestamp\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xf7\x01\n" +
@@ -994,7 +1080,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\rpending_drops\x18\x03 \x03(\v2\x17.tessel.DropSpanRequestR\fpendingDrops\x121\n" +
 	"\rdropped_spans\x18\x04 \x03(\v2\f.tessel.SpanR\fdroppedSpans\x122\n" +
 	"\vclock_leads\x18\x14 \x03(\v2\x11.tessel.ClockLeadR\n" +
-	"clockLeads\"\x81\x04\n" +
+	"clockLeads\"\xae\x04\n" +
 	"\n" +
 	"NodeRecord\x12 \n" +
 	"\x04node\x18\x01 \x01(\v2\f.tessel.NodeR\x04node\x12\x18\n" +
@@ -1005,7 +1091,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\ais_down\x18\x06 \x01(\bR\x06isDown\x122\n" +
 	"\x15is_counter_unverified\x18\a \x01(\bR\x13isCounterUnverified\x12$\n" +
 	"\x0eis_catching_up\x18\b \x01(\bR\fisCatchingUp\x12+\n" +
-	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\x12@\n" +
+	"\x11silence_timestamp\x18\t \x01(\x04R\x10silenceTimestamp\x12+\n" +
+	"\x11reservation_count\x18\x1e \x01(\x04R\x10reservationCount\x12@\n" +
 	"\n" +
 	"sync_marks\x18\n" +
 	" \x03(\v2!.tessel.NodeRecord.SyncMarksEntryR\tsyncMarks\x123\n" +
@@ -1028,7 +1115,7 @@ const file_meta_state_proto_rawDesc = "" +
 	"\bcopysets\x18\x03 \x03(\v2(.tessel.UpdateNodesCommand.CopysetsEntryR\bcopysets\x1a;\n" +
 	"\rCopysetsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9f\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xba\a\n" +
 	"\vMetaCommand\x12&\n" +
 	"\x0eset_cluster_id\x18\x01 \x01(\x04H\x00R\fsetClusterId\x124\n" +
 	"\x15raise_timestamp_limit\x18\x02 \x01(\x04H\x00R\x13raiseTimestampLimit\x128\n" +
@@ -1045,8 +1132,8 @@ const file_meta_state_proto_rawDesc = "" +
 	"\x0eset_store_mode\x18\f \x01(\v2\x1b.tessel.SetStoreModeRequestH\x00R\fsetStoreMode\x121\n" +
 	"\x14raise_last_region_id\x18\x14 \x01(\x04H\x00R\x11raiseLastRegionId\x12:\n" +
 	"\x18mark_counters_unverified\x18\x15 \x01(\bH\x00R\x16markCountersUnverified\x129\n" +
-	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12'\n" +
-	"\x0fretention_start\x18\x17 \x01(\x04R\x0eretentionStartB\x06\n" +
+	"\x0eadd_clock_lead\x18\x16 \x01(\v2\x11.tessel.ClockLeadH\x00R\faddClockLead\x12B\n" +
+	"\x10retention_window\x18\x17 \x01(\v2\x17.tessel.RetentionWindowR\x0fretentionWindowB\x06\n" +
 	"\x04kindB\x1aZ\x18tessel/internal/protocolb\x06proto3"
 
 var (
@@ -1061,53 +1148,56 @@ func file_meta_state_proto_rawDescGZIP() []byte {
 	return file_meta_state_proto_rawDescData
 }
 
-var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_meta_state_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_meta_state_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: tessel.NodeIdentity
 	(*ClusterRecord)(nil),        // 1: tessel.ClusterRecord
-	(*ClockLead)(nil),            // 2: tessel.ClockLead
-	(*GCRecord)(nil),             // 3: tessel.GCRecord
-	(*NodeRecord)(nil),           // 4: tessel.NodeRecord
-	(*RegionRecord)(nil),         // 5: tessel.RegionRecord
-	(*UpdateRegionsCommand)(nil), // 6: tessel.UpdateRegionsCommand
-	(*UpdateNodesCommand)(nil),   // 7: tessel.UpdateNodesCommand
-	(*MetaCommand)(nil),          // 8: tessel.MetaCommand
-	nil,                          // 9: tessel.NodeRecord.SyncMarksEntry
-	nil,                          // 10: tessel.UpdateNodesCommand.CopysetsEntry
-	(*ModeChange)(nil),           // 11: tessel.ModeChange
-	(*RegionChangeCounts)(nil),   // 12: tessel.RegionChangeCounts
-	(*DropSpanRequest)(nil),      // 13: tessel.DropSpanRequest
-	(*Span)(nil),                 // 14: tessel.Span
-	(*Node)(nil),                 // 15: tessel.Node
-	(*RegionStatus)(nil),         // 16: tessel.RegionStatus
-	(*HeartbeatRequest)(nil),     // 17: tessel.HeartbeatRequest
-	(*RegionDescriptor)(nil),     // 18: tessel.RegionDescriptor
-	(*SetStoreModeRequest)(nil),  // 19: tessel.SetStoreModeRequest
+	(*RetentionWindow)(nil),      // 2: tessel.RetentionWindow
+	(*ClockLead)(nil),            // 3: tessel.ClockLead
+	(*GCRecord)(nil),             // 4: tessel.GCRecord
+	(*NodeRecord)(nil),           // 5: tessel.NodeRecord
+	(*RegionRecord)(nil),         // 6: tessel.RegionRecord
+	(*UpdateRegionsCommand)(nil), // 7: tessel.UpdateRegionsCommand
+	(*UpdateNodesCommand)(nil),   // 8: tessel.UpdateNodesCommand
+	(*MetaCommand)(nil),          // 9: tessel.MetaCommand
+	nil,                          // 10: tessel.NodeRecord.SyncMarksEntry
+	nil,                          // 11: tessel.UpdateNodesCommand.CopysetsEntry
+	(*ModeChange)(nil),           // 12: tessel.ModeChange
+	(*RegionChangeCounts)(nil),   // 13: tessel.RegionChangeCounts
+	(*DropSpanRequest)(nil),      // 14: tessel.DropSpanRequest
+	(*Span)(nil),                 // 15: tessel.Span
+	(*Node)(nil),                 // 16: tessel.Node
+	(*RegionStatus)(nil),         // 17: tessel.RegionStatus
+	(*HeartbeatRequest)(nil),     // 18: tessel.HeartbeatRequest
+	(*RegionDescriptor)(nil),     // 19: tessel.RegionDescriptor
+	(*SetStoreModeRequest)(nil),  // 20: tessel.SetStoreModeRequest
 }
 var file_meta_state_proto_depIdxs = []int32{
-	11, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
-	12, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
-	13, // 2: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
-	14, // 3: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
-	2,  // 4: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
-	15, // 5: tessel.NodeRecord.node:type_name -> tessel.Node
-	9,  // 6: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
-	11, // 7: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
-	16, // 8: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
-	16, // 9: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
-	10, // 10: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
-	17, // 11: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
-	7,  // 12: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
-	18, // 13: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
-	6,  // 14: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
-	13, // 15: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
-	19, // 16: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
-	2,  // 17: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	12, // 0: tessel.NodeIdentity.mode_change:type_name -> tessel.ModeChange
+	13, // 1: tessel.ClusterRecord.change_counts:type_name -> tessel.RegionChangeCounts
+	2,  // 2: tessel.ClusterRecord.retention_window:type_name -> tessel.RetentionWindow
+	14, // 3: tessel.GCRecord.pending_drops:type_name -> tessel.DropSpanRequest
+	15, // 4: tessel.GCRecord.dropped_spans:type_name -> tessel.Span
+	3,  // 5: tessel.GCRecord.clock_leads:type_name -> tessel.ClockLead
+	16, // 6: tessel.NodeRecord.node:type_name -> tessel.Node
+	10, // 7: tessel.NodeRecord.sync_marks:type_name -> tessel.NodeRecord.SyncMarksEntry
+	12, // 8: tessel.NodeRecord.mode_change:type_name -> tessel.ModeChange
+	17, // 9: tessel.RegionRecord.status:type_name -> tessel.RegionStatus
+	17, // 10: tessel.UpdateRegionsCommand.regions:type_name -> tessel.RegionStatus
+	11, // 11: tessel.UpdateNodesCommand.copysets:type_name -> tessel.UpdateNodesCommand.CopysetsEntry
+	18, // 12: tessel.MetaCommand.heartbeat:type_name -> tessel.HeartbeatRequest
+	8,  // 13: tessel.MetaCommand.update_nodes:type_name -> tessel.UpdateNodesCommand
+	19, // 14: tessel.MetaCommand.create_first_region:type_name -> tessel.RegionDescriptor
+	7,  // 15: tessel.MetaCommand.update_regions:type_name -> tessel.UpdateRegionsCommand
+	14, // 16: tessel.MetaCommand.drop_span:type_name -> tessel.DropSpanRequest
+	20, // 17: tessel.MetaCommand.set_store_mode:type_name -> tessel.SetStoreModeRequest
+	3,  // 18: tessel.MetaCommand.add_clock_lead:type_name -> tessel.ClockLead
+	2,  // 19: tessel.MetaCommand.retention_window:type_name -> tessel.RetentionWindow
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_meta_state_proto_init() }
@@ -1117,7 +1207,7 @@ func file_meta_state_proto_init() {
 	}
 	file_common_proto_init()
 	file_meta_proto_init()
-	file_meta_state_proto_msgTypes[8].OneofWrappers = []any{
+	file_meta_state_proto_msgTypes[9].OneofWrappers = []any{
 		(*MetaCommand_SetClusterId)(nil),
 		(*MetaCommand_RaiseTimestampLimit)(nil),
 		(*MetaCommand_RaiseCatalogWatermark)(nil),
@@ -1140,7 +1230,7 @@ func file_meta_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_state_proto_rawDesc), len(file_meta_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,8 @@ func (m *ClusterRecord) CloneVT() *ClusterRecord {
 	r.LastRegionId = m.LastRegionId
 	r.LastVersion = m.LastVersion
 	r.ChangeCounts = m.ChangeCounts.CloneVT()
-	r.RetentionStart = m.RetentionStart
+	r.RetentionWindow = m.RetentionWindow.CloneVT()
+	r.ReservationCount = m.ReservationCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -62,6 +63,25 @@ func (m *ClusterRecord) CloneVT() *ClusterRecord {
 }
 
 func (m *ClusterRecord) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RetentionWindow) CloneVT() *RetentionWindow {
+	if m == nil {
+		return (*RetentionWindow)(nil)
+	}
+	r := new(RetentionWindow)
+	r.Start = m.Start
+	r.NextStart = m.NextStart
+	r.NextAgeNanoseconds = m.NextAgeNanoseconds
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RetentionWindow) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -136,6 +156,7 @@ func (m *NodeRecord) CloneVT() *NodeRecord {
 	r.IsCounterUnverified = m.IsCounterUnverified
 	r.IsCatchingUp = m.IsCatchingUp
 	r.SilenceTimestamp = m.SilenceTimestamp
+	r.ReservationCount = m.ReservationCount
 	r.ModeChange = m.ModeChange.CloneVT()
 	if rhs := m.SyncMarks; rhs != nil {
 		tmpContainer := make(map[uint64]uint64, len(rhs))
@@ -237,7 +258,7 @@ func (m *MetaCommand) CloneVT() *MetaCommand {
 		return (*MetaCommand)(nil)
 	}
 	r := new(MetaCommand)
-	r.RetentionStart = m.RetentionStart
+	r.RetentionWindow = m.RetentionWindow.CloneVT()
 	if m.Kind != nil {
 		r.Kind = m.Kind.(interface{ CloneVT() isMetaCommand_Kind }).CloneVT()
 	}
@@ -487,10 +508,20 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RetentionStart != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStart))
+	if m.ReservationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservationCount))
 		i--
-		dAtA[i] = 0x38
+		dAtA[i] = 0x40
+	}
+	if m.RetentionWindow != nil {
+		size, err := m.RetentionWindow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3a
 	}
 	if m.ChangeCounts != nil {
 		size, err := m.ChangeCounts.MarshalToSizedBufferVT(dAtA[:i])
@@ -524,6 +555,54 @@ func (m *ClusterRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.ClusterId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RetentionWindow) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RetentionWindow) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RetentionWindow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextAgeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextAgeNanoseconds))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.NextStart != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextStart))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Start != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Start))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -683,6 +762,13 @@ func (m *NodeRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReservationCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReservationCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ModeChange != nil {
 		size, err := m.ModeChange.MarshalToSizedBufferVT(dAtA[:i])
@@ -1014,12 +1100,17 @@ func (m *MetaCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
-	if m.RetentionStart != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionStart))
+	if m.RetentionWindow != nil {
+		size, err := m.RetentionWindow.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xb8
+		dAtA[i] = 0xba
 	}
 	return len(dAtA) - i, nil
 }
@@ -1318,8 +1409,31 @@ func (m *ClusterRecord) SizeVT() (n int) {
 		l = m.ChangeCounts.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.RetentionStart != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionStart))
+	if m.RetentionWindow != nil {
+		l = m.RetentionWindow.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReservationCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReservationCount))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RetentionWindow) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Start != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Start))
+	}
+	if m.NextStart != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextStart))
+	}
+	if m.NextAgeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextAgeNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1421,6 +1535,9 @@ func (m *NodeRecord) SizeVT() (n int) {
 		l = m.ModeChange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReservationCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReservationCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1508,8 +1625,9 @@ func (m *MetaCommand) SizeVT() (n int) {
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
-	if m.RetentionStart != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionStart))
+	if m.RetentionWindow != nil {
+		l = m.RetentionWindow.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2014,10 +2132,10 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStart", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionWindow", wireType)
 			}
-			m.RetentionStart = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2027,7 +2145,151 @@ func (m *ClusterRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RetentionStart |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetentionWindow == nil {
+				m.RetentionWindow = &RetentionWindow{}
+			}
+			if err := m.RetentionWindow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationCount", wireType)
+			}
+			m.ReservationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RetentionWindow) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RetentionWindow: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RetentionWindow: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Start", wireType)
+			}
+			m.Start = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Start |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStart", wireType)
+			}
+			m.NextStart = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextStart |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextAgeNanoseconds", wireType)
+			}
+			m.NextAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextAgeNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2671,6 +2933,25 @@ func (m *NodeRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReservationCount", wireType)
+			}
+			m.ReservationCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReservationCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3721,10 +4002,10 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetentionStart", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionWindow", wireType)
 			}
-			m.RetentionStart = 0
+			var msglen int
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3734,11 +4015,28 @@ func (m *MetaCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RetentionStart |= uint64(b&0x7F) << shift
+				msglen |= int(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RetentionWindow == nil {
+				m.RetentionWindow = &RetentionWindow{}
+			}
+			if err := m.RetentionWindow.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

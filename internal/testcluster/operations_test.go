@@ -148,6 +148,18 @@ func TestLostStoreIsReplacedDespiteShortMetaTerms(t *testing.T) {
 	})
 }
 
+func TestLostStoreIsNoticedDespiteMetaRestarts(t *testing.T) {
+	runCluster(t, testcluster.Options{MetaCount: 1}, func(t *testing.T, cluster *testcluster.Cluster) {
+		cluster.Crash("store-1")
+		for range 8 {
+			cluster.Restart("meta-1")
+			time.Sleep(1500 * time.Millisecond)
+		}
+		require.Equal(t, "down", getState(t, cluster, "store-1"))
+		require.Equal(t, "active", getState(t, cluster, "store-2"))
+	})
+}
+
 func TestClockJumpDoesNotShortenStoreDownTime(t *testing.T) {
 	var offset atomic.Int64
 	options := testcluster.Options{StoreCount: 4, StoreDownTime: 10 * time.Minute, GetClockOffset: func() time.Duration { return time.Duration(offset.Load()) }}
@@ -164,11 +176,21 @@ func TestClockJumpDoesNotShortenStoreDownTime(t *testing.T) {
 }
 
 func TestGarbageCollectionKeepsUpDespiteMetaFailovers(t *testing.T) {
-	for _, termDuration := range []time.Duration{7 * time.Second, 18 * time.Second} {
+	for termDuration, downtime := range map[time.Duration]time.Duration{7 * time.Second: 0, 18 * time.Second: 0, 16 * time.Second: time.Minute} {
 		t.Run(termDuration.String(), func(t *testing.T) {
 			const retention = 40 * time.Second
 			runCluster(t, testcluster.Options{Retention: retention}, func(t *testing.T, cluster *testcluster.Cluster) {
 				time.Sleep(retention / 2)
+				if downtime > 0 {
+					for _, name := range cluster.ListNames("meta") {
+						cluster.Stop(name)
+					}
+					time.Sleep(downtime)
+					for _, name := range cluster.ListNames("meta") {
+						cluster.Restart(name)
+					}
+					time.Sleep(5 * time.Second)
+				}
 				for range 8 {
 					cluster.Isolate(cluster.GetMetaLeaderName())
 					time.Sleep(2 * time.Second)

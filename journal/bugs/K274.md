@@ -5,6 +5,7 @@ Status: fixed
 - **Found by:** independent testing of the core
 - **Symptom:** With terms under 3 s, a killed store stayed live and was never repaired.
 - **Cause:** [K150](K150.md) records a silence only after one leader has seen all 3 s of it.
-- **Fix:** Every meta node counts the reservations that it has applied since each node's last heartbeat. A new leader starts with the time by which that heartbeat is overdue.
-- **Cost:** None in the formats. A meta node's own restart resets its count.
-- **Test:** `TestLostStoreIsReplacedDespiteShortMetaTerms` in `internal/testcluster`
+- **Fix:** Meta counts its reservations of timestamps, and each node's record has the count at its last heartbeat. A new leader starts with the time by which that heartbeat is overdue.
+- **Failed attempts:** Counts in memory alone missed leaders that restart.
+- **Cost:** Two fields in meta's records, which 0.2.0 ignores.
+- **Test:** `TestLostStoreIsReplacedDespiteShortMetaTerms` and `TestLostStoreIsNoticedDespiteMetaRestarts` in `internal/testcluster`
