@@ -77,8 +77,8 @@ func (c *writeCheck) checkSpans(ctx context.Context, spans []keys.Span) error {
 	for i := 0; i < len(spans) && len(c.view.usedStorageIDs) == 0; i++ {
 		mutations = append(mutations, c.view.buffer.listMutations(spans[i])...)
 	}
-	// An increment applies to the row of any snapshot.
-	if err := c.view.findConflict(ctx, *c.writer, mutations, func(mutation mvcc.Mutation) bool { return mutation.Kind != mvcc.KindIncrement }); err != nil {
+	// After a read, an increment conflicts like any other write.
+	if err := c.view.findConflict(ctx, *c.writer, mutations, func(mvcc.Mutation) bool { return true }); err != nil {
 		return err
 	}
 	for _, storageID := range storageIDs {

@@ -158,8 +158,15 @@ func (w *Writer) resolveConflict(ctx context.Context, key keys.Key, value []byte
 		return err
 	}
 	input := slices.Concat(existing, proposed)
-	if passes, err := w.passesFilter(clause.Filter, input); !passes {
+	if passes, err := w.passesFilter(clause.Filter, input); err != nil {
 		return err
+	} else if !passes {
+		// As in PostgreSQL, the row is locked nevertheless.
+		if err := w.Buffer.beginWrite(key).Put(key, value); err != nil {
+			return err
+		}
+		w.Buffer.Transaction.RequireUnchanged(key)
+		return w.Buffer.chargeMemory(w.deferredBytes)
 	}
 	updated, err := w.assignColumns(input, clause.AssignedColumns, clause.Values)
 	if err != nil {
