@@ -173,7 +173,7 @@ func isDocumentedDifference(t *testing.T, r reference, e *Expr, row []types.Datu
 	case "width_bucket":
 		// PostgreSQL 15 converts an overflowed float to an arbitrary integer.
 		return e.Arguments[0].Type == types.Float8 && len(row) == 4 && expected.Code == "" && actual.Code == sqlerror.NumericValueOutOfRange &&
-			math.IsInf(float64(row[3].Int())*(row[0].Float()-row[1].Float()), 0)
+			(math.IsInf(float64(row[3].Int())*(row[0].Float()-row[1].Float()), 0) || expected.Text == "-2147483648")
 	}
 	return false
 }
