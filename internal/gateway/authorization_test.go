@@ -242,3 +242,18 @@ func TestGrantDoesNotExposeWhatWasRemovedBeforeIt(t *testing.T) {
 		readCommitted.requireError(readBalance, sqlerror.UndefinedColumn)
 	})
 }
+
+func TestWriterWithoutSelectGetsConstantsAndConstraintNames(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run("CREATE USER clerk; GRANT INSERT, UPDATE, DELETE ON accounts TO clerk")
+		clerk := f.connectAs("clerk")
+		_, err := clerk.Exec(t.Context(), "INSERT INTO accounts VALUES (1, 9)")
+		var violation *pgconn.PgError
+		require.ErrorAs(t, err, &violation)
+		require.Equal(t, "public.accounts", violation.SchemaName+"."+violation.TableName)
+		for _, write := range []string{"INSERT INTO accounts VALUES (9, 9)", "UPDATE accounts SET balance = 0", "DELETE FROM accounts"} {
+			clerk.requireDenied(write+" RETURNING 1, balance + 1", write+" RETURNING to_json(accounts)")
+			clerk.run(write + " RETURNING 1")
+		}
+	})
+}

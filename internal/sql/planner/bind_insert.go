@@ -73,7 +73,7 @@ func (b *binder) bindInsert(statement *pg.InsertStmt) boundStatement {
 		result.Write.OnConflict = b.bindOnConflict(target, statement.OnConflictClause)
 	}
 	b.bindReturning(&scope{namespace: target.namespace}, target.node.Defined, statement.ReturningList, &result)
-	if len(statement.ReturningList) > 0 || statement.OnConflictClause.GetInfer() != nil {
+	if result.Write.returnsColumn() || statement.OnConflictClause.GetInfer() != nil {
 		b.recordAccess(target.relation, privilege.Select)
 	}
 	return result

@@ -43,7 +43,7 @@ func (b *binder) bindModification(statement modification) boundStatement {
 	}
 
 	usedColumns := logical.CollectColumns(append(values, where)...)
-	if !usedColumns.IsEmpty() || len(statement.from) > 0 || len(statement.returning) > 0 {
+	if !usedColumns.IsEmpty() || len(statement.from) > 0 || write.returnsColumn() {
 		// Any column counts, because that of a subquery may depend on the target's.
 		b.recordAccess(target.relation, privilege.Select)
 	}
@@ -101,3 +101,6 @@ func (b *binder) matchIncrement(ordinal int, columnType types.Type, value *expr.
 	}
 	return Increment{ordinal, must(b.resolver.Coerce(delta, deltaType, expr.Implicit)), value.Function.Name == "-"}, true
 }
+
+// returnsColumn reports whether the RETURNING list of w uses a column of the row.
+func (w *Write) returnsColumn() bool { return !logical.CollectColumns(w.Returning...).IsEmpty() }
