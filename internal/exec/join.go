@@ -19,6 +19,9 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 	if table := x.broadcastTables[node]; table != nil {
 		return x.probeAll(table, out, runLeft)
 	}
+	if node.Join.IsBuildLazy {
+		return x.runJoinWithLazyBuild(node, out.newSink())
+	}
 	table := reuseOperator(x, node, func() *joinTable { return x.newJoinTable(node) })
 	defer table.release()
 	if x.partitionLevel > maxPartitionLevel && node.Inputs[0].Kind == plan.KindExchange && (node.Join.Kind == plan.InnerJoin || node.Join.Kind == plan.RightJoin) {
@@ -36,6 +39,21 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 		return err
 	}
 	return x.probeAll(table, out, runLeft)
+}
+
+func (x *execution) runJoinWithLazyBuild(node *plan.Node, next sink) error {
+	table := x.newJoinTable(node)
+	defer table.release()
+	var probe sink
+	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
+		if probe == nil {
+			if err := table.load(func(out consumer) error { return x.run(node.Inputs[1], out) }); err != nil {
+				return err
+			}
+			probe = x.prepend(newSerialConsumer(next), node, x.newProbeStage(table)).newSink()
+		}
+		return probe(batch)
+	}))
 }
 
 // needsRightRows reports whether a join has no output if its right input has none.

@@ -57,9 +57,14 @@ func (b *binder) bindWith(outer *scope, statement statementWithClause) *scope {
 		table := &commonTable{definition: definition, outer: outer, isRecursive: clause.Recursive}
 		query := b.bindCommonTable(table)
 		table.unusedCopy = &query
-		isShared := referenceCounts[definition.Ctename] > 1
-		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && definition.Ctematerialized != pg.CTEMaterialize_CTEMaterializeNever
-		if query.node.IsVolatile || query.node.HasSideEffect() || (isShared && (mayVary(query.node) || b.usesVaryingInitPlan(outer, query.node))) || isWorthStoring {
+		referenceCount := referenceCounts[definition.Ctename]
+		if referenceCount > 1 && !clause.Recursive {
+			referenceCount -= countReferences(definition)[definition.Ctename] // Those name the relation that the item shadows.
+		}
+		isShared, prefersCopies := referenceCount > 1, definition.Ctematerialized == pg.CTEMaterialize_CTEMaterializeNever
+		isWorthStoring := isShared && containsOperator(query.node, isAggregate) && !prefersCopies
+		mayCopiesDiffer := isShared && (mayVary(query.node) || b.usesVaryingInitPlan(outer, query.node, prefersCopies))
+		if query.node.IsVolatile || query.node.HasSideEffect() || mayCopiesDiffer || isWorthStoring {
 			table.materialized = b.materialize(query.node, listValues(query.columns))
 		}
 		outer = &scope{parent: outer, commonTable: table}

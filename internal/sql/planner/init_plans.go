@@ -13,7 +13,7 @@ import (
 // If no stateful call can tell the difference, it runs before the query instead.
 func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root *logical.Node, values ...*expr.Expr) *expr.Expr {
 	column := b.columns.NewColumn(resultType)
-	isLazy := b.changesSettings || root.HasStatefulCall() || root.Outer.Intersects(b.lazyInitPlanColumns)
+	isLazy := b.changesSettings && mayReadSettings(root) || root.HasStatefulCall() || root.Outer.Intersects(b.lazyInitPlanColumns)
 	hasSideEffect := root.HasSideEffect() || root.Outer.Intersects(b.sideEffectInitPlanColumns)
 	b.initPlans = append(b.initPlans, logical.InitPlan{Column: column, Kind: kind, Root: root, Values: values, IsLazy: isLazy})
 	b.initPlanColumns = b.initPlanColumns.Union(logical.CollectColumns(column))
@@ -29,9 +29,29 @@ func (b *binder) addInitPlan(kind plan.InitPlanKind, resultType types.Type, root
 	return column
 }
 
+// mayReadSettings reports whether the subtree node reads a virtual table, calls a function of the session or may need the time zone.
+func mayReadSettings(node *logical.Node) bool {
+	hasTimeZone := func(e *expr.Expr) bool { return e.Type.Kind == types.KindTimestampTZ }
+	mayRead := func(e *expr.Expr) bool {
+		return !e.IsSerializable() || e.Contains(func(call *expr.Expr) bool {
+			return (call.Kind == expr.KindCall || call.Kind == expr.KindCast) && (hasTimeZone(call) || slices.ContainsFunc(call.Arguments, hasTimeZone))
+		})
+	}
+	scan, _ := node.Operator.(logical.Scan)
+	return scan.VirtualSchema != "" || slices.ContainsFunc(node.ListExpressions(), mayRead) || slices.ContainsFunc(node.Inputs, mayReadSettings)
+}
+
+// mayInitPlanVary is mayVary for the result of initPlan, which may also show the order of its rows.
+func mayInitPlanVary(initPlan logical.InitPlan) bool {
+	return initPlan.Kind == plan.InitPlanArray || mayVary(initPlan.Root) || containsOperator(initPlan.Root, func(operator logical.Operator) bool {
+		aggregate, _ := operator.(logical.Aggregate)
+		return slices.ContainsFunc(aggregate.Calls, func(call plan.AggregateCall) bool { return call.MayDependOnRowOrder() })
+	})
+}
+
 // usesVaryingInitPlan reports whether node needs an InitPlan whose result may differ from that of its
 // counterpart in another copy of node. The copies share only the stored WITH items of outer.
-func (b *binder) usesVaryingInitPlan(outer *scope, node *logical.Node) bool {
+func (b *binder) usesVaryingInitPlan(outer *scope, node *logical.Node, ignoresRowOrder bool) bool {
 	var shared logical.ColumnSet
 	for ; outer != nil; outer = outer.parent {
 		if table := outer.commonTable; table != nil && table.materialized != nil {
@@ -43,7 +63,7 @@ func (b *binder) usesVaryingInitPlan(outer *scope, node *logical.Node) bool {
 		if id := initPlan.Column.Index; !used.Contains(id) || shared.Contains(id) {
 			continue
 		}
-		if initPlan.Kind == plan.InitPlanArray || mayVary(initPlan.Root) {
+		if initPlan.Root.IsVolatile || !ignoresRowOrder && mayInitPlanVary(initPlan) {
 			return true
 		}
 		used = used.Union(initPlan.Root.Outer)

@@ -23,11 +23,9 @@ func containsOperator(node *logical.Node, matches func(logical.Operator) bool) b
 // rows. Stores answer in any order, so that includes every operator that breaks ties.
 func mayVary(node *logical.Node) bool {
 	return node.IsVolatile || containsOperator(node, func(operator logical.Operator) bool {
-		switch operator := operator.(type) {
+		switch operator.(type) {
 		case logical.Limit, logical.Distinct, logical.Window:
 			return true
-		case logical.Aggregate:
-			return slices.ContainsFunc(operator.Calls, func(call plan.AggregateCall) bool { return call.MayDependOnRowOrder() })
 		default:
 			return false
 		}

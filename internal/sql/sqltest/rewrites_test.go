@@ -97,6 +97,20 @@ func TestStoresReadTheResultOfACurrvalSubquery(t *testing.T) {
 	require.Equal(t, [][]string{{"3", "2"}}, mustExecute(t, subject, insert).rows)
 }
 
+func TestSubqueryThatReadsALazyInitPlanBecomesAJoin(t *testing.T) {
+	t.Parallel()
+	subject := startCluster(t).withSegments
+	mustExecute(t, subject, "CREATE TABLE items (id serial PRIMARY KEY, batch bigint, code text)")
+	const nextID, matches = "nextval('items_id_seq')", "EXISTS (SELECT FROM items WHERE code = i.code AND batch <> "
+	for _, query := range []string{
+		"WITH b AS (SELECT " + nextID + " n) SELECT FROM items i WHERE NOT " + matches + "(SELECT n FROM b))",
+		"SELECT FROM set_config('application_name', 'x', true), items i WHERE " + matches + "(SELECT min(id) FROM items))",
+		"SELECT " + nextID + ", " + matches + "(SELECT currval('items_id_seq'))) FROM items i",
+	} {
+		require.Regexp(t, `Hash \w+ Join`, mustExecute(t, subject, "EXPLAIN "+query).format(true))
+	}
+}
+
 func TestCursorWithGuardedSubqueryStreams(t *testing.T) {
 	t.Parallel()
 	subject := startCluster(t).withSegments

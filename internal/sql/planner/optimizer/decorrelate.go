@@ -30,7 +30,7 @@ func (d decorrelator) decorrelate(node *logical.Node) *logical.Node {
 	if !node.IsCorrelatedJoin() {
 		return guardPlainJoin(node, join)
 	}
-	if right.IsVolatile || right.HasStatefulCall() {
+	if right.IsVolatile {
 		return node
 	}
 

@@ -31,6 +31,9 @@ func Optimize(query logical.Query) *plan.Node {
 	for _, initPlan := range query.InitPlans {
 		if l.addParameter(initPlan.Column.Index); initPlan.IsLazy {
 			l.lazyColumns = l.lazyColumns.Union(logical.CollectColumns(initPlan.Column))
+			if !initPlan.Root.HasSideEffect() {
+				l.readOnlyColumns = l.readOnlyColumns.Union(logical.CollectColumns(initPlan.Column))
+			}
 		}
 	}
 	result, used := l.lowerQuery(query.Root, query.Outputs, query.HasBarrier)
@@ -57,11 +60,13 @@ func Optimize(query logical.Query) *plan.Node {
 
 // lowerQuery returns the plan of outputs over root, and its outer columns.
 func (l *lowering) lowerQuery(root *logical.Node, outputs []*expr.Expr, hasBarrier bool) (*plan.Node, logical.ColumnSet) {
-	root, earlyColumns := hoistLazyReferences(root, l.lazyColumns, hasBarrier)
+	root, earlyColumns := l.hoistLazyReferences(root, hasBarrier)
 	root = l.rewrite(guardSubqueries(root, outputs))
 	result := l.lowerColumns(root, outputs)
-	for _, column := range slices.Backward(l.columns.ListColumns(earlyColumns.Intersect(root.Outer))) {
-		result = l.readLazyInitPlan(column, result)
+	for _, column := range slices.Backward(earlyColumns) {
+		if root.Outer.Contains(column.Index) {
+			result = l.readLazyInitPlan(column, result)
+		}
 	}
 	return result, root.Outer
 }

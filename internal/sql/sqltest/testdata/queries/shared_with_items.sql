@@ -5,3 +5,7 @@ WITH w AS (SELECT ARRAY(SELECT id FROM b)::text) SELECT count(*) FROM (TABLE w U
 WITH w AS (SELECT (SELECT string_agg(t, ',') FROM b)) SELECT count(*) FROM (TABLE w UNION TABLE w UNION TABLE w) u;
 WITH w AS (WITH v AS (SELECT gen_random_uuid()) TABLE v) SELECT count(*) FROM (TABLE w UNION TABLE w) u;
 WITH w AS (WITH v AS (SELECT gen_random_uuid() x) SELECT (SELECT x FROM v)) SELECT count(*) FROM (TABLE w UNION TABLE w) u;
+-- These items are not stored, so the filters of their references precede the division.
+WITH a AS (SELECT id, (SELECT k FROM b ORDER BY k DESC LIMIT 1) / id AS share FROM a) SELECT * FROM a WHERE id = 1;
+WITH w AS NOT MATERIALIZED (SELECT id, (SELECT k FROM b ORDER BY k DESC LIMIT 1) / id AS share FROM a) SELECT * FROM w WHERE id = 1 UNION ALL SELECT * FROM w WHERE id = 2;
+WITH w AS NOT MATERIALIZED (SELECT id, string_agg((6 / id)::text, ',') FROM a GROUP BY id) SELECT * FROM w WHERE id = 1 UNION ALL SELECT * FROM w WHERE id = 2;

@@ -38,3 +38,8 @@ SELECT nextval('s'), CASE WHEN i > 2 THEN (SELECT currval('s')) END FROM generat
 -- A sort precedes volatile outputs, but not subqueries.
 SELECT nextval('s'), (SELECT currval('s')) FROM items ORDER BY n LIMIT 2;
 SELECT (SELECT set_config('TimeZone', 'Asia/Tokyo', false)), (SELECT to_timestamp(n)::text FROM items WHERE id = 1);
+-- A subquery that follows a side effect is read whole.
+SELECT nextval('s'), n IN (SELECT n FROM items WHERE n < currval('s')), n NOT IN (SELECT id FROM items WHERE n < currval('s')) FROM items WHERE id = 3;
+SELECT * FROM (SELECT nextval('s'), 3 AS n) q WHERE n NOT IN (SELECT n FROM items WHERE n < currval('s'));
+SELECT nextval('s'), (SELECT i FROM generate_series(1, 99) i WHERE i % 4 = n - 1 AND i = (SELECT currval('s'))) FROM generate_series(1, 4) n;
+SELECT CASE WHEN n = 1 THEN 0 ELSE (SELECT (SELECT currval('s')) / (n - 1)) END FROM items;
