@@ -40,7 +40,12 @@ func pushFilters(node *logical.Node, conditions []*expr.Expr) *logical.Node {
 	var pushed, kept []*expr.Expr
 	switch operator := node.Operator.(type) {
 	case logical.Filter:
-		return pushFilters(node.Inputs[0], append(operator.Condition.Conjuncts(), conditions...))
+		existing := operator.Condition.Conjuncts()
+		// Each pass derives the same TRY from a condition above a set operation.
+		conditions = slices.DeleteFunc(conditions, func(condition *expr.Expr) bool {
+			return condition.Kind == expr.KindTry && slices.ContainsFunc(existing, condition.Equal)
+		})
+		return pushFilters(node.Inputs[0], append(existing, conditions...))
 	case logical.Join:
 		return pushIntoJoin(node, operator, conditions)
 	case logical.SetOperation:
@@ -135,12 +140,19 @@ func substitute(condition *expr.Expr, columns, values []*expr.Expr) *expr.Expr {
 }
 
 func pushIntoSetOperation(node *logical.Node, operator logical.SetOperation, conditions []*expr.Expr) *logical.Node {
-	pushed, kept := partition(conditions, func(condition *expr.Expr) bool {
-		if operator.Kind != logical.Union && mayDistinguishEqualValues(condition) {
-			return false
+	var pushed, kept []*expr.Expr
+	for _, condition := range conditions {
+		switch removesRows := operator.Kind != logical.Union; {
+		case removesRows && mayDistinguishEqualValues(condition),
+			slices.ContainsFunc(operator.InputColumns, func(values []*expr.Expr) bool { return substitute(condition, node.Defined, values) == nil }):
+			kept = append(kept, condition)
+		case removesRows && condition.Kind != expr.KindTry && logical.NeedsGuard(condition, node.Outputs):
+			// It must not fail for a row that the operation removes.
+			pushed, kept = append(pushed, expr.NewTry(condition)), append(kept, condition)
+		default:
+			pushed = append(pushed, condition)
 		}
-		return !slices.ContainsFunc(operator.InputColumns, func(values []*expr.Expr) bool { return substitute(condition, node.Defined, values) == nil })
-	})
+	}
 	inputs := make([]*logical.Node, len(node.Inputs))
 	for i, input := range node.Inputs {
 		substituted := logical.Rewriter(func(condition *expr.Expr) *expr.Expr {

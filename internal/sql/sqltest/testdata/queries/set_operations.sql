@@ -26,3 +26,9 @@ WITH x AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r + id - id * 1 >
 WITH x AS (SELECT id FROM a ORDER BY id DESC LIMIT 3) SELECT id, (SELECT count(*) FROM x y WHERE y.id < x.id) FROM x;
 SELECT count(DISTINCT total) FROM (SELECT sum(id) AS total FROM (SELECT id, 1 AS one FROM b LIMIT 7) x GROUP BY ROLLUP (one)) y;
 SELECT (WITH x AS (SELECT random() + id AS r) SELECT count(*) + (SELECT count(*) FROM x) FROM x JOIN x y USING (r)) FROM a;
+-- A condition does not fail for the rows that the operation removes.
+SELECT * FROM (SELECT id FROM a EXCEPT SELECT 0) q WHERE 12 / id > 2;
+SELECT * FROM (SELECT id FROM a WHERE id > 0 EXCEPT ALL SELECT id FROM b) q WHERE 100 / id > 2;
+SELECT * FROM (SELECT id FROM a EXCEPT SELECT id FROM b WHERE id < 2 UNION ALL SELECT 3) q WHERE id < 9 AND 12 / id > 2;
+-- fails
+SELECT * FROM (SELECT id FROM a EXCEPT SELECT 1) q WHERE 12 / id > 2;
