@@ -107,11 +107,13 @@ func encodeJSONElements(call *Call, arguments []datum, index int) []string {
 }
 
 func aggregateJSONArray(call *Call, arguments []datum) (datum, error) {
-	separator := ", "
-	if call.Expr.Function.Name == RowsJSON {
-		separator = ", \n "
+	elements := encodeJSONElements(call, arguments, 0)
+	for i, element := range elements {
+		if i > 0 && element != "null" && call.Expr.Function.Name == RowsJSON {
+			elements[i] = "\n " + element
+		}
 	}
-	return types.ParseText(call.Expr.Type, "["+strings.Join(encodeJSONElements(call, arguments, 0), separator)+"]", nil)
+	return types.ParseText(call.Expr.Type, "["+strings.Join(elements, ", ")+"]", nil)
 }
 
 func aggregateJSONObject(call *Call, arguments []datum) (datum, error) {

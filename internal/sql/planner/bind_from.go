@@ -85,6 +85,7 @@ func (b *binder) newSource(query relation, entry rangeEntry, alias *pg.Alias) so
 		}
 	}
 	query.node, entry.columns = logical.NewProject(query.node, copies, originals), replaceValues(query.columns, values)
+	entry.subquery = query.node
 	return source{query.node, newNamespace(entry, alias)}
 }
 

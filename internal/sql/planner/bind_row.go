@@ -61,7 +61,6 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 		return b.bindCountedRow(entry)
 	}
 	rejectIf(node != s.jsonRow, "a whole-row reference")
-	rejectIf(entry.isNullable, "a whole-row reference to the nullable side of an outer join")
 	var arguments []*expr.Expr
 	for i, column := range entry.columns {
 		if entry.fieldNames != nil {
@@ -71,7 +70,29 @@ func (b *binder) bindColumnReference(s *scope, node *pg.Node) *expr.Expr {
 			arguments = append(arguments, expr.NewConstant(types.NewString(column.name), types.Text), column.value)
 		}
 	}
-	return must(b.resolver.CallInternal(expr.RowJSON, arguments...))
+	return b.nullifyUnmatchedRow(entry, must(b.resolver.CallInternal(expr.RowJSON, arguments...)))
+}
+
+// nullifyUnmatchedRow returns value, or NULL where an outer join has no row of entry.
+func (b *binder) nullifyUnmatchedRow(entry *rangeEntry, value *expr.Expr) *expr.Expr {
+	if !entry.isNullable {
+		return value
+	}
+	return expr.NewGuarded(expr.NewNot(expr.NewIsNull(b.findNeverNullColumn(entry))), value)
+}
+
+func (b *binder) findNeverNullColumn(entry *rangeEntry) *expr.Expr {
+	if entry.table != nil {
+		return entry.columns[entry.table.PrimaryKey[0]].value
+	}
+	if entry.subquery != nil {
+		for _, column := range b.columns.ListColumns(entry.subquery.Outputs) {
+			if entry.subquery.IsNeverNull(column) {
+				return column
+			}
+		}
+	}
+	panic(newUnsupported("a whole-row reference without a NOT NULL column of a table on the nullable side of an outer join"))
 }
 
 // bindRowValue binds node, a row constructor outside a comparison.
@@ -87,15 +108,11 @@ func (b *binder) encodeRowKey(fields []*expr.Expr) *expr.Expr {
 
 // bindCountedRow returns a value that is equal for equal rows of entry, and NULL where an outer join has no row.
 func (b *binder) bindCountedRow(entry *rangeEntry) *expr.Expr {
-	if entry.table == nil {
-		rejectIf(entry.isNullable, "a whole-row reference to a subquery on the nullable side of an outer join")
-		return b.encodeRowKey(listValues(entry.columns))
-	}
-	firstKey := entry.columns[entry.table.PrimaryKey[0]]
-	if len(entry.table.PrimaryKey) == 1 && !firstKey.isHidden {
-		return firstKey.value
+	if entry.table != nil && len(entry.table.PrimaryKey) == 1 {
+		if key := entry.columns[entry.table.PrimaryKey[0]]; !key.isHidden {
+			return key.value
+		}
 	}
 	isOmitted := func(column namedValue) bool { return column.isHidden }
-	rowKey := b.encodeRowKey(listValues(slices.DeleteFunc(slices.Clone(entry.columns), isOmitted)))
-	return &expr.Expr{Kind: expr.KindCase, Type: rowKey.Type, Arguments: []*expr.Expr{expr.NewIsNull(firstKey.value), newNull(rowKey.Type), rowKey}}
+	return b.nullifyUnmatchedRow(entry, b.encodeRowKey(listValues(slices.DeleteFunc(slices.Clone(entry.columns), isOmitted))))
 }

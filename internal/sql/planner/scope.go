@@ -29,6 +29,8 @@ type rangeEntry struct {
 	columns          []namedValue
 	// table is set for a stored table. columns then has one element for each ordinal.
 	table *schema.Table
+	// subquery is set for a subquery, a view, a WITH item or a function.
+	subquery *logical.Node
 	// newIndexIDs is Relation.NewIndexIDs.
 	newIndexIDs []keys.TableID
 	// fieldNames is set for a catalog relation, whose whole row ignores the aliases of columns.

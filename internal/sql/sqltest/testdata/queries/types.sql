@@ -41,5 +41,4 @@ SELECT jsonb_object_agg(t, id) FROM a;
 SELECT jsonb_build_object('bb', n, 'a"', ts, id, body, 'bb', t, 'c', NULL), jsonb_build_object('b', 1e20::float8, 'a', ARRAY[id, 2]) FROM a JOIN documents USING (id);
 SELECT to_json(a), row_to_json(a.*), to_jsonb(a), (SELECT jsonb_agg(x ORDER BY id) FROM (SELECT id, body FROM documents WHERE id < a.k) x) FROM a;
 SELECT k, count(DISTINCT (s, f)), count((t, n)), count(DISTINCT (n * 1.0, t, 'x')) FROM b GROUP BY k;
--- unsupported
 SELECT to_json(b) FROM a LEFT JOIN b USING (id);
