@@ -71,7 +71,7 @@ func (l *leader) updateRegions(ctx context.Context, update *protocol.UpdateRegio
 	if len(update.Regions) == 0 {
 		return nil
 	}
-	if slices.ContainsFunc(update.Regions, func(status *protocol.RegionStatus) bool { return isResumedCatalog(status.GetRoute().GetRegion()) }) {
+	if slices.ContainsFunc(update.Regions, func(status *protocol.RegionStatus) bool { return status.GetRoute().GetRegion().IsResumedCatalog() }) {
 		timestamp, err := l.oracle.allocate(1, time.Now())
 		if err != nil {
 			return err

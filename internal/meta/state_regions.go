@@ -57,7 +57,7 @@ func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.Up
 		return
 	}
 	for _, other := range removed {
-		if isResumedCatalog(descriptor) && descriptor.Fork.Epoch != other.Route.Region.Fork.GetEpoch() {
+		if descriptor.IsResumedCatalog() && descriptor.Fork.Epoch != other.Route.Region.Fork.GetEpoch() {
 			// No cached catalog has this version, so each gateway reads the current one.
 			s.raiseCatalogWatermark(command.GetTimestamp())
 			s.forgetDrops()
@@ -77,11 +77,6 @@ func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.Up
 	}
 	s.indexRegion(region, record)
 	s.writer.put(regionRecord, uint64(region.ID), record)
-}
-
-// isResumedCatalog reports whether region holds some of the catalog, and has entered a new timeline.
-func isResumedCatalog(region *protocol.RegionDescriptor) bool {
-	return region.GetFork() != nil && bytes.Compare(region.StartKey, keys.TablePrefix(keys.FirstUserTableID)) < 0
 }
 
 // countChanges counts the changes that lead from known, which may be nil, and removed to region.

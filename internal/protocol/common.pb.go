@@ -524,7 +524,9 @@ type TimelineFork struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The nodes of its voters.
-	NodeIds       []uint64 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	NodeIds []uint64 `protobuf:"varint,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The fork of that descriptor.
+	Previous      *TimelineFork `protobuf:"bytes,3,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -573,6 +575,13 @@ func (x *TimelineFork) GetNodeIds() []uint64 {
 	return nil
 }
 
+func (x *TimelineFork) GetPrevious() *TimelineFork {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -603,10 +612,11 @@ const file_common_proto_rawDesc = "" +
 	"waitReason\"g\n" +
 	"\vRegionError\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.tessel.RegionErrorCodeR\x04code\x12+\n" +
-	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"?\n" +
+	"\x06routes\x18\x02 \x03(\v2\x13.tessel.RegionRouteR\x06routes\"q\n" +
 	"\fTimelineFork\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds*\x81\x01\n" +
+	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x120\n" +
+	"\bprevious\x18\x03 \x01(\v2\x14.tessel.TimelineForkR\bprevious*\x81\x01\n" +
 	"\vReplicaRole\x12\x16\n" +
 	"\x12REPLICA_ROLE_VOTER\x10\x00\x12\x18\n" +
 	"\x14REPLICA_ROLE_LEARNER\x10\x01\x12\x1f\n" +
@@ -654,11 +664,12 @@ var file_common_proto_depIdxs = []int32{
 	5, // 3: tessel.RegionRoute.region:type_name -> tessel.RegionDescriptor
 	1, // 4: tessel.RegionError.code:type_name -> tessel.RegionErrorCode
 	6, // 5: tessel.RegionError.routes:type_name -> tessel.RegionRoute
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	8, // 6: tessel.TimelineFork.previous:type_name -> tessel.TimelineFork
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

@@ -70,6 +70,11 @@ func (x *RegionDescriptor) Fingerprint() uint64 {
 	return high ^ low
 }
 
+// IsResumedCatalog reports whether the region holds some of the catalog, and has entered a new timeline.
+func (x *RegionDescriptor) IsResumedCatalog() bool {
+	return x.GetFork() != nil && slices.Compare(x.StartKey, keys.TablePrefix(keys.FirstUserTableID)) < 0
+}
+
 // HasUnfinishedChange reports whether the region has a learner or is in joint consensus.
 func (x *RegionDescriptor) HasUnfinishedChange() bool {
 	return slices.ContainsFunc(x.GetReplicas(), func(replica *Replica) bool { return replica.Role != ReplicaRole_REPLICA_ROLE_VOTER })

@@ -744,8 +744,13 @@ type LogPositionReport struct {
 	IsProvisional bool `protobuf:"varint,9,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// min_replica_id says nothing about the descriptors of later timelines than this one.
 	TombstoneTimeline uint64 `protobuf:"varint,10,opt,name=tombstone_timeline,json=tombstoneTimeline,proto3" json:"tombstone_timeline,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set if the replica has started the timeline of term, and region has not entered it yet. The epoch is a lower bound.
+	PendingFork *TimelineFork `protobuf:"bytes,11,opt,name=pending_fork,json=pendingFork,proto3" json:"pending_fork,omitempty"`
+	// The fork that the replica has yet to supersede, and a term or an epoch of the timeline that the fork has reached.
+	SupersededFork  *TimelineFork `protobuf:"bytes,12,opt,name=superseded_fork,json=supersededFork,proto3" json:"superseded_fork,omitempty"`
+	SupersededEpoch uint64        `protobuf:"varint,13,opt,name=superseded_epoch,json=supersededEpoch,proto3" json:"superseded_epoch,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LogPositionReport) Reset() {
@@ -844,6 +849,27 @@ func (x *LogPositionReport) GetIsProvisional() bool {
 func (x *LogPositionReport) GetTombstoneTimeline() uint64 {
 	if x != nil {
 		return x.TombstoneTimeline
+	}
+	return 0
+}
+
+func (x *LogPositionReport) GetPendingFork() *TimelineFork {
+	if x != nil {
+		return x.PendingFork
+	}
+	return nil
+}
+
+func (x *LogPositionReport) GetSupersededFork() *TimelineFork {
+	if x != nil {
+		return x.SupersededFork
+	}
+	return nil
+}
+
+func (x *LogPositionReport) GetSupersededEpoch() uint64 {
+	if x != nil {
+		return x.SupersededEpoch
 	}
 	return 0
 }
@@ -1760,7 +1786,9 @@ type SnapshotChunkResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The receiver durably holds the region up to the snapshot's position, and needs no more chunks.
-	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The receiver has a replica that is to supersede the region.
+	IsForkRefused bool `protobuf:"varint,3,opt,name=is_fork_refused,json=isForkRefused,proto3" json:"is_fork_refused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1805,6 +1833,13 @@ func (x *SnapshotChunkResponse) GetSessionId() uint64 {
 func (x *SnapshotChunkResponse) GetIsComplete() bool {
 	if x != nil {
 		return x.IsComplete
+	}
+	return false
+}
+
+func (x *SnapshotChunkResponse) GetIsForkRefused() bool {
+	if x != nil {
+		return x.IsForkRefused
 	}
 	return false
 }
@@ -1880,7 +1915,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x04peer\x18\x01 \x01(\tR\x04peer\"S\n" +
 	"\x13AbandonPeerResponse\x12\x17\n" +
 	"\ais_live\x18\x01 \x01(\bR\x06isLive\x12#\n" +
-	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount\"\xf2\x02\n" +
+	"\rreplica_count\x18\x02 \x01(\x04R\freplicaCount\"\x95\x04\n" +
 	"\x11LogPositionReport\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x1b\n" +
@@ -1894,7 +1929,10 @@ const file_replication_proto_rawDesc = "" +
 	"\x0emin_replica_id\x18\b \x01(\x04R\fminReplicaId\x12%\n" +
 	"\x0eis_provisional\x18\t \x01(\bR\risProvisional\x12-\n" +
 	"\x12tombstone_timeline\x18\n" +
-	" \x01(\x04R\x11tombstoneTimeline\"v\n" +
+	" \x01(\x04R\x11tombstoneTimeline\x127\n" +
+	"\fpending_fork\x18\v \x01(\v2\x14.tessel.TimelineForkR\vpendingFork\x12=\n" +
+	"\x0fsuperseded_fork\x18\f \x01(\v2\x14.tessel.TimelineForkR\x0esupersededFork\x12)\n" +
+	"\x10superseded_epoch\x18\r \x01(\x04R\x0fsupersededEpoch\"v\n" +
 	"\fPendingMerge\x12&\n" +
 	"\x0fright_region_id\x18\x01 \x01(\x04R\rrightRegionId\x12\x1f\n" +
 	"\vright_epoch\x18\x02 \x01(\x04R\n" +
@@ -1973,12 +2011,13 @@ const file_replication_proto_rawDesc = "" +
 	"session_id\x18\x02 \x01(\x04R\tsessionId\x12.\n" +
 	"\x06header\x18\x03 \x01(\v2\x16.tessel.SnapshotHeaderR\x06header\x12\x18\n" +
 	"\arecords\x18\x04 \x01(\fR\arecords\x12\x17\n" +
-	"\ais_last\x18\x05 \x01(\bR\x06isLast\"W\n" +
+	"\ais_last\x18\x05 \x01(\bR\x06isLast\"\x7f\n" +
 	"\x15SnapshotChunkResponse\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1f\n" +
 	"\vis_complete\x18\x02 \x01(\bR\n" +
-	"isComplete*\xce\x02\n" +
+	"isComplete\x12&\n" +
+	"\x0fis_fork_refused\x18\x03 \x01(\bR\risForkRefused*\xce\x02\n" +
 	"\x10AdminCommandKind\x12\"\n" +
 	"\x1eADMIN_COMMAND_KIND_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ADMIN_COMMAND_KIND_SPLIT\x10\x01\x12&\n" +
@@ -2030,27 +2069,30 @@ var file_replication_proto_goTypes = []any{
 	(*SnapshotChunkResponse)(nil), // 22: tessel.SnapshotChunkResponse
 	nil,                           // 23: tessel.LogPositionsResponse.PrefetchedEntry
 	(*RegionDescriptor)(nil),      // 24: tessel.RegionDescriptor
+	(*TimelineFork)(nil),          // 25: tessel.TimelineFork
 }
 var file_replication_proto_depIdxs = []int32{
 	9,  // 0: tessel.LogPositionsResponse.reports:type_name -> tessel.LogPositionReport
 	23, // 1: tessel.LogPositionsResponse.prefetched:type_name -> tessel.LogPositionsResponse.PrefetchedEntry
 	24, // 2: tessel.LogPositionReport.region:type_name -> tessel.RegionDescriptor
-	24, // 3: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
-	10, // 4: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
-	15, // 5: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
-	0,  // 6: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
-	24, // 7: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
-	10, // 8: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
-	10, // 9: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
-	11, // 10: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
-	12, // 11: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
-	20, // 12: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
-	9,  // 13: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	25, // 3: tessel.LogPositionReport.pending_fork:type_name -> tessel.TimelineFork
+	25, // 4: tessel.LogPositionReport.superseded_fork:type_name -> tessel.TimelineFork
+	24, // 5: tessel.RegionState.region:type_name -> tessel.RegionDescriptor
+	10, // 6: tessel.RegionState.pending_merge:type_name -> tessel.PendingMerge
+	15, // 7: tessel.VoteState.recovery:type_name -> tessel.RecoveryState
+	0,  // 8: tessel.AdminCommand.kind:type_name -> tessel.AdminCommandKind
+	24, // 9: tessel.AdminCommand.regions:type_name -> tessel.RegionDescriptor
+	10, // 10: tessel.AdminCommand.merge:type_name -> tessel.PendingMerge
+	10, // 11: tessel.MergeCheckRequest.merge:type_name -> tessel.PendingMerge
+	11, // 12: tessel.SnapshotHeader.state:type_name -> tessel.RegionState
+	12, // 13: tessel.SnapshotHeader.applied:type_name -> tessel.AppliedState
+	20, // 14: tessel.SnapshotChunk.header:type_name -> tessel.SnapshotHeader
+	9,  // 15: tessel.LogPositionsResponse.PrefetchedEntry.value:type_name -> tessel.LogPositionReport
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }

@@ -255,6 +255,9 @@ func (m *LogPositionReport) CloneVT() *LogPositionReport {
 	r.MinReplicaId = m.MinReplicaId
 	r.IsProvisional = m.IsProvisional
 	r.TombstoneTimeline = m.TombstoneTimeline
+	r.PendingFork = m.PendingFork.CloneVT()
+	r.SupersededFork = m.SupersededFork.CloneVT()
+	r.SupersededEpoch = m.SupersededEpoch
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -554,6 +557,7 @@ func (m *SnapshotChunkResponse) CloneVT() *SnapshotChunkResponse {
 	r := new(SnapshotChunkResponse)
 	r.SessionId = m.SessionId
 	r.IsComplete = m.IsComplete
+	r.IsForkRefused = m.IsForkRefused
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1228,6 +1232,31 @@ func (m *LogPositionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupersededEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SupersededEpoch))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.SupersededFork != nil {
+		size, err := m.SupersededFork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x62
+	}
+	if m.PendingFork != nil {
+		size, err := m.PendingFork.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.TombstoneTimeline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TombstoneTimeline))
@@ -2150,6 +2179,16 @@ func (m *SnapshotChunkResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsForkRefused {
+		i--
+		if m.IsForkRefused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsComplete {
 		i--
 		if m.IsComplete {
@@ -2445,6 +2484,17 @@ func (m *LogPositionReport) SizeVT() (n int) {
 	}
 	if m.TombstoneTimeline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TombstoneTimeline))
+	}
+	if m.PendingFork != nil {
+		l = m.PendingFork.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupersededFork != nil {
+		l = m.SupersededFork.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupersededEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SupersededEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2773,6 +2823,9 @@ func (m *SnapshotChunkResponse) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionId))
 	}
 	if m.IsComplete {
+		n += 2
+	}
+	if m.IsForkRefused {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4748,6 +4801,97 @@ func (m *LogPositionReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.TombstoneTimeline |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingFork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingFork == nil {
+				m.PendingFork = &TimelineFork{}
+			}
+			if err := m.PendingFork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededFork", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SupersededFork == nil {
+				m.SupersededFork = &TimelineFork{}
+			}
+			if err := m.SupersededFork.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupersededEpoch", wireType)
+			}
+			m.SupersededEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SupersededEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6894,6 +7038,26 @@ func (m *SnapshotChunkResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsComplete = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsForkRefused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsForkRefused = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

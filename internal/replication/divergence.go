@@ -31,21 +31,27 @@ func (r *Replica) detectDivergenceLocked(request *raftpb.Message) bool {
 	if offset := committed.index - request.GetIndex() - 1; offset < uint64(len(request.Entries)) {
 		hasDiverged = request.Entries[offset].GetTerm() != committed.term
 	}
-	if h := r.host; hasDiverged {
-		h.config.Logger.Error("replica has diverged from its leader, and serves nothing until a snapshot replaces it",
-			"region_id", r.regionID, "commit_term", committed.term, "commit_index", committed.index, "leader_term", request.GetTerm())
-		h.startTask(func() {
-			if r.ownership.Acquire(h.ctx) == nil {
-				defer r.releaseOwnership()
-				if r.stop(); !r.areRowsSaved && h.GetReplica(r.regionID) == r {
-					if _, err := r.saveRows(); err != nil {
-						h.config.Logger.Error("cannot save the rows of a diverged replica", "error", err)
-					}
-				}
-			}
-		})
+	if hasDiverged {
+		r.stopDivergedLocked(request.GetTerm())
 	}
 	return hasDiverged
+}
+
+// stopDivergedLocked starts to stop the replica and to save its rows.
+func (r *Replica) stopDivergedLocked(leaderTerm uint64) {
+	h, committed := r.host, r.log.getPosition(r.commitIndex)
+	h.config.Logger.Error("replica has diverged from its leader, and serves nothing until a snapshot replaces it",
+		"region_id", r.regionID, "commit_term", committed.term, "commit_index", committed.index, "leader_term", leaderTerm)
+	h.startTask(func() {
+		if r.ownership.Acquire(h.ctx) == nil {
+			defer r.releaseOwnership()
+			if r.stop(); !r.areRowsSaved && h.GetReplica(r.regionID) == r {
+				if _, err := r.saveRows(); err != nil {
+					h.config.Logger.Error("cannot save the rows of a diverged replica", "error", err)
+				}
+			}
+		}
+	})
 }
 
 // noteTimeline records a term or an epoch that the owner of some of the replica's keys has reached.

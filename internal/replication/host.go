@@ -33,7 +33,8 @@ type Host struct {
 	disk             diskProof
 	isFenceChangeDue syncutil.Signal
 	// clockTerm is 0 until PermitNewTimelines, and then the first term of the timeline that stands for the current time.
-	clockTerm atomic.Uint64
+	clockTerm  atomic.Uint64
+	hasNewFork atomic.Bool
 	// mayHaveQuarantine is false until a replica is quarantined.
 	mayHaveQuarantine atomic.Bool
 	// clock is the current tick.

@@ -130,7 +130,7 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 		r.stepLocalLocked(e.message)
 		return
 	}
-	if e.peer.liveness.isFenced.Load() || r.isInForkLocked(e.peer) {
+	if e.peer.liveness.isFenced.Load() || r.isInForkLocked(e.peer, uint64(e.epoch)) {
 		return
 	} else if e.kind == replicaRemoved || e.kind == regionMerged {
 		if r.noteTimeline(uint64(e.epoch)); e.kind == regionMerged || e.epoch > r.epoch && !r.mayBeForkLocked(e.epoch) {
@@ -140,6 +140,10 @@ func (r *Replica) stepLocked(e *envelope, output *dispatcher) {
 	}
 	sender := r.identifySenderLocked(e, output)
 	if sender == nil {
+		return
+	} else if r.needsComparisonLocked(e) {
+		r.uncomparedPeer = e.peer
+		r.wakeLocked()
 		return
 	} else if r.recovery.isWaiting() {
 		if e.kind == raftMessage && len(r.recovery.listAwaited()) > 0 {
@@ -174,10 +178,6 @@ func (r *Replica) identifySenderLocked(e *envelope, output *dispatcher) *member 
 		// The sender is in its own, older descriptor, and replica IDs are never reused.
 		notice := newNotice(replicaRemoved, e)
 		notice.epoch = r.epoch
-		output.send(&notice)
-		return nil
-	} else if r.mayBeSupersededForkLocked(e.epoch) {
-		notice := newNotice(replicaMissing, e)
 		output.send(&notice)
 		return nil
 	}

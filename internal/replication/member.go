@@ -37,6 +37,8 @@ type member struct {
 	notices       commitNotices
 	// isWaiting is true if the member's last message was replicaWaiting. A leader then does not count on it.
 	isWaiting bool
+	// hasRefusedFork is true if the member's last snapshot has failed with errForkRefused.
+	hasRefusedFork bool
 	// isLagging is true while the member is in Host.lagging or in the hands of its sampler.
 	isLagging bool
 }

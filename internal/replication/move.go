@@ -145,6 +145,8 @@ func (r *Replica) checkJointConsensusLocked(next *protocol.RegionDescriptor) (bo
 		return false, newUnavailableError(r.regionID, "the new voters would have no live majority")
 	} else if incoming == nil {
 		return true, nil
+	} else if r.findMember(incoming.ReplicaId).hasRefusedFork {
+		return false, newUnavailableError(r.regionID, errForkRefused.Error())
 	}
 	// The learner follows the log while Config.AwaitLearner delays the end of its snapshot.
 	return r.findMember(incoming.ReplicaId).snapshotIndex == 0 && r.isCaughtUpLocked(incoming.ReplicaId, maxPromotionLag), nil

@@ -56,7 +56,10 @@ func (r *Replica) tickRecoveryLocked(round *tickRound) {
 }
 
 func (r *Replica) addReportLocked(p *peer, report *protocol.LogPositionReport) {
-	if r.noteForkLocked(report.Region) || r.isInForkLocked(p) {
+	if !r.compareTimelineLocked(p, report) {
+		if !r.hasForkLocked() {
+			return
+		}
 		report = &protocol.LogPositionReport{}
 	}
 	report = report.CloneVT()
@@ -90,6 +93,8 @@ func (h *Host) requestReports(p *peer, replicas []*Replica) {
 			r.mutex.Lock()
 			if r.recovery != nil && !r.isStopped {
 				r.addReportLocked(p, reports[i])
+			} else if !r.isStopped {
+				r.compareTimelineLocked(p, reports[i])
 			}
 			r.mutex.Unlock()
 			output.schedule(r)
@@ -149,6 +154,12 @@ func (h *Host) makeReports(regionIDs []uint64) []*protocol.LogPositionReport {
 			report.LastTerm, report.LastIndex = r.log.getLastPosition().term, r.log.lastIndex
 			report.CommitTerm, report.CommitIndex = r.log.getPosition(r.commitIndex).term, r.commitIndex
 			report.IsProvisional = r.hasUnappliedConfChangeLocked()
+			if !r.isStopped && r.recovery != nil && getTimeline(r.term) > getTimeline(r.state.Region.Epoch) {
+				report.PendingFork = r.recovery.fork
+			}
+			if r.hasForkLocked() {
+				report.SupersededFork, report.SupersededEpoch = r.fork, r.forkEpoch
+			}
 			r.mutex.Unlock()
 		}
 	}

@@ -82,6 +82,8 @@ type recovery struct {
 	// timelineTerm is the first term after the replica last skipped a voter, or 0. skipped holds those voters.
 	timelineTerm uint64
 	skipped      []protocol.NodeID
+	// fork describes the newest descriptor at that time, or is nil.
+	fork *protocol.TimelineFork
 	// awaited holds the voters that are not live and without which the replica cannot vote.
 	awaited []protocol.NodeID
 }
@@ -141,11 +143,15 @@ func (r *recovery) addReport(node protocol.NodeID, report *protocol.LogPositionR
 	}
 }
 
-func (r *recovery) listMembers(input recoveryInput) []*protocol.Replica {
+func (r *recovery) getNewestRegion(input recoveryInput) *protocol.RegionDescriptor {
 	if r.newest.GetEpoch() > input.region.Epoch {
-		return r.newest.Replicas
+		return r.newest
 	}
-	return input.region.Replicas
+	return input.region
+}
+
+func (r *recovery) listMembers(input recoveryInput) []*protocol.Replica {
+	return r.getNewestRegion(input).Replicas
 }
 
 // isRequired is false for a learner: each quorum that it has been part of, with the local replica, has included
@@ -200,7 +206,7 @@ func (r *recovery) advance(input recoveryInput) adoptedTerm {
 		adoption.term = max(adoption.term, report.Term)
 	}
 	if len(bounds.skipped) > 0 {
-		r.skipped = append(r.skipped, bounds.skipped...)
+		r.skipped, r.fork = append(r.skipped, bounds.skipped...), newFork(r.getNewestRegion(input))
 		r.timelineTerm = getNextTimelineTerm(max(adoption.term, input.region.Epoch, r.newest.GetEpoch(), input.getClockTerm()))
 		return adoptedTerm{term: r.timelineTerm}
 	}

@@ -78,6 +78,10 @@ type Replica struct {
 	// fork is the last that noteFork has accepted, or nil. forkEpoch is the highest epoch of their descriptors.
 	fork      *protocol.TimelineFork
 	forkEpoch uint64
+	// uncomparedPeer, if not nil, has sent a term of a later timeline, and the next tick asks it for a report.
+	uncomparedPeer *peer
+	// acceptedReport is the last report of a later timeline that the replica may enter, or nil.
+	acceptedReport *protocol.LogPositionReport
 	// pendingWriteCount is the number of writes in the log writer whose completion was not processed.
 	pendingWriteCount int
 	// lastAcknowledgement is the term and the index of the last response to an append since a heartbeat.

@@ -24,7 +24,7 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 		case r.IsQuarantined() && (r.regionID != region.ID() || r.replicaID == replicaID):
 			return false, errQuarantined
 		case r.noteFork(region):
-			return false, fmt.Errorf("region %d has resumed on disks from before region %d moved to this node", region.ID(), r.regionID)
+			return false, errForkRefused
 		case r.regionID == region.ID() && r.replicaID == replicaID:
 			if r.hasEntry(getAppliedPosition(header.Applied)) {
 				return false, nil

@@ -68,17 +68,18 @@ func (s *snapshotSender) runJob(job snapshotJob) {
 	if r.mayCreateReplica(receiver) {
 		header, view = r.captureSnapshot(receiver)
 	}
-	isComplete := false
+	isComplete, isForkRefused := false, false
 	if header != nil {
 		err := s.streamSnapshot(receiver.peer, header, view)
 		mustSucceed(view.Close(), "close an engine snapshot")
+		isForkRefused = errors.Is(err, errForkRefused)
 		if isComplete = errors.Is(err, errSnapshotComplete); !isComplete {
 			h.config.Logger.Debug("snapshot failed", "region_id", r.regionID, "to_node_id", receiver.nodeID, "error", err)
 		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	receiver.nextSnapshotTick, receiver.snapshotIndex = h.getTick()+snapshotRetryTicks, 0
+	receiver.nextSnapshotTick, receiver.snapshotIndex, receiver.hasRefusedFork = h.getTick()+snapshotRetryTicks, 0, isForkRefused
 	if !isComplete {
 		return
 	}
@@ -163,6 +164,8 @@ func (s *snapshotSender) sendChunk(receiver *peer, chunk *protocol.SnapshotChunk
 		return err
 	} else if response.IsComplete {
 		return errSnapshotComplete
+	} else if response.IsForkRefused {
+		return errForkRefused
 	}
 	chunk.Header, chunk.SessionId, chunk.Records = nil, response.SessionId, chunk.Records[:0]
 	return nil

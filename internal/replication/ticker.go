@@ -82,7 +82,7 @@ type tickRound struct {
 	// warningCount is the number of replicas that have logged their state.
 	warningCount int
 	output       dispatcher
-	// unreported holds the recovering replicas by the peer whose report they lack.
+	// unreported holds the replicas by the peer whose report they lack.
 	unreported map[*peer][]*Replica
 	// waitingCounts holds the number of replicas that cannot vote without each unreachable node.
 	waitingCounts map[protocol.NodeID]int
@@ -182,6 +182,9 @@ func (r *Replica) tick(round *tickRound) bool {
 	if r.isStopped || r.timers.isIdle && r.proposals.isEmpty() {
 		r.timers.isListed = false
 		return false
+	}
+	if p := r.uncomparedPeer; p != nil {
+		round.unreported[p], r.uncomparedPeer = append(round.unreported[p], r), nil
 	}
 	r.tickRecoveryLocked(round)
 	switch {

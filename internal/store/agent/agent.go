@@ -54,6 +54,8 @@ type Agent struct {
 	// HandleHeartbeat uses it.
 	lastMatchTime time.Time
 	auditRequests syncutil.Signal
+	// catalogRenewals wakes runCatalogRenewals.
+	catalogRenewals syncutil.Signal
 	// isAudited is true once the fingerprints have matched, or an audit has completed.
 	isAudited atomic.Bool
 	// timestampLimit is that of the last heartbeat response.
@@ -62,7 +64,7 @@ type Agent struct {
 
 // Start starts the agent of a store that has joined the cluster with the response joined.
 func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
-	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal()}
+	agent := &Agent{Config: config, reports: newRegionQueue(), splits: newRegionQueue(), auditRequests: syncutil.NewSignal(), catalogRenewals: syncutil.NewSignal()}
 	if err := agent.HandleHeartbeat(joined); err != nil {
 		return nil, err
 	}
@@ -76,6 +78,7 @@ func Start(config Config, joined *protocol.HeartbeatResponse) (*Agent, error) {
 	agent.goroutines.Go(func() { agent.sendReports(ctx) })
 	agent.goroutines.Go(func() { agent.runAudits(ctx) })
 	agent.goroutines.Go(func() { agent.reportLoad(ctx) })
+	agent.goroutines.Go(func() { agent.runCatalogRenewals(ctx) })
 	for range splitWorkerCount {
 		agent.goroutines.Go(func() { agent.runSplits(ctx) })
 	}
@@ -134,6 +137,9 @@ func (a *Agent) followChanges(ctx context.Context) {
 func (a *Agent) recordDescriptorChange(id protocol.RegionID, previous, current *protocol.RegionDescriptor) {
 	if previous != nil {
 		a.fingerprint.Add(-previous.Fingerprint())
+	}
+	if previous.IsResumedCatalog() && previous.Fork.Epoch != current.GetFork().GetEpoch() {
+		a.catalogRenewals.Notify()
 	}
 	if current == nil {
 		a.unsplittableSizes.Delete(id)

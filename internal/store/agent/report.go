@@ -59,7 +59,7 @@ func (a *Agent) sendReports(ctx context.Context) {
 
 func (a *Agent) compareFingerprint(expected uint64) {
 	interval := minAuditInterval + time.Duration(a.replicaCount.Load())*auditIntervalPerReplica
-	if expected == a.fingerprint.Load() {
+	if expected == a.fingerprint.Load() && !a.Host.HasNewFork() {
 		a.lastMatchTime = time.Now()
 		if expected != 0 { // The local fingerprint is also 0 before the replicas are counted.
 			a.isAudited.Store(true)
@@ -92,6 +92,9 @@ func (a *Agent) runAudits(ctx context.Context) {
 			}
 		}
 		if isComplete {
+			if err := a.splitForks(ctx); err != nil {
+				a.Logger.Warn("could not split a resumed region at the bounds of the moved one", "error", err)
+			}
 			a.Host.SupersedeForks()
 			a.isAudited.Store(true)
 			a.permitNewTimelines()
