@@ -182,6 +182,51 @@ func TestMetaDiskFromBeforeFirstStoreIssuesNoOldTimestamp(t *testing.T) {
 	})
 }
 
+func TestSecondFirstRegionReplacesNoData(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.StartMetaGroup(t, testcluster.Options{MetaCount: 1, StoreCount: 1})
+		_, err := cluster.Meta.GetTimestamp(t.Context())
+		require.NoError(t, err)
+		oldDisks := []*vfs.MemFS{cluster.CopyDisk("meta-1"), cluster.CopyDisk("meta-1")}
+		restoreMeta := func(disk *vfs.MemFS) {
+			for _, name := range append(cluster.ListNames("store"), "meta-1", "gateway-1") {
+				cluster.Stop(name)
+			}
+			cluster.ReplaceDisk("meta-1", disk)
+			cluster.Restart("meta-1")
+			cluster.Restart("gateway-1")
+		}
+		requireRefusal := func(storeName string) {
+			result := cluster.RestartExpectingFailure(storeName)
+			time.Sleep(10 * time.Second)
+			cluster.Stop(storeName)
+			require.ErrorContains(t, <-result, "have started an empty database")
+		}
+		original := cluster.AddStore()
+		client{cluster.Connect(cluster.AddGateway()), t}.run("CREATE TABLE payments (id int PRIMARY KEY); INSERT INTO payments VALUES (7)")
+		currentDisk := cluster.CopyDisk("meta-1")
+
+		restoreMeta(oldDisks[0])
+		added := cluster.AddStore()
+		second := client{cluster.Connect("gateway-1"), t}
+		second.run("CREATE TABLE logs (id int PRIMARY KEY)")
+		for id := range 4 {
+			second.run(fmt.Sprintf("CALL tessel.split_at('logs', %d)", -id))
+		}
+		requireRefusal(original)
+
+		for _, disk := range []*vfs.MemFS{currentDisk, oldDisks[1]} {
+			restoreMeta(disk)
+			cluster.Restart(original)
+			reader := client{cluster.Connect("gateway-1"), t}
+			reader.requireResult("SELECT id FROM payments", "7")
+			requireRefusal(added)
+			reader.requireResult("SELECT id FROM payments", "7")
+		}
+	})
+}
+
 func TestOldMetaDiskKeepsModesOfStores(t *testing.T) {
 	runOldMetaDiskTest(t, 1, func(_ *testing.T, f *oldMetaDisks) {
 		for _, step := range []struct{ procedure, state string }{{"start_drain", "drained"}, {"resume_store", "active"}} {

@@ -118,6 +118,7 @@ func (l *leader) recordHeartbeat(ctx context.Context, request *protocol.Heartbea
 		TimestampLimit:       l.state.cluster.TimestampLimit,
 		LastRegionId:         l.state.cluster.LastRegionId,
 		ReplicaFingerprint:   l.state.fingerprints[id],
+		OriginId:             l.state.getOriginID(),
 	}, nil
 }
 
@@ -193,7 +194,9 @@ func (l *leader) runRegistry() {
 		}
 		if len(initialStores) > 0 {
 			l.config.Logger.Info("creating the first region", "replica_count", len(initialStores))
-			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateFirstRegion{CreateFirstRegion: newFirstDescriptor(initialStores)}})
+			first := newFirstDescriptor(initialStores)
+			first.OriginId = membership.GenerateID()
+			_, err := l.propose(l.ctx, &protocol.MetaCommand{Kind: &protocol.MetaCommand_CreateFirstRegion{CreateFirstRegion: first}})
 			l.logFailure("create the first region", err)
 		}
 	}

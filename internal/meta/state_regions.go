@@ -26,6 +26,14 @@ func newFirstDescriptor(nodeIDs []protocol.NodeID) *protocol.RegionDescriptor {
 
 func (s *state) hasRegions() bool { return s.cluster.LastRegionId != 0 }
 
+// getOriginID returns the origin_id of all regions, or nil if the routing table is empty.
+func (s *state) getOriginID() *uint64 {
+	if _, record, exists := s.regionsByVersion.Min(); exists {
+		return new(record.Status.Route.Region.OriginId)
+	}
+	return nil
+}
+
 func (s *state) applyFirstRegion(descriptor *protocol.RegionDescriptor) {
 	if !s.hasRegions() {
 		s.cluster.LastRegionId = descriptor.RegionId
@@ -46,6 +54,9 @@ func (s *state) applyRegionUpdates(command *protocol.UpdateRegionsCommand) {
 // updateRegion records status, except for what the routing table has a more recent value of. command may be nil.
 func (s *state) updateRegion(status *protocol.RegionStatus, command *protocol.UpdateRegionsCommand) {
 	descriptor := status.GetRoute().GetRegion()
+	if originID := s.getOriginID(); originID != nil && *originID != descriptor.GetOriginId() {
+		return
+	}
 	known := s.regions[descriptor.ID()]
 	record := &protocol.RegionRecord{Version: known.GetVersion(), MergeHoldEnd: max(known.GetMergeHoldEnd(), command.GetMergeHoldEnd())}
 	region, removed := s.table.Insert(status.Route)

@@ -1280,7 +1280,9 @@ type HeartbeatResponse struct {
 	// That of the node's NodeRecord.
 	IsCounterUnverified bool `protobuf:"varint,16,opt,name=is_counter_unverified,json=isCounterUnverified,proto3" json:"is_counter_unverified,omitempty"`
 	// That of the node's NodeRecord.
-	ModeChange    *ModeChange `protobuf:"bytes,18,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	ModeChange *ModeChange `protobuf:"bytes,18,opt,name=mode_change,json=modeChange,proto3" json:"mode_change,omitempty"`
+	// The origin_id of the regions in the routing table. Absent while that is empty.
+	OriginId      *uint64 `protobuf:"fixed64,19,opt,name=origin_id,json=originId,proto3,oneof" json:"origin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1404,6 +1406,13 @@ func (x *HeartbeatResponse) GetModeChange() *ModeChange {
 		return x.ModeChange
 	}
 	return nil
+}
+
+func (x *HeartbeatResponse) GetOriginId() uint64 {
+	if x != nil && x.OriginId != nil {
+		return *x.OriginId
+	}
+	return 0
 }
 
 type WatchNodesRequest struct {
@@ -3283,7 +3292,7 @@ const file_meta_proto_rawDesc = "" +
 	"modeChange\x1a<\n" +
 	"\x0eSyncMarksEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xde\x04\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8e\x05\n" +
 	"\x11HeartbeatResponse\x122\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x18.tessel.HeartbeatVerdictR\averdict\x12\x1d\n" +
 	"\n" +
@@ -3300,7 +3309,10 @@ const file_meta_proto_rawDesc = "" +
 	"\x0ftimestamp_limit\x18\x0f \x01(\x04R\x0etimestampLimit\x122\n" +
 	"\x15is_counter_unverified\x18\x10 \x01(\bR\x13isCounterUnverified\x123\n" +
 	"\vmode_change\x18\x12 \x01(\v2\x12.tessel.ModeChangeR\n" +
-	"modeChange\"8\n" +
+	"modeChange\x12 \n" +
+	"\torigin_id\x18\x13 \x01(\x06H\x00R\boriginId\x88\x01\x01B\f\n" +
+	"\n" +
+	"_origin_id\"8\n" +
 	"\x11WatchNodesRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"R\n" +
 	"\x12WatchNodesResponse\x12\"\n" +
@@ -3563,6 +3575,7 @@ func file_meta_proto_init() {
 	}
 	file_common_proto_init()
 	file_monitoring_proto_init()
+	file_meta_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

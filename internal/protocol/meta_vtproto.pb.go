@@ -332,6 +332,10 @@ func (m *HeartbeatResponse) CloneVT() *HeartbeatResponse {
 	r.TimestampLimit = m.TimestampLimit
 	r.IsCounterUnverified = m.IsCounterUnverified
 	r.ModeChange = m.ModeChange.CloneVT()
+	if rhs := m.OriginId; rhs != nil {
+		tmpVal := *rhs
+		r.OriginId = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1914,6 +1918,14 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OriginId != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.OriginId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x99
 	}
 	if m.ModeChange != nil {
 		size, err := m.ModeChange.MarshalToSizedBufferVT(dAtA[:i])
@@ -3975,6 +3987,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	if m.ModeChange != nil {
 		l = m.ModeChange.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OriginId != nil {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6911,6 +6926,17 @@ func (m *HeartbeatResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 19:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginId", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OriginId = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

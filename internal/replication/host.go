@@ -35,6 +35,8 @@ type Host struct {
 	// clockTerm is 0 until PermitNewTimelines, and then the first term of the timeline that stands for the current time.
 	clockTerm  atomic.Uint64
 	hasNewFork atomic.Bool
+	// originID is that of the descriptors of all replicas, or nil before the first.
+	originID atomic.Pointer[uint64]
 	// mayHaveQuarantine is false until a replica is quarantined.
 	mayHaveQuarantine atomic.Bool
 	// clock is the current tick.

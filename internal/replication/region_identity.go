@@ -2,6 +2,7 @@ package replication
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,6 +15,20 @@ import (
 func (h *Host) registerIdentityHandlers() {
 	protocol.FindSeenRegion.Handle(h.config.Server, guardHandler(h, h.handleFindSeenRegion))
 	protocol.FindKeyOwner.Handle(h.config.Server, guardHandler(h, h.handleFindKeyOwner))
+}
+
+// ErrForeignOrigin means that a meta group on disks from before its first region has created another one.
+var ErrForeignOrigin = errors.New("this store and the routing table have different data, because the meta nodes have run on disks " +
+	"from before the first store, and have started an empty database on new stores; to return to the original data, " +
+	"stop all nodes, restore the meta disks, and start the cluster without those stores")
+
+// CheckOrigin returns ErrForeignOrigin if the replicas descend from another first region than originID. Region IDs
+// and epochs of different origins cannot be compared.
+func (h *Host) CheckOrigin(originID uint64) error {
+	if local := h.originID.Load(); local != nil && *local != originID {
+		return ErrForeignOrigin
+	}
+	return nil
 }
 
 // hasSeenRegion reports whether the ID has a replica or a tombstone on this node.

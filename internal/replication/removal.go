@@ -26,7 +26,9 @@ func (h *Host) reportSnapshotBlocker(r *Replica) {
 // RemoveStaleReplicas destroys the local replicas that current, a descriptor that some replica has
 // applied, proves to be removed from their region or merged away. It is safe with any such descriptor.
 func (h *Host) RemoveStaleReplicas(ctx context.Context, current *protocol.RegionDescriptor) error {
-	if !h.beginTask() {
+	if err := h.CheckOrigin(current.OriginId); err != nil {
+		return err
+	} else if !h.beginTask() {
 		return errClosed
 	}
 	defer h.tasks.Done()

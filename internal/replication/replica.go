@@ -143,6 +143,7 @@ func (h *Host) newReplica(stored *storedReplica, machine RegionMachine) *Replica
 		recovery:     newRecovery(h.config.NodeID, stored.vote.Recovery),
 		areRowsSaved: stored.vote.IsQuarantined,
 	}
+	h.originID.CompareAndSwap(nil, new(stored.state.Region.OriginId))
 	r.isQuarantined.Store(stored.vote.IsQuarantined)
 	r.setStateLocked(stored.state)
 	var err error

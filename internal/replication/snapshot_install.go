@@ -18,6 +18,8 @@ func (h *Host) checkSnapshot(header *protocol.SnapshotHeader, overlapping []*Rep
 		return false, fmt.Errorf("snapshot of region %d does not place replica %d on this node", region.ID(), replicaID)
 	} else if replicaID < h.index.getTombstone(region.ID()).getMinReplicaID(region.Epoch) {
 		return false, fmt.Errorf("replica %d of region %d was removed", replicaID, region.ID())
+	} else if err := h.CheckOrigin(region.OriginId); err != nil {
+		return false, err
 	}
 	for i, r := range overlapping {
 		switch {

@@ -112,7 +112,7 @@ func Start(t testing.TB, options Options) *Cluster {
 		cluster.AddStore()
 	}
 	for range options.GatewayCount {
-		cluster.addNode("gateway", server.RunGateway)
+		cluster.AddGateway()
 	}
 	cluster.WaitUntil("the first region has a leader", func() bool {
 		regions := cluster.ListRegions()
@@ -141,6 +141,9 @@ func StartMetaGroup(t testing.TB, options Options) *Cluster {
 	cluster.Client = cluster.NewClient("client")
 	return cluster
 }
+
+// AddGateway starts one more gateway, and returns its name.
+func (c *Cluster) AddGateway() string { return c.addNode("gateway", server.RunGateway) }
 
 // AddStore starts one more store, and returns its name.
 func (c *Cluster) AddStore() string { return c.addNode("store", server.RunStore) }

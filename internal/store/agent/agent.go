@@ -93,6 +93,11 @@ func (a *Agent) Close() {
 
 // HandleHeartbeat acts on a heartbeat response. Calls must not be concurrent.
 func (a *Agent) HandleHeartbeat(response *protocol.HeartbeatResponse) error {
+	if response.OriginId != nil {
+		if err := a.Host.CheckOrigin(*response.OriginId); err != nil {
+			return err
+		}
+	}
 	a.regionSizeBytes.Store(int64(response.RegionSizeBytes))
 	a.highestAllocatedID.Store(max(a.highestAllocatedID.Load(), response.LastRegionId))
 	a.compareFingerprint(response.ReplicaFingerprint)
