@@ -53,14 +53,19 @@ func findForkBefore(region *protocol.RegionDescriptor, fork *protocol.TimelineFo
 	return nil
 }
 
-// isOnLostBranch reports whether the epochs of other have skipped that of region when they entered a timeline.
-func isOnLostBranch(region, other *protocol.RegionDescriptor) bool {
+// isOnLostBranch reports whether other has skipped localEpoch when it entered a timeline.
+func isOnLostBranch(localEpoch uint64, other *protocol.RegionDescriptor) bool {
 	for epoch, fork := other.GetEpoch(), other.GetFork(); fork != nil; epoch, fork = fork.Epoch, fork.Previous {
-		if fork.Epoch < region.Epoch {
-			return getTimeline(region.Epoch) < getTimeline(epoch)
+		if fork.Epoch < localEpoch {
+			return getTimeline(localEpoch) < getTimeline(epoch)
 		}
 	}
 	return false
+}
+
+// isPendingForkSupersededLocked reports whether other has moved since the timeline that the replica has started.
+func (r *Replica) isPendingForkSupersededLocked(other *protocol.RegionDescriptor) bool {
+	return r.recovery != nil && isOnLostBranch(r.recovery.timelineTerm, other) && !slices.Equal(r.recovery.fork.NodeIds, other.Fork.NodeIds)
 }
 
 // hasMovedSinceFork reports whether region, which overlaps the fork's, has continued the timeline that the fork has
@@ -132,7 +137,7 @@ func (r *Replica) compareTimelineLocked(p *peer, report *protocol.LogPositionRep
 		return false
 	case getTimeline(report.Term) <= getTimeline(r.term) || !r.host.config.HasRoutingTable:
 		return true
-	case isOnLostBranch(region, report.Region):
+	case isOnLostBranch(region.Epoch, report.Region) || r.isPendingForkSupersededLocked(report.Region):
 		r.noteTimeline(report.Term)
 		r.stopDivergedLocked(report.Term)
 		return false
