@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -43,9 +42,6 @@ func (f fixture) insertDuringSplit() {
 }
 
 func TestSizesOfSplitAreCorrectedWithoutGarbage(t *testing.T) {
-	if knownbug.AllowFailure(t, "K84", "the sizes are wrong") {
-		return
-	}
 	runOperationsTest(t, testcluster.Options{Retention: 2 * time.Second}, func(t *testing.T, f fixture) {
 		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1000, '')")
 		time.Sleep(3 * time.Second)
@@ -53,5 +49,22 @@ func TestSizesOfSplitAreCorrectedWithoutGarbage(t *testing.T) {
 		f.insertDuringSplit()
 		time.Sleep(8 * time.Second)
 		require.Equal(t, "{t,f}", f.first.run(listLargeRegions), "the sizes are wrong")
+	})
+}
+
+// The 2,100 deletions take two commands, and the first frees more bytes than the region counts.
+func TestEmptiedRegionWithTooSmallSizeEndsEmpty(t *testing.T) {
+	runOperationsTest(t, testcluster.Options{Retention: 2 * time.Second}, func(_ *testing.T, f fixture) {
+		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1000, '')")
+		time.Sleep(3 * time.Second)
+		f.insertDuringSplit()
+		f.Network.SetDelay(nil)
+		f.first.run("INSERT INTO notes SELECT generate_series(100, 499)")
+		for range 3 {
+			f.first.run("UPDATE notes SET body = '' WHERE id BETWEEN 100 AND 499")
+		}
+		f.first.run("DELETE FROM notes")
+		time.Sleep(15 * time.Second)
+		f.first.requireResult(listLargeRegions, "{f,f}")
 	})
 }

@@ -13,6 +13,9 @@ import (
 const (
 	// maxCollectKeyCount bounds the deletions of one Collect command.
 	maxCollectKeyCount = 2048
+	// A region is measured again while more than 1/uncertainSizeDivisor of its bytes are above the safe point. Those
+	// writes so bound the cost of the scans.
+	uncertainSizeDivisor = 8
 	// recordsPerIterator is the number of records after which a collection pauses at the next row key.
 	recordsPerIterator = 4096
 )
@@ -112,7 +115,6 @@ func (c *collector) collectIfDue(garbageTS *minTimestamp, limit protocol.Timesta
 	if c.region.isRetired.Load() {
 		for _, successor := range c.engine.listRegions() {
 			if successor.Span.Overlaps(c.region.Span) {
-				successor.versionGarbageTS.lowerTo(0)
 				successor.outcomeGarbageTS.lowerTo(0)
 			}
 		}
@@ -204,6 +206,7 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	var newerCommitTS protocol.Timestamp // Of the previous version of currentKey, or 0.
 	// These bound the size at the start. A version above the safe point may have been written since.
 	var minSizeBytes, maxSizeBytes int64
+	var maxCommitTS protocol.Timestamp
 	finishKey := func() error {
 		storageKey := deletionKey
 		if deletionKey = nil; storageKey == nil {
@@ -216,6 +219,11 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 		sizeBytes := getVersionSize(storageKey, stored)
 		if maxSizeBytes += sizeBytes; commitTS <= c.SafePoint {
 			minSizeBytes += sizeBytes
+		}
+		// The size attribute does not go below 0, so it must grow before the deletions that would take it there.
+		if maxCommitTS = max(maxCommitTS, commitTS); c.SizeBytes != 0 && c.SizeBytes < minSizeBytes {
+			c.command.FreedBytes -= minSizeBytes - c.SizeBytes
+			c.SizeBytes = minSizeBytes
 		}
 		if !bytes.Equal(key, currentKey) {
 			currentKey, newerCommitTS, err = append(currentKey[:0], key...), 0, finishKey()
@@ -239,8 +247,9 @@ func (c *collector) collectVersions() (protocol.Timestamp, error) {
 	if err == nil {
 		err = finishKey()
 	}
-	if c.SizeBytes != 0 {
-		c.command.FreedBytes += c.SizeBytes - min(max(c.SizeBytes, minSizeBytes), maxSizeBytes)
+	c.command.FreedBytes += max(c.SizeBytes-maxSizeBytes, 0)
+	if maxSizeBytes-minSizeBytes > maxSizeBytes/uncertainSizeDivisor {
+		nextGarbageTS = min(nextGarbageTS, maxCommitTS)
 	}
 	return nextGarbageTS, err
 }

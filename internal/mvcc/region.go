@@ -25,7 +25,8 @@ type region struct {
 	// isRetired is set before the records of Span may change through another region.
 	isRetired atomic.Bool
 	// versionGarbageTS and outcomeGarbageTS are lower bounds of the timestamp at which a record of
-	// that kind becomes garbage. The initial 0 makes the first collection scan the region.
+	// that kind becomes garbage. The initial 0 makes the first collection scan the region. A split or
+	// a merge keeps it for the versions, whose scan corrects the region's size.
 	versionGarbageTS, outcomeGarbageTS minTimestamp
 
 	mutex sync.RWMutex
@@ -137,10 +138,8 @@ func (e *Engine) reshapeRegions(
 	newRegions := make([]*region, len(descriptors))
 	for i, descriptor := range descriptors {
 		created := newRegion(descriptor)
-		created.versionGarbageTS.reset()
 		created.outcomeGarbageTS.reset()
 		for _, old := range oldRegions {
-			created.versionGarbageTS.lowerTo(old.versionGarbageTS.get())
 			created.outcomeGarbageTS.lowerTo(old.outcomeGarbageTS.get())
 			if err := created.inheritLocks(batch, old); err != nil {
 				return nil, err
