@@ -124,6 +124,26 @@ func TestCommonStorePassesNoTermToMovedRegion(t *testing.T) {
 	})
 }
 
+// store-3 is a member of both groups, and meets the moved one while the resumed one is still electing its leader.
+func TestResumingStorePassesNoTermToMovedRegion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		downNames := f.restoreDisksFromBeforeMove([]string{"store-1", "store-2"}, f.ListNames("gateway"))
+		f.Network.SetDelay(func(source, destination string) time.Duration {
+			if source == "store-3" && destination == "store-1" || source == "store-1" && destination == "store-3" {
+				return 40 * time.Millisecond
+			}
+			return 0
+		})
+		f.abandonStore("store-2")
+		time.Sleep(450 * time.Millisecond)
+		f.cyclePower(downNames...)
+		f.first = client{f.Connect("gateway-1"), t}
+		f.requireMovedHistory(downNames[0])
+	})
+}
+
 func TestOldDisksThatResumeTwiceDoNotSupersedeMovedRegion(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -57,8 +57,9 @@ func TestEmptiedRegionWithTooSmallSizeEndsEmpty(t *testing.T) {
 	runOperationsTest(t, testcluster.Options{Retention: 2 * time.Second}, func(_ *testing.T, f fixture) {
 		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, body text); INSERT INTO notes VALUES (1000, '')")
 		time.Sleep(3 * time.Second)
+		f.first.run("INSERT INTO notes VALUES (1001, '')")
 		f.insertDuringSplit()
-		f.Network.SetDelay(nil)
+		f.Network.SetDelay(func(_, _ string) time.Duration { return 0 })
 		f.first.run("INSERT INTO notes SELECT generate_series(100, 499)")
 		for range 3 {
 			f.first.run("UPDATE notes SET body = '' WHERE id BETWEEN 100 AND 499")

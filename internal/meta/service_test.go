@@ -143,6 +143,7 @@ func (s *mockStore) listRegions(t *testing.T) []*protocol.RegionStatus {
 
 func (s *mockStore) report(t *testing.T, id, epoch uint64, start, end keys.Key) {
 	descriptor := &protocol.RegionDescriptor{RegionId: id, Epoch: epoch, StartKey: start, EndKey: end, Replicas: []*protocol.Replica{{NodeId: s.nodeID}}}
+	descriptor.OriginId = s.listRegions(t)[0].Route.Region.OriginId
 	status := &protocol.RegionStatus{Route: &protocol.RegionRoute{Region: descriptor, LeaderNodeId: s.nodeID, LeaderTerm: 1}}
 	_, err := metaclient.Call(t.Context(), s.meta, protocol.ReportRegions, &protocol.ReportRegionsRequest{Regions: []*protocol.RegionStatus{status}})
 	require.NoError(t, err)

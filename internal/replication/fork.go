@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -11,10 +10,6 @@ import (
 // If meta is old too, replicas on old disks cannot know that their region has moved away, and may resume it in a new
 // timeline: a fork. The moved region is complete, and has a quorum without them. So its replicas do not yield to the
 // fork's higher epoch. They ignore the fork's nodes and enter a still later timeline, which supersedes the fork.
-//
-// The two groups must never share a timeline: their epochs would be equal, and their entries would have equal positions.
-// A node can be a member of both, and would pass on the terms of one to the other. So no replica takes a term of a later
-// timeline before it has compared its descriptor with that of the sender.
 
 var errForkRefused = errors.New("the region has resumed on disks from before its keys moved to the snapshot's receiver")
 
@@ -43,29 +38,16 @@ func mergeForks(left, right *protocol.TimelineFork) *protocol.TimelineFork {
 	return &protocol.TimelineFork{Epoch: max(left.Epoch, right.Epoch), NodeIds: slices.Compact(nodeIDs), Previous: mergeForks(left.Previous, right.Previous)}
 }
 
-// findForkBefore returns the one of fork and its predecessors that has left the timeline of region at a lower epoch, or nil.
+// findForkBefore returns the one of fork and its predecessors that has left a timeline before region did, or nil.
 func findForkBefore(region *protocol.RegionDescriptor, fork *protocol.TimelineFork) *protocol.TimelineFork {
 	for ; fork != nil; fork = fork.Previous {
-		if fork.Epoch < region.Epoch && getTimeline(fork.Epoch) == getTimeline(region.Epoch) {
-			return fork
+		for own := newFork(region); own != nil; own = own.Previous {
+			if fork.Epoch < own.Epoch && getTimeline(fork.Epoch) == getTimeline(own.Epoch) {
+				return fork
+			}
 		}
 	}
 	return nil
-}
-
-// isOnLostBranch reports whether other has skipped localEpoch when it entered a timeline.
-func isOnLostBranch(localEpoch uint64, other *protocol.RegionDescriptor) bool {
-	for epoch, fork := other.GetEpoch(), other.GetFork(); fork != nil; epoch, fork = fork.Epoch, fork.Previous {
-		if fork.Epoch < localEpoch {
-			return getTimeline(localEpoch) < getTimeline(epoch)
-		}
-	}
-	return false
-}
-
-// isPendingForkSupersededLocked reports whether other has moved since the timeline that the replica has started.
-func (r *Replica) isPendingForkSupersededLocked(other *protocol.RegionDescriptor) bool {
-	return r.recovery != nil && isOnLostBranch(r.recovery.timelineTerm, other) && !slices.Equal(r.recovery.fork.NodeIds, other.Fork.NodeIds)
 }
 
 // hasMovedSinceFork reports whether region, which overlaps the fork's, has continued the timeline that the fork has
@@ -93,7 +75,7 @@ func (r *Replica) noteFork(other *protocol.RegionDescriptor) bool {
 // noteForkLocked takes a term or an epoch of the timeline that the fork has reached.
 func (r *Replica) noteForkLocked(fork *protocol.TimelineFork, termOrEpoch uint64) bool {
 	config := &r.host.config
-	if !config.HasRoutingTable || !hasMovedSinceFork(r.state.Region, fork, config.NodeID) {
+	if !config.HasRoutingTable || getTimeline(termOrEpoch) <= getTimeline(uint64(r.epoch)) || !hasMovedSinceFork(r.state.Region, fork, config.NodeID) {
 		return false
 	}
 	if r.fork == nil {
@@ -102,12 +84,12 @@ func (r *Replica) noteForkLocked(fork *protocol.TimelineFork, termOrEpoch uint64
 	}
 	r.fork, r.forkEpoch = findForkBefore(r.state.Region, fork), max(r.forkEpoch, termOrEpoch)
 	r.noteTimeline(termOrEpoch)
-	r.host.hasNewFork.Store(true)
+	raiseValue(&r.host.newForkTimeline, getTimeline(termOrEpoch))
 	return true
 }
 
 func (r *Replica) hasForkLocked() bool {
-	return hasMovedSinceFork(r.state.Region, r.fork, r.host.config.NodeID)
+	return getTimeline(r.forkEpoch) > getTimeline(uint64(r.epoch)) && hasMovedSinceFork(r.state.Region, r.fork, r.host.config.NodeID)
 }
 
 // isInForkLocked reports whether the term and the log of p, whose descriptor has epoch, may be those of a fork that the
@@ -121,36 +103,8 @@ func (r *Replica) mayBeForkLocked(epoch protocol.Epoch) bool {
 	return r.host.config.HasRoutingTable && getTimeline(uint64(epoch)) > getTimeline(uint64(r.epoch))
 }
 
-// needsComparisonLocked reports whether the term of e is of a later timeline that compareTimelineLocked has not accepted.
-func (r *Replica) needsComparisonLocked(e *envelope) bool {
-	timeline, accepted := getTimeline(e.message.GetTerm()), r.acceptedReport
-	return timeline > getTimeline(r.term) && r.host.config.HasRoutingTable &&
-		(timeline > getTimeline(accepted.GetTerm()) || getTimeline(uint64(e.epoch)) > getTimeline(accepted.GetRegion().GetEpoch()))
-}
-
-// compareTimelineLocked reports whether the replica may take the term that p has reported. It stops the replica if
-// the region of p lacks a change of the local descriptor, and is not to be superseded.
-func (r *Replica) compareTimelineLocked(p *peer, report *protocol.LogPositionReport) bool {
-	r.noteForkLocked(report.SupersededFork, report.SupersededEpoch)
-	switch region, epoch := r.state.Region, report.Region.GetEpoch(); {
-	case r.noteForkLocked(cmp.Or(report.PendingFork, report.Region.GetFork()), max(report.Term, epoch)) || r.isInForkLocked(p, epoch):
-		return false
-	case getTimeline(report.Term) <= getTimeline(r.term) || !r.host.config.HasRoutingTable:
-		return true
-	case isOnLostBranch(region.Epoch, report.Region) || r.isPendingForkSupersededLocked(report.Region):
-		r.noteTimeline(report.Term)
-		r.stopDivergedLocked(report.Term)
-		return false
-	case findForkBefore(region, report.PendingFork) != nil && r.findMemberOnPeer(p) == nil,
-		slices.Contains(report.SupersededFork.GetNodeIds(), uint64(r.host.config.NodeID)):
-		return false
-	}
-	r.acceptedReport = report
-	return true
-}
-
 // HasNewFork reports whether a replica has met a fork since the last call of SupersedeForks.
-func (h *Host) HasNewFork() bool { return h.hasNewFork.Load() }
+func (h *Host) HasNewFork() bool { return h.newForkTimeline.Load() != 0 }
 
 // HasFork reports whether SupersedeForks would make the replica supersede a fork.
 func (r *Replica) HasFork() bool {
@@ -162,7 +116,7 @@ func (r *Replica) HasFork() bool {
 // SupersedeForks makes each replica that has met a fork leave its term for a later timeline than the fork's.
 // RemoveStaleReplicas must have had the descriptors of the routing table.
 func (h *Host) SupersedeForks() {
-	h.hasNewFork.Store(false)
+	h.newForkTimeline.Store(0)
 	for _, r := range h.index.listReplicas() {
 		r.mutex.Lock()
 		hasFork := !r.isStopped && r.hasForkLocked()

@@ -33,8 +33,9 @@ type Host struct {
 	disk             diskProof
 	isFenceChangeDue syncutil.Signal
 	// clockTerm is 0 until PermitNewTimelines, and then the first term of the timeline that stands for the current time.
-	clockTerm  atomic.Uint64
-	hasNewFork atomic.Bool
+	clockTerm atomic.Uint64
+	// newForkTimeline is the latest timeline of the forks that replicas have met since SupersedeForks, or 0.
+	newForkTimeline atomic.Uint64
 	// originID is that of the descriptors of all replicas, or nil before the first.
 	originID atomic.Pointer[uint64]
 	// mayHaveQuarantine is false until a replica is quarantined.

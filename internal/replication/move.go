@@ -124,7 +124,10 @@ func (r *Replica) prepareMoveStep(ctx context.Context, region, next *protocol.Re
 			return newUnavailableError(r.regionID, "no voter can take over the leadership")
 		}
 	}
-	if !isJoint(next) {
+	if (isJoint(next) || len(next.Replicas) > len(region.Replicas)) && getTimeline(region.Epoch) < h.newForkTimeline.Load() {
+		// A move to a node of the fork could cost the region the quorum with which it supersedes that.
+		return newUnavailableError(r.regionID, "the node has yet to supersede a region that has resumed on old disks")
+	} else if !isJoint(next) {
 		return nil
 	}
 	return r.waitUntil(ctx, func() (bool, error) { return r.checkJointConsensusLocked(next) })
