@@ -9,7 +9,7 @@ Status: partly fixed
 - **Cause of the race:** With two moved replicas, the third store is a member of both groups. It took a term of the resumed one and passed it on, so both entered the same timeline, with equal epochs. 24 of 370 test runs failed.
 - **Second fix:** A replica takes no term of a later timeline before it has compared its descriptor with the sender's. On a lost branch it stops and waits for a snapshot instead. Reports name a timeline that is still starting, and a fork that is to be superseded. A descriptor keeps all its forks, so a second resumption changes nothing. A resumed region is split at the bounds of the moved ones before they supersede it, so its other keys stay available.
 - **Also found:** Random orders and delays of the starts failed in 32 of 400 runs before that fix, and then showed three more causes. A moved replica went on ignoring a store that had joined its region anew. The balancer moved a region back to the old stores before it had superseded them. A gateway cached one group's catalog under the other's version.
-- **Failed attempts:** Not counting a disk as lost while its counter is unverified passed the test. But a power loss of the whole cluster with one lost disk leaves exactly the same disks, and then waited for an operator: `TestSimulation -faults crash-several,disk` failed in 1 of 80 seeds (40). It was undone.
+- **Failed attempts:** Not counting a disk as lost while its counter is unverified passed the test. But a power loss of the whole cluster with one lost disk leaves exactly the same disks, and then waited for an operator: `TestSimulation -faults crash-several,disk` failed in 1 of 80 seeds (40). It was undone. Letting a single moved replica drop the old voters and win passed its test. But it then deletes every write since the resumption, which is K126: both move variants of that test failed in 10 of 10 runs. It was undone too.
 - **Rejected:** Keeping each resumed region that has taken a write. Busy regions would keep the old history beside idle ones with the current one.
 - **Cost:** Writes to the resumed replicas before the meeting end up in `replaced/`. A store of the moved region takes no replica of its keys until a majority of the others has started, or it is emptied. A stale replica that learns of its removal in a later timeline waits for the next audit. A descriptor grows by about 40 bytes with each resumption. A replica that learns of a new timeline from a peer needs one more tick and call. A moved region waits up to 5 s for the split, and its stores start no move meanwhile.
 - **Impossible:** Until a store that knows of the move starts, the disks equal those after a power loss with one lost disk, which must resume. So answers in that time lack the later rows. If both histories then have acknowledged writes, to one row for example, no state satisfies both.
