@@ -25,6 +25,12 @@ func newSnapshot(version protocol.Timestamp) *Snapshot {
 	return &Snapshot{version: version, byName: map[string]*Relation{}, byID: map[keys.TableID]*Relation{}, roles: newPredefinedRoles()}
 }
 
+// EstimateMemory returns about the bytes that r keeps allocated after its last snapshot has been dropped.
+func (r *Relation) EstimateMemory() int64 {
+	const memoryPerEncodedByte = 8
+	return memoryPerEncodedByte * int64(len(r.encoded))
+}
+
 // Lookup returns the relation called name, or nil.
 func (s *Snapshot) Lookup(name string) *Relation { return s.byName[name] }
 

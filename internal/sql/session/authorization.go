@@ -108,7 +108,7 @@ func (x *execution) hasPrivilegesOnDropped(required requirement) bool {
 // restrictPlan returns the variant of planned that reveals no row that a view hides from the role.
 func (x *execution) restrictPlan(planned *cachedPlan) *cachedPlan {
 	if planned.Restricted == nil || !slices.ContainsFunc(planned.Dependencies, func(dependency *planner.Relation) bool {
-		return dependency.Table != nil && !x.hasPrivileges(requirement{planned.snapshot.Lookup(dependency.Name), privilege.Select})
+		return dependency.Table != nil && !x.hasPrivileges(requirement{planned.relations[dependency.Name], privilege.Select})
 	}) {
 		return planned
 	}

@@ -28,7 +28,7 @@ func (x *execution) recordTableReads(planned *cachedPlan) {
 			read.ReadTS = x.pinned.rows.ReadTS()
 		}
 		// ROLLBACK TO may undo the transaction's own TRUNCATE or RENAME, so only the committed definition counts.
-		committed := x.snapshot.WithoutUncommittedChanges().LookupID(planned.snapshot.Lookup(dependency.Name).ID)
+		committed := x.snapshot.WithoutUncommittedChanges().LookupID(planned.relations[dependency.Name].ID)
 		if !isBlindInsert && committed != nil && committed.Table.ID == read.StorageID && !slices.Contains(t.readTables, committed) {
 			t.readTables = append(t.readTables, committed)
 			t.buffer.Transaction.RecordTableRead(read.StorageID, committed.Table.ListStorageIDs())

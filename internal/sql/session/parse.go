@@ -119,6 +119,30 @@ type statementCache struct {
 	// largePlans lists, oldest first, the statements whose plans are much larger than their texts suggest.
 	largePlans     []largePlan
 	largePlanBytes int64
+	// relationBytes is the size of the relations of all plans since the last scan of dropOutdatedPlans.
+	relationBytes int64
+}
+
+// dropOutdatedPlans follows each new plan. Once the plans may hold a generation's size in replaced definitions, it drops those of other snapshots.
+func (c *statementCache) dropOutdatedPlans(newest *cachedPlan) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, relation := range newest.relations {
+		c.relationBytes += relation.EstimateMemory()
+	}
+	if c.relationBytes <= c.generationBytes {
+		return
+	}
+	c.relationBytes = 0
+	for _, generation := range []map[statementKey][]*statement{c.current, c.previous} {
+		for _, statements := range generation {
+			for _, statement := range statements {
+				if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot != newest.snapshot {
+					statement.lastPlan.Store(nil)
+				}
+			}
+		}
+	}
 }
 
 type largePlan struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"strings"
 	"sync/atomic"
+	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -41,7 +42,10 @@ type statement struct {
 // cachedPlan is valid for one catalog snapshot.
 type cachedPlan struct {
 	*planner.Statement
-	snapshot             *catalog.Snapshot
+	// snapshot is weak, because the plan stays cached when it is outdated.
+	snapshot weak.Pointer[catalog.Snapshot]
+	// relations holds the stored Dependencies by name.
+	relations            map[string]*catalog.Relation
 	statisticsGeneration uint64
 	// target is the table that the statement writes, or nil.
 	target          *catalog.Relation
@@ -103,7 +107,7 @@ func (s *statement) isAllowedAfterFailure() bool {
 // getPlan returns the plan of statement.query in snapshot.
 func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *catalog.Snapshot) (*cachedPlan, error) {
 	generation := e.config.Catalog.GetStatisticsGeneration()
-	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot == snapshot && cached.statisticsGeneration == generation {
+	if cached := statement.lastPlan.Load(); cached != nil && cached.snapshot.Value() == snapshot && cached.statisticsGeneration == generation {
 		return cached, nil
 	}
 	names := &nameResolver{ctx: ctx, engine: e, getSnapshot: func() *catalog.Snapshot { return snapshot }}
@@ -118,11 +122,20 @@ func (e *Engine) getPlan(ctx context.Context, statement *statement, snapshot *ca
 	if err != nil {
 		return nil, err
 	}
-	cached := &cachedPlan{Statement: planned, snapshot: snapshot, statisticsGeneration: generation, requirements: listRequirements(planned, snapshot)}
+	cached := &cachedPlan{
+		Statement: planned, snapshot: weak.Make(snapshot), relations: map[string]*catalog.Relation{},
+		statisticsGeneration: generation, requirements: listRequirements(planned, snapshot),
+	}
+	for _, dependency := range planned.Dependencies {
+		if dependency.IsStored {
+			cached.relations[dependency.Name] = snapshot.Lookup(dependency.Name)
+		}
+	}
 	if cached.vectorNodeCount = planned.Query.CountVectorNodes(); planned.Write != nil {
 		cached.target = snapshot.Lookup(planned.Write.Table.Name)
 	}
 	statement.lastPlan.Store(cached)
+	e.statements.dropOutdatedPlans(cached)
 	if expansionBytes := names.memory.GetUsed(); expansionBytes > statement.sizeBytes {
 		e.statements.addLargePlan(statement, expansionBytes)
 	}

@@ -62,7 +62,7 @@ func mayNameAddedColumn(text string, table *schema.Table, previousCount int) boo
 func (p *cachedPlan) listRelations() (relations []*catalog.Relation) {
 	for _, dependency := range p.Dependencies {
 		if dependency.IsStored {
-			relations = append(relations, p.snapshot.Lookup(dependency.Name))
+			relations = append(relations, p.relations[dependency.Name])
 		}
 	}
 	return relations
