@@ -99,11 +99,15 @@ func (x *execution) runLookupJoin(node *plan.Node, next sink) error {
 		if err != nil {
 			return err
 		}
-		spans := listPrefixSpans(codec, &vector.Batch{Columns: columns, RowCount: batch.RowCount})
-		return x.joinOnce(node, next, newBatchProducer(batch), func(out consumer) error {
-			out, stopTimer := x.statistics.observe(right, out)
-			defer stopTimer()
-			return x.readSpans(right, spans, out)
+		end := 0
+		return x.emitInParts(&vector.Batch{Columns: columns, RowCount: batch.RowCount}, func(prefixes *vector.Batch) error {
+			spans, left := listPrefixSpans(codec, prefixes), batch.Slice(end, end+prefixes.RowCount)
+			end += prefixes.RowCount
+			return x.joinOnce(node, next, newBatchProducer(left), func(out consumer) error {
+				out, stopTimer := x.statistics.observe(right, out)
+				defer stopTimer()
+				return x.readSpans(right, spans, out)
+			})
 		})
 	}))
 }

@@ -37,12 +37,14 @@ func (r *stageRun) findBoundaries(node *plan.Node) (boundaries []types.Datum, er
 		if leaf.Kind != plan.KindExchange {
 			continue
 		}
-		scan := node.Inputs[leaf.Index+1].FindScan()
-		spans, _, err := r.evaluateRanges(scan)
+		var starts []keys.Key
+		err := r.withSpans(node.Inputs[leaf.Index+1].FindScan(), func(spans []keys.Span, _ bool) error {
+			starts = sampleEvenly(r.exchange.ListRegionStarts(keys.NewSpanSet(spans...).Spans()), PartitionCount-1)
+			return nil
+		})
 		if err != nil {
 			return nil, err
 		}
-		starts := sampleEvenly(r.exchange.ListRegionStarts(keys.NewSpanSet(spans...).Spans()), PartitionCount-1)
 		keyType, regionCount = leaf.Expressions[node.Index].Type, max(regionCount, len(starts))
 		for _, start := range starts {
 			if value, size := rowcodec.DecodeKeyDatum(start[keys.TablePrefixLength:], keyType); size > 0 && !value.IsNull() {

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"tessel/internal/keys"
 	"tessel/internal/plan"
 )
 
@@ -152,7 +153,7 @@ func (r *stageRun) fillFromOperator(input *exchangeInput, source *plan.Node) err
 	switch source.Kind {
 	case plan.KindGather:
 		defer r.statistics.observeGather(source)()
-		return r.fillFromGather(input, source)
+		return r.withSpans(source.FindScan(), func(spans []keys.Span, _ bool) error { return r.fillFromGather(input, source, spans) })
 	case plan.KindStage:
 		defer r.statistics.observeGather(source)()
 		return r.fillFromStage(input, source)
@@ -168,11 +169,7 @@ func (r *stageRun) fillFromOperator(input *exchangeInput, source *plan.Node) err
 	}
 }
 
-func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node) error {
-	spans, _, err := r.evaluateRanges(gather.FindScan())
-	if err != nil {
-		return err
-	}
+func (r *stageRun) fillFromGather(input *exchangeInput, gather *plan.Node, spans []keys.Span) (err error) {
 	output := destination{Partitioning: input.partitioning}
 	if output.Filter, err = r.newOutputFilter(input.leaf, input.filterSource); err != nil {
 		return err

@@ -22,19 +22,17 @@ const bytesPerWorker = 512 << 10
 const maxGetSize, getShrinkFactor = 16 << 20, 16
 
 func (x *execution) runTableRead(node *plan.Node, out consumer) error {
-	spans, isExact, err := x.evaluateRanges(node.FindScan())
-	if err != nil {
-		return err
-	}
-	if !isExact && node.Kind == plan.KindGet {
-		scan := *node.Scan
-		scan.IsOrdered = true
-		node = plan.NewGather(plan.NewScan(scan))
-	}
-	return x.readSpans(node, spans, out)
+	return x.withSpans(node.FindScan(), func(spans []keys.Span, isExact bool) error {
+		if !isExact && node.Kind == plan.KindGet {
+			scan := *node.Scan
+			scan.IsOrdered = true
+			node = plan.NewGather(plan.NewScan(scan))
+		}
+		return x.readSpans(node, spans, out)
+	})
 }
 
-// readSpans runs a Get or a Gather over spans, which have the form of evaluateRanges.
+// readSpans runs a Get or a Gather over spans, which have the form of spanBuilder.spans.
 func (x *execution) readSpans(node *plan.Node, spans []keys.Span, out consumer) error {
 	if node.Kind == plan.KindGet {
 		return x.runGet(node, spans, out.newSink())

@@ -1,0 +1,38 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/assert"
+
+	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
+)
+
+func TestKeyRangesStayWithinThePool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		f.first.run(`CREATE TABLE items (tenant text, a int, b int, PRIMARY KEY (tenant, a, b));
+			INSERT INTO items SELECT repeat('x', 1000), a, b FROM generate_series(0, 2) a, generate_series(0, 2) b`)
+		formatList := func(length int) string {
+			return f.first.run(fmt.Sprintf("SELECT 'ANY (' || quote_literal(array_agg(i)) || ')' FROM generate_series(1, %d) i", length))
+		}
+		formatProduct := func(tenantLength, listLength int) string {
+			return fmt.Sprintf("tenant = repeat('x', %d) AND a = %s AND b = %[2]s", tenantLength, formatList(listLength))
+		}
+		var operands []string
+		for i := range 25 {
+			operands = append(operands, formatProduct(1000+i, 100))
+		}
+		for _, condition := range []string{formatProduct(1000, 500), strings.Join(operands, " OR ")} {
+			initialBytes := readHeapStatistics().TotalAlloc
+			f.first.requireResult("SELECT a, b FROM items WHERE "+condition+" ORDER BY a, b", "1|1\n1|2\n2|1\n2|2")
+			assert.Less(t, readHeapStatistics().TotalAlloc, initialBytes+250<<20)
+		}
+		f.first.requireError("SELECT count(*) FROM items WHERE tenant = repeat('x', 1000) AND a = "+formatList(100_000), sqlerror.OutOfMemory)
+		f.first.requireResult("SELECT count(*) FROM items WHERE tenant = 'x' AND a = "+formatList(100_000), "0")
+	})
+}
