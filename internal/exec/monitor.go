@@ -3,6 +3,7 @@ package exec
 import (
 	"sync/atomic"
 
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -29,6 +30,10 @@ func (x *execution) startMonitor() (release func()) {
 	monitor := &expressionMonitor{scope: x}
 	x.environment.Monitor = monitor
 	return func() { _ = x.budget.add(-monitor.size.Swap(0)) } // Only growth fails.
+}
+
+func (x *execution) newWorkMeter() types.WorkMeter {
+	return types.WorkMeter{Monitor: x.environment.Monitor}
 }
 
 // limitEvaluators makes the expressions of a large plan run on a few rows at a time, and returns their bytes for each goroutine.

@@ -199,12 +199,12 @@ func (t *topN) add(batch *vector.Batch) error {
 	if int64(t.buffer.rows.RowCount)-t.selected.end < max(t.selected.end, minSurplusRowCount) {
 		return nil
 	}
-	return t.discardSurplus()
+	return t.sortRows(t.buffer.rows, t.discardSurplus)
 }
 
-func (t *topN) discardSurplus() error {
+func (t *topN) discardSurplus(rows *vector.Batch, order []uint32) error {
 	retained := vector.NewBatch(t.layout.Types)
-	retained.AppendRows(t.buffer.rows, t.sortRows(t.buffer.rows)[:t.selected.end])
+	retained.AppendRows(rows, order[:t.selected.end])
 	t.buffer.rows = retained
 	threshold := t.getKeys(retained, retained.RowCount-1)
 	t.threshold.Store(&threshold)
@@ -220,18 +220,20 @@ func (t *topN) listKeyColumns(rows *vector.Batch) []*vector.Vector {
 	return columns
 }
 
-// sortRows returns the indexes of rows, which have the columns of layout, in order.
-func (t *topN) sortRows(rows *vector.Batch) []uint32 {
+// sortRows passes rows, which have the columns of layout, to visit with their indexes in order.
+func (t *topN) sortRows(rows *vector.Batch, visit func(rows *vector.Batch, order []uint32) error) error {
 	order := vector.ListRows(nil, rows.RowCount)
-	rowsort.SortRows(order, t.listKeyColumns(rows), t.keys)
-	return order
+	if err := rowsort.SortRows(order, t.listKeyColumns(rows), t.keys, new(t.execution.newWorkMeter())); err != nil {
+		return err
+	}
+	return visit(rows, order)
 }
 
 // visitSorted passes all rows to visit, in parts and in order. order indexes rows,
 // which have the columns of layout.
 func (t *topN) visitSorted(visit func(rows *vector.Batch, order []uint32) error) error {
 	if len(t.runs) == 0 {
-		return visit(t.buffer.rows, t.sortRows(t.buffer.rows))
+		return t.sortRows(t.buffer.rows, visit)
 	}
 	if err := t.spillRun(); err != nil {
 		return err

@@ -25,14 +25,16 @@ type sortedRun struct {
 }
 
 // spillRun moves the buffered rows to a new run.
-func (t *topN) spillRun() error {
-	order, run := t.sortRows(t.buffer.rows), &sortedRun{block: vector.NewBatch(t.layout.Types)}
+func (t *topN) spillRun() error { return t.sortRows(t.buffer.rows, t.writeRun) }
+
+func (t *topN) writeRun(buffered *vector.Batch, order []uint32) error {
+	run := &sortedRun{block: vector.NewBatch(t.layout.Types)}
 	var encoded []byte
 	for rows := range slices.Chunk(order, min(len(order)/blocksPerRun+1, vector.BatchSize)) {
-		run.block.Gather(t.buffer.rows, rows)
+		run.block.Gather(buffered, rows)
 		encoded = run.block.AppendEncoded(encoded[:0])
 		extent, err := t.file.write(t.buffer.budget, encoded)
-		if err != nil {
+		if err = getFirstError(err, t.execution.checkCanceled()); err != nil {
 			return err
 		}
 		run.extents = append(run.extents, extent)
@@ -40,7 +42,7 @@ func (t *topN) spillRun() error {
 	run.block.Reset()
 	t.runs = append(t.runs, run)
 	t.buffer.clear()
-	return t.execution.checkCanceled()
+	return nil
 }
 
 // mergeRuns is visitSorted for spilled rows. Each step finds the block whose last row
@@ -70,7 +72,7 @@ func (t *topN) mergeRuns(visit func(rows *vector.Batch, order []uint32) error) e
 			merged.Append(run.block.Slice(run.position, end))
 			run.position = end
 		}
-		if err := visit(merged, t.sortRows(merged)); err != nil {
+		if err := t.sortRows(merged, visit); err != nil {
 			return err
 		}
 	}

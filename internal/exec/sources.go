@@ -32,7 +32,7 @@ func (w rowWriter) write(row ...types.Datum) error {
 
 func (w rowWriter) flush() error {
 	defer w.batch.Reset()
-	return w.execution.emitAll(w.batch, w.next)
+	return w.execution.emitAll(w.batch, func(batch *vector.Batch) error { return w.execution.emitInParts(batch, w.next) })
 }
 
 func (x *execution) runValues(node *plan.Node, out consumer) error {

@@ -35,7 +35,7 @@ func (x *execution) withSpans(scan *plan.Scan, use func(spans []keys.Span, isExa
 	if len(scan.Ranges) == 0 {
 		return use([]keys.Span{keys.TableSpan(scan.Table.ID)}, true)
 	}
-	b := spanBuilder{execution: x, scan: scan, meter: types.WorkMeter{Monitor: x.environment.Monitor}, isExact: true}
+	b := spanBuilder{execution: x, scan: scan, meter: x.newWorkMeter(), isExact: true}
 	defer func() { _ = x.budget.AddBuffer(-b.chargedBytes) }() // Only growth fails.
 	for i := range scan.Ranges {
 		if err := b.addRange(&scan.Ranges[i]); err != nil {

@@ -22,7 +22,20 @@ type windowPartitioner struct {
 	partition *vector.Batch
 	memory    reservation
 	writer    rowWriter
+	// resultBytes is the memory of the aggregates' results in writer.
+	resultBytes int64
 }
+
+// Report implements types.Monitor for the evaluator.
+func (p *windowPartitioner) Report(growth int64) error {
+	p.resultBytes += growth
+	if err := p.memory.budget.AddBuffer(growth); err != nil {
+		return err.WithDetail("The results of a window hold %d bytes.", p.resultBytes)
+	}
+	return p.sorter.execution.checkCanceled()
+}
+
+func (p *windowPartitioner) releaseResults() { _ = p.Report(-p.resultBytes) } // The next check reports a cancellation.
 
 func (x *execution) runWindow(node *plan.Node, out consumer) (err error) {
 	keys := make([]plan.SortKey, len(node.Window.PartitionBy))
@@ -38,7 +51,8 @@ func (x *execution) runWindow(node *plan.Node, out consumer) (err error) {
 		memory: x.budget.newReservation("partition of a window"), writer: x.newRowWriter(node, out),
 	}
 	defer p.memory.release()
-	if p.evaluator, err = window.NewEvaluator(x.ctx, node.Window, x.environment); err != nil {
+	defer p.releaseResults()
+	if p.evaluator, err = window.NewEvaluator(x.ctx, node.Window, x.environment, p); err != nil {
 		return err
 	}
 	if err := x.run(node.Inputs[0], sorter.asConsumer()); err != nil {
@@ -71,7 +85,9 @@ func (p *windowPartitioner) addAll(node *plan.Node) error {
 	}
 	keyColumns := sorter.listKeyColumns(rows)
 	order := rowsort.SelectLeadingRows(keyColumns[keyCount], sorter.keys[keyCount], groups, groupCount, int(max(limit.Int(), 1)))
-	rowsort.SortRows(order, keyColumns, sorter.keys)
+	if err := rowsort.SortRows(order, keyColumns, sorter.keys, new(x.newWorkMeter())); err != nil {
+		return err
+	}
 	return p.add(rows, order)
 }
 
@@ -142,8 +158,12 @@ func (p *windowPartitioner) finishPartition() error {
 	}
 	output.RowCount += p.partition.RowCount
 	orderColumns := p.sorter.listKeyColumns(p.partition)[len(p.partitionKeys):]
-	if err := p.evaluator.AppendResults(output.Columns[inputCount:], p.partition, orderColumns); err != nil || output.RowCount < vector.BatchSize {
+	if err := p.evaluator.AppendResults(output.Columns[inputCount:], p.partition, orderColumns); err != nil {
 		return err
 	}
+	if output.RowCount < vector.BatchSize && p.resultBytes == 0 {
+		return nil
+	}
+	defer p.releaseResults()
 	return p.writer.flush()
 }

@@ -263,7 +263,7 @@ func (n *callNode) evaluate(in input) (*vector.Vector, error) {
 		n.result.SetConstant(types.Null, in.length())
 		return &n.result, nil
 	}
-	if n.kernel != nil && n.runKernel(in.length()) {
+	if n.kernel != nil && !slices.ContainsFunc(n.values, hasLongNumeric) && n.runKernel(in.length()) {
 		return &n.result, nil
 	}
 	n.result.Reset(n.call.Expr.Type)
@@ -311,6 +311,12 @@ func (n *callNode) applyCall() (types.Datum, error) {
 }
 
 func isConstantNull(values *vector.Vector) bool { return values.IsConstant && values.IsNull(0) }
+
+// hasLongNumeric reports whether values has a number on which a kernel, which cannot be canceled, may take milliseconds.
+func hasLongNumeric(values *vector.Vector) bool {
+	return values.Type.Class() == types.ClassNumeric &&
+		slices.ContainsFunc(values.Values().Datums, func(value types.Datum) bool { return len(value.Text()) >= minLongNumericBytes })
+}
 
 func (n *callNode) runKernel(length int) bool {
 	n.result.Resize(length)

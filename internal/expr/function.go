@@ -74,10 +74,8 @@ type Call struct {
 	arguments []types.Datum
 	// reservedBytes have been reported for the current call.
 	reservedBytes int64
-	// uncheckedWork is the sum of addWork since the last check for a cancellation.
-	uncheckedWork int
-	// interruption is the first error of addWork in the current call.
-	interruption error
+	// meter has the first error of addWork in the current call.
+	meter types.WorkMeter
 	// cachedValue was derived from the argument cachedKey, for example a compiled
 	// regular expression from its pattern.
 	cachedKey   string

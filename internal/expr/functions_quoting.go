@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -44,7 +45,7 @@ func (r *registry) defineQuoting() {
 	r.define("quote_ident(text) text", liftString(QuoteIdentifier))
 	r.define("quote_literal(text) text; quote_literal(anyelement) text", quoteValue)
 	r.define("quote_nullable(text) text; quote_nullable(anyelement) text", quoteValue, acceptingNull)
-	r.define("parse_ident(text, bool?) _text", parseQualifiedName)
+	r.define("parse_ident(text, bool?) _text", parseQualifiedName, splittingAtDots)
 	r.define("format(text, any...) text", formatTemplate, acceptingNull)
 }
 
@@ -57,10 +58,13 @@ func quoteValue(call *Call, arguments []datum) (datum, error) {
 	return types.NewString(quoteLiteral(text.Text())), err
 }
 
-func parseQualifiedName(_ *Call, arguments []datum) (datum, error) {
+func parseQualifiedName(call *Call, arguments []datum) (datum, error) {
 	rest, isStrict := arguments[0].Text(), getOptional(arguments, 1, types.NewBool(true)).Bool()
 	var parts []datum
 	for match := identifierPattern.FindStringSubmatch(rest); match != nil; match = identifierPattern.FindStringSubmatch(rest) {
+		if err := call.addWork(len(match[0])); err != nil {
+			return types.Null, err
+		}
 		parts = append(parts, types.NewString(strings.ReplaceAll(match[1], `""`, `"`)+toLower(match[2])))
 		if rest = rest[len(match[0]):]; match[3] != "" {
 			continue
@@ -100,7 +104,7 @@ func formatTemplate(call *Call, arguments []datum) (datum, error) {
 			return types.Null, err
 		}
 		width, _ := strconv.Atoi(match[3])
-		if err := checkStringLength(result.Len() + max(width, len(text))); err != nil {
+		if err := cmp.Or(checkStringLength(result.Len()+max(width, len(text))), call.addWork(len(match[0])+len(text))); err != nil {
 			return types.Null, err
 		}
 		if padding := strings.Repeat(" ", max(width-utf8.RuneCountInString(text), 0)); match[2] == "-" {

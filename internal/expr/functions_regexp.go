@@ -1,6 +1,7 @@
 package expr
 
 import (
+	"cmp"
 	"strings"
 	"unicode/utf8"
 
@@ -220,7 +221,7 @@ func replaceMatches(s *regexpSearch) (datum, error) {
 				result = append(result, s.getText(spans[group]).Text()...)
 			}
 		}
-		return checkStringLength(len(result))
+		return cmp.Or(checkStringLength(len(result)), s.call.addWork(len(s.replacement)))
 	})
 	return types.NewString(string(result) + s.text[end:]), err
 }

@@ -32,8 +32,8 @@ func (c *Call) apply(arguments []types.Datum) (value types.Datum, err error) {
 		err = c.Environment.report(0)
 	}
 	if err == nil {
-		if value, err = c.compute(arguments); c.interruption != nil {
-			err, c.interruption = c.interruption, nil
+		if value, err = c.compute(arguments); c.meter.Err != nil {
+			err, c.meter.Err = c.meter.Err, nil
 		}
 	}
 	if c.reservedBytes > 0 {
@@ -55,10 +55,8 @@ func (c *Call) reserve(sizeBytes int64) error {
 // addWork records that a call whose time is superlinear visits count bytes or elements.
 // After a cancellation it fails, and so does the call, whatever it returns.
 func (c *Call) addWork(count int) error {
-	if c.uncheckedWork += count; c.uncheckedWork >= types.ElementsPerCheck && c.interruption == nil {
-		c.uncheckedWork, c.interruption = 0, c.Environment.report(0)
-	}
-	return c.interruption
+	c.meter.Monitor = c.Environment.Monitor
+	return c.meter.Add(count)
 }
 
 // reserveResult precedes the allocation of a result that can be much longer than the arguments.
@@ -128,6 +126,11 @@ func splittingAtDelimiter(function *Function) {
 		}
 		return strings.Count(arguments[0].Text(), arguments[1].Text())
 	}
+}
+
+// splittingAtDots marks a function that returns an element for each dot in its first argument.
+func splittingAtDots(function *Function) {
+	function.countResultElements = func(arguments []types.Datum) int { return strings.Count(arguments[0].Text(), ".") }
 }
 
 // parsingTemplate marks a function whose second argument is a template. Each character may be an item of it.

@@ -76,6 +76,9 @@ func (n Numeric) IsNaN() bool { return n.scale == nanScale }
 // Scale returns the number of digits after the decimal point, which is 0 for NaN.
 func (n Numeric) Scale() int { return int(max(n.scale, 0)) }
 
+// GetMagnitudeSize returns the bytes that n references.
+func (n Numeric) GetMagnitudeSize() int { return len(n.magnitude) }
+
 // Sign returns -1, 0 or 1. It is 0 for NaN.
 func (n Numeric) Sign() int { return cmp.Compare(n.coefficient, 0) }
 

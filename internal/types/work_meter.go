@@ -17,6 +17,14 @@ func (m *WorkMeter) Add(count int) error {
 	return m.Err
 }
 
+// AddValue records an operation on value, such as a comparison or an addition, and returns Err.
+func (m *WorkMeter) AddValue(value Datum) error {
+	if value.tag == tagNumeric {
+		return m.Add(len(value.text) + value.Numeric().Scale())
+	}
+	return m.Add(len(value.text))
+}
+
 // MeterComparisons returns compare for a sort that can be canceled. Once meter has an Err, all values are equal, so the sort ends soon, in any order.
 func MeterComparisons[T any](meter *WorkMeter, compare func(a, b T) int) func(a, b T) int {
 	const comparisonsPerCheck = 64 // One of long numbers or arrays takes milliseconds.

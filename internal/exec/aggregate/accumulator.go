@@ -28,11 +28,11 @@ type withoutInts struct{}
 
 func (withoutInts) getInts() ([]int64, int, bool) { return nil, 0, false }
 
-func newAccumulator(call *plan.AggregateCall) accumulator {
+func newAccumulator(call *plan.AggregateCall, meter *types.WorkMeter) accumulator {
 	if len(call.OrderBy) > 0 && isRoundedInOrder(call) {
-		return newCollector(call)
+		return newCollector(call, meter)
 	}
-	return newUnorderedAccumulator(call)
+	return newUnorderedAccumulator(call, meter)
 }
 
 // isRoundedInOrder reports whether call adds floats, so that its result depends on their order.
@@ -45,32 +45,32 @@ func isRoundedInOrder(call *plan.AggregateCall) bool {
 	}
 }
 
-func newUnorderedAccumulator(call *plan.AggregateCall) accumulator {
+func newUnorderedAccumulator(call *plan.AggregateCall, meter *types.WorkMeter) accumulator {
 	switch call.Function {
 	case plan.Count:
 		return nil
 	case plan.Sum, plan.MergeCount:
-		return newSum(call.Type)
+		return newSum(call.Type, meter)
 	case plan.Avg:
-		return &average{sums: newSum(call.Type), resultType: call.Type}
+		return &average{sums: newSum(call.Type, meter), resultType: call.Type}
 	case plan.MergeAvg:
-		return &average{sums: newSum(call.Type), resultType: call.Type, counts: newSum(types.Int8)}
+		return &average{sums: newSum(call.Type, meter), resultType: call.Type, counts: newSum(types.Int8, meter)}
 	case plan.Min, plan.BoolAnd:
-		return newExtreme(call.Type, false)
+		return newExtreme(call.Type, false, meter)
 	case plan.Max, plan.BoolOr, plan.AnyValue:
-		return newExtreme(call.Type, true)
+		return newExtreme(call.Type, true, meter)
 	case plan.BitAnd:
 		return &fold{combine: func(a, b types.Datum) (types.Datum, error) { return types.NewInt(a.Int() & b.Int()), nil }}
 	case plan.BitOr:
 		return &fold{combine: func(a, b types.Datum) (types.Datum, error) { return types.NewInt(a.Int() | b.Int()), nil }}
 	case plan.VarPop, plan.VarSamp, plan.StddevPop, plan.StddevSamp, plan.Spread:
-		return newVariance(call)
+		return newVariance(call, meter)
 	case plan.PairMoments:
 		return &pairMoments{}
 	case plan.PercentileCont, plan.PercentileDisc:
-		return newPercentile(call)
+		return newPercentile(call, meter)
 	default:
-		return newCollector(call)
+		return newCollector(call, meter)
 	}
 }
 

@@ -16,6 +16,7 @@ type call struct {
 	*plan.AggregateCall
 	// accumulator is nil for count.
 	accumulator accumulator
+	meter       *types.WorkMeter
 	// filter is nil without a FILTER clause.
 	filter *expr.Evaluator
 	// inputs evaluates the arguments and then the ORDER BY keys, which together
@@ -48,8 +49,8 @@ type call struct {
 	distinctKeys []*vector.Vector
 }
 
-func (c *call) initialize(definition *plan.AggregateCall, environment *expr.Environment) {
-	c.AggregateCall, c.accumulator = definition, newAccumulator(definition)
+func (c *call) initialize(definition *plan.AggregateCall, environment *expr.Environment, meter *types.WorkMeter) {
+	c.AggregateCall, c.accumulator, c.meter = definition, newAccumulator(definition, meter), meter
 	if c.Filter != nil {
 		c.filter = expr.Compile(c.Filter, environment)
 	}
@@ -249,6 +250,9 @@ func (c *call) readResults(result *vector.Vector, start, end int, rowCounts []in
 			if value, err = c.accumulator.getResult(group, counts[group]); err != nil {
 				return err
 			}
+		}
+		if err := c.meter.AddValue(value); err != nil {
+			return err
 		}
 		result.AppendDatum(value)
 	}

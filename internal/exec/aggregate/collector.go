@@ -20,10 +20,11 @@ type collector struct {
 	// groupRows holds the rows of inputs that belong to each group.
 	groupRows  [][]uint32
 	memorySize int64
+	meter      *types.WorkMeter
 }
 
-func newCollector(call *plan.AggregateCall) accumulator {
-	return &collector{call: call, inputs: vector.NewBatch(plan.ListTypes(call.ListInputs()))}
+func newCollector(call *plan.AggregateCall, meter *types.WorkMeter) accumulator {
+	return &collector{call: call, meter: meter, inputs: vector.NewBatch(plan.ListTypes(call.ListInputs()))}
 }
 
 func (a *collector) resize(groupCount int) {
@@ -48,17 +49,20 @@ func (a *collector) getMemorySize() int64 {
 	return a.memorySize + int64(unsafe.Sizeof([]uint32(nil)))*int64(cap(a.groupRows))
 }
 
-func (a *collector) getResult(group int, _ int64) (types.Datum, error) {
+func (a *collector) getResult(group int, _ int64) (_ types.Datum, err error) {
 	rows, argumentCount := slices.Clone(a.groupRows[group]), len(a.call.Arguments)
 	arguments := a.inputs.Columns[:argumentCount]
 	if len(a.call.OrderBy) > 0 {
-		rowsort.SortRows(rows, a.inputs.Columns[argumentCount:], a.call.OrderBy)
+		err = rowsort.SortRows(rows, a.inputs.Columns[argumentCount:], a.call.OrderBy, a.meter)
 	} else if a.call.IsDistinct {
 		// PostgreSQL removes duplicates by sorting, and applications rely on that order.
-		rowsort.SortRows(rows, arguments, make([]plan.SortKey, argumentCount))
+		err = rowsort.SortRows(rows, arguments, make([]plan.SortKey, argumentCount), a.meter)
+	}
+	if err != nil {
+		return types.Null, err
 	}
 	if isRoundedInOrder(a.call) {
-		return accumulateRows(newUnorderedAccumulator(a.call), arguments, rows)
+		return accumulateRows(newUnorderedAccumulator(a.call, a.meter), arguments, rows)
 	}
 	var values vector.Vector
 	values.Gather(arguments[argumentCount-1], rows)

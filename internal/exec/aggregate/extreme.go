@@ -8,22 +8,25 @@ import (
 	"tessel/internal/vector"
 )
 
-func newExtreme(valueType types.Type, isMaximum bool) accumulator {
+func newExtreme(valueType types.Type, isMaximum bool, meter *types.WorkMeter) accumulator {
 	if valueType.Class() == types.ClassInt {
 		return &intExtreme{isMaximum: isMaximum}
 	}
-	extreme := &datumExtreme{valueType: valueType, isMaximum: isMaximum, prefersLast: valueType.Kind != types.KindPaddedChar || valueType.IsArray}
+	extreme := &datumExtreme{meter: meter, valueType: valueType, isMaximum: isMaximum, prefersLast: valueType.Kind != types.KindPaddedChar || valueType.IsArray}
 	extreme.combine = func(state, value types.Datum) (types.Datum, error) {
 		if extreme.isBetter(value, state) {
 			return value.Clone(), nil
 		}
-		return state, nil
+		return state, meter.Err
 	}
 	return extreme
 }
 
-// isBetter reports whether value replaces the earlier best.
+// isBetter reports whether value replaces the earlier best. After an error of meter, it compares nothing.
 func (a *datumExtreme) isBetter(value, best types.Datum) bool {
+	if a.meter.AddValue(value) != nil || a.meter.AddValue(best) != nil {
+		return false
+	}
 	if order := types.CompareWithoutPadding(a.valueType, value, best); order != 0 {
 		return order > 0 == a.isMaximum
 	}
@@ -43,6 +46,7 @@ type datumExtreme struct {
 	bestInts   []int64
 	words      wideCoefficients
 	candidates extremeCandidates
+	meter      *types.WorkMeter
 }
 
 func (a *datumExtreme) add(groups []uint32, inputs []*vector.Vector, counts []int64) error {
@@ -72,7 +76,7 @@ func (a *datumExtreme) add(groups []uint32, inputs []*vector.Vector, counts []in
 			return err
 		}
 	}
-	return nil
+	return a.meter.Err
 }
 
 // loadCoefficients sets bestInts to the states, and reports whether each is a fixed-point numeric of scale.
@@ -178,6 +182,7 @@ type intExtreme struct {
 	isMaximum  bool
 	extremes   []int64
 	candidates extremeCandidates
+	meter      *types.WorkMeter
 }
 
 func (a *intExtreme) resize(groupCount int) {

@@ -36,7 +36,7 @@ type FrameAggregator struct {
 // NewFrameAggregator returns the aggregator of a call without DISTINCT.
 func NewFrameAggregator(definition *plan.AggregateCall, environment *expr.Environment) *FrameAggregator {
 	a := &FrameAggregator{views: make([]vector.Vector, len(definition.ListInputs()))}
-	a.call.initialize(definition, environment)
+	a.call.initialize(definition, environment, &types.WorkMeter{Monitor: environment.Monitor})
 	for i := range a.views {
 		a.inputs = append(a.inputs, &a.views[i])
 	}

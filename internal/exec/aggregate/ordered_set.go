@@ -30,6 +30,8 @@ type orderedSet struct {
 	offsets, sortedRows []uint32
 	arranged            vector.Batch
 	hasNumbers          bool
+	// After an error of meter, getValue returns arbitrary values.
+	meter *types.WorkMeter
 }
 
 type orderedChunk struct {
@@ -148,6 +150,8 @@ func (s *orderedSet) sortRows() {
 	}
 	s.sortedRows = rowsort.SortByBucket(s.sortedRows, s.offsets, groups)
 	for group := range s.groupCount {
-		rowsort.SortRows(s.sortedRows[s.offsets[group]:s.offsets[group+1]], s.arranged.Columns[len(s.columnTypes)-1:], s.orderBy)
+		if rowsort.SortRows(s.sortedRows[s.offsets[group]:s.offsets[group+1]], s.arranged.Columns[len(s.columnTypes)-1:], s.orderBy, s.meter) != nil {
+			return
+		}
 	}
 }

@@ -20,11 +20,18 @@ type percentile struct {
 	// values is filled by another call if isShared.
 	values   *orderedSet
 	isShared bool
+	// lastFraction is the latest element of fractions, which the following groups share if theirs is equal.
+	lastFraction types.Datum
+	// fractionBytes is the memory that fractions reference, and maxFractionCount the length of their longest array.
+	fractionBytes, maxFractionCount int
+	// resultBytes has been reported for the results since releaseResults.
+	resultBytes int64
+	meter       *types.WorkMeter
 }
 
-func newPercentile(call *plan.AggregateCall) accumulator {
+func newPercentile(call *plan.AggregateCall, meter *types.WorkMeter) accumulator {
 	columnTypes := slices.Compact([]types.Type{call.Arguments[1].Type, call.OrderBy[0].Expr.Type})
-	return &percentile{call: call, values: &orderedSet{orderBy: call.OrderBy, columnTypes: columnTypes}}
+	return &percentile{call: call, meter: meter, values: &orderedSet{orderBy: call.OrderBy, columnTypes: columnTypes, meter: meter}}
 }
 
 // shareValues makes a read the values of one of calls that accumulates the same, if there is one.
@@ -44,6 +51,9 @@ func (a *percentile) shareValues(calls []call) {
 }
 
 func (a *percentile) resize(groupCount int) {
+	if groupCount == 0 {
+		a.lastFraction, a.fractionBytes, a.maxFractionCount = types.Null, 0, 0
+	}
 	if a.fractions = extend(a.fractions, groupCount, types.Null); !a.isShared {
 		a.values.resize(groupCount)
 	}
@@ -53,7 +63,7 @@ func (a *percentile) add(groups []uint32, inputs []*vector.Vector, counts []int6
 	if len(counts) > len(groups) || slices.Contains(counts, 0) {
 		for row, group := range groups {
 			if counts[group] == 0 && a.fractions[group].IsNull() {
-				a.fractions[group] = inputs[0].Get(row).Clone()
+				a.fractions[group] = a.retainFraction(inputs[0].Get(row))
 			}
 		}
 	}
@@ -63,8 +73,18 @@ func (a *percentile) add(groups []uint32, inputs []*vector.Vector, counts []int6
 	return nil
 }
 
+func (a *percentile) retainFraction(fraction types.Datum) types.Datum {
+	if a.call.Arguments[0].Type.IsArray && fraction != a.lastFraction {
+		a.fractionBytes, a.maxFractionCount = a.fractionBytes+len(fraction.Text()), max(a.maxFractionCount, fraction.ArrayLength())
+	}
+	if fraction != a.lastFraction {
+		a.lastFraction = fraction.Clone()
+	}
+	return a.lastFraction
+}
+
 func (a *percentile) getMemorySize() int64 {
-	size := int64(unsafe.Sizeof(types.Datum{})+4) * int64(cap(a.fractions))
+	size := int64(unsafe.Sizeof(types.Datum{})+4)*int64(cap(a.fractions)) + int64(a.fractionBytes)
 	if !a.isShared {
 		size += a.values.memorySize
 	}
@@ -76,15 +96,33 @@ func (a *percentile) getResult(group int, count int64) (types.Datum, error) {
 	if !a.call.Arguments[0].Type.IsArray || fraction.IsNull() {
 		return a.findPercentile(getValue, int(count), fraction)
 	}
-	results := fraction.Elements()
+	results, sizeBytes := fraction.Elements(), len(fraction.Text())
 	for i := range results {
 		var err error
 		if results[i], err = a.findPercentile(getValue, int(count), results[i]); err != nil {
 			return types.Null, err
 		}
+		if sizeBytes += len(results[i].Text()); a.meter.Add(int(count)) != nil {
+			return types.Null, a.meter.Err
+		}
+	}
+	if sizeBytes > vector.MaxBatchBytes/vector.BatchSize {
+		if err := a.reportResults(int64(sizeBytes)); err != nil {
+			return types.Null, err
+		}
 	}
 	return types.NewArray(results), nil
 }
+
+func (a *percentile) reportResults(growth int64) error {
+	if growth == 0 || a.meter.Monitor == nil {
+		return nil
+	}
+	a.resultBytes += growth
+	return a.meter.Monitor.Report(growth)
+}
+
+func (a *percentile) releaseResults() { _ = a.reportResults(-a.resultBytes) } // The next check reports a cancellation.
 
 func (a *percentile) findPercentile(getValue func(position int) types.Datum, count int, fractionDatum types.Datum) (types.Datum, error) {
 	fraction := fractionDatum.Float()

@@ -12,7 +12,7 @@ import (
 	"tessel/internal/vector"
 )
 
-func newSum(resultType types.Type) accumulator {
+func newSum(resultType types.Type, meter *types.WorkMeter) accumulator {
 	switch resultType.Class() {
 	case types.ClassFloat:
 		return &floatSum{resultType: resultType}
@@ -22,7 +22,7 @@ func newSum(resultType types.Type) accumulator {
 			return types.NewInterval(sum), err
 		}}
 	default:
-		return &exactSum{resultType: resultType, scale: unknownScale}
+		return &exactSum{resultType: resultType, scale: unknownScale, meter: meter}
 	}
 }
 
@@ -59,12 +59,15 @@ type exactSum struct {
 	numerics []types.Numeric
 	// datums holds a batch of fixed-point inputs that are added to numerics.
 	datums []types.Datum
+	// magnitudeBytes is the memory that numerics reference.
+	magnitudeBytes int
+	meter          *types.WorkMeter
 }
 
 func (a *exactSum) resize(groupCount int) {
 	a.sums = extendWithZeros(a.sums, groupCount)
 	if groupCount == 0 {
-		a.scale, a.carries, a.numerics, a.highWordTotal = unknownScale, nil, nil, 0
+		a.scale, a.carries, a.numerics, a.highWordTotal, a.magnitudeBytes = unknownScale, nil, nil, 0, 0
 	}
 	if a.carries != nil {
 		a.carries = extend(a.carries, groupCount, 0)
@@ -104,7 +107,13 @@ func (a *exactSum) add(groups []uint32, inputs []*vector.Vector, counts []int64)
 		datums = a.datums
 	}
 	for row, group := range groups {
-		a.numerics[group].AddInPlace(datums[row].Numeric())
+		sum := &a.numerics[group]
+		previousBytes := sum.GetMagnitudeSize()
+		sum.AddInPlace(datums[row].Numeric())
+		a.magnitudeBytes += sum.GetMagnitudeSize() - previousBytes
+		if err := a.meter.Add(previousBytes + sum.Scale()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -207,7 +216,7 @@ func (a *exactSum) getInts() ([]int64, int, bool) {
 }
 
 func (a *exactSum) getMemorySize() int64 {
-	return int64(8*(cap(a.sums)+cap(a.carries)) + int(unsafe.Sizeof(types.Numeric{}))*cap(a.numerics))
+	return int64(8*(cap(a.sums)+cap(a.carries)) + int(unsafe.Sizeof(types.Numeric{}))*cap(a.numerics) + a.magnitudeBytes)
 }
 
 // floatSum rounds each addition to resultType.

@@ -18,7 +18,7 @@ func TestExactSumMatchesBigIntegers(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		groupCount := 1 + random.IntN(10)
-		sum, expected, counts := newSum(types.NumericType), make([]big.Int, groupCount), make([]int64, groupCount)
+		sum, expected, counts := newSum(types.NumericType, new(types.WorkMeter)), make([]big.Int, groupCount), make([]int64, groupCount)
 		sum.resize(groupCount)
 		for range 5 {
 			values, groups := vector.New(types.NumericType), make([]uint32, 1+random.IntN(300))
@@ -47,7 +47,7 @@ func TestExactSumMatchesBigIntegers(t *testing.T) {
 
 func TestFloatVarianceOfLongBatches(t *testing.T) {
 	const offset, rowCount = 1e9, 1000
-	variance := newVariance(&plan.AggregateCall{Function: plan.VarPop, Type: types.Float8})
+	variance := newVariance(&plan.AggregateCall{Function: plan.VarPop, Type: types.Float8}, new(types.WorkMeter))
 	variance.resize(3)
 	for _, shift := range []float64{-3, 3} {
 		values, groups := vector.New(types.Float8), make([]uint32, rowCount)

@@ -5,6 +5,7 @@ import (
 	"tessel/internal/expr"
 	"tessel/internal/kernel"
 	"tessel/internal/plan"
+	"tessel/internal/types"
 	"tessel/internal/vector"
 )
 
@@ -23,6 +24,8 @@ type Table struct {
 	runs       Runs
 	// runGroups has the IDs 0, 1, 2, ... for AggregateRuns.
 	runGroups []uint32
+	// percentiles has those accumulators of calls, whose results can be much larger than their inputs.
+	percentiles []*percentile
 }
 
 // NewTable returns a table that has seen no row.
@@ -35,10 +38,12 @@ func NewTable(aggregate *plan.Aggregate, environment *expr.Environment) *Table {
 		output:        vector.NewBatch(aggregate.ListTypes()),
 		runs:          Runs{gatheredKeys: vector.NewBatch(plan.ListTypes(aggregate.GroupBy))},
 	}
+	meter := &types.WorkMeter{Monitor: environment.Monitor} // Calls that share their values must share its error.
 	for i := range t.calls {
-		t.calls[i].initialize(&aggregate.Calls[i], environment)
+		t.calls[i].initialize(&aggregate.Calls[i], environment, meter)
 		if accumulator, isPercentile := t.calls[i].accumulator.(*percentile); isPercentile {
 			accumulator.shareValues(t.calls[:i])
+			t.percentiles = append(t.percentiles, accumulator)
 		}
 	}
 	t.resize()
@@ -141,8 +146,12 @@ func (t *Table) assignGroups(keys []*vector.Vector, rowCount int) []uint32 {
 // Emit passes one row per group to consume. The table may receive more rows afterwards.
 func (t *Table) Emit(consume func(*vector.Batch) error) error {
 	keyCount := len(t.output.Columns) - len(t.calls)
-	for start := 0; start < t.GroupCount(); start += vector.BatchSize {
-		end := min(start+vector.BatchSize, t.GroupCount())
+	batchSize := vector.BatchSize
+	for _, accumulator := range t.percentiles {
+		batchSize = min(batchSize, 1+vector.BatchSize/max(accumulator.maxFractionCount, 1))
+	}
+	for start := 0; start < t.GroupCount(); start += batchSize {
+		end := min(start+batchSize, t.GroupCount())
 		t.output.Reset()
 		t.output.RowCount = end - start
 		t.keys.ReadKeys(t.output.Columns, start, end)
@@ -153,6 +162,9 @@ func (t *Table) Emit(consume func(*vector.Batch) error) error {
 		}
 		if err := consume(t.output); err != nil {
 			return err
+		}
+		for _, accumulator := range t.percentiles {
+			accumulator.releaseResults()
 		}
 	}
 	return nil

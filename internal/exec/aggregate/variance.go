@@ -16,22 +16,31 @@ type moments struct {
 	count       int64
 }
 
+func (m *moments) getMagnitudeSize() int { return len(m.spread.Text()) + len(m.sum.Text()) }
+
 // variance computes the variances, the standard deviations and their partial state, for exact numbers.
 type variance struct {
 	withoutInts
 	function   plan.AggregateFunction
 	states     []moments
 	fixedBatch []fixedMoments
+	// magnitudeBytes is the memory that states reference.
+	magnitudeBytes int
+	meter          *types.WorkMeter
 }
 
-func newVariance(call *plan.AggregateCall) accumulator {
+func newVariance(call *plan.AggregateCall, meter *types.WorkMeter) accumulator {
 	if call.Type.Class() == types.ClassFloat {
 		return &floatVariance{function: call.Function}
 	}
-	return &variance{function: call.Function}
+	return &variance{function: call.Function, meter: meter}
 }
 
-func (a *variance) resize(groupCount int) { a.states = extend(a.states, groupCount, moments{}) }
+func (a *variance) resize(groupCount int) {
+	if a.states = extend(a.states, groupCount, moments{}); groupCount == 0 {
+		a.magnitudeBytes = 0
+	}
+}
 
 func (a *variance) add(groups []uint32, inputs []*vector.Vector, _ []int64) error {
 	if len(inputs) == 1 && len(a.states) <= len(groups)/minRowsPerReducedGroup && a.addFixedBatch(groups, inputs[0]) {
@@ -43,12 +52,17 @@ func (a *variance) add(groups []uint32, inputs []*vector.Vector, _ []int64) erro
 			return types.NewNumericOverflowError() // The square would be rounded.
 		}
 		a.merge(int(group), added)
+		if err := a.meter.AddValue(a.states[group].spread); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 func (a *variance) merge(group int, added moments) {
-	switch state := &a.states[group]; {
+	state := &a.states[group]
+	a.magnitudeBytes -= state.getMagnitudeSize()
+	switch {
 	case added.count == 0:
 	case state.count == 0:
 		*state = added
@@ -57,6 +71,7 @@ func (a *variance) merge(group int, added moments) {
 		state.sum = types.NewNumeric(state.sum.Numeric().Add(added.sum.Numeric()))
 		state.count += added.count
 	}
+	a.magnitudeBytes += state.getMagnitudeSize()
 }
 
 // fixedMoments has the sum of the squares in 128 bits.
@@ -120,6 +135,8 @@ func (a *variance) getResult(group int, _ int64) (types.Datum, error) {
 		return state.spread, nil
 	case divisor == 0:
 		return types.Null, nil
+	case a.meter.AddValue(state.spread) != nil:
+		return types.Null, a.meter.Err
 	}
 	count, sum := types.NumericFromInt(state.count), state.sum.Numeric()
 	numerator := count.Multiply(state.spread.Numeric()).Subtract(sum.Multiply(sum))
@@ -134,5 +151,5 @@ func (a *variance) getResult(group int, _ int64) (types.Datum, error) {
 }
 
 func (a *variance) getMemorySize() int64 {
-	return int64(unsafe.Sizeof(moments{})) * int64(cap(a.states))
+	return int64(unsafe.Sizeof(moments{}))*int64(cap(a.states)) + int64(a.magnitudeBytes)
 }

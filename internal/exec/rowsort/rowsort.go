@@ -37,12 +37,13 @@ type sorter struct {
 	columns []*vector.Vector
 	keys    []plan.SortKey
 	scratch []entry
+	meter   *types.WorkMeter
 }
 
-// SortRows sorts rows, which index columns, stably. columns[i] has the values of keys[i].
-func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey) {
+// SortRows sorts rows, which index columns, stably. columns[i] has the values of keys[i]. After an error of meter, their order is arbitrary.
+func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey, meter *types.WorkMeter) error {
 	entries := make([]entry, 2*len(rows))
-	s := sorter{columns: columns, keys: keys, scratch: entries[len(rows):]}
+	s := sorter{columns: columns, keys: keys, scratch: entries[len(rows):], meter: meter}
 	entries = entries[:len(rows)]
 	for i, row := range rows {
 		entries[i].row = row
@@ -51,6 +52,7 @@ func SortRows(rows []uint32, columns []*vector.Vector, keys []plan.SortKey) {
 	for i := range rows {
 		rows[i] = entries[i].row
 	}
+	return meter.Err
 }
 
 // CompareRows orders rows a and b of flat columns.
@@ -68,9 +70,9 @@ func CompareRows(columns []*vector.Vector, keys []plan.SortKey, a, b int) int {
 }
 
 func (s *sorter) sortByComparison(entries []entry, keyIndex int) {
-	slices.SortStableFunc(entries, func(a, b entry) int {
+	slices.SortStableFunc(entries, types.MeterComparisons(s.meter, func(a, b entry) int {
 		return CompareRows(s.columns[keyIndex:], s.keys[keyIndex:], int(a.row), int(b.row))
-	})
+	}))
 }
 
 // sortByKey sorts entries that are equal in the keys before keyIndex.
@@ -110,6 +112,9 @@ func (s *sorter) separateNulls(entries []entry, isNull []bool, nullsFirst bool) 
 
 // sortByPrefix sorts values that are not NULL. Strings are equal before offset.
 func (s *sorter) sortByPrefix(entries []entry, keyIndex, offset int) {
+	if s.meter.Add(len(entries)) != nil {
+		return
+	}
 	column := s.columns[keyIndex]
 	inversion, storage := getInversion(s.keys[keyIndex]), column.Storage()
 	for i := range entries {

@@ -55,7 +55,7 @@ func TestSortRowsAgreesWithAComparisonSort(t *testing.T) {
 			}
 			return order
 		})
-		SortRows(actual, columns, keys)
+		require.NoError(t, SortRows(actual, columns, keys, new(types.WorkMeter)))
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
 }

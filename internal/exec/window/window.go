@@ -6,7 +6,9 @@
 package window
 
 import (
+	"cmp"
 	"context"
+	"unsafe"
 
 	"tessel/internal/exec/aggregate"
 	"tessel/internal/exec/rowsort"
@@ -24,6 +26,10 @@ type Evaluator struct {
 	partition partition
 	// results holds those of one call that are not in its vector yet.
 	results []types.Datum
+	// resultMonitor receives the bytes that aggregates allocate for their results, once unreportedBytes is large.
+	resultMonitor   types.Monitor
+	unreportedBytes int64
+	meter           types.WorkMeter
 }
 
 // partition is the rows that the calls are computed over.
@@ -50,8 +56,11 @@ type call struct {
 }
 
 // NewEvaluator fails if the offset of a frame is invalid.
-func NewEvaluator(ctx context.Context, window *plan.Window, environment *expr.Environment) (*Evaluator, error) {
-	e := &Evaluator{ctx: ctx, calls: make([]call, len(window.Calls)), partition: partition{orderBy: window.OrderBy}}
+func NewEvaluator(ctx context.Context, window *plan.Window, environment *expr.Environment, resultMonitor types.Monitor) (*Evaluator, error) {
+	e := &Evaluator{
+		ctx: ctx, calls: make([]call, len(window.Calls)), partition: partition{orderBy: window.OrderBy},
+		resultMonitor: resultMonitor, meter: types.WorkMeter{Monitor: resultMonitor},
+	}
 	for i := range e.calls {
 		c := &e.calls[i]
 		c.WindowCall = &window.Calls[i]
@@ -95,6 +104,7 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 		return err
 	}
 	e.results = e.results[:0]
+	var previous types.Datum
 	for row, group := 0, 0; row < p.rows.RowCount; row++ {
 		// Only an aggregate can take long for one row.
 		if c.aggregator != nil && e.ctx.Err() != nil {
@@ -104,8 +114,11 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 			group++
 		}
 		result, err := c.compute(p, row, group)
-		if err != nil {
-			return err
+		if err == nil && c.aggregator != nil && result.Text() != "" && !sharesMemory(result, previous) {
+			previous, err = result, e.addResultBytes(len(result.Text()))
+		}
+		if err != nil || e.meter.Add(1) != nil {
+			return cmp.Or(err, e.meter.Err)
 		}
 		if e.results = append(e.results, result); len(e.results) == vector.BatchSize || row == p.rows.RowCount-1 {
 			results.AppendDatums(e.results)
@@ -113,6 +126,17 @@ func (e *Evaluator) appendCallResults(results *vector.Vector, c *call) error {
 		}
 	}
 	return nil
+}
+
+func sharesMemory(a, b types.Datum) bool {
+	return unsafe.StringData(a.Text()) == unsafe.StringData(b.Text())
+}
+
+func (e *Evaluator) addResultBytes(sizeBytes int) (err error) {
+	if e.unreportedBytes += int64(sizeBytes); e.unreportedBytes >= vector.MaxBatchBytes {
+		err, e.unreportedBytes = e.resultMonitor.Report(e.unreportedBytes), 0
+	}
+	return err
 }
 
 func (c *call) loadPartition(p *partition) (err error) {
