@@ -145,7 +145,7 @@ func convertValue(environment *Environment, source, target types.Type, value typ
 		return value, nil
 	case source.IsArray && target.IsArray:
 		return types.MapElements(value, func(element types.Datum) (types.Datum, error) {
-			if len(element.Text()) >= minLongNumericBytes || isTextual(source.Element()) {
+			if types.MeasureOutput(source.Element(), element) >= minLongNumericBytes || isTextual(source.Element()) {
 				if err := environment.report(0); err != nil {
 					return types.Null, err
 				}

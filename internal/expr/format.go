@@ -98,7 +98,7 @@ func formatConstant(t types.Type, value types.Datum) string {
 	case isTextual(t):
 		return quoteLiteral(value.Text())
 	default:
-		return fmt.Sprintf("%s::%s", quoteLiteral(types.FormatText(t, value, nil)), t)
+		return fmt.Sprintf("%s::%s", quoteLiteral(types.FormatForMessage(t, value, nil)), t)
 	}
 }
 

@@ -147,12 +147,13 @@ func joinArray(call *Call, arguments []datum) (datum, error) {
 		return types.Null, err
 	}
 	var parts []string
+	elementType := call.Expr.Arguments[0].Type.Element()
 	for _, element := range arguments[0].Elements() {
-		if err := call.addWork(len(element.Text())); err != nil {
+		if err := call.addWork(1 + types.MeasureOutput(elementType, element)); err != nil {
 			return types.Null, err
 		}
 		if !element.IsNull() {
-			parts = append(parts, types.FormatText(call.Expr.Arguments[0].Type.Element(), element, call.Environment.getLocation()))
+			parts = append(parts, types.FormatText(elementType, element, call.Environment.getLocation()))
 		} else if !nullText.IsNull() {
 			parts = append(parts, nullText.Text())
 		}

@@ -311,7 +311,7 @@ func encodeJSON(call *Call, t types.Type, value datum) string {
 	case t.IsArray:
 		var elements []string
 		for _, element := range value.Elements() {
-			if call.addWork(len(element.Text())) != nil {
+			if call.addWork(1+types.MeasureOutput(t.Element(), element)) != nil {
 				return "null" // Call.apply returns the error.
 			}
 			elements = append(elements, encodeJSON(call, t.Element(), element))

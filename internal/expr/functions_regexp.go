@@ -119,12 +119,20 @@ func (s *regexpSearch) getText(span regex.Span) datum {
 // selectGroups returns the groups, or the whole match if the pattern has none.
 func selectGroups(spans []regex.Span) []regex.Span { return spans[min(1, len(spans)-1):] }
 
-func (s *regexpSearch) listGroups(spans []regex.Span) datum {
+func (s *regexpSearch) listGroups(spans []regex.Span) (datum, error) {
 	var groups []datum
+	// Nested groups repeat parts of the match.
+	repeatedBytes := spans[0].Start - spans[0].End
 	for _, span := range selectGroups(spans) {
 		groups = append(groups, s.getText(span))
+		repeatedBytes += span.End - span.Start
 	}
-	return types.NewArray(groups)
+	if repeatedBytes >= minMeteredBytes {
+		if err := s.call.reserve(copiesPerCall * int64(repeatedBytes)); err != nil {
+			return types.Null, err
+		}
+	}
+	return types.NewArray(groups), nil
 }
 
 // findSpans returns the first match and its first group, which is the match if the pattern has none.
@@ -172,9 +180,9 @@ func findPosition(s *regexpSearch) (datum, error) {
 
 func findGroups(s *regexpSearch) (datum, error) {
 	groups := types.Null
-	err := s.visitMatches(func(spans []regex.Span) error {
-		groups = s.listGroups(spans)
-		return nil
+	err := s.visitMatches(func(spans []regex.Span) (err error) {
+		groups, err = s.listGroups(spans)
+		return err
 	})
 	return groups, err
 }
@@ -183,7 +191,11 @@ func findGroups(s *regexpSearch) (datum, error) {
 func listMatches(s *regexpSearch) (datum, error) {
 	var literals []string
 	err := s.visitMatches(func(spans []regex.Span) error {
-		return s.addElement(&literals, types.FormatText(types.Text.Array(), s.listGroups(spans), nil))
+		groups, err := s.listGroups(spans)
+		if err != nil {
+			return err
+		}
+		return s.addElement(&literals, types.FormatText(types.Text.Array(), groups, nil))
 	})
 	return newTextArray(literals), err
 }

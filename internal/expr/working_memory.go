@@ -15,6 +15,8 @@ const (
 	minLongNumericBytes = 128
 	// A call is assumed to copy an array or a JSON document copiesPerCall times, and a text once.
 	copiesPerCall = 2
+	// The text of an array is built by element, joined, and converted to a string.
+	copiesPerExpansion = 3
 	// minWorkingBytes is the estimate below which a call reports no working memory.
 	minWorkingBytes = 4 << 20
 )
@@ -31,6 +33,9 @@ func (c *Call) apply(arguments []types.Datum) (value types.Datum, err error) {
 	} else if argumentBytes >= minLongNumericBytes && c.Expr.Kind == KindCall && c.Expr.Arguments[0].Type.Kind == types.KindNumeric {
 		err = c.Environment.report(0)
 	}
+	if err == nil && c.Expr.Type.Element().Class() == types.ClassString {
+		err = c.reserveExpansion(arguments)
+	}
 	if err == nil {
 		if value, err = c.compute(arguments); c.meter.Err != nil {
 			err, c.meter.Err = c.meter.Err, nil
@@ -41,6 +46,29 @@ func (c *Call) apply(arguments []types.Datum) (value types.Datum, err error) {
 		c.reservedBytes = 0
 	}
 	return value, err
+}
+
+// reserveExpansion reports the padding and the zeros that a call with a textual result may print for its arguments.
+func (c *Call) reserveExpansion(arguments []types.Datum) error {
+	e, sizeBytes := c.Expr, 0
+	for i, argument := range arguments {
+		source := e.Arguments[i].Type
+		if source.Kind == types.KindNumeric || source.Kind == types.KindChar && e.printsPadding(source) {
+			sizeBytes += types.MeasureExpansion(source, argument)
+		}
+	}
+	if sizeBytes < minMeteredBytes {
+		return nil
+	}
+	if err := types.CheckOutputSize(sizeBytes); err != nil {
+		return err
+	}
+	return c.reserve(copiesPerExpansion * int64(sizeBytes))
+}
+
+// printsPadding reports whether e, which has a textual result, may restore the padding of an argument of type source.
+func (e *Expr) printsPadding(source types.Type) bool {
+	return e.Type.Kind == types.KindPaddedChar || !e.Type.IsArray && (e.Kind == KindCast && source.IsArray || e.Kind == KindCall && e.Type.Kind != types.KindChar)
 }
 
 // reserve reports memory that the call holds until apply returns.

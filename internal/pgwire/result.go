@@ -106,6 +106,8 @@ func (r *result) BeginRows(columns []planner.Column, zone *time.Location) {
 	}
 }
 
+func (r *result) GetColumns() []planner.Column { return r.columns }
+
 func (r *result) SetTimeZone(zone *time.Location) { r.zone = zone }
 
 // WriteRows encodes DataRow messages itself: pgproto3.DataRow would copy each value twice.

@@ -156,7 +156,7 @@ func (c *Codec) FormatKey(key keys.Key) string {
 	texts := make([]string, len(keyValues))
 	for i, value := range keyValues {
 		if texts[i] = "null"; !value.IsNull() {
-			texts[i] = types.FormatText(c.keyTypes[i], value, time.UTC)
+			texts[i] = types.FormatForMessage(c.keyTypes[i], value, time.UTC)
 		}
 	}
 	return "(" + strings.Join(texts, ", ") + ")"

@@ -87,7 +87,7 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 		return 0, err
 	}
 	var row []types.Datum
-	x.sink = func(batch *vector.Batch) (err error) {
+	encode := func(batch *vector.Batch) (err error) {
 		for i := 0; err == nil && i < batch.RowCount; i++ {
 			row = batch.GetRow(i, row)
 			for _, index := range referenceIndexes {
@@ -103,6 +103,8 @@ func (x *execution) copyTo(node *pg.CopyStmt) (int64, error) {
 		}
 		return err
 	}
+	const copyCount = 2 // The writer has the line, and the connection its message.
+	x.sink = func(batch *vector.Batch) error { return x.encodeInParts(batch, planned.Columns, copyCount, encode) }
 	tag, err := x.runPlan(planned, nil)
 	if err != nil {
 		return 0, err

@@ -236,7 +236,7 @@ func (x *execution) runPortal(portal *Portal, rowLimit int) (err error) {
 	}
 	limit := cmp.Or(int64(rowLimit), math.MaxInt64)
 	x.writer.BeginRows(portal.cursor.columns, x.settings.TimeZone)
-	rowCount, err := portal.cursor.fetch(x.ctx, limit, x.writer.WriteRows)
+	rowCount, err := portal.cursor.fetch(x.ctx, limit, x.writeRows)
 	switch tag := portal.cursor.tag; {
 	case err != nil:
 		return err

@@ -22,6 +22,8 @@ type Request struct {
 type ResultWriter interface {
 	// BeginRows precedes WriteRows. Values are shown in zone.
 	BeginRows(columns []planner.Column, zone *time.Location)
+	// GetColumns returns the argument of BeginRows.
+	GetColumns() []planner.Column
 	// WriteRows writes the leading columns of batch, and blocks while the client is slow.
 	WriteRows(batch *vector.Batch) error
 	// Complete or Suspend ends a successful response.

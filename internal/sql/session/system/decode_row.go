@@ -26,7 +26,7 @@ func decodeRow(state State, arguments []types.Datum) (any, error) {
 	texts := make(map[string]*string, len(row))
 	for i, column := range relation.Table.Columns {
 		if texts[column.Name] = nil; !row[i].IsNull() {
-			texts[column.Name] = new(types.FormatText(column.Type, row[i], time.UTC))
+			texts[column.Name] = new(types.FormatForMessage(column.Type, row[i], time.UTC))
 		}
 	}
 	encoded, err := json.Marshal(map[string]any{"table": relation.Table.Name, "row": texts})
