@@ -165,9 +165,14 @@ func (x *execution) getStartTime() time.Time {
 // emitInParts passes batch to next in parts of at most vector.MaxBatchBytes. Each operator that
 // can repeat a long value emits through it, so that no consumer copies gigabytes for one batch.
 func (x *execution) emitInParts(batch *vector.Batch, next sink) error {
-	return batch.VisitParts(func(part *vector.Batch, _ int64) error {
+	return batch.VisitParts(func(part *vector.Batch, valueBytes int64) error {
 		if err := x.checkCanceled(); err != nil {
 			return err
+		}
+		if valueBytes > maxGetSize {
+			if err := x.budget.checkRowFits(part); err != nil {
+				return err
+			}
 		}
 		return next(part)
 	})

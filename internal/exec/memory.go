@@ -81,6 +81,17 @@ func (b *Budget) add(growth int64) *sqlerror.Error {
 	return err
 }
 
+// checkRowFits fails if the pool has no room for a copy of the only row of batch, whose columns may share one value.
+func (b *Budget) checkRowFits(batch *vector.Batch) error {
+	var sizeBytes, longestBytes int64
+	for _, value := range batch.GetRow(0, nil) {
+		sizeBytes, longestBytes = sizeBytes+int64(len(value.Text())), max(longestBytes, int64(len(value.Text())))
+	}
+	memory := admission.MemoryAccount{Pool: b.account.Pool}
+	defer memory.Clear()
+	return memory.Resize(sizeBytes - longestBytes)
+}
+
 // getAvailable returns the bytes that can still be reserved.
 func (b *Budget) getAvailable() int64 {
 	available := b.limit - b.used.Load()

@@ -148,9 +148,10 @@ func (x *execution) generateSeries(valueType types.Type, arguments []types.Datum
 	if step.direction == 0 {
 		return sqlerror.New(sqlerror.InvalidParameterValue, "step size cannot equal zero")
 	}
+	meter := x.newWorkMeter()
 	for value, isInRange := arguments[0], true; isInRange && types.Compare(value, arguments[1]) != step.direction; {
-		if err := write(value); err != nil {
-			return err
+		if err := write(value); err != nil || meter.AddValue(value) != nil {
+			return getFirstError(err, meter.Err)
 		}
 		value, isInRange = step.advance(value)
 	}

@@ -64,10 +64,23 @@ func (x *execution) newFilterStage(node *plan.Node) stage {
 	}
 }
 
+// mayLengthenRows reports whether a projection computes or repeats a value of variable length.
+func mayLengthenRows(expressions []*expr.Expr) bool {
+	isProjected := map[int]bool{}
+	for _, e := range expressions {
+		if e.Type.Class() == types.ClassInt || e.Type.Class() == types.ClassFloat {
+			continue
+		}
+		if e.Kind != expr.KindColumn || isProjected[e.Index] {
+			return true
+		}
+		isProjected[e.Index] = true
+	}
+	return false
+}
+
 func (x *execution) newProjectStage(node *plan.Node) stage {
-	computesLongValues := slices.ContainsFunc(node.Expressions, func(e *expr.Expr) bool {
-		return e.Kind != expr.KindColumn && e.Type.Class() != types.ClassInt && e.Type.Class() != types.ClassFloat
-	})
+	computesLongValues := mayLengthenRows(node.Expressions)
 	return func(next sink) sink {
 		evaluators := reuseOperator(x, node, func() expr.Evaluators { return expr.CompileAll(node.Expressions, x.environment) })
 		var output vector.Batch

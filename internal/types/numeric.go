@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/big"
 	"math/bits"
+	"strings"
 
 	"tessel/internal/sqlerror"
 )
@@ -188,8 +189,24 @@ func (n Numeric) compareWide(other Numeric) int {
 	if n == other {
 		return 0
 	}
+	// Aligning the scales of 1e130000 and 1e-16000 takes milliseconds.
+	if n.Sign() != other.Sign() || n.Sign() == 0 {
+		return cmp.Compare(n.Sign(), other.Sign())
+	}
+	if a, b := n.estimateLog2(), other.estimateLog2(); math.Abs(a-b) > 2 {
+		return n.Sign() * cmp.Compare(a, b)
+	}
 	a, b, _ := alignWide(n, other)
 	return a.Cmp(b)
+}
+
+// estimateLog2 returns the binary logarithm of the absolute value of n, or up to 1 more. n is not 0.
+func (n Numeric) estimateLog2() float64 {
+	bitCount := bits.Len64(getAbsolute(n.coefficient))
+	if n.magnitude != "" {
+		bitCount = 8*(len(n.magnitude)-1) + bits.Len8(n.magnitude[0])
+	}
+	return float64(bitCount) - float64(n.scale)*(math.Ln10/math.Ln2)
 }
 
 // Negate returns -n.
@@ -271,11 +288,16 @@ func (n Numeric) Multiply(other Numeric) Numeric {
 // TrimScale returns n without trailing zeros after the decimal point.
 func (n Numeric) TrimScale() Numeric {
 	if n.magnitude != "" {
-		digits, scale := n.appendDigits(nil), n.Scale()
-		for ; scale > 0 && digits[len(digits)-1] == '0'; scale-- {
-			digits = digits[:len(digits)-1]
+		if n.scale == 0 || n.magnitude[len(n.magnitude)-1]%2 != 0 {
+			return n
 		}
-		return n.Truncate(scale)
+		// Only the fraction is printed: all digits of a long number would take milliseconds.
+		fraction := n.Coefficient()
+		if fraction.Rem(fraction, bigPowerOfTen(n.Scale())).Sign() == 0 {
+			return n.Truncate(0)
+		}
+		digits := fraction.String()
+		return n.Truncate(n.Scale() - len(digits) + len(strings.TrimRight(digits, "0")))
 	}
 	for n.scale > 0 && n.coefficient%10 == 0 {
 		n.coefficient /= 10

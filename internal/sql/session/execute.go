@@ -211,7 +211,7 @@ func (x *execution) emitRows(batch *vector.Batch) error {
 	case x.cursor != nil:
 		return x.cursor.bufferRows(batch, x.settings.QueryMemoryLimit)
 	default:
-		return x.writer.WriteRows(batch)
+		return x.writeRows(batch)
 	}
 }
 

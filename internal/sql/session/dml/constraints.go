@@ -7,16 +7,23 @@ import (
 	"tessel/internal/keys"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sqlerror"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 )
 
 // maxDetailLength is the number of characters of each value that an error shows.
 const maxDetailLength = 64
 
+// maxEncodedRowBytes bounds a row before it is encoded, because its columns may share one value. The exact limit applies when it is written.
+const maxEncodedRowBytes = 8 * txn.MaxRowBytes
+
 // checkRow enforces the NOT NULL and CHECK constraints.
 func (w *Writer) checkRow(row []types.Datum) error {
-	table := w.Write.Table
+	table, sizeBytes := w.Write.Table, 0
 	for ordinal := range table.Columns {
+		if sizeBytes += len(row[ordinal].Text()); sizeBytes > maxEncodedRowBytes {
+			return &txn.TooLargeError{Subject: "row", SizeBytes: sizeBytes, LimitBytes: txn.MaxRowBytes}
+		}
 		if column := &table.Columns[ordinal]; row[ordinal].IsNull() && (column.NotNull || table.HasNotNullCheck(column.ID)) {
 			violation := sqlerror.New(sqlerror.NotNullViolation, "null value in column %q of relation %q violates not-null constraint",
 				column.Name, table.Name)
@@ -48,7 +55,7 @@ func (w *Writer) addFailingRow(violation *sqlerror.Error, row []types.Datum) err
 		case row[ordinal].IsNull():
 			texts = append(texts, "null")
 		default:
-			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatText(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
+			texts = append(texts, fmt.Sprintf("%.*s", maxDetailLength, types.FormatForMessage(column.Type, row[ordinal], w.Environment.TimeZone.Location)))
 		}
 	}
 	violation.TableName, violation.RelationID = w.Write.Table.Name, uint64(w.Table.ID)

@@ -1,0 +1,43 @@
+package gateway_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"tessel/internal/sqlerror"
+)
+
+func TestValuesThatAreLongerThanTheirStorageAreCharged(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		f.first.run(`CREATE TABLE documents (id int PRIMARY KEY, body text); INSERT INTO documents VALUES (1, repeat('x', 1000000));
+			CREATE TABLE padded (id int PRIMARY KEY, code char(1000000)); INSERT INTO padded SELECT i, 'a' FROM generate_series(1, 200) i;
+			CREATE TABLE measurements (id int PRIMARY KEY CHECK (id > 0), samples numeric[]);
+			INSERT INTO measurements SELECT 1, ARRAY(SELECT 1e-16000 FROM generate_series(1, 12500))`)
+		// Each result has 200 MB, and the gateway's pool 161 MB.
+		wideRow := "SELECT body" + strings.Repeat(", body", 199) + " FROM documents"
+		for _, query := range []string{
+			wideRow,
+			"COPY (SELECT array_agg(code) FROM padded) TO STDOUT",
+			"DECLARE codes CURSOR FOR SELECT array_agg(code) FROM padded; FETCH codes",
+			"SELECT array_agg(code) FROM padded",
+			"SELECT length(json_agg(code)::text) FROM padded",
+			"SELECT cardinality(array_agg(code)::bpchar[]) FROM padded",
+			"SELECT count(*) FROM measurements WHERE length(samples::text) > 0",
+			"SELECT samples FROM measurements",
+			"SELECT cardinality(percentile_disc(ARRAY(SELECT 1::float8 FROM generate_series(1, 200))) WITHIN GROUP (ORDER BY body)) FROM documents",
+			"SELECT count(joined) FROM (SELECT string_agg(repeat('x', 100), '') OVER (ORDER BY i) joined FROM generate_series(1, 2000) i) running",
+			"SELECT count(total) FROM (SELECT sum(1e130000) total FROM generate_series(1, 4000) i GROUP BY -i) totals",
+		} {
+			_, err := f.first.PgConn().Exec(t.Context(), query).ReadAll()
+			assert.Equal(t, sqlerror.OutOfMemory, getCode(err), "%.100s", query)
+		}
+		f.first.requireError("SELECT array_agg(code::char(10000000)) FROM padded", sqlerror.ProgramLimitExceeded)
+		_, err := f.first.Exec(t.Context(), "UPDATE measurements SET id = 0")
+		assert.Contains(t, fmt.Sprintf("%#v", err), "Failing row contains (0, ...)")
+		assert.Len(t, f.first.run("SELECT array_agg(code) FROM padded WHERE id <= 10"), 10*len(`"",`)+10_000_001)
+		assert.Len(t, f.first.run("SELECT body"+strings.Repeat(", body", 19)+" FROM documents"), 20_000_019)
+	})
+}
