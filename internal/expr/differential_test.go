@@ -184,7 +184,7 @@ func checkExpression(t *testing.T, r reference, e *Expr, rowTypes []types.Type, 
 	actual := describeValue(e.Type, value, err, r.environment)
 	expected := r.evaluate(t, formatForReference(e), rowTypes, row)
 	if actual != expected && !isDocumentedDifference(t, r, e, row, expected, actual) {
-		bound := e.Format(func(i int) string { return formatConstant(rowTypes[i], row[i]) })
+		bound := e.Format(func(i int) string { return formatConstant(rowTypes[i], row[i]) }, func(int) bool { return true })
 		t.Errorf("%s: expected %v, actual %v", bound, expected, actual)
 	}
 }

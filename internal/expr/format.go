@@ -9,15 +9,25 @@ import (
 
 // String formats e with columns as @index.
 func (e *Expr) String() string {
-	return e.Format(func(column int) string { return fmt.Sprintf("@%d", column) })
+	return e.Format(func(column int) string { return fmt.Sprintf("@%d", column) }, func(int) bool { return true })
 }
 
-// Format returns e in SQL syntax, with the given names for columns.
-func (e *Expr) Format(getColumnName func(column int) string) string {
-	arguments := make([]string, len(e.Arguments))
+// Format returns e in SQL syntax, with the given names for columns. It passes the bytes that each node
+// adds to reserve. Once that returns false, the result is incomplete.
+func (e *Expr) Format(getColumnName func(column int) string, reserve func(sizeBytes int) bool) string {
+	arguments, argumentBytes := make([]string, len(e.Arguments)), 0
 	for i, argument := range e.Arguments {
-		arguments[i] = argument.Format(getColumnName)
+		if arguments[i] = argument.Format(getColumnName, reserve); !reserve(0) {
+			return ""
+		}
+		argumentBytes += len(arguments[i])
 	}
+	text := e.formatNode(getColumnName, arguments)
+	reserve(len(text) - argumentBytes)
+	return text
+}
+
+func (e *Expr) formatNode(getColumnName func(column int) string, arguments []string) string {
 	switch e.Kind {
 	case KindConstant:
 		return formatConstant(e.Type, e.Value)
@@ -48,11 +58,11 @@ func (e *Expr) Format(getColumnName func(column int) string) string {
 	case KindIsNull:
 		return formatInfix("IS", arguments[0], "NULL")
 	case KindCase:
-		text := "CASE"
+		words := []string{"CASE"}
 		for ; len(arguments) > 1; arguments = arguments[2:] {
-			text += " WHEN " + arguments[0] + " THEN " + arguments[1]
+			words = append(words, "WHEN", arguments[0], "THEN", arguments[1])
 		}
-		return text + " ELSE " + arguments[0] + " END"
+		return strings.Join(append(words, "ELSE", arguments[0], "END"), " ")
 	case KindTry:
 		return formatCall("TRY", arguments)
 	default:

@@ -41,3 +41,14 @@ func TestValuesThatAreLongerThanTheirStorageAreCharged(t *testing.T) {
 		assert.Len(t, f.first.run("SELECT body"+strings.Repeat(", body", 19)+" FROM documents"), 20_000_019)
 	})
 }
+
+func TestExplainIsChargedForEachUseOfAConstant(t *testing.T) {
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		formatQuery := func(useCount int) string {
+			return "EXPLAIN SELECT 1" + strings.Repeat(", body", useCount) + " FROM (SELECT '" + strings.Repeat("x", 500_000) + "'::text body) source"
+		}
+		_, err := f.first.Exec(t.Context(), formatQuery(400))
+		assert.Equal(t, sqlerror.OutOfMemory, getCode(err))
+		assert.Greater(t, len(f.first.run(formatQuery(4))), 2_000_000)
+	})
+}

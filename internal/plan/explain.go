@@ -11,12 +11,18 @@ import (
 // Explain returns the lines of EXPLAIN. annotate is nil, or returns the lines that
 // EXPLAIN ANALYZE adds to a node.
 func Explain(root *Node, annotate func(*Node) []string) []string {
-	e := explainer{annotate: annotate}
-	return e.explain(root).lines
+	return ExplainWithinBudget(root, annotate, func(int) bool { return true })
+}
+
+// ExplainWithinBudget is Explain that passes the size of each text to reserve: a plan shares a constant that
+// its lines repeat. Once reserve returns false, the result is incomplete.
+func ExplainWithinBudget(root *Node, annotate func(*Node) []string, reserve func(sizeBytes int) bool) []string {
+	return explainer{annotate: annotate, reserve: reserve}.explain(root).lines
 }
 
 type explainer struct {
 	annotate func(*Node) []string
+	reserve  func(sizeBytes int) bool
 	// leafInputs holds the later inputs of the enclosing Gather or Stage.
 	leafInputs []*Node
 }
@@ -25,6 +31,7 @@ type explainer struct {
 type description struct {
 	lines   []string
 	columns columnNames
+	reserve func(sizeBytes int) bool
 }
 
 func (d *description) setTitle(format string, arguments ...any) {
@@ -32,7 +39,10 @@ func (d *description) setTitle(format string, arguments ...any) {
 }
 
 func (d *description) addProperty(name string, values ...string) {
-	if text := strings.Join(values, ", "); text != "" {
+	if !d.reserve(0) {
+		return
+	}
+	if text := strings.Join(values, ", "); text != "" && d.reserve(len(text)) {
 		d.lines = append(d.lines, "  "+name+": "+text)
 	}
 }
@@ -52,11 +62,11 @@ func (e explainer) explain(node *Node) description {
 		input := e.explain(inputNode)
 		inputs[i] = input.columns
 		inputLines = append(inputLines, "  -> "+input.lines[0])
-		for _, line := range input.lines[1:] {
-			inputLines = append(inputLines, "     "+line)
+		for i := 1; i < len(input.lines) && e.reserve(0); i++ {
+			inputLines = append(inputLines, "     "+input.lines[i])
 		}
 	}
-	var d description
+	d := description{reserve: e.reserve}
 	if len(inputs) == 0 {
 		d.describeLeaf(node)
 	} else {
@@ -84,7 +94,7 @@ func (d *description) describeLeaf(node *Node) {
 			d.columns[i] = node.VirtualScan.Table.Columns[ordinal].Name
 		}
 	case KindTableFunction:
-		d.setTitle("Function Scan on %s", columnNames(nil).formatCall(string(node.TableFunction), node.Expressions))
+		d.setTitle("Function Scan on %s", d.formatCall(nil, string(node.TableFunction), node.Expressions))
 		d.columns[0] = string(node.TableFunction)
 	case KindWorkTable:
 		d.setTitle("Work Table %d", node.Index)
@@ -117,9 +127,9 @@ func (d *description) describeScan(node *Node) {
 	}
 	d.addProperty("Columns", d.columns...)
 	for _, keyRange := range scan.Ranges {
-		d.addProperty("Key Range", keyColumns.formatRange(keyRange))
+		d.addProperty("Key Range", d.formatRange(keyColumns, keyRange))
 	}
-	d.addProperty("Filter", tableColumns.format(scan.Filter))
+	d.addProperty("Filter", d.format(tableColumns, scan.Filter))
 }
 
 func (d *description) describeOperator(node *Node, inputs []columnNames) {
@@ -128,34 +138,34 @@ func (d *description) describeOperator(node *Node, inputs []columnNames) {
 	d.setTitle("%s", getTitle(node))
 	switch node.Kind {
 	case KindProject:
-		d.columns = input.formatAll(node.Expressions)
+		d.columns = d.formatAll(input, node.Expressions)
 		d.addProperty("Output", d.columns...)
 	case KindDistinct, KindExchange:
-		d.addProperty("Key", input.formatAll(node.Expressions)...)
+		d.addProperty("Key", d.formatAll(input, node.Expressions)...)
 	case KindAggregate:
-		d.columns = input.formatAll(node.Aggregate.GroupBy)
+		d.columns = d.formatAll(input, node.Aggregate.GroupBy)
 		d.addProperty("Group Key", d.columns...)
 		for _, call := range node.Aggregate.Calls {
-			d.columns = append(d.columns, input.formatAggregate(string(call.Function), call))
+			d.columns = append(d.columns, d.formatAggregate(input, string(call.Function), call))
 		}
 		d.addProperty("Aggregates", d.columns[len(node.Aggregate.GroupBy):]...)
 	case KindJoin, KindApply:
 		d.describeJoin(node, input, inputs[1])
 	case KindWindow:
-		d.addProperty("Partition Key", input.formatAll(node.Window.PartitionBy)...)
-		d.addProperty("Sort Key", input.formatSortKeys(node.Window.OrderBy)...)
+		d.addProperty("Partition Key", d.formatAll(input, node.Window.PartitionBy)...)
+		d.addProperty("Sort Key", d.formatSortKeys(input, node.Window.OrderBy)...)
 		d.columns = slices.Clone(input)
 		for _, call := range node.Window.Calls {
-			d.columns = append(d.columns, input.formatAggregate(string(call.WindowFunction)+string(call.Function), call.AggregateCall))
+			d.columns = append(d.columns, d.formatAggregate(input, string(call.WindowFunction)+string(call.Function), call.AggregateCall))
 		}
 		d.addProperty("Functions", d.columns[len(input):]...)
-		d.addProperty("Rank Limit", input.format(node.Window.RankLimit))
+		d.addProperty("Rank Limit", d.format(input, node.Window.RankLimit))
 	default:
-		d.addProperty("Filter", input.format(node.Filter))
-		d.addProperty("Sort Key", input.formatSortKeys(node.SortKeys)...)
+		d.addProperty("Filter", d.format(input, node.Filter))
+		d.addProperty("Sort Key", d.formatSortKeys(input, node.SortKeys)...)
 		if node.Limit != nil {
-			d.addProperty("Count", input.format(node.Limit.Count))
-			d.addProperty("Offset", input.format(node.Limit.Offset))
+			d.addProperty("Count", d.format(input, node.Limit.Count))
+			d.addProperty("Offset", d.format(input, node.Limit.Offset))
 		}
 	}
 }
@@ -164,15 +174,15 @@ func (d *description) describeJoin(node *Node, left, right columnNames) {
 	join, both := node.Join, slices.Concat(left, right)
 	var keys, parameters []string
 	for i, key := range join.LeftKeys {
-		keys = append(keys, left.format(key)+" = "+right.format(join.RightKeys[i]))
+		keys = append(keys, d.format(left, key)+" = "+d.format(right, join.RightKeys[i]))
 	}
 	for i, argument := range node.Expressions {
-		parameters = append(parameters, fmt.Sprintf("$%d = %s", node.Index+i+1, left.format(argument)))
+		parameters = append(parameters, fmt.Sprintf("$%d = %s", node.Index+i+1, d.format(left, argument)))
 	}
 	d.addProperty("Parameters", parameters...)
 	d.addProperty("Key", keys...)
-	d.addProperty("Condition", both.format(join.Condition))
-	d.addProperty("Mark", both.format(join.MarkCondition))
+	d.addProperty("Condition", d.format(both, join.Condition))
+	d.addProperty("Mark", d.format(both, join.MarkCondition))
 	if join.Kind.HasRightColumns() {
 		d.columns = both
 	} else if join.Kind == MarkJoin {
@@ -228,31 +238,31 @@ func getTitle(node *Node) string {
 	return strings.Join(words, " ")
 }
 
-// columnNames formats expressions over named columns.
+// columnNames names the columns that expressions refer to.
 type columnNames []string
 
 // format returns the text of e, which is empty for nil.
-func (n columnNames) format(e *expr.Expr) string {
-	if e == nil {
+func (d *description) format(n columnNames, e *expr.Expr) string {
+	if e == nil || !d.reserve(0) {
 		return ""
 	}
-	return e.Format(func(column int) string { return n[column] })
+	return e.Format(func(column int) string { return n[column] }, d.reserve)
 }
 
-func (n columnNames) formatAll(expressions []*expr.Expr) []string {
+func (d *description) formatAll(n columnNames, expressions []*expr.Expr) []string {
 	texts := make([]string, len(expressions))
 	for i, e := range expressions {
-		texts[i] = n.format(e)
+		texts[i] = d.format(n, e)
 	}
 	return texts
 }
 
-func (n columnNames) formatCall(name string, arguments []*expr.Expr) string {
-	return name + "(" + strings.Join(n.formatAll(arguments), ", ") + ")"
+func (d *description) formatCall(n columnNames, name string, arguments []*expr.Expr) string {
+	return name + "(" + strings.Join(d.formatAll(n, arguments), ", ") + ")"
 }
 
-func (n columnNames) formatAggregate(name string, call AggregateCall) string {
-	arguments := strings.Join(n.formatAll(call.Arguments), ", ")
+func (d *description) formatAggregate(n columnNames, name string, call AggregateCall) string {
+	arguments := strings.Join(d.formatAll(n, call.Arguments), ", ")
 	if arguments == "" && call.Function == Count {
 		arguments = "*"
 	}
@@ -260,18 +270,18 @@ func (n columnNames) formatAggregate(name string, call AggregateCall) string {
 		arguments = "DISTINCT " + arguments
 	}
 	if len(call.OrderBy) > 0 {
-		arguments += " ORDER BY " + strings.Join(n.formatSortKeys(call.OrderBy), ", ")
+		arguments += " ORDER BY " + strings.Join(d.formatSortKeys(n, call.OrderBy), ", ")
 	}
 	if call.Filter != nil {
-		arguments += ") FILTER (WHERE " + n.format(call.Filter)
+		arguments += ") FILTER (WHERE " + d.format(n, call.Filter)
 	}
 	return name + "(" + arguments + ")"
 }
 
-func (n columnNames) formatSortKeys(keys []SortKey) []string {
+func (d *description) formatSortKeys(n columnNames, keys []SortKey) []string {
 	texts := make([]string, len(keys))
 	for i, key := range keys {
-		texts[i] = n.format(key.Expr)
+		texts[i] = d.format(n, key.Expr)
 		if key.IsDescending {
 			texts[i] += " DESC"
 		}
@@ -285,13 +295,13 @@ func (n columnNames) formatSortKeys(keys []SortKey) []string {
 }
 
 // formatRange formats keyRange over the key columns n.
-func (n columnNames) formatRange(keyRange KeyRange) string {
+func (d *description) formatRange(n columnNames, keyRange KeyRange) string {
 	var conditions []string
 	for i, value := range keyRange.Prefix {
 		if value.Type.IsArray {
-			conditions = append(conditions, n[i]+" = "+n.formatCall("ANY ", keyRange.Prefix[i:i+1]))
+			conditions = append(conditions, n[i]+" = "+d.formatCall(n, "ANY ", keyRange.Prefix[i:i+1]))
 		} else {
-			conditions = append(conditions, n[i]+" = "+n.format(value))
+			conditions = append(conditions, n[i]+" = "+d.format(n, value))
 		}
 	}
 	addBound := func(operator string, isInclusive bool, values []*expr.Expr) {
@@ -299,9 +309,9 @@ func (n columnNames) formatRange(keyRange KeyRange) string {
 			operator += "="
 		}
 		if columns := n[len(keyRange.Prefix):][:len(values)]; len(values) == 1 {
-			conditions = append(conditions, columns[0]+" "+operator+" "+n.format(values[0]))
+			conditions = append(conditions, columns[0]+" "+operator+" "+d.format(n, values[0]))
 		} else if len(values) > 1 {
-			conditions = append(conditions, "("+strings.Join(columns, ", ")+") "+operator+" "+n.formatCall("", values))
+			conditions = append(conditions, "("+strings.Join(columns, ", ")+") "+operator+" "+d.formatCall(n, "", values))
 		}
 	}
 	addBound(">", keyRange.IsLowInclusive, keyRange.Low)

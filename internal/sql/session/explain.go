@@ -1,6 +1,8 @@
 package session
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +10,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"tessel/internal/admission"
 	"tessel/internal/exec"
 	"tessel/internal/plan"
 	"tessel/internal/sql/parser"
@@ -63,11 +66,22 @@ func (x *execution) runExplain(node *pg.ExplainStmt) error {
 			fmt.Sprintf("Execution Time: %.3f ms", float64(time.Since(startTime))/float64(time.Millisecond)),
 		}
 	}
-	lines := append(explainPlan(planned, annotate), summary...)
+	memory := admission.MemoryAccount{Pool: x.session.engine.config.Memory}
+	defer memory.Clear()
+	reserve := func(sizeBytes int) bool {
+		if err == nil {
+			err = cmp.Or(memory.Resize(memory.GetUsed()+int64(sizeBytes)), context.Cause(x.ctx))
+		}
+		return err == nil
+	}
+	lines := append(explainPlan(planned, annotate, reserve), summary...)
+	if err != nil {
+		return err
+	}
 	return x.returnTextRows(listTextColumns(explainColumnName), slices.Collect(slices.Chunk(lines, 1)))
 }
 
-func explainPlan(planned *cachedPlan, annotate func(*plan.Node) []string) (lines []string) {
+func explainPlan(planned *cachedPlan, annotate func(*plan.Node) []string, reserve func(sizeBytes int) bool) (lines []string) {
 	var indent string
 	if write := planned.Write; write != nil {
 		command := writeCommands[write.Kind]
@@ -79,7 +93,7 @@ func explainPlan(planned *cachedPlan, annotate func(*plan.Node) []string) (lines
 			return append(lines, fmt.Sprintf("%sValues: %d rows", indent, len(write.Rows)))
 		}
 	}
-	for _, line := range plan.Explain(planned.Query, annotate) {
+	for _, line := range plan.ExplainWithinBudget(planned.Query, annotate, reserve) {
 		lines = append(lines, indent+line)
 	}
 	return lines
