@@ -78,7 +78,7 @@ func formatParameter(index int) string { return fmt.Sprintf("$%d", index+1) }
 func formatForReference(e *Expr) string {
 	return strings.NewReplacer("extract(", "pg_catalog.extract(", "position(", "pg_catalog.position(", "array_position(", "array_position(",
 		"overlaps(", "pg_catalog.overlaps(").
-		Replace(e.Format(formatParameter))
+		Replace(e.Format(formatParameter, func(int) bool { return true }))
 }
 
 func newColumns(rowTypes ...types.Type) []*Expr {

@@ -2,13 +2,16 @@ package gateway_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"tessel/internal/sql/catalog"
+	"tessel/internal/sqlerror"
 )
 
 // Each change copies the catalog, and a restore or a DROP makes thousands without a call to another node.
@@ -28,5 +31,18 @@ func TestCanceledEditorMakesNoFurtherChange(t *testing.T) {
 			assert.Same(t, initial, editor.Snapshot())
 			return ctx.Err()
 		}), context.Canceled)
+	})
+}
+
+// The last element of each refused statement has another error, so the code shows whether it was reached.
+func TestCreateTableStopsAtTheLimitOfItsElements(t *testing.T) {
+	runOnCluster(t, func(_ *testing.T, f fixture) {
+		var columns []string
+		for i := range 1700 {
+			columns = append(columns, fmt.Sprintf("c%d int", i))
+		}
+		f.first.requireError("CREATE TABLE checked (a int"+strings.Repeat(" CHECK (a > 0)", 200)+", a int)", sqlerror.ProgramLimitExceeded)
+		f.first.requireError("CREATE TABLE wide ("+strings.Join(columns, ", ")+", c0 int)", sqlerror.TooManyColumns)
+		f.first.run("CREATE TABLE wide (" + strings.Join(columns[:1600], ", ") + strings.Repeat(", CHECK (c0 > 0)", 120) + ", PRIMARY KEY (c0))")
 	})
 }

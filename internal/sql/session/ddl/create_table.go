@@ -64,16 +64,24 @@ func (b *tableBuilder) finish() error {
 			Name: name, Type: types.Int8, NotNull: true, IsHidden: true, Default: RowIDFunction + "()",
 		})}
 	}
+	if err := b.checkLimits(); err != nil {
+		return err
+	}
+	if err := planner.NormalizeTableLiterals(b.Catalog, b.Environment, b.table); err != nil {
+		return err
+	}
+	return b.Editor.Put(b.relation)
+}
+
+// checkLimits also precedes each addition, whose name is compared with all earlier ones.
+func (b *tableBuilder) checkLimits() error {
 	if b.table.LastColumnID > schema.MaxColumnID {
 		return sqlerror.New(sqlerror.TooManyColumns, "tables can have at most %d columns", schema.MaxColumnID)
 	}
 	if len(b.table.Checks) > MaxCheckCount {
 		return sqlerror.New(sqlerror.ProgramLimitExceeded, "a table can have at most %d CHECK constraints", MaxCheckCount)
 	}
-	if err := planner.NormalizeTableLiterals(b.Catalog, b.Environment, b.table); err != nil {
-		return err
-	}
-	return b.Editor.Put(b.relation)
+	return nil
 }
 
 // hasColumn reports whether name is in use, also by the hidden key.
@@ -190,6 +198,9 @@ func newRepeatedColumnError(name string) error {
 }
 
 func (b *tableBuilder) addColumn(ctx context.Context, definition *pg.ColumnDef) (err error) {
+	if err := b.checkLimits(); err != nil {
+		return err
+	}
 	if b.hasColumn(definition.Colname) {
 		return newRepeatedColumnError(definition.Colname)
 	}
@@ -256,6 +267,9 @@ func (b *tableBuilder) addColumnConstraint(ctx context.Context, column *schema.C
 
 // addConstraint adds a table constraint, or that of the column in columnNames.
 func (b *tableBuilder) addConstraint(ctx context.Context, constraint *pg.Constraint, columnNames []string) error {
+	if err := cmp.Or(b.checkLimits(), context.Cause(ctx)); err != nil {
+		return err
+	}
 	if constraint.Deferrable || len(constraint.Including) > 0 || constraint.NullsNotDistinct || constraint.SkipValidation || constraint.Indexname != "" {
 		return sqlerror.Unsupported("DEFERRABLE, INCLUDE, NULLS NOT DISTINCT, NOT VALID or USING INDEX in a constraint")
 	}

@@ -111,6 +111,9 @@ func (b *tableBuilder) declareKey(ctx context.Context, key keyConstraint) error 
 func (b *tableBuilder) addDeclaredKeys(ctx context.Context) error {
 	var distinct []keyConstraint
 	for _, key := range b.declaredKeys {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 		index := slices.IndexFunc(distinct, func(other keyConstraint) bool { return slices.Equal(other.columnNames, key.columnNames) })
 		if index < 0 || key.isPrimary {
 			distinct = append(distinct, key)
