@@ -182,7 +182,6 @@ type intExtreme struct {
 	isMaximum  bool
 	extremes   []int64
 	candidates extremeCandidates
-	meter      *types.WorkMeter
 }
 
 func (a *intExtreme) resize(groupCount int) {

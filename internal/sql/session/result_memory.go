@@ -22,7 +22,8 @@ func (x *execution) encodeInParts(batch *vector.Batch, columns []planner.Column,
 	}
 	memory := admission.MemoryAccount{Pool: x.session.engine.config.Memory}
 	defer memory.Clear()
-	for start, end := 0, 0; start < batch.RowCount; start = end {
+	var end int
+	for start := 0; start < batch.RowCount; start = end {
 		if x.ctx.Err() != nil {
 			return context.Cause(x.ctx)
 		}
