@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -167,7 +168,7 @@ func isDocumentedDifference(t *testing.T, r reference, e *Expr, row []types.Datu
 		// PostgreSQL can read a numeric field without digits as 0, and then fails at a later field, or after FX may succeed.
 		_, err := e.Evaluate(&Environment{}, row)
 		if actual.Code == sqlerror.InvalidDatetimeFormat && isMissingDigitsError(err) {
-			return expected.Code != "" || strings.Contains(strings.ToUpper(row[1].Text()), "FX") && strings.Contains(row[0].Text(), "  ")
+			return expected.Code != "" || strings.Contains(strings.ToUpper(row[1].Text()), "FX") && regexp.MustCompile(" [ +-]").MatchString(row[0].Text())
 		}
 		return expected.Code == "" && actual.Code == sqlerror.DatetimeFieldOverflow && isDayBeyondMonthWithoutYear(row[0].Text(), row[1].Text())
 	case "width_bucket":
