@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/sqlerror"
 )
 
@@ -179,5 +180,24 @@ func TestSetvalDeterminesAllLaterValuesWithAndWithoutReruns(t *testing.T) {
 			f.first.requireResult("COMMIT", "COMMIT")
 			require.Equal(t, "0", f.first.run("SELECT count(*) FROM drawn WHERE value <> expected"), sql.String())
 		}
+	})
+}
+
+func TestUncommittedSetvalInsideAnUnreachableGatewaysBlockRepeatsNoValue(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K296", "values were returned twice") {
+		return
+	}
+	runOnCluster(t, func(t *testing.T, f fixture) {
+		const insert = "INSERT INTO drawn " + nextInvoice + " FROM generate_series(1, 20)"
+		f.second.run("CREATE SEQUENCE invoices; CREATE TABLE drawn (value bigint);" + nextInvoice)
+		f.Network.Partition([]string{"gateway-2"}, []string{"meta-1", "meta-2", "meta-3"})
+		f.first.run("BEGIN; SELECT setval('invoices', 10)")
+		f.Network.Reset("gateway-2")
+		f.Network.Heal()
+		other := client{f.Connect("gateway-2"), t}
+		other.run(insert)
+		f.first.run("COMMIT")
+		other.run(insert)
+		require.Equal(t, "0", other.run("SELECT count(*) - count(DISTINCT value) FROM drawn"), "values were returned twice")
 	})
 }
