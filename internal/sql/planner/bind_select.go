@@ -172,7 +172,7 @@ func (b *binder) bindTargets(s *scope, targets []*pg.Node) []namedValue {
 		if reference := target.Val.GetColumnRef(); isStar(reference) {
 			columns, b.usesAllColumns = append(columns, s.expandStar(reference)...), true
 		} else {
-			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: b.getTargetName(target)})
+			columns = append(columns, namedValue{value: b.bindExpression(s, target.Val), name: getTargetName(target)})
 		}
 		if len(columns) > maxTargetCount {
 			fail(sqlerror.TooManyColumns, "target lists can have at most %d entries", maxTargetCount)

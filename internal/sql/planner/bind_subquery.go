@@ -211,7 +211,6 @@ func (b *binder) bindRowSubquery(s *scope, link *pg.SubLink, fieldCount int) []*
 // so a select list that can fail moves to the enclosing expression, whose CASE, AND or OR then guards it.
 func (b *binder) bindScalarSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 	query := b.bindSubqueryRelation(s, link, 1)
-	b.subqueryNames[link] = query.columns[0].name
 	subquery, value := query.node, query.columns[0].value
 	if used := logical.CollectColumns(value); logical.NeedsGuard(value, used) && !value.IsVolatile() && !value.HasStatefulCall() && !b.hasDeferredColumn(used) {
 		columns, isNullWithoutRow := b.columns.ListColumns(used.Intersect(subquery.Outputs)), value.PropagatesNull(subquery.Outputs.Contains)

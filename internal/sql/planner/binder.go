@@ -33,8 +33,6 @@ type binder struct {
 	current *pg.Node
 	// literals maps each bound literal to its node. It is nil outside normalizeLiterals.
 	literals map[*expr.Expr]*pg.A_Const
-	// subqueryNames holds the column name of each bound scalar subquery.
-	subqueryNames map[*pg.SubLink]string
 
 	// deferred holds the columns that expressions refer to before any node computes them.
 	deferred  map[logical.ColumnID]deferredColumn
@@ -71,8 +69,6 @@ func runBinder[T any](catalog Catalog, source string, parameterTypes []types.Typ
 		columns:  &logical.ColumnAllocator{},
 		source:   source,
 		deferred: map[logical.ColumnID]deferredColumn{},
-
-		subqueryNames: map[*pg.SubLink]string{},
 	}
 	if catalog != nil {
 		b.resolver.Functions = catalog.GetFunctions()

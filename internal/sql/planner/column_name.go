@@ -7,11 +7,11 @@ import (
 )
 
 // getTargetName returns the name of a select list item, as PostgreSQL derives it.
-func (b *binder) getTargetName(target *pg.ResTarget) string {
+func getTargetName(target *pg.ResTarget) string {
 	if target.Name != "" {
 		return target.Name
 	}
-	if name, _ := b.deriveName(target.Val); name != "" {
+	if name, _ := deriveName(target.Val); name != "" {
 		return name
 	}
 	return "?column?"
@@ -21,7 +21,7 @@ func getLastName(names []*pg.Node) string { return parser.ListNames(names)[len(n
 
 // deriveName returns the name of an expression, or "". A fallback name, such as
 // the type of a cast, yields to the name of an enclosing cast or CASE.
-func (b *binder) deriveName(node *pg.Node) (name string, isFallback bool) {
+func deriveName(node *pg.Node) (name string, isFallback bool) {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		return getLastName(n.ColumnRef.Fields), false
@@ -31,16 +31,15 @@ func (b *binder) deriveName(node *pg.Node) (name string, isFallback bool) {
 		if field := getLastName(n.AIndirection.Indirection); field != "" {
 			return field, false
 		}
-		return b.deriveName(n.AIndirection.Arg)
+		return deriveName(n.AIndirection.Arg)
 	case *pg.Node_CollateClause:
-		return b.deriveName(n.CollateClause.Arg)
+		return deriveName(n.CollateClause.Arg)
 	case *pg.Node_TypeCast:
-		return b.deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names))
+		return deriveNameOr(n.TypeCast.Arg, getLastName(n.TypeCast.TypeName.Names))
 	case *pg.Node_CaseExpr:
-		return b.deriveNameOr(n.CaseExpr.Defresult, "case")
+		return deriveNameOr(n.CaseExpr.Defresult, "case")
 	case *pg.Node_SubLink:
-		name = b.deriveSubqueryName(n.SubLink)
-		return name, name == ""
+		return deriveSubqueryName(n.SubLink), false
 	case *pg.Node_AExpr:
 		if n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_NULLIF {
 			return "nullif", false
@@ -59,21 +58,27 @@ func (b *binder) deriveName(node *pg.Node) (name string, isFallback bool) {
 	return "", true
 }
 
-func (b *binder) deriveNameOr(node *pg.Node, fallback string) (name string, isFallback bool) {
-	if name, isFallback = b.deriveName(node); isFallback {
+func deriveNameOr(node *pg.Node, fallback string) (name string, isFallback bool) {
+	if name, isFallback = deriveName(node); isFallback {
 		return fallback, true
 	}
 	return name, false
 }
 
-func (b *binder) deriveSubqueryName(link *pg.SubLink) string {
+func deriveSubqueryName(link *pg.SubLink) string {
 	switch link.SubLinkType {
 	case pg.SubLinkType_EXISTS_SUBLINK:
 		return "exists"
 	case pg.SubLinkType_ARRAY_SUBLINK:
 		return "array"
 	case pg.SubLinkType_EXPR_SUBLINK:
-		return b.subqueryNames[link]
+		query := link.Subselect.GetSelectStmt()
+		for query.Larg != nil {
+			query = query.Larg
+		}
+		if len(query.TargetList) > 0 {
+			return getTargetName(query.TargetList[0].GetResTarget())
+		}
 	}
 	return ""
 }

@@ -17,7 +17,6 @@ type subqueryKey struct {
 
 type sharedSubquery struct {
 	value      *expr.Expr
-	name       string
 	isVolatile bool
 }
 
@@ -33,13 +32,12 @@ func (b *binder) bindSharedSubquery(s *scope, link *pg.SubLink) *expr.Expr {
 		if b.literals != nil {
 			b.bindSubquery(s, link) // normalizeLiterals must see the literals of each repetition.
 		}
-		b.subqueryNames[link] = first.name
 		return first.value
 	}
 	volatileCallCount := b.volatileCallCount
 	value := b.bindSubquery(s, link)
 	if !isRepeated {
-		s.query.sharedSubqueries[key] = sharedSubquery{value, b.subqueryNames[link], b.volatileCallCount > volatileCallCount}
+		s.query.sharedSubqueries[key] = sharedSubquery{value, b.volatileCallCount > volatileCallCount}
 	}
 	return value
 }

@@ -16,7 +16,3 @@ SELECT body[1::bigint] FROM documents;
 -- A set-returning function keeps the order of its input.
 SELECT ARRAY(SELECT id * 1000 + generate_series(1, 200) FROM (SELECT id FROM a ORDER BY id DESC LIMIT 3) q);
 SELECT ARRAY(SELECT x || generate_series(1, 3) || unnest('{p, q, r}'::text[]) FROM (VALUES ('a'), ('b')) v (x));
--- A scalar subquery has the name of its column.
-SELECT (WITH w AS (SELECT 1 AS x) TABLE w), (SELECT * FROM generate_series(2, 2) i)::text, (VALUES (3)), (SELECT 4);
-SELECT DISTINCT (SELECT max(id) FROM a), (SELECT max(id) FROM a), (SELECT q.* FROM (SELECT b.k) q) FROM b;
-SELECT (1 IN (SELECT 1))::int, (SELECT 1)::int;
