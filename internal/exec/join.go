@@ -2,6 +2,7 @@ package exec
 
 import (
 	"slices"
+	"sync"
 
 	"tessel/internal/expr"
 	"tessel/internal/keys"
@@ -44,16 +45,26 @@ func (x *execution) runJoin(node *plan.Node, out consumer) error {
 func (x *execution) runJoinWithLazyBuild(node *plan.Node, next sink) error {
 	table := x.newJoinTable(node)
 	defer table.release()
-	var probe sink
-	return x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
-		if probe == nil {
-			if err := table.load(func(out consumer) error { return x.run(node.Inputs[1], out) }); err != nil {
-				return err
-			}
-			probe = x.prepend(newSerialConsumer(next), node, x.newProbeStage(table)).newSink()
+	build := sync.OnceValues(func() (sink, error) {
+		if err := table.load(func(out consumer) error { return x.run(node.Inputs[1], out) }); err != nil {
+			return nil, err
+		}
+		return x.prepend(newSerialConsumer(next), node, x.newProbeStage(table)).newSink(), nil
+	})
+	err := x.run(node.Inputs[0], newSerialConsumer(func(batch *vector.Batch) error {
+		probe, err := build()
+		if err != nil {
+			return err
 		}
 		return probe(batch)
 	}))
+	if err != nil || node.Join.Kind.CanBroadcast() {
+		return err
+	}
+	if _, err := build(); err != nil {
+		return err
+	}
+	return table.emitUnmatched(next)
 }
 
 // needsRightRows reports whether a join has no output if its right input has none.

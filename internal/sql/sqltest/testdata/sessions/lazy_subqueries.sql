@@ -43,3 +43,8 @@ SELECT nextval('s'), n IN (SELECT n FROM items WHERE n < currval('s')), n NOT IN
 SELECT * FROM (SELECT nextval('s'), 3 AS n) q WHERE n NOT IN (SELECT n FROM items WHERE n < currval('s'));
 SELECT nextval('s'), (SELECT i FROM generate_series(1, 99) i WHERE i % 4 = n - 1 AND i = (SELECT currval('s'))) FROM generate_series(1, 4) n;
 SELECT CASE WHEN n = 1 THEN 0 ELSE (SELECT (SELECT currval('s')) / (n - 1)) END FROM items;
+-- Neither a key range nor the hash table of a full join precedes an earlier side effect.
+SELECT setval('s', 1);
+SELECT id FROM items WHERE (SELECT nextval('s')) > 0 AND id = (SELECT currval('s'));
+SELECT DISTINCT y FROM (SELECT (SELECT nextval('s')) AS x) p FULL JOIN (SELECT id, (SELECT currval('s')) AS y FROM items) q ON x = id;
+SELECT * FROM (SELECT nextval('s') AS x FROM items WHERE n < 0) p FULL JOIN (SELECT id, (SELECT currval('s')) FROM items) q ON x = id;
