@@ -82,3 +82,27 @@ func TestResumedCatalogRepeatsNoSequenceValue(t *testing.T) {
 		require.Equal(t, "2|2", c.run(insert+"; SELECT count(*), count(DISTINCT number) FROM events"), "a value is repeated")
 	})
 }
+
+func TestResumedCatalogCollectsTableThatWasUnavailable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, StoreCount: 6, Retention: 8 * time.Second})
+		f.first.run("CREATE TABLE events (number int); INSERT INTO events VALUES (1)")
+		catalogNames := f.separateEventsFromCatalog()
+		tableNames := slices.DeleteFunc(f.ListNames("store"), func(name string) bool { return slices.Contains(catalogNames, name) })
+		f.first.run("DROP TABLE events")
+		for _, name := range tableNames {
+			f.Crash(name)
+		}
+		time.Sleep(90 * time.Second)
+		f.Crash(catalogNames[0])
+		f.cyclePower(catalogNames[1:]...)
+		time.Sleep(7 * time.Second)
+		_, err := membership.AbandonNode(t.Context(), f.Transport, []string{"meta-1:7000"}, catalogNames[0])
+		require.NoError(t, err)
+		time.Sleep(7 * time.Second)
+		f.cyclePower(tableNames...)
+		time.Sleep(2 * time.Minute)
+		f.first.requireResult("SELECT count(*) FROM tessel.regions", "1")
+	})
+}

@@ -101,7 +101,13 @@ func (c *Catalog) repeatDueDrops(ctx context.Context) error {
 			} else if dropTS > c.meta.GetSafePoint() {
 				continue
 			}
-			if err := errors.Join(c.meta.DropSpan(ctx, keys.TableSpan(getSystemKeyID(row.Key)), dropTS), transaction.Delete(row.Key)); err != nil {
+			span := keys.TableSpan(getSystemKeyID(row.Key))
+			if err := c.meta.DropSpan(ctx, span, dropTS); err != nil {
+				return err
+			} else if c.router.CheckMajority(span, nil) != nil {
+				continue // Meta may forget the span again before the region can delete it.
+			}
+			if err := transaction.Delete(row.Key); err != nil {
 				return err
 			}
 		}
