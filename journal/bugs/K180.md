@@ -7,5 +7,6 @@ Status: partly fixed
 - **Cause:** Versions do not record where a row came from, so the fix of K174 took any deletion in the table for a possible move of a row to the new key.
 - **Fix:** By the rule of [K181](K181.md), a deletion is harmless if no row has changed in the keys and ranges that the transaction has read. A deletion inside them still gives 40001.
 - **Failed attempt:** Accepting a deletion that follows the insert lost an update: it cannot be told from a row that is copied to another key and then deleted.
+- **Rejected:** Exempting reads without columns, such as `count(*)`, would pass the remaining test and no query that returns a value. Comparing the deleted row with the new one misses a copy that changes values.
 - **Cost:** That of K181.
 - **Test:** `TestUpdateOfNewRowCommitsBesideUnrelatedDeletion`, and the expected failure `TestUpdateOfNewRowCommitsBesideDeletionInAReadRange`, in `internal/gateway`
