@@ -64,6 +64,30 @@ func (b *writeBuffer) listMutations(span keys.Span) []mvcc.Mutation {
 	return mutations
 }
 
+// FindWrittenRow returns the key of the written row that follows skippedCount others in span, from its end if isReverse.
+// It ignores deletions, and returns nil if there is no such row.
+func (t *Transaction) FindWrittenRow(span keys.Span, skippedCount int64, isReverse bool) (key keys.Key) {
+	if t.buffer.mutations == nil {
+		return nil
+	}
+	iterate, firstKey := t.buffer.mutations.Ascend, span.Start
+	if isReverse {
+		iterate, firstKey = t.buffer.mutations.Descend, span.End
+	}
+	iterate(mvcc.Mutation{Key: firstKey}, func(mutation mvcc.Mutation) bool {
+		if !span.ContainsKey(mutation.Key) {
+			return bytes.Equal(mutation.Key, firstKey)
+		}
+		if mutation.Kind != mvcc.KindDelete {
+			if skippedCount--; skippedCount < 0 {
+				key = mutation.Key
+			}
+		}
+		return key == nil
+	})
+	return key
+}
+
 func (b *writeBuffer) add(mutation mvcc.Mutation) error {
 	sizeBytes := b.sizeBytes + mutation.GetChargedSize()
 	switch {

@@ -34,17 +34,46 @@ func (r *Reader) Get(ctx context.Context, rowKeys []keys.Key, memory *admission.
 }
 
 // Gather runs the request's fragment over its spans, and calls deliver with each page, on the
-// calling goroutine. The fragment sees the writes that the transaction has made before the call.
+// calling goroutine. The fragment sees the writes of r.Transaction, which must not change during the call.
 func (r *Reader) Gather(ctx context.Context, request *exec.GatherRequest, deliver func(page []byte) error) error {
-	if len(request.Spans) == 0 {
+	leading, rest := r.splitAfterLimit(request)
+	if err := r.gatherSpans(ctx, *request, leading, deliver); err != nil || len(rest) == 0 {
+		return err
+	}
+	return r.gatherSpans(ctx, *request, rest, deliver)
+}
+
+// splitAfterLimit cuts the spans of an ordered scan where the transaction's own rows would satisfy its limit
+// without a filter. Reading the rest would first list and check all writes in it.
+func (r *Reader) splitAfterLimit(request *exec.GatherRequest) (leading, rest []keys.Span) {
+	const minLeadingRowCount = 128 // Fewer writes cost less than a second request.
+	if !request.IsOrdered || request.RowLimit <= 0 || len(request.Spans) == 0 {
+		return request.Spans, nil
+	}
+	bounds := getBounds(request.Spans)
+	switch key := r.Transaction.FindWrittenRow(bounds, max(request.RowLimit, minLeadingRowCount), request.IsReverse); {
+	case key == nil:
+		return request.Spans, nil
+	case request.IsReverse:
+		bounds.Start = key
+	default:
+		bounds.End = key
+	}
+	all := keys.NewSpanSet(request.Spans...)
+	remaining := all.Subtract(keys.NewSpanSet(bounds))
+	return all.Subtract(remaining).Spans(), remaining.Spans()
+}
+
+func (r *Reader) gatherSpans(ctx context.Context, request exec.GatherRequest, spans []keys.Span, deliver func(page []byte) error) error {
+	if request.Spans = spans; len(spans) == 0 {
 		return nil
 	}
-	g, err := r.newGather(ctx, request)
+	g, err := r.newGather(ctx, &request)
 	if err != nil {
 		return err
 	}
 	defer g.annotate()
-	return g.cover(ctx, request.Spans, func(accepted page) error { return deliver(accepted.response.Page) })
+	return g.cover(ctx, spans, func(accepted page) error { return deliver(accepted.response.Page) })
 }
 
 func (r *Reader) newGather(ctx context.Context, request *exec.GatherRequest) (*gather, error) {
