@@ -10,6 +10,7 @@ import (
 
 	"tessel/internal/exec/aggregate"
 	"tessel/internal/expr"
+	"tessel/internal/knownbug"
 	"tessel/internal/plan"
 	"tessel/internal/types"
 	"tessel/internal/vector"
@@ -19,11 +20,15 @@ type canceledMonitor struct{}
 
 func (canceledMonitor) Report(int64) error { return context.Canceled }
 
-func TestAggregatesCheckForACancellationWithinOneBatch(t *testing.T) {
+func newLongNumbers() *vector.Batch {
 	batch := vector.NewBatch([]types.Type{types.NumericType})
 	for i := range 100 {
 		batch.AppendRow([]types.Datum{types.NewNumeric(types.NumericFromInt(int64(i)).Shift(1000))})
 	}
+	return batch
+}
+
+func TestAggregatesCheckForACancellationWithinOneBatch(t *testing.T) {
 	value := expr.NewColumn(0, types.NumericType)
 	sorted := newAggregateCall("array_agg", newInt(1))
 	sorted.OrderBy = []plan.SortKey{{Expr: value}}
@@ -33,10 +38,19 @@ func TestAggregatesCheckForACancellationWithinOneBatch(t *testing.T) {
 	}
 	for _, call := range []plan.AggregateCall{newAggregateCall("sum", value), newAggregateCall("max", value), newAggregateCall("stddev", value), sorted, percentiles} {
 		table := aggregate.NewTable(&plan.Aggregate{Calls: []plan.AggregateCall{call}}, &expr.Environment{Monitor: canceledMonitor{}})
-		err := table.Add(batch)
+		err := table.Add(newLongNumbers())
 		if err == nil {
 			err = table.Emit(func(*vector.Batch) error { return errors.New("the aggregate has a result") })
 		}
 		assert.ErrorIs(t, err, context.Canceled, call.Function)
 	}
+}
+
+func TestHashKeysCheckForACancellationWithinOneBatch(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K302", "all keys were hashed") {
+		return
+	}
+	definition := &plan.Aggregate{GroupBy: []*expr.Expr{expr.NewColumn(0, types.NumericType)}}
+	table := aggregate.NewTable(definition, &expr.Environment{Monitor: canceledMonitor{}})
+	assert.ErrorIs(t, table.Add(newLongNumbers()), context.Canceled, "all keys were hashed")
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"tessel/internal/knownbug"
 	"tessel/internal/testcluster"
 )
 
@@ -47,5 +48,17 @@ func TestLimitAfterManyWritesSelectsTheRowsOfASort(t *testing.T) {
 			}
 		}
 		f.first.requireResult("INSERT INTO entries SELECT id + 30000, 1 FROM entries WHERE amount = 1 ORDER BY id LIMIT 600", "INSERT 0 514")
+	})
+}
+
+func TestMinimumOfAKeyDoesNotCheckDistantWrites(t *testing.T) {
+	if knownbug.ExpectFailure(t, "K301", "the query has checked all writes") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		f.first.run(createEntries)
+		f.first.run("BEGIN; INSERT INTO entries SELECT generate_series(20001, 50000)")
+		assert.Less(t, f.first.measureAllocation("SELECT min(id) FROM entries", "2"), uint64(2<<20), "the query has checked all writes")
 	})
 }
