@@ -9,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
@@ -191,54 +190,28 @@ func TestVerifyKeepsRowThatTwoReplicasHaveLost(t *testing.T) {
 	})
 }
 
-func TestVerifyRepairsMajorityThatProvablyLacksWrites(t *testing.T) {
-	for name, test := range map[string]struct {
-		lostWrite, expected string
-		retention           time.Duration
-	}{
-		"recent insert":    {"INSERT INTO notes VALUES (1000, 'lost')", "301", time.Hour},
-		"recent deletion":  {"DELETE FROM notes WHERE id = 300", "299", time.Hour},
-		"collected update": {"UPDATE notes SET amount = 8 WHERE id = 300", "307", 2 * time.Second},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
-				f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: test.retention})
-				f.loseWrite(test.lostWrite, "store-1", "store-2")
-				require.Contains(t, f.verifyReplicas(false, sqlerror.DataCorrupted), "the replica on store-2 lacks committed writes of that on store-3")
-				f.verifyReplicas(true, sqlerror.SuccessfulCompletion)
-				f.Crash("store-3")
-				f.first.requireResult("SELECT sum(amount) FROM notes", test.expected)
-			})
-		})
-	}
-}
-
-func TestVerifyRepairsReplicaThatHasLostCollectedDeletion(t *testing.T) {
-	runVerifyTest(t, 3, func(t *testing.T, f fixture) {
-		f.loseWrite("DELETE FROM notes WHERE id <= 100", "store-2")
-		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "the replica on store-2 differs from the majority")
-		f.first.requireResult("SELECT sum(amount) FROM notes", "200")
-	})
-}
-
-// loseWrite creates the table notes, whose keys fill several pages of a history, and runs a statement whose effects the stores lose.
-func (f fixture) loseWrite(sql string, storeNames ...string) {
-	f.first.run("CREATE TABLE notes (id int, title text, amount int DEFAULT 1, PRIMARY KEY (id, title))")
-	f.first.run("INSERT INTO notes SELECT id, repeat('x', 1900) FROM generate_series(1, 300) id")
-	editDisks := func(edit func(name string)) {
-		for _, name := range storeNames {
-			time.Sleep(10 * time.Second)
-			f.Stop(name)
-			edit(name)
-			f.Restart(name)
-		}
+// Only the damaged replica accepts the increment of the deleted row, so it has a version that the others lack.
+func TestVerifyReplacesDamagedReplicaWithAdditionalVersion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixture(t, testcluster.Options{MetaCount: 1, Retention: 5 * time.Second})
+		f.first.run("CREATE TABLE notes (id int PRIMARY KEY, amount int, note text); INSERT INTO notes VALUES (1, 0, repeat('x', 600))")
+		time.Sleep(time.Second)
+		f.Stop("store-2")
+		restoreRecords := testcluster.SaveRecords(t, f.GetDisk("store-2"), "/data")
+		f.Restart("store-2")
+		f.first.run("DELETE FROM notes; INSERT INTO notes VALUES (2)")
+		time.Sleep(20 * time.Second)
+		f.Stop("store-2")
+		restoreRecords(f.GetDisk("store-2"))
+		f.Restart("store-2")
 		time.Sleep(5 * time.Second)
-	}
-	restoreRecords := map[string]func(vfs.FS){}
-	editDisks(func(name string) { restoreRecords[name] = testcluster.SaveRecords(f.first.t, f.GetDisk(name), "/data") })
-	f.first.run(sql)
-	editDisks(func(name string) { restoreRecords[name](f.GetDisk(name)) })
+		f.transferTableLeader("notes", "store-2")
+		f.first.run("SET tessel.replica_read = leader")
+		f.first.requireResult("UPDATE notes SET amount = amount + 1 WHERE id = 1", "UPDATE 1")
+		require.Contains(t, f.verifyReplicas(true, sqlerror.SuccessfulCompletion), "the replica on store-2 differs from the majority")
+		f.first.requireResult("SELECT id FROM notes", "2")
+	})
 }
 
 func TestVerifyReportsRegionsWithTwoReplicas(t *testing.T) {

@@ -266,9 +266,7 @@ type ChecksumRequest struct {
 	Region           *RegionDescriptor `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	DropsBadSegments bool              `protobuf:"varint,4,opt,name=drops_bad_segments,json=dropsBadSegments,proto3" json:"drops_bad_segments,omitempty"`
 	// The lowest history_ts that the response may have.
-	MinHistoryTs uint64 `protobuf:"varint,5,opt,name=min_history_ts,json=minHistoryTs,proto3" json:"min_history_ts,omitempty"`
-	// Requests a page of the history. The checksum then covers nothing.
-	ListsHistory  bool `protobuf:"varint,6,opt,name=lists_history,json=listsHistory,proto3" json:"lists_history,omitempty"`
+	MinHistoryTs  uint64 `protobuf:"varint,5,opt,name=min_history_ts,json=minHistoryTs,proto3" json:"min_history_ts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -338,13 +336,6 @@ func (x *ChecksumRequest) GetMinHistoryTs() uint64 {
 	return 0
 }
 
-func (x *ChecksumRequest) GetListsHistory() bool {
-	if x != nil {
-		return x.ListsHistory
-	}
-	return false
-}
-
 // ChecksumResponse has either a rejection or the other fields.
 type ChecksumResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -362,7 +353,6 @@ type ChecksumResponse struct {
 	HistoryTs uint64 `protobuf:"varint,7,opt,name=history_ts,json=historyTs,proto3" json:"history_ts,omitempty"`
 	// The committed transactions whose locks the replica still has.
 	Resolutions   []*Resolution `protobuf:"bytes,8,rep,name=resolutions,proto3" json:"resolutions,omitempty"`
-	History       *HistoryPage  `protobuf:"bytes,9,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -453,121 +443,6 @@ func (x *ChecksumResponse) GetResolutions() []*Resolution {
 	return nil
 }
 
-func (x *ChecksumResponse) GetHistory() *HistoryPage {
-	if x != nil {
-		return x.History
-	}
-	return nil
-}
-
-// HistoryPage lists the versions that a checksum covers, for the first keys of a request's spans.
-type HistoryPage struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// In key order.
-	Keys []*KeyHistory `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// The first key that did not fit, or empty.
-	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HistoryPage) Reset() {
-	*x = HistoryPage{}
-	mi := &file_operations_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HistoryPage) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HistoryPage) ProtoMessage() {}
-
-func (x *HistoryPage) ProtoReflect() protoreflect.Message {
-	mi := &file_operations_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HistoryPage.ProtoReflect.Descriptor instead.
-func (*HistoryPage) Descriptor() ([]byte, []int) {
-	return file_operations_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *HistoryPage) GetKeys() []*KeyHistory {
-	if x != nil {
-		return x.Keys
-	}
-	return nil
-}
-
-func (x *HistoryPage) GetNextKey() []byte {
-	if x != nil {
-		return x.NextKey
-	}
-	return nil
-}
-
-// KeyHistory has the commit timestamps of a key's versions, newest first.
-type KeyHistory struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Key              []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	CommitTimestamps []uint64               `protobuf:"fixed64,2,rep,packed,name=commit_timestamps,json=commitTimestamps,proto3" json:"commit_timestamps,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *KeyHistory) Reset() {
-	*x = KeyHistory{}
-	mi := &file_operations_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeyHistory) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeyHistory) ProtoMessage() {}
-
-func (x *KeyHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_operations_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeyHistory.ProtoReflect.Descriptor instead.
-func (*KeyHistory) Descriptor() ([]byte, []int) {
-	return file_operations_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *KeyHistory) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *KeyHistory) GetCommitTimestamps() []uint64 {
-	if x != nil {
-		return x.CommitTimestamps
-	}
-	return nil
-}
-
 // QuarantineRequest has a store stop its replica of a region until that is removed.
 type QuarantineRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +454,7 @@ type QuarantineRequest struct {
 
 func (x *QuarantineRequest) Reset() {
 	*x = QuarantineRequest{}
-	mi := &file_operations_proto_msgTypes[7]
+	mi := &file_operations_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +466,7 @@ func (x *QuarantineRequest) String() string {
 func (*QuarantineRequest) ProtoMessage() {}
 
 func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_operations_proto_msgTypes[7]
+	mi := &file_operations_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +479,7 @@ func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineRequest.ProtoReflect.Descriptor instead.
 func (*QuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_operations_proto_rawDescGZIP(), []int{7}
+	return file_operations_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *QuarantineRequest) GetRegion() *RegionDescriptor {
@@ -625,7 +500,7 @@ type QuarantineResponse struct {
 
 func (x *QuarantineResponse) Reset() {
 	*x = QuarantineResponse{}
-	mi := &file_operations_proto_msgTypes[8]
+	mi := &file_operations_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +512,7 @@ func (x *QuarantineResponse) String() string {
 func (*QuarantineResponse) ProtoMessage() {}
 
 func (x *QuarantineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_operations_proto_msgTypes[8]
+	mi := &file_operations_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +525,7 @@ func (x *QuarantineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineResponse.ProtoReflect.Descriptor instead.
 func (*QuarantineResponse) Descriptor() ([]byte, []int) {
-	return file_operations_proto_rawDescGZIP(), []int{8}
+	return file_operations_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *QuarantineResponse) GetPath() string {
@@ -690,14 +565,13 @@ const file_operations_proto_rawDesc = "" +
 	"\trow_count\x18\x05 \x01(\x03R\browCount\x12\x1b\n" +
 	"\trow_bytes\x18\x06 \x01(\x03R\browBytes\x12\x16\n" +
 	"\x06sha256\x18\a \x01(\tR\x06sha256\x12!\n" +
-	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xf9\x01\n" +
+	"\fregion_count\x18\b \x01(\x03R\vregionCount\"\xd4\x01\n" +
 	"\x0fChecksumRequest\x12\x17\n" +
 	"\aread_ts\x18\x01 \x01(\x04R\x06readTs\x12\"\n" +
 	"\x05spans\x18\x02 \x03(\v2\f.tessel.SpanR\x05spans\x120\n" +
 	"\x06region\x18\x03 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\x12,\n" +
 	"\x12drops_bad_segments\x18\x04 \x01(\bR\x10dropsBadSegments\x12$\n" +
-	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\x12#\n" +
-	"\rlists_history\x18\x06 \x01(\bR\flistsHistory\"\xfc\x02\n" +
+	"\x0emin_history_ts\x18\x05 \x01(\x04R\fminHistoryTs\"\xcd\x02\n" +
 	"\x10ChecksumResponse\x123\n" +
 	"\trejection\x18\x01 \x01(\v2\x15.tessel.ReadRejectionR\trejection\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12\x1b\n" +
@@ -707,15 +581,7 @@ const file_operations_proto_rawDesc = "" +
 	"\x0eis_quarantined\x18\x06 \x01(\bR\risQuarantined\x12\x1d\n" +
 	"\n" +
 	"history_ts\x18\a \x01(\x04R\thistoryTs\x124\n" +
-	"\vresolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\vresolutions\x12-\n" +
-	"\ahistory\x18\t \x01(\v2\x13.tessel.HistoryPageR\ahistory\"P\n" +
-	"\vHistoryPage\x12&\n" +
-	"\x04keys\x18\x01 \x03(\v2\x12.tessel.KeyHistoryR\x04keys\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKey\"K\n" +
-	"\n" +
-	"KeyHistory\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\x12+\n" +
-	"\x11commit_timestamps\x18\x02 \x03(\x06R\x10commitTimestamps\"E\n" +
+	"\vresolutions\x18\b \x03(\v2\x12.tessel.ResolutionR\vresolutions\"E\n" +
 	"\x11QuarantineRequest\x120\n" +
 	"\x06region\x18\x01 \x01(\v2\x18.tessel.RegionDescriptorR\x06region\"B\n" +
 	"\x12QuarantineResponse\x12\x12\n" +
@@ -734,39 +600,35 @@ func file_operations_proto_rawDescGZIP() []byte {
 	return file_operations_proto_rawDescData
 }
 
-var file_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_operations_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_operations_proto_goTypes = []any{
 	(*BackupLocation)(nil),     // 0: tessel.BackupLocation
 	(*ExportRequest)(nil),      // 1: tessel.ExportRequest
 	(*ExportResponse)(nil),     // 2: tessel.ExportResponse
 	(*ChecksumRequest)(nil),    // 3: tessel.ChecksumRequest
 	(*ChecksumResponse)(nil),   // 4: tessel.ChecksumResponse
-	(*HistoryPage)(nil),        // 5: tessel.HistoryPage
-	(*KeyHistory)(nil),         // 6: tessel.KeyHistory
-	(*QuarantineRequest)(nil),  // 7: tessel.QuarantineRequest
-	(*QuarantineResponse)(nil), // 8: tessel.QuarantineResponse
-	(*Span)(nil),               // 9: tessel.Span
-	(*ReadRejection)(nil),      // 10: tessel.ReadRejection
-	(*RegionDescriptor)(nil),   // 11: tessel.RegionDescriptor
-	(*Resolution)(nil),         // 12: tessel.Resolution
+	(*QuarantineRequest)(nil),  // 5: tessel.QuarantineRequest
+	(*QuarantineResponse)(nil), // 6: tessel.QuarantineResponse
+	(*Span)(nil),               // 7: tessel.Span
+	(*ReadRejection)(nil),      // 8: tessel.ReadRejection
+	(*RegionDescriptor)(nil),   // 9: tessel.RegionDescriptor
+	(*Resolution)(nil),         // 10: tessel.Resolution
 }
 var file_operations_proto_depIdxs = []int32{
 	0,  // 0: tessel.ExportRequest.location:type_name -> tessel.BackupLocation
-	9,  // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
-	10, // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
-	9,  // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
-	9,  // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
-	11, // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
-	10, // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
-	12, // 7: tessel.ChecksumResponse.resolutions:type_name -> tessel.Resolution
-	5,  // 8: tessel.ChecksumResponse.history:type_name -> tessel.HistoryPage
-	6,  // 9: tessel.HistoryPage.keys:type_name -> tessel.KeyHistory
-	11, // 10: tessel.QuarantineRequest.region:type_name -> tessel.RegionDescriptor
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 1: tessel.ExportRequest.spans:type_name -> tessel.Span
+	8,  // 2: tessel.ExportResponse.rejection:type_name -> tessel.ReadRejection
+	7,  // 3: tessel.ExportResponse.spans:type_name -> tessel.Span
+	7,  // 4: tessel.ChecksumRequest.spans:type_name -> tessel.Span
+	9,  // 5: tessel.ChecksumRequest.region:type_name -> tessel.RegionDescriptor
+	8,  // 6: tessel.ChecksumResponse.rejection:type_name -> tessel.ReadRejection
+	10, // 7: tessel.ChecksumResponse.resolutions:type_name -> tessel.Resolution
+	9,  // 8: tessel.QuarantineRequest.region:type_name -> tessel.RegionDescriptor
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_operations_proto_init() }
@@ -782,7 +644,7 @@ func file_operations_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_operations_proto_rawDesc), len(file_operations_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,14 +1,12 @@
 // Package verify compares the replicas of each region with each other, and segments with rows, and repairs bad copies.
 //
 // Each voter returns the checksum of its rows at one timestamp. A replica is bad if a majority of the voters agree
-// on another checksum, unless that majority provably lacks committed writes and the replica lacks none; then they are bad.
-// One bad replica is quarantined at once: it saves its rows to a file, and serves nothing more. It is repaired
+// on another checksum. It is quarantined at once: it saves its rows to a file, and serves nothing more. It is repaired
 // by removing it, and copying the region again. Both name the verified epoch: after a move, the bad copy may have
-// been copied. A bad segment is dropped, and built again from the rows.
+// been copied. Without a majority nothing is changed. A bad segment is dropped, and built again from the rows.
 package verify
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,11 +59,9 @@ type Job struct {
 type finding struct {
 	region   *routing.Region
 	problems []string
-	// badStore, if not 0, has a replica that differs from the reference.
+	// badStore, if not 0, has a replica that differs from the majority.
 	badStore      protocol.NodeID
 	isQuarantined bool
-	// sourceName, if not empty, is the store of a reference that no majority equals.
-	sourceName string
 	// hasBadSegments is set if any replica has.
 	hasBadSegments bool
 }
@@ -147,20 +143,14 @@ func (r *round) verifySpans(ctx context.Context, spans []keys.Span) error {
 		if region == nil || !region.Span.Contains(pieces[0]) {
 			return pieces, nil
 		}
-		responses, err := r.fetchChecksums(ctx, region, region.Span, &protocol.ChecksumRequest{DropsBadSegments: r.Repairs})
+		responses, err := r.fetchChecksums(ctx, region)
 		if err != nil || responses == nil {
 			return pieces, err
 		}
 		if isResolved, err := r.resolveLocks(ctx, region, responses); !isResolved {
 			return pieces, err
 		}
-		hasLostWrites := make([]bool, len(responses))
-		if len(countChecksums(responses)) > 1 {
-			if hasLostWrites, err = r.findLostWrites(ctx, region); hasLostWrites == nil {
-				return pieces, err
-			}
-		}
-		r.recordResponses(r.compareResponses(region, responses, hasLostWrites), responses)
+		r.recordResponses(region, responses)
 		return nil, nil
 	})
 }
@@ -180,19 +170,16 @@ func (r *round) resolveLocks(ctx context.Context, region *routing.Region, respon
 }
 
 // fetchChecksums returns the response of each voter, which is nil for one that is down. It returns none after a rejection.
-// It adds the region, its live keys within span, and a timestamp to request.
-func (r *round) fetchChecksums(
-	ctx context.Context, region *routing.Region, span keys.Span, request *protocol.ChecksumRequest,
-) ([]*protocol.ChecksumResponse, error) {
+func (r *round) fetchChecksums(ctx context.Context, region *routing.Region) ([]*protocol.ChecksumResponse, error) {
 	// A segment serves no timestamp before its build, so each region gets a new one.
 	readTS, err := r.Meta.GetTimestamp(ctx)
 	if err != nil {
 		return nil, err
 	}
-	request.ReadTs, request.Region = uint64(readTS), region.Route.Region
-	first := sort.Search(len(r.liveSpans), func(i int) bool { return slices.Compare(r.liveSpans[i].End, span.Start) > 0 })
-	for spans := r.liveSpans[first:]; len(spans) > 0 && spans[0].Overlaps(span); spans = spans[1:] {
-		request.Spans = append(request.Spans, protocol.NewSpan(spans[0].Intersect(span)))
+	request := &protocol.ChecksumRequest{ReadTs: uint64(readTS), Region: region.Route.Region, DropsBadSegments: r.Repairs}
+	first := sort.Search(len(r.liveSpans), func(i int) bool { return slices.Compare(r.liveSpans[i].End, region.Span.Start) > 0 })
+	for spans := r.liveSpans[first:]; len(spans) > 0 && spans[0].Overlaps(region.Span); spans = spans[1:] {
+		request.Spans = append(request.Spans, protocol.NewSpan(spans[0].Intersect(region.Span)))
 	}
 	// A collection can reach the replicas between their reads. It cannot pass the job's hold, so this loop ends.
 	for {
@@ -228,14 +215,15 @@ func (r *round) callVoters(ctx context.Context, region *routing.Region, request 
 	return responses, errors.Join(errs...)
 }
 
-func (r *round) recordResponses(found finding, responses []*protocol.ChecksumResponse) {
+func (r *round) recordResponses(region *routing.Region, responses []*protocol.ChecksumResponse) {
+	found := r.compareResponses(region, responses)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if len(responses) < replicaCount {
 		r.underReplicatedCount++
 	}
 	if r.regionCount++; len(found.problems) > 0 {
-		r.findings[found.region.ID] = found
+		r.findings[region.ID] = found
 	}
 	for _, response := range responses {
 		r.segmentCount += int(response.GetSegmentCount())
@@ -243,16 +231,18 @@ func (r *round) recordResponses(found finding, responses []*protocol.ChecksumRes
 	r.ReportProgress(fmt.Sprintf("verified %d of about %d regions", r.regionCount, max(r.regionCount, r.expectedRegionCount)))
 }
 
-func (r *round) compareResponses(region *routing.Region, responses []*protocol.ChecksumResponse, hasLostWrites []bool) finding {
-	found, counts := finding{region: region}, countChecksums(responses)
-	var reference *protocol.ChecksumResponse
-	difference := "differs from the majority"
-	if index := chooseReference(responses, hasLostWrites); index >= 0 {
-		if reference = responses[index]; 2*counts[string(reference.Checksum)] <= len(responses) {
-			found.sourceName = r.Meta.FindStore(region.Voters[index]).GetName()
-			difference = "lacks committed writes of that on " + found.sourceName
+func (r *round) compareResponses(region *routing.Region, responses []*protocol.ChecksumResponse) finding {
+	found := finding{region: region}
+	counts := map[string]int{}
+	var majority *protocol.ChecksumResponse
+	for _, response := range responses {
+		if response != nil && !response.IsQuarantined {
+			if counts[string(response.Checksum)]++; 2*counts[string(response.Checksum)] > len(responses) {
+				majority = response
+			}
 		}
-	} else if len(counts) > 1 {
+	}
+	if majority == nil && len(counts) > 1 {
 		found.problems = append(found.problems, "the replicas differ and no majority agrees, so none can be repaired")
 	}
 	for i, response := range responses {
@@ -262,13 +252,13 @@ func (r *round) compareResponses(region *routing.Region, responses []*protocol.C
 			continue
 		}
 		if response.IsQuarantined {
-			if found.problems = append(found.problems, fmt.Sprintf("the replica on %s is quarantined", name)); reference != nil {
+			if found.problems = append(found.problems, fmt.Sprintf("the replica on %s is quarantined", name)); majority != nil {
 				found.badStore, found.isQuarantined = region.Voters[i], true
 			}
-		} else if reference != nil && !slices.Equal(response.Checksum, reference.Checksum) {
-			found.badStore = cmp.Or(found.badStore, region.Voters[i])
+		} else if majority != nil && !slices.Equal(response.Checksum, majority.Checksum) {
+			found.badStore = region.Voters[i]
 			found.problems = append(found.problems,
-				fmt.Sprintf("the replica on %s %s (%d rows, expected %d)", name, difference, response.RowCount, reference.RowCount))
+				fmt.Sprintf("the replica on %s differs from the majority (%d rows, expected %d)", name, response.RowCount, majority.RowCount))
 		}
 		if response.BadSegmentCount > 0 {
 			found.hasBadSegments = true
@@ -287,12 +277,6 @@ func (r *round) handleFindings(ctx context.Context, mayRepair bool) ([]keys.Span
 	for _, id := range slices.Sorted(maps.Keys(r.findings)) {
 		found := r.findings[id]
 		r.ReportFinding(fmt.Sprintf("region %d: %s", id, strings.Join(found.problems, "; ")))
-		if found.sourceName != "" {
-			// The leader answers most reads, and is the source of the new replica.
-			if err := r.Meta.TransferLeader(ctx, id, found.sourceName); err != nil {
-				r.ReportFinding(fmt.Sprintf("region %d: cannot make %s the leader: %v", id, found.sourceName, err))
-			}
-		}
 		if found.badStore != 0 && !found.isQuarantined {
 			found.isQuarantined = r.quarantineReplica(ctx, found.region, found.badStore)
 		}
@@ -347,12 +331,10 @@ func (r *round) replaceReplica(ctx context.Context, region *routing.Region, stor
 	} else if err != nil {
 		return err
 	}
-	r.ReportFinding(fmt.Sprintf("region %d: removed the replica on %s, to be copied again", region.ID, name))
+	r.ReportFinding(fmt.Sprintf("region %d: removed the replica on %s, to be copied again from the majority", region.ID, name))
 	for deadline := time.Now().Add(rebuildTimeout); time.Now().Before(deadline) && timeutil.Sleep(ctx, rebuildPollInterval); {
 		regions, err := r.Meta.ListRegions(ctx, region.Span)
-		// Until the store's next heartbeat, meta would refuse to remove another replica.
-		isReportedQuarantined := slices.ContainsFunc(protocol.KeySpans(r.Meta.FindStore(storeID).GetQuarantinedSpans()), region.Span.Overlaps)
-		if err != nil || !slices.ContainsFunc(regions, isBeingRebuilt) && (!isReportedQuarantined || !r.Meta.FindStore(storeID).GetIsLive()) {
+		if err != nil || !slices.ContainsFunc(regions, isBeingRebuilt) {
 			return err
 		} else if !r.hasFreeStore(region, storeID) {
 			return errNoFreeStore

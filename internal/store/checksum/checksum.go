@@ -63,17 +63,12 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 		return &protocol.ChecksumResponse{Rejection: &protocol.ReadRejection{Routes: host.FindRoutes(request.Region.Span())}}, nil
 	}
 	response, digest := &protocol.ChecksumResponse{Resolutions: result.ListResolutions()}, sha256.New()
-	response.HistoryTs = max(request.MinHistoryTs, uint64(result.GetGCSafePoint()))
-	if request.ListsHistory {
-		response.Checksum = digest.Sum(nil)
-		response.History, err = listHistory(ctx, result, protocol.Timestamp(response.HistoryTs))
-		return response, err
-	}
 	for _, view := range result.Views {
 		if err := errors.Join(hashRows(view, digest, response), s.checkSegments(ctx, view, request.DropsBadSegments, response)); err != nil {
 			return nil, err
 		}
 	}
+	response.HistoryTs = max(request.MinHistoryTs, uint64(result.GetGCSafePoint()))
 	var encoded []byte
 	err = result.VisitHistory(ctx, protocol.Timestamp(response.HistoryTs), func(key keys.Key, commitTS protocol.Timestamp) {
 		encoded = binary.BigEndian.AppendUint64(mvcc.AppendMutation(encoded[:0], mvcc.Mutation{Key: key}), uint64(commitTS))
@@ -81,33 +76,6 @@ func (s service) checkReplica(ctx context.Context, request *protocol.ChecksumReq
 	})
 	response.Checksum = digest.Sum(nil)
 	return response, err
-}
-
-func listHistory(ctx context.Context, result *store.ReadResult, fromTS protocol.Timestamp) (*protocol.HistoryPage, error) {
-	const pageSizeBytes, timestampSizeBytes = 256 << 10, 8
-	ctx, endPage := context.WithCancel(ctx)
-	defer endPage()
-	page, sizeBytes := &protocol.HistoryPage{}, 0
-	var last *protocol.KeyHistory
-	err := result.VisitHistory(ctx, fromTS, func(key keys.Key, commitTS protocol.Timestamp) {
-		switch {
-		case page.NextKey != nil:
-			return
-		case slices.Equal(key, last.GetKey()):
-		case sizeBytes >= pageSizeBytes:
-			page.NextKey = slices.Clone(key)
-			endPage()
-			return
-		default:
-			last = &protocol.KeyHistory{Key: slices.Clone(key)}
-			page.Keys, sizeBytes = append(page.Keys, last), sizeBytes+len(key)
-		}
-		last.CommitTimestamps, sizeBytes = append(last.CommitTimestamps, uint64(commitTS)), sizeBytes+timestampSizeBytes
-	})
-	if page.NextKey != nil {
-		return page, nil
-	}
-	return page, err
 }
 
 func hashRows(view store.ReadView, digest hash.Hash, response *protocol.ChecksumResponse) error {
