@@ -6,5 +6,6 @@ Status: fixed
 - **Symptom:** With ten changes of a region's leader a second, a dead writer's lock outlived the 5 s bound in 1 of 700 simulated runs.
 - **Cause:** Only a leader sweeps, and each store does so every 250 ms at its own offset.
 - **Fix:** A store sweeps at once when it takes over a region that has locks. The longest life of that lock in 200 runs fell from 4.8 s to 4.0 s.
+- **Failed attempts:** The first test failed with the fix too: a follower that applies the prewrite late protects the lock for longer ([K36](K36.md)). It now lets every replica apply it first.
 - **Cost:** One more sweep after each change of such a region.
 - **Test:** `TestNewLeaderResolvesExpiredLockAtOnce` in `internal/gateway`
