@@ -77,7 +77,7 @@ func TestRetentionWindowContinuesAcrossMetaLeaders(t *testing.T) {
 }
 
 func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
-	for _, steps := range [][]time.Duration{{-10 * time.Second}, {-time.Hour}, {time.Hour}, {-5 * time.Second, -3500 * time.Millisecond}} {
+	for _, steps := range [][]time.Duration{{-10 * time.Second}, {-time.Hour}, {time.Hour}, {10 * time.Second}, {-5 * time.Second, -3500 * time.Millisecond}} {
 		t.Run(fmt.Sprint(steps), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var offset atomic.Int64
@@ -104,6 +104,9 @@ func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
 				f.Restart("meta-1")
 				time.Sleep(time.Second)
 				f.first.run(addToBalance)
+				f.first.requireResult(readInOutage, "102")
+				time.Sleep(time.Minute)
+				f.Restart("meta-1")
 				f.first.requireResult(readBeforeStep, "100")
 				f.first.requireResult(readInOutage, "102")
 			})
@@ -112,6 +115,11 @@ func TestReadAtWallTimeSurvivesClockSteps(t *testing.T) {
 }
 
 func TestUnreportedSnapshotSurvivesMetaOutage(t *testing.T) {
+	testSnapshotAfterMetaOutage(t, 0)
+	testSnapshotAfterMetaOutage(t, 4*time.Second)
+}
+
+func testSnapshotAfterMetaOutage(t *testing.T, gatewaySilence time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		const retention = 8 * time.Second
 		f := startFixture(t, testcluster.Options{MetaCount: 3, Retention: retention})
@@ -119,6 +127,8 @@ func TestUnreportedSnapshotSurvivesMetaOutage(t *testing.T) {
 		time.Sleep(retention)
 		f.first.requireResult("BEGIN ISOLATION LEVEL REPEATABLE READ; "+readBalance, "100")
 		f.second.run(addToBalance)
+		f.Network.Partition(f.ListNames("gateway"), f.ListNames("meta"))
+		time.Sleep(gatewaySilence)
 		f.Crash(f.GetMetaLeaderName())
 		for _, name := range f.ListNames("meta") {
 			f.Isolate(name)

@@ -28,7 +28,8 @@ func (s *state) convertWallTime(wall uint64) uint64 {
 		elapsed := wall - lead.WallTimestamp
 		reading := max(wall, lead.Timestamp+elapsed-elapsed/slowClockDivisor)
 		isCloserThanGap := func(later *protocol.ClockLead) bool {
-			return wall+later.Timestamp-later.WallTimestamp < reading/2+afterGap[0].Timestamp/2
+			remaining := later.WallTimestamp - wall
+			return later.Timestamp-remaining+remaining/slowClockDivisor < reading/2+afterGap[0].Timestamp/2
 		}
 		isReached := index == len(leads)-1 || reading <= leads[index+1].Timestamp
 		if isReached && (afterGap == nil || slices.ContainsFunc(afterGap, isCloserThanGap)) {

@@ -84,13 +84,13 @@ func (l *leader) runGC() {
 	}
 }
 
-// hasCurrentHolds reports whether each live gateway has reported the holds that it took before this term. Its first heartbeat
+// hasCurrentHolds reports whether each gateway with a lease has reported the holds that it took before this term. Its first heartbeat
 // may be the retry of an older one, and it sends the third only after the second is applied.
 func (l *leader) hasCurrentHolds() bool {
 	l.state.mutex.Lock()
 	defer l.state.mutex.Unlock()
 	for id, record := range l.state.nodes {
-		if record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY && record.Node.IsLive && l.liveness.findLast(id).count < 3 {
+		if record.Node.Role == protocol.NodeRole_NODE_ROLE_GATEWAY && !record.Node.IsReplaced && l.liveness.findLast(id).count < 3 {
 			return false
 		}
 	}
