@@ -182,7 +182,7 @@ func TestGatewayRestartsBeforeNewMetaNodesRun(t *testing.T) {
 				cluster.SetMetaAddresses(testcluster.ListMetaAddresses(counts[1]))
 				for _, name := range append(cluster.ListNames("meta"), "gateway-1") {
 					cluster.Restart(name)
-					time.Sleep(5 * time.Second)
+					time.Sleep(2 * time.Second)
 				}
 				require.Equal(t, "active", getState(t, cluster, "gateway-1"))
 				require.NoError(t, cluster.Connect("gateway-1").Ping(t.Context()))

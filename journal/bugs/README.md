@@ -9,24 +9,23 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K27](K27.md) | Meta loses its leader with thousands of stores, and a presplit stalls | open |
 | [K34](K34.md) | Recovery can take over 1.5 s | open |
 | [K35](K35.md) | Unexplained waits of 3 to 6.5 s after faults | open |
-| [K84](K84.md) | Emptied regions report sizes too large to merge | partly fixed |
 | [K128](K128.md) | After an upgrade from 0.1.0 with one node down, nothing answers | open |
 | [K138](K138.md) | A subquery or a join key runs before its guard | partly fixed |
 | [K139](K139.md) | All members of a commit group share an unknown outcome | open |
-| [K147](K147.md) | A table with an unavailable region cannot be dropped | open |
+| [K147](K147.md) | A table with an unavailable region cannot be dropped | partly fixed |
 | [K149](K149.md) | All statements fail while the catalog has no majority after a schema change | open |
 | [K155](K155.md) | Old disks from before a move supersede the current replicas | partly fixed |
 | [K176](K176.md) | An empty node with a stopped store's address and name declares its disk lost | partly fixed |
 | [K180](K180.md) | An unrelated deletion fails the update of a new row | partly fixed |
 | [K218](K218.md) | Two replicas that 0.1.0 damaged outvote the complete one | open |
-| [K219](K219.md) | A pipeline sees its own new constraint as unfinished | open |
-| [K227](K227.md) | Values repeat after a setval inside a stopped gateway's block | open |
-| [K238](K238.md) | An unused `setval` subquery still runs | partly fixed |
-| [K242](K242.md) | A new meta leader accepts read timestamps beyond the retention | open |
-| [K243](K243.md) | A few valid inputs are refused | open |
-| [K244](K244.md) | currval runs before the nextval of a lazy subquery | partly fixed |
-| [K245](K245.md) | A rerun skips the value that its setval has set | open |
-| [K246](K246.md) | A pipeline erases a concurrent row that violates its new constraint | open |
+| [K247](K247.md) | New objects get the data of lost ones after the catalog resumes | partly fixed |
+| [K254](K254.md) | A scalar subquery with `*` or `VALUES` has no column name | open |
+| [K283](K283.md) | Rows of 8 MB take a store above its memory limit | open |
+| [K294](K294.md) | A node exits when a disk write fails | open |
+| [K296](K296.md) | Values repeat after a setval inside an unreachable gateway's block | open |
+| [K297](K297.md) | A rejected password of exactly 64 bytes locks out the commands | open |
+| [K301](K301.md) | min of a key checks all writes if they are deletions or lie far from it | open |
+| [K302](K302.md) | Hash keys of over 100,000 digits delay a cancellation by seconds | open |
 
 ## Closed
 
@@ -112,6 +111,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K81](K81.md) | Without a meta leader, statements fail after 30 s | fixed |
 | [K82](K82.md) | A meta failover makes one `merge_region` merge twice | fixed |
 | [K83](K83.md) | A small sequence is exhausted early | fixed |
+| [K84](K84.md) | Emptied regions report sizes too large to merge | fixed |
 | [K85](K85.md) | Queries within the limits fail at the transport's 256 MiB | fixed |
 | [K86](K86.md) | Valid queries fail | fixed |
 | [K87](K87.md) | Drivers never prepare an outdated statement again | fixed |
@@ -237,6 +237,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K215](K215.md) | Running gateways keep a schema change that was lost with an abandoned store | fixed |
 | [K216](K216.md) | DISCARD ALL runs among other statements | disproved |
 | [K217](K217.md) | `node abandon` of a dead store is refused right after a meta election | fixed |
+| [K219](K219.md) | A pipeline sees its own new constraint as unfinished | fixed |
 | [K220](K220.md) | A follower learns a commit index up to 1 s late | fixed |
 | [K221](K221.md) | Each node waits 100 ms for the previous meta leader | fixed |
 | [K222](K222.md) | An aborted merge leaves a region frozen beside a quarantined replica | fixed |
@@ -244,6 +245,7 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K224](K224.md) | An index shows a row that the transaction has deleted | fixed |
 | [K225](K225.md) | A DROP of a missing object removes a later addition of its statement | fixed |
 | [K226](K226.md) | A decommission compares machines without their zone | fixed |
+| [K227](K227.md) | Values repeat after a setval inside a stopped gateway's block | fixed |
 | [K228](K228.md) | A follower with a stalled disk holds each read for 125 ms | fixed |
 | [K229](K229.md) | A migration with a build fails with XX000 beside transfers | fixed |
 | [K230](K230.md) | The lag of a down store vanishes with its leaders | fixed |
@@ -254,6 +256,58 @@ Each file has the finder, the symptom, the cause, the fix, its cost and the test
 | [K235](K235.md) | A rerun turns a forward setval into a backward one | fixed |
 | [K236](K236.md) | A constraint that its pipeline removes is never validated | fixed |
 | [K237](K237.md) | A sequence over the whole bigint range repeats its last value | fixed |
+| [K238](K238.md) | An unused `setval` subquery still runs | fixed |
 | [K239](K239.md) | A paused gateway counts as knowing of no later sync | fixed |
 | [K240](K240.md) | A restart through a symbolic link counts as a power loss | fixed |
 | [K241](K241.md) | Timestamps resume up to 0.86 s after the loss of the meta leader | fixed |
+| [K242](K242.md) | A new meta leader accepts read timestamps beyond the retention | fixed |
+| [K243](K243.md) | A few valid inputs are refused | fixed |
+| [K244](K244.md) | currval runs before the nextval of a lazy subquery | fixed |
+| [K245](K245.md) | A rerun skips the value that its setval has set | fixed |
+| [K246](K246.md) | A pipeline erases a concurrent row that violates its new constraint | fixed |
+| [K248](K248.md) | An old meta disk and an empty store create a second first region | fixed |
+| [K249](K249.md) | A password that SASLprep prohibits locks out the commands | fixed |
+| [K250](K250.md) | A split restarts the expiry of a lock that came with a snapshot | fixed |
+| [K251](K251.md) | `set_config` and `setval` fail with a row limit | fixed |
+| [K252](K252.md) | `COPY` cannot read the `regclass` values that it writes | fixed |
+| [K253](K253.md) | The references to a `WITH` item see different rows | fixed |
+| [K255](K255.md) | Short leaderships miss the sweep of an expired lock | fixed |
+| [K256](K256.md) | No garbage collection while the meta leader keeps changing | fixed |
+| [K257](K257.md) | Each change of the meta leader adds to the delay of garbage collection | fixed |
+| [K258](K258.md) | A rolling restart fails queries with 08006 | fixed |
+| [K259](K259.md) | SET NOT NULL validates another column after a concurrent rename | fixed |
+| [K260](K260.md) | A step of the clock shifts reads at an earlier time | fixed |
+| [K261](K261.md) | A clock jump and a failover end the store down time at once | fixed |
+| [K262](K262.md) | An upgrade changes stored definitions with quoted `substring` positions | fixed |
+| [K263](K263.md) | The growth of the meta group blocks restarted gateways | fixed |
+| [K264](K264.md) | A `SIMILAR` pattern that ends with its escape character is refused | fixed |
+| [K265](K265.md) | An upsert does not lock a row that fails its WHERE | fixed |
+| [K266](K266.md) | A query misses its transaction's increment of a deleted or moved row | fixed |
+| [K267](K267.md) | A filter fails on a row that `EXCEPT` removes | fixed |
+| [K268](K268.md) | `json_agg` of a whole row is refused after an outer join | fixed |
+| [K269](K269.md) | IN lists on several key columns exhaust a gateway | fixed |
+| [K270](K270.md) | A wide row or the text of an array exhausts a node | fixed |
+| [K271](K271.md) | Cached plans retain old catalogs and exhaust a gateway | fixed |
+| [K272](K272.md) | Window results, aggregate results and string functions ignore a timeout | fixed |
+| [K273](K273.md) | max of a key takes time in proportion to the transaction's writes | fixed |
+| [K274](K274.md) | Short terms of the meta leader hide a dead store | fixed |
+| [K275](K275.md) | EXPLAIN exhausts a gateway | fixed |
+| [K276](K276.md) | EXPLAIN and CREATE TABLE of long statements ignore a timeout | fixed |
+| [K277](K277.md) | The backup commands ignore signals while their gateway is silent | disproved |
+| [K278](K278.md) | A restore ignores READ ONLY | fixed |
+| [K279](K279.md) | A slow writer starves beside repeated changes of its table | fixed |
+| [K280](K280.md) | The data on the survivor of two stores cannot be read | fixed |
+| [K281](K281.md) | A dead store that is decommissioning raises no alert | fixed |
+| [K282](K282.md) | A backup that loses its snapshot reports 58030 | fixed |
+| [K284](K284.md) | DROP TABLE binds every default for each dropped sequence | fixed |
+| [K285](K285.md) | Each drop rewrites meta's list of all drops | fixed |
+| [K286](K286.md) | A canceled SET NOT NULL leaves an invalid check after a concurrent one | fixed |
+| [K287](K287.md) | `IN` reads only the first row of a stateful subquery | fixed |
+| [K288](K288.md) | A stored `WITH` item fails on an excluded row | fixed |
+| [K289](K289.md) | A lazy InitPlan keeps a subquery from becoming a join | fixed |
+| [K290](K290.md) | `RETURNING 1` needs `SELECT`, and constraint errors lack the schema | fixed |
+| [K291](K291.md) | A key range reads `currval` before an earlier `nextval` subquery | fixed |
+| [K292](K292.md) | New column names change stored views | fixed |
+| [K293](K293.md) | A new meta leader collects garbage before it knows the gateways' holds | fixed |
+| [K295](K295.md) | A dropped table keeps its space after the catalog resumes | fixed |
+| [K303](K303.md) | A repair replaces two complete replicas with the damaged one | fixed |
