@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 
 	"tessel/internal/sqlerror"
+	"tessel/internal/testcluster"
 )
 
 func TestValuesThatAreLongerThanTheirStorageAreCharged(t *testing.T) {
@@ -50,5 +52,26 @@ func TestExplainIsChargedForEachUseOfAConstant(t *testing.T) {
 		_, err := f.first.Exec(t.Context(), formatQuery(400))
 		assert.Equal(t, sqlerror.OutOfMemory, getCode(err))
 		assert.Greater(t, len(f.first.run(formatQuery(4))), 2_000_000)
+	})
+}
+
+func TestOneLongValueIsNotCopiedForEachOfItsUses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const useCount, valueBytes = 1000, 1_000_000
+		f := startFixture(t, testcluster.Options{MetaCount: 1})
+		f.first.run("CREATE TABLE items (tenant text, id int, PRIMARY KEY (tenant, id))")
+		var rows, calls []string
+		for i := range useCount {
+			rows, calls = append(rows, fmt.Sprintf("($1, %d)", i)), append(calls, fmt.Sprintf("length(max(coalesce(body, '%d')))", i))
+		}
+		for statement, expected := range map[string]sqlerror.Code{
+			"INSERT INTO items VALUES " + strings.Join(rows, ", ") + " ON CONFLICT DO NOTHING": sqlerror.ProgramLimitExceeded,
+			"SELECT " + strings.Join(calls, ", ") + " FROM unnest(ARRAY[$1::text]) body":       sqlerror.OutOfMemory,
+		} {
+			initialBytes := readHeapStatistics().TotalAlloc
+			_, err := f.first.Exec(t.Context(), statement, strings.Repeat("x", valueBytes))
+			assert.Equal(t, expected, getCode(err))
+			assert.Less(t, readHeapStatistics().TotalAlloc-initialBytes, uint64(useCount*valueBytes/2), expected)
+		}
 	})
 }

@@ -1,6 +1,7 @@
 package aggregate
 
 import (
+	"cmp"
 	"slices"
 
 	"tessel/internal/exec/keytable"
@@ -128,6 +129,18 @@ func (c *call) add(batch *vector.Batch, groups []uint32, rowCounts []int64) erro
 		kernel.CountGroupRows(c.counts, c.groups)
 	}
 	return nil
+}
+
+// addWithinBudget is add that sums in growth what the calls of a table have allocated for batch. The table is charged
+// only after the batch, by when hundreds of calls may each have copied its long values.
+func (c *call) addWithinBudget(batch *vector.Batch, groups []uint32, rowCounts []int64, growth *int64) error {
+	const maxUncheckedBytes = 64 << 20
+	previousBytes := c.getMemorySize()
+	err := c.add(batch, groups, rowCounts)
+	if *growth += c.getMemorySize() - previousBytes; err != nil || *growth <= maxUncheckedBytes || c.meter.Monitor == nil {
+		return err
+	}
+	return cmp.Or(c.meter.Monitor.Report(*growth), c.meter.Monitor.Report(-*growth))
 }
 
 func (c *call) flattenValues() {

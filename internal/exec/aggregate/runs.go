@@ -147,11 +147,12 @@ func (r *Runs) getRowGroups() []uint32 {
 func (t *Table) addRuns(batch *vector.Batch, groups []uint32) error {
 	r := &t.runs
 	r.groups, r.rowGroups = groups, r.rowGroups[:0]
+	var growth int64
 	for i := range t.calls {
 		c := &t.calls[i]
 		isAdded, err := c.addRuns(batch, r)
 		if err == nil && !isAdded {
-			err = c.add(batch, r.getRowGroups(), t.rowCounts)
+			err = c.addWithinBudget(batch, r.getRowGroups(), t.rowCounts, &growth)
 		}
 		if err != nil {
 			return err

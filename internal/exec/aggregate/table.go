@@ -121,8 +121,9 @@ func (t *Table) Add(batch *vector.Batch) error {
 		return t.addRuns(batch, t.assignGroups(t.runs.Keys.Columns, t.runs.Keys.RowCount))
 	}
 	groups := t.assignGroups(keys, batch.RowCount)
+	var growth int64
 	for i := range t.calls {
-		if err := t.calls[i].add(batch, groups, t.rowCounts); err != nil {
+		if err := t.calls[i].addWithinBudget(batch, groups, t.rowCounts, &growth); err != nil {
 			return err
 		}
 	}

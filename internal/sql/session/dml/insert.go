@@ -46,7 +46,11 @@ func (w *Writer) InsertRows(ctx context.Context, rows [][]types.Datum) (failedIn
 	if w.checksAnyKey() {
 		var uniqueKeys []keys.Key
 		for _, row := range rows {
+			previousCount := len(uniqueKeys)
 			uniqueKeys = w.AppendUniqueKeys(uniqueKeys, row)
+			if slices.ContainsFunc(uniqueKeys[previousCount:], func(key keys.Key) bool { return len(key) > txn.MaxKeyBytes }) {
+				break // Its write will fail, and all rows may repeat it.
+			}
 		}
 		if err := w.prefetchCheckedKeys(ctx, uniqueKeys); err != nil {
 			return 0, err

@@ -11,6 +11,7 @@ import (
 	"tessel/internal/rowcodec"
 	"tessel/internal/sql/catalog"
 	"tessel/internal/sql/planner"
+	"tessel/internal/txn"
 	"tessel/internal/types"
 	"tessel/internal/vector"
 )
@@ -46,12 +47,13 @@ type Writer struct {
 // AppendReadKeys appends the keys that WriteDirect will read, as far as they are known in advance.
 // An expression that fails is left for WriteDirect to report.
 func (w *Writer) AppendReadKeys(rowKeys []keys.Key) []keys.Key {
+	hasLongKey := false // Its write will fail, and all rows may repeat it.
 	appendKey := func(keyExpressions []*expr.Expr) {
-		if slices.ContainsFunc(keyExpressions, (*expr.Expr).IsVolatile) {
+		if hasLongKey || slices.ContainsFunc(keyExpressions, (*expr.Expr).IsVolatile) {
 			return
 		}
 		if key, _ := w.evaluateKey(keyExpressions); key != nil {
-			rowKeys = append(rowKeys, key)
+			rowKeys, hasLongKey = append(rowKeys, key), len(key) > txn.MaxKeyBytes
 		}
 	}
 	if w.Write.Point != nil {
